@@ -1,0 +1,58 @@
+# Compiler options and the functions that components use to declare targets.
+
+set(ARENAFS_SANITIZER "" CACHE STRING "Value of -fsanitize=, or empty")
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+# GCC 12 reports false positives for these in std::string and std::optional.
+add_compile_options(
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+# Symmetric transfer between coroutines is a tail call only with this option.
+add_compile_options(-foptimize-sibling-calls)
+if(ARENAFS_SANITIZER)
+  add_compile_options(-fsanitize=${ARENAFS_SANITIZER} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${ARENAFS_SANITIZER})
+endif()
+include_directories(${PROJECT_SOURCE_DIR}/src)
+include_directories(SYSTEM ${PROJECT_BINARY_DIR}/generated)
+
+# arenafs_add_library(NAME [DEPENDENCY...])
+#
+# Builds arenafs_NAME from the .cc files under the current directory. The
+# *_test.cc files among them become the executable NAME_test.
+function(arenafs_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  set(test_sources ${sources})
+  list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  add_library(arenafs_${name} STATIC ${sources})
+  target_link_libraries(arenafs_${name} PUBLIC ${ARGN})
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE arenafs_${name} GTest::gmock
+                                               GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endfunction()
+
+# arenafs_add_protobuf(TARGET FILE...)
+#
+# Compiles each schema into TARGET. src/a/b.proto is included as "a/b.pb.h".
+function(arenafs_add_protobuf target)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  foreach(schema IN LISTS ARGN)
+    cmake_path(ABSOLUTE_PATH schema)
+    cmake_path(RELATIVE_PATH schema BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src
+               OUTPUT_VARIABLE stem)
+    cmake_path(REMOVE_EXTENSION stem)
+    set(outputs ${output_directory}/${stem}.pb.cc ${output_directory}/${stem}.pb.h)
+    add_custom_command(
+      OUTPUT ${outputs}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src
+              --cpp_out ${output_directory} ${schema}
+      DEPENDS ${schema})
+    target_sources(${target} PRIVATE ${outputs})
+  endforeach()
+  target_link_libraries(${target} PUBLIC protobuf::libprotobuf)
+endfunction()
