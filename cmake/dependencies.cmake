@@ -8,6 +8,19 @@ find_package(Protobuf REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 find_package(tomlplusplus REQUIRED)
-pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3>=3.14)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+
+# scripts/build.sh installs libfuse 3.18, and nothing else, in this prefix. CMake
+# adds the library's directory to the rpath of each executable that links it.
+set(libfuse_prefix ${PROJECT_SOURCE_DIR}/build/libfuse)
+if(EXISTS ${libfuse_prefix}/lib/libfuse3.so
+   AND NOT "$ENV{ARENAFS_SYSTEM_LIBFUSE}" STREQUAL "1")
+  add_library(PkgConfig::fuse3 SHARED IMPORTED)
+  set_target_properties(
+    PkgConfig::fuse3
+    PROPERTIES IMPORTED_LOCATION ${libfuse_prefix}/lib/libfuse3.so
+               INTERFACE_INCLUDE_DIRECTORIES ${libfuse_prefix}/include/fuse3)
+else()
+  pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3>=3.14)
+endif()

@@ -1,0 +1,28 @@
+#!/bin/bash
+# Usage: scripts/build.sh [TARGET...]
+#
+# Installs missing build dependencies, then builds the targets in build/release
+# (default: arenafs and arenafs-bench; `all` adds the unit tests).
+#
+#   ARENAFS_SYSTEM_LIBFUSE=1  links the system's libfuse instead of libfuse 3.18
+#   ARENAFS_JOB_COUNT=N       overrides the number of parallel jobs
+# shellcheck source-path=SCRIPTDIR
+source "$(dirname "$0")/common.sh"
+
+# Debian 12's libfuse 3.14 never negotiates parallel directory operations. The
+# prefix holds no other package, so its rpath cannot shadow a system library.
+install_libfuse() {
+  local prefix=$PWD/build/libfuse
+  [[ ${ARENAFS_SYSTEM_LIBFUSE:-0} != 1 && ! -e $prefix/lib/libfuse3.so ]] || return 0
+  command -v micromamba >/dev/null || return 0
+  echo "Installing libfuse 3.18 in $prefix"
+  micromamba create --quiet --yes --prefix "$prefix" --no-deps --override-channels \
+    --channel conda-forge libfuse3=3.18 ||
+    echo "micromamba could not install libfuse 3.18; linking the system's libfuse" >&2
+}
+
+(($# > 0)) || set -- arenafs arenafs-bench
+install_packages build
+install_libfuse
+cmake --preset release --log-level=WARNING
+cmake --build "$BUILD_DIRECTORY" --parallel "$(get_job_count 1200)" --target "$@"

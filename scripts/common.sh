@@ -1,0 +1,51 @@
+# shellcheck shell=bash
+# Sourced by the other scripts. Changes to the repository root.
+set -euo pipefail
+
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+# shellcheck disable=SC2034  # The sourcing scripts use it.
+readonly BUILD_DIRECTORY=build/release
+
+exit_with_error() {
+  echo "${0##*/}: $*" >&2
+  exit 1
+}
+
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# get_job_count MIB_PER_JOB: prints the core count, bounded by available memory.
+get_job_count() {
+  local available_mib job_count
+  available_mib=$(awk '$1 == "MemAvailable:" { print int($2 / 1024) }' /proc/meminfo)
+  job_count=$((available_mib / $1))
+  ((job_count <= $(nproc))) || job_count=$(nproc)
+  echo "${ARENAFS_JOB_COUNT:-$((job_count > 0 ? job_count : 1))}"
+}
+
+# install_packages SECTION: installs the missing packages of that section of
+# scripts/packages.txt.
+install_packages() {
+  local package missing_packages=()
+  local apt_get=(run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq
+    -o DPkg::Lock::Timeout=300)
+  while read -r package; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      missing_packages+=("$package")
+  done < <(awk -v header="[$1]" '/^\[/ { is_selected = ($0 == header); next }
+                                 is_selected && /^[^#]/' scripts/packages.txt)
+  ((${#missing_packages[@]} > 0)) || return 0
+  echo "Installing ${missing_packages[*]}"
+  "${apt_get[@]}" update
+  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}" >/dev/null
+}
+
+# run_pytest ARGUMENT...: runs the Python tests with one worker per two cores,
+# because most tests start a cluster of several processes.
+run_pytest() {
+  local worker_count=$((($(get_job_count 1024) + 1) / 2))
+  /usr/bin/python3 -m pytest --numprocesses "$((worker_count > 2 ? worker_count : 2))" \
+    tests bench "$@"
+}
