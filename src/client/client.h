@@ -1,0 +1,130 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "config/config.h"
+#include "net/credentials.h"
+#include "protocol/metadata.pb.h"
+#include "runtime/runtime.h"
+
+namespace arenafs {
+
+// One open file description. Owned by the client until close_file().
+struct FileHandle;
+
+struct OpenMode {
+  bool is_writable = false;
+  bool truncate = false;
+  // With `truncate`: see SetAttributes.clear_privileges.
+  bool clear_privileges = false;
+};
+
+struct OpenedFile {
+  FileHandle* handle = nullptr;
+  proto::Attributes attributes;
+};
+
+struct DirectoryPage {
+  InodeId parent_id{};
+  // Empty only at the end of the directory.
+  std::vector<proto::DirectoryEntry> entries;
+};
+
+// One member of the cluster, as a file system interface without FUSE. It checks
+// no permissions. Call it only from tasks of its runtime.
+//
+// Metadata operations are linearizable. Attributes and reads include this
+// client's uncommitted writes. Besides its file system errors, every operation
+// can fail with kSuspended, kFenced or kTimeout, after which the outcome of a
+// mutation is unknown.
+class Client {
+ public:
+  // Starts to join the cluster as `credentials.principal`.
+  Client(Runtime& runtime, const Config& config,
+         const Credentials& credentials);
+  ~Client();
+
+  // Waits until the client holds a membership lease. On failure, returns the
+  // last error of its attempts.
+  Task<Result<void>> wait_until_live(TimePoint deadline);
+  // Commits pending writes and ends the membership. No call may follow.
+  Task<Result<void>> leave();
+  // Zero before the first join.
+  Generation get_generation() const;
+
+  // Names.
+  Task<Result<proto::Attributes>> look_up(InodeId parent_id, std::string name);
+  Task<Result<proto::Attributes>> create_node(proto::Create request);
+  Task<Result<proto::Attributes>> create_link(proto::Link request);
+  Task<Result<void>> remove_entry(proto::Remove request);
+  Task<Result<void>> rename_entry(proto::Rename request);
+  // Returns entries after `after_cookie`, which is 0 for the first page.
+  Task<Result<DirectoryPage>> list_directory(InodeId inode_id,
+                                             uint64_t after_cookie);
+
+  // Inodes.
+  Task<Result<proto::Attributes>> get_attributes(InodeId inode_id);
+  // `handle` is the descriptor of an ftruncate(2), or null.
+  Task<Result<proto::Attributes>> set_attributes(proto::SetAttributes request,
+                                                 FileHandle* handle);
+  Task<Result<std::string>> read_symlink(InodeId inode_id);
+  Task<Result<std::vector<proto::ExtendedAttribute>>> get_extended_attributes(
+      InodeId inode_id);
+  Task<Result<void>> set_extended_attribute(
+      proto::SetExtendedAttribute request);
+  Task<Result<proto::Usage>> get_usage();
+
+  // Opens a regular file or a directory, which then stays usable without links.
+  Task<Result<OpenedFile>> open_file(InodeId inode_id, OpenMode mode);
+  // Creates and opens a regular file. kAlreadyExists if the name exists.
+  Task<Result<OpenedFile>> create_file(proto::Create request, OpenMode mode);
+  // Commits, releases the handle's locks and destroys it, also on failure. No
+  // other call on `handle` may be in progress.
+  Task<Result<void>> close_file(FileHandle* handle);
+
+  // Returns fewer than `length` bytes only at the end of the file.
+  Task<Result<BufferList>> read(FileHandle* handle, uint64_t offset,
+                                uint64_t length);
+  // Accepts all of `data` or none. Without `offset`, appends atomically with
+  // respect to every member. Returns the offset of the data. After a failure
+  // the handle accepts no more writes, and its flush and close fail.
+  Task<Result<uint64_t>> write(FileHandle* handle,
+                               std::optional<uint64_t> offset, ByteSpan data);
+  // Makes this client's writes to the file durable and visible to every member.
+  // `is_closing` also releases the write lease.
+  Task<Result<void>> flush_file(FileHandle* handle, bool is_closing);
+  // Grows the file to at least `size`. Reserves no space.
+  Task<Result<void>> extend_file(FileHandle* handle, uint64_t size);
+  Task<Result<void>> punch_hole(FileHandle* handle, uint64_t offset,
+                                uint64_t length);
+  // Shares extents. Returns the length, which is 0 only at the source's end.
+  Task<Result<uint64_t>> copy_range(FileHandle* source, uint64_t source_offset,
+                                    FileHandle* target, uint64_t target_offset,
+                                    uint64_t length);
+  // Implements SEEK_DATA, or SEEK_HOLE. kPastEndOfFile stands for ENXIO.
+  Task<Result<uint64_t>> seek_file(FileHandle* handle, uint64_t offset,
+                                   bool is_hole);
+
+  // Locks. `lock.inode_id` is ignored. test_lock() returns a conflicting lock,
+  // or one of type UNLOCKED.
+  Task<Result<proto::FileLock>> test_lock(FileHandle* handle,
+                                          proto::FileLock lock);
+  // On a conflict, returns kWouldBlock if `is_interrupted` is empty. Otherwise
+  // waits for the lock, and returns kInterrupted soon after `is_interrupted`
+  // returns true. Unlocking commits the file's writes first, and needs no
+  // request if the owner holds no lock.
+  Task<Result<void>> set_lock(FileHandle* handle, proto::FileLock lock,
+                              std::function<bool()> is_interrupted);
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/units.h"
+
+namespace arenafs {
+
+struct MetadataServerConfig {
+  std::string name;
+  std::string address;
+  std::string directory;
+};
+
+struct LunConfig {
+  LunId id{};
+  std::string path;
+  // The size of the file that `format` creates. Zero for an existing file or a
+  // block device.
+  uint64_t size = 0;
+  // Bypasses the block server's page cache.
+  bool direct_io = false;
+};
+
+struct BlockServerConfig {
+  std::string name;
+  std::string address;
+  std::vector<LunConfig> luns;
+};
+
+// Members take the two lease durations from the leader's replies.
+struct TimerConfig {
+  Duration membership_renewal = 2s;
+  Duration membership_lease = 6s;
+  Duration cache_lease = 1s;
+  // The longest time for which a mass expiry holds back fences.
+  Duration brake_hold = 60s;
+  // The longest wait of an operation under a live lease.
+  Duration operation_timeout = 60s;
+  // The longest time for which an open file's writes stay uncommitted.
+  Duration commit_interval = 1s;
+};
+
+struct MountConfig {
+  // Bounds write buffers and caches together.
+  uint64_t memory_limit = 512 * kMiB;
+};
+
+// The contents of arenafs.toml, validated, with absolute paths.
+struct Config {
+  // Any string that is unique to the file system. Labels and logs record it.
+  std::string volume_id;
+  // Holds cluster.key on servers, and NAME.key on members.
+  std::string key_directory;
+  // Applies when a LUN is formatted.
+  uint64_t arena_size = kGiB;
+  std::vector<MetadataServerConfig> metadata_servers;
+  std::vector<BlockServerConfig> block_servers;
+  TimerConfig timers;
+  MountConfig mount;
+};
+
+}  // namespace arenafs

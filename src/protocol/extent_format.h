@@ -1,0 +1,55 @@
+// The layout of an extent on the array:
+//
+//   data | checksum table | zeros up to a multiple of kBlockSize
+//
+// The table has one little-endian CRC-64 per kChecksumBlockSize of data; the
+// last block may be short. The metadata holds the root checksum, which covers
+// the table and the extent's address, length and nonce.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "protocol/types.pb.h"
+
+namespace arenafs {
+
+inline constexpr uint64_t kChecksumBlockSize = 64 * kKiB;
+inline constexpr uint64_t kMaxExtentDataLength = 16 * kMiB;
+
+using ChecksumTable = std::vector<uint64_t>;
+
+constexpr uint64_t get_table_size(uint64_t data_length) {
+  return divide_rounding_up(data_length, kChecksumBlockSize) * sizeof(uint64_t);
+}
+
+// Returns the bytes that an extent occupies on the array.
+constexpr uint64_t get_footprint(uint64_t data_length) {
+  return round_up(data_length + get_table_size(data_length), kBlockSize);
+}
+
+// Returns the longest data that fits in `footprint`, a multiple of kBlockSize.
+constexpr uint64_t get_data_capacity(uint64_t footprint) {
+  return footprint - get_table_size(footprint);
+}
+
+// Returns the checksum of each kChecksumBlockSize of `data`.
+ChecksumTable compute_block_checksums(ByteSpan data);
+
+// Ignores `extent.root_checksum`.
+uint64_t compute_root_checksum(const proto::Extent& extent,
+                               std::span<const uint64_t> table);
+
+// Returns the aligned range of the array that contains the table of `extent`.
+proto::Range get_table_range(const proto::Extent& extent);
+
+// Extracts the table from the contents of get_table_range(extent). Returns
+// kChecksumMismatch if it does not match `extent.root_checksum`.
+Result<ChecksumTable> parse_checksum_table(const proto::Extent& extent,
+                                           ByteSpan range_contents);
+
+}  // namespace arenafs

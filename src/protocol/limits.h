@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace arenafs {
+
+inline constexpr uint64_t kMaxNameLength = 255;
+inline constexpr uint64_t kMaxSymlinkTargetLength = 4095;
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
+inline constexpr uint32_t kMaxLinkCount = 65000;
+inline constexpr uint64_t kMaxExtendedAttributeSize = 64 * kKiB;
+// The names and values of one inode together.
+inline constexpr uint64_t kMaxExtendedAttributeTotalSize = 256 * kKiB;
+inline constexpr uint64_t kMaxLocksPerInode = 10000;
+
+inline constexpr int kMaxCommitSliceCount = 8192;
+inline constexpr int kMaxGrantRangeCount = 1024;
+
+// The longest time for which a server holds a request that waits for an event.
+inline constexpr Duration kMaxServerWait = 2s;
+
+}  // namespace arenafs

@@ -1,0 +1,1 @@
+arenafs_add_library(runtime arenafs_base)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "base/units.h"
+#include "runtime/task.h"
+
+namespace arenafs {
+
+// A reliable byte stream. At most one read and one write may be in progress,
+// and the stream must outlive them. Every failure is kUnavailable and final.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Reads at least one byte. The end of the stream is an error.
+  virtual Task<Result<size_t>> read_some(MutableByteSpan destination) = 0;
+  virtual Task<Result<void>> write_all(const BufferList& buffers) = 0;
+  // Fails current and later calls. Written bytes can still reach the peer.
+  virtual void close() = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  virtual Task<Result<std::unique_ptr<Stream>>> accept() = 0;
+};
+
+// An address is "host:port".
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address,
+                                                        TimePoint deadline) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(
+      const std::string& address) = 0;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace arenafs {
+
+// A regular file or a block device. Calls may overlap, and the file must
+// outlive them. Failures are kIoError or kNoSpace and name the path.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills `destination`. A read past the end of the file is an error.
+  virtual Task<Result<void>> read(uint64_t offset,
+                                  MutableByteSpan destination) = 0;
+  // A power loss before sync() keeps any subset of the written sectors.
+  virtual Task<Result<void>> write(uint64_t offset, ByteSpan source) = 0;
+  // Makes durable the size and every write that completed before the call.
+  // After one failure, every later call fails too.
+  virtual Task<Result<void>> sync() = 0;
+  virtual Task<Result<uint64_t>> get_size() = 0;
+  // Regular files only. Growth is sparse.
+  virtual Task<Result<void>> set_size(uint64_t size) = 0;
+  // Deallocates the range. Its contents become unspecified.
+  virtual Task<Result<void>> discard(uint64_t offset, uint64_t length) = 0;
+};
+
+struct OpenOptions {
+  bool create = false;
+  // Holds an exclusive lock until the file is destroyed. kBusy if it is taken.
+  bool lock = false;
+  // Bypasses the page cache: offsets, lengths and buffers must be aligned to
+  // kBlockSize.
+  bool direct = false;
+};
+
+// The local file system. A missing path is kNotFound. Creations, renames and
+// removals are durable only after sync_directory() on their parent.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  virtual Task<Result<std::unique_ptr<File>>> open_file(
+      std::string path, OpenOptions options) = 0;
+  // Creates missing parents too. An existing directory is not an error.
+  virtual Task<Result<void>> create_directory(std::string path) = 0;
+  // Returns the names in `path`, sorted.
+  virtual Task<Result<std::vector<std::string>>> list_directory(
+      std::string path) = 0;
+  virtual Task<Result<void>> sync_directory(std::string path) = 0;
+  virtual Task<Result<void>> rename_file(std::string source_path,
+                                         std::string target_path) = 0;
+  virtual Task<Result<void>> remove_file(std::string path) = 0;
+};
+
+}  // namespace arenafs
