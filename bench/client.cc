@@ -1,0 +1,361 @@
+#include "bench/client.h"
+
+#include <absl/random/distributions.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <cmath>
+#include <filesystem>
+#include <utility>
+
+namespace arenafs::bench {
+namespace {
+
+constexpr size_t kBufferSize = kMebibyte;
+constexpr size_t kBufferAlignment = 4096;
+constexpr uint64_t kMinWriteSize = 16 * kKibibyte;
+constexpr uint64_t kMinTileSize = 8 * kKibibyte;
+constexpr uint64_t kMaxTileSize = 64 * kKibibyte;
+constexpr uint64_t kHeaderSize = 512;
+constexpr uint64_t kOffsetTableSize = 1080 * sizeof(uint64_t);
+
+[[noreturn]] void throw_call_error(int error_number, std::string_view call_name,
+                                   const std::string& absolute_path,
+                                   size_t mount_index) {
+  throw OperationError(
+      fmt::format("{} {}: {}", call_name, absolute_path,
+                  std::generic_category().message(error_number)),
+      mount_index, error_number);
+}
+
+uint64_t get_distance(uint64_t left, uint64_t right) {
+  return std::max(left, right) - std::min(left, right);
+}
+
+}  // namespace
+
+// An open file descriptor.
+class Client::File {
+ public:
+  File(Client& client, const std::string& path, size_t mount_index, int flags)
+      : client_(client),
+        mount_index_(mount_index),
+        absolute_path_(client.resolve_path(path, mount_index)),
+        descriptor_(open(absolute_path_.c_str(), flags | O_CLOEXEC, 0644)) {
+    check_result(descriptor_, "open");
+  }
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+  ~File() {
+    if (descriptor_ >= 0) close(descriptor_);
+  }
+
+  // Returns the result of one pread, in the client's read buffer.
+  std::span<const std::byte> read_range(uint64_t offset, size_t size) {
+    const ssize_t result =
+        pread(descriptor_, client_.read_buffer_.data(), size, offset);
+    check_result(result, "read");
+    client_.counters_.read_byte_count += result;
+    return client_.read_buffer_.first(result);
+  }
+
+  // Reads and verifies up to `size` bytes. Returns 0 at end of file.
+  size_t verify_range(ContentId content_id, uint64_t offset, size_t size) {
+    const std::span<const std::byte> data = read_range(offset, size);
+    check_content(count_wrong_bytes(content_id, offset, data), offset);
+    return data.size();
+  }
+
+  void write_range(uint64_t offset, std::span<const std::byte> data) {
+    while (!data.empty()) {
+      const ssize_t result =
+          pwrite(descriptor_, data.data(), data.size(), offset);
+      check_result(result, "write");
+      if (result == 0) {
+        throw_call_error(EIO, "zero-length write", absolute_path_,
+                         mount_index_);
+      }
+      client_.counters_.written_byte_count += result;
+      offset += result;
+      data = data.subspan(result);
+    }
+  }
+
+  void sync_file() { check_result(fsync(descriptor_), "fsync"); }
+
+  void close_file() {
+    check_result(close(std::exchange(descriptor_, -1)), "close");
+  }
+
+  void check_content(uint64_t wrong_byte_count, uint64_t offset) const {
+    if (wrong_byte_count == 0) return;
+    throw OperationError(
+        fmt::format("read {} at offset={}: {} wrong, missing or surplus bytes",
+                    absolute_path_, offset, wrong_byte_count),
+        mount_index_, 0, wrong_byte_count);
+  }
+
+ private:
+  void check_result(int64_t result, std::string_view call_name) const {
+    if (result < 0) {
+      throw_call_error(errno, call_name, absolute_path_, mount_index_);
+    }
+  }
+
+  Client& client_;
+  size_t mount_index_;
+  std::string absolute_path_;
+  int descriptor_;
+};
+
+FileDescription describe_file(std::string path, uint64_t size,
+                              uint64_t version) {
+  const ContentId content_id = make_content_id(path, version);
+  return {std::move(path), size, content_id};
+}
+
+// This is rsync's naming convention, which file systems that distribute files
+// by name recognize.
+std::string make_temporary_path(std::string_view path,
+                                std::string_view suffix) {
+  const size_t name_offset = path.rfind('/') + 1;
+  return fmt::format("{}.{}.{}", path.substr(0, name_offset),
+                     path.substr(name_offset), suffix);
+}
+
+Client::Client(const Options& options, size_t mount_index, std::seed_seq& seed)
+    : options_(options), mount_index_(mount_index), random_generator_(seed) {
+  size_t allocation_size = 2 * kBufferSize + kBufferAlignment;
+  allocation_ = std::make_unique_for_overwrite<std::byte[]>(allocation_size);
+  void* start = allocation_.get();
+  std::align(kBufferAlignment, 2 * kBufferSize, start, allocation_size);
+  read_buffer_ = {static_cast<std::byte*>(start), kBufferSize};
+  write_buffer_ = {read_buffer_.data() + kBufferSize, kBufferSize};
+}
+
+TrafficCounters Client::take_counters() { return std::exchange(counters_, {}); }
+
+uint64_t Client::draw_uniform(uint64_t minimum, uint64_t maximum) {
+  return absl::Uniform(absl::IntervalClosed, random_generator_, minimum,
+                       maximum);
+}
+
+size_t Client::draw_reader_index() {
+  std::vector<size_t> reader_indexes;
+  for (size_t index = 0; index < options_.mount_points.size(); ++index) {
+    if (index != mount_index_ &&
+        !options_.excluded_reader_indexes.contains(index)) {
+      reader_indexes.push_back(index);
+    }
+  }
+  if (reader_indexes.empty()) return mount_index_;
+  return reader_indexes[draw_uniform(0, reader_indexes.size() - 1)];
+}
+
+uint64_t Client::draw_write_size(WritePattern pattern) {
+  if (pattern == WritePattern::kLargeWrites) return kBufferSize;
+  return std::llround(std::exp2(absl::Uniform(
+      random_generator_, std::log2(kMinWriteSize), std::log2(kBufferSize))));
+}
+
+std::span<std::byte> Client::generate_data(ContentId content_id,
+                                           uint64_t offset, size_t size) {
+  generate_content(content_id, offset, write_buffer_.first(size));
+  return write_buffer_.first(size);
+}
+
+void Client::write_file(const FileDescription& file, WritePattern pattern) {
+  File output(*this, file.path, mount_index_, O_WRONLY | O_CREAT | O_TRUNC);
+  const bool has_offset_table = pattern == WritePattern::kOpenExr &&
+                                file.size >= kHeaderSize + kOffsetTableSize;
+  uint64_t offset = 0;
+  if (has_offset_table) {
+    offset = kHeaderSize + kOffsetTableSize;
+    const std::span<std::byte> data = generate_data(file.content_id, 0, offset);
+    std::fill(data.begin() + kHeaderSize, data.end(), std::byte{0});
+    output.write_range(0, data);
+  }
+  while (offset < file.size) {
+    const size_t size = std::min(draw_write_size(pattern), file.size - offset);
+    output.write_range(offset, generate_data(file.content_id, offset, size));
+    offset += size;
+  }
+  if (has_offset_table) {
+    output.write_range(kHeaderSize, generate_data(file.content_id, kHeaderSize,
+                                                  kOffsetTableSize));
+  }
+  if (!options_.is_fsync_omitted) output.sync_file();
+  output.close_file();
+}
+
+std::string Client::get_staging_path(std::string_view path) {
+  return make_temporary_path(path, "tmp");
+}
+
+void Client::publish_file(const FileDescription& file, WritePattern pattern) {
+  const std::string staging_path = get_staging_path(file.path);
+  write_file({staging_path, file.size, file.content_id}, pattern);
+  rename_path(staging_path, file.path);
+}
+
+void Client::verify_file(const FileDescription& file, size_t mount_index) {
+  File input(*this, file.path, mount_index, O_RDONLY);
+  // One byte more than a small file holds reveals surplus bytes.
+  const size_t read_size = std::min<uint64_t>(kBufferSize, file.size + 1);
+  uint64_t offset = 0;
+  while (const size_t size =
+             input.verify_range(file.content_id, offset, read_size)) {
+    offset += size;
+  }
+  input.check_content(get_distance(offset, file.size), offset);
+  input.close_file();
+}
+
+void Client::verify_tiles(const FileDescription& file, size_t tile_count) {
+  File input(*this, file.path, mount_index_, O_RDONLY);
+  for (size_t index = 0; index < tile_count; ++index) {
+    const size_t size =
+        std::min(draw_uniform(kMinTileSize, kMaxTileSize), file.size);
+    const uint64_t offset = draw_uniform(0, file.size - size);
+    input.check_content(
+        size - input.verify_range(file.content_id, offset, size), offset);
+  }
+  input.close_file();
+}
+
+uint64_t Client::identify_version(const std::string& path, uint64_t size,
+                                  const std::atomic<uint64_t>& max_version) {
+  File input(*this, path, mount_index_, O_RDONLY);
+  const std::span<const std::byte> data = input.read_range(0, size + 1);
+  input.close_file();
+  input.check_content(get_distance(data.size(), size), 0);
+  uint64_t wrong_byte_count = size;
+  uint64_t version = max_version + 1;
+  while (wrong_byte_count > 0 && version > 0) {
+    wrong_byte_count =
+        std::min(wrong_byte_count,
+                 count_wrong_bytes(make_content_id(path, --version), 0, data));
+  }
+  input.check_content(wrong_byte_count, 0);
+  return version;
+}
+
+void Client::verify_size(const FileDescription& file) {
+  const std::optional<uint64_t> size = get_file_size(file.path);
+  if (size == file.size) return;
+  const std::string absolute_path = resolve_path(file.path);
+  if (!size) throw_call_error(ENOENT, "stat", absolute_path, mount_index_);
+  throw OperationError(fmt::format("stat {}: expected_size={} actual_size={}",
+                                   absolute_path, file.size, *size),
+                       mount_index_, 0, get_distance(*size, file.size));
+}
+
+void Client::verify_absence(const std::string& path) {
+  if (get_file_size(path)) {
+    throw_call_error(EEXIST, "stat", resolve_path(path), mount_index_);
+  }
+}
+
+std::optional<uint64_t> Client::get_file_size(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  struct stat attributes {};
+  const int result = stat(absolute_path.c_str(), &attributes);
+  check_result(result, "stat", absolute_path, ENOENT);
+  if (result < 0) return std::nullopt;
+  return attributes.st_size;
+}
+
+std::vector<std::string> Client::list_directory(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(absolute_path, error), end;
+       !error && entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) {
+    throw_call_error(error.value(), "readdir", absolute_path, mount_index_);
+  }
+  return names;
+}
+
+std::string Client::read_symlink(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  char* const target = reinterpret_cast<char*>(read_buffer_.data());
+  const ssize_t size = readlink(absolute_path.c_str(), target, PATH_MAX);
+  check_result(size, "readlink", absolute_path);
+  return {target, static_cast<size_t>(size)};
+}
+
+void Client::create_directory(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  check_result(mkdir(absolute_path.c_str(), 0755), "mkdir", absolute_path,
+               EEXIST);
+}
+
+void Client::create_link(const std::string& old_path,
+                         const std::string& new_path) {
+  const std::string source = get_absolute_path(old_path, mount_index_);
+  const std::string target = resolve_path(new_path);
+  check_result(link(source.c_str(), target.c_str()), "link", target, EEXIST);
+}
+
+void Client::publish_symlink(const std::string& target,
+                             const std::string& path) {
+  const std::string staging_path = make_temporary_path(path, target);
+  const std::string absolute_path = resolve_path(staging_path);
+  check_result(symlink(target.c_str(), absolute_path.c_str()), "symlink",
+               absolute_path);
+  rename_path(staging_path, path);
+}
+
+void Client::rename_path(const std::string& old_path,
+                         const std::string& new_path) {
+  const std::string source = get_absolute_path(old_path, mount_index_);
+  const std::string target = resolve_path(new_path);
+  check_result(rename(source.c_str(), target.c_str()), "rename", target);
+}
+
+void Client::remove_file(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  check_result(unlink(absolute_path.c_str()), "unlink", absolute_path);
+}
+
+void Client::remove_file_if_present(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  check_result(unlink(absolute_path.c_str()), "unlink", absolute_path, ENOENT);
+}
+
+void Client::remove_tree(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  std::error_code error;
+  std::filesystem::remove_all(absolute_path, error);
+  if (error) {
+    throw_call_error(error.value(), "remove", absolute_path, mount_index_);
+  }
+}
+
+std::string Client::get_absolute_path(const std::string& path,
+                                      size_t mount_index) const {
+  return fmt::format("{}/{}{}{}", options_.mount_points[mount_index],
+                     kRootDirectory, path.empty() ? "" : "/", path);
+}
+
+std::string Client::resolve_path(const std::string& path, size_t mount_index) {
+  ++counters_.metadata_call_count;
+  return get_absolute_path(path, mount_index);
+}
+
+void Client::check_result(int64_t result, std::string_view call_name,
+                          const std::string& absolute_path,
+                          int ignored_error_number) const {
+  if (result < 0 && errno != ignored_error_number) {
+    throw_call_error(errno, call_name, absolute_path, mount_index_);
+  }
+}
+
+}  // namespace arenafs::bench

@@ -1,0 +1,125 @@
+"""Starts and stops the file systems that compare.py measures."""
+
+import os
+import shlex
+import subprocess
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from tempfile import mkdtemp
+
+
+class CommandError(Exception):
+    """A command that the comparison depends on failed."""
+
+
+def run_command(
+    arguments: Sequence[str | Path], environment: Mapping[str, str] | None = None
+) -> None:
+    result = subprocess.run(
+        arguments, env={**os.environ, **(environment or {})}, stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace")
+    if result.returncode != 0:
+        command = shlex.join(map(str, arguments))
+        raise CommandError(f"{command}: exit code {result.returncode}: {result.stdout[-2000:]}")
+
+
+@dataclass(frozen=True)
+class Layout:
+    """The directories and dimensions of one cluster."""
+
+    state_directory: Path
+    data_directory: Path
+    mount_count: int
+    volume_size: str
+
+    def get_mount_points(self) -> list[Path]:
+        return [self.state_directory / "mnt" / str(index) for index in range(self.mount_count)]
+
+
+@dataclass(frozen=True)
+class System(ABC):
+    name: str
+    executable: Path
+    environment: Mapping[str, str]
+
+    @abstractmethod
+    def start_cluster(self, layout: Layout) -> None:
+        """Creates a new file system and returns when every mount works."""
+
+    @abstractmethod
+    def stop_cluster(self, layout: Layout) -> None:
+        """Unmounts, and stops every process."""
+
+    @abstractmethod
+    def get_process_ids(self, layout: Layout) -> list[int]:
+        """Returns the ids of the server and client processes."""
+
+    def run_executable(self, *arguments: str | Path) -> None:
+        run_command([self.executable, *arguments], self.environment)
+
+
+class Arenafs(System):
+    def start_cluster(self, layout: Layout) -> None:
+        self.run_executable(
+            "cluster", "up", layout.state_directory, "--mounts", str(layout.mount_count),
+            "--size", layout.volume_size, "--data-dir", layout.data_directory)
+
+    def stop_cluster(self, layout: Layout) -> None:
+        if (layout.state_directory / "arenafs.toml").exists():
+            self.run_executable("cluster", "down", layout.state_directory)
+
+    def get_process_ids(self, layout: Layout) -> list[int]:
+        paths = layout.state_directory.glob("run/*.pid")
+        return [int(path.read_text().split()[0]) for path in paths]
+
+
+class Peer(System):
+    """Another file system, behind the launcher interface of docs/benchmark.md."""
+
+    def start_cluster(self, layout: Layout) -> None:
+        self.run_executable(
+            "up", layout.state_directory, layout.data_directory, str(layout.mount_count))
+
+    def stop_cluster(self, layout: Layout) -> None:
+        self.run_executable("down", layout.state_directory)
+
+    def get_process_ids(self, layout: Layout) -> list[int]:
+        lines = (layout.state_directory / "pids").read_text().splitlines()
+        return [int(line.split()[1]) for line in lines]
+
+
+@contextmanager
+def create_temporary_directory(parent: Path) -> Iterator[Path]:
+    """Yields a new directory, and removes it without descending into a leftover mount."""
+    directory = Path(mkdtemp(prefix="arenafs-compare.", dir=parent)).resolve()
+    try:
+        yield directory
+    finally:
+        run_command(["rm", "-rf", "--one-file-system", directory])
+
+
+@contextmanager
+def create_array(parent: Path, tmpfs_size: str | None) -> Iterator[Path]:
+    """Yields an empty directory in `parent`, which is a new tmpfs if `tmpfs_size` is set."""
+    with create_temporary_directory(parent) as directory:
+        if tmpfs_size is None:
+            yield directory
+            return
+        run_command(
+            ["mount", "-t", "tmpfs", "-o", f"huge=always,size={tmpfs_size}", "array", directory])
+        try:
+            yield directory
+        finally:
+            run_command(["umount", "--lazy", directory])
+
+
+@contextmanager
+def run_cluster(system: System, layout: Layout) -> Iterator[None]:
+    try:
+        system.start_cluster(layout)
+        yield
+    finally:
+        system.stop_cluster(layout)
