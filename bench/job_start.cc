@@ -88,7 +88,15 @@ class Package {
 
 void start_job(Client& client, const SoftwareInputs& software,
                const std::deque<Package>& packages) {
-  for (const Package& package : packages) package.load_latest_version(client);
+  for (const Package& package : packages) {
+    try {
+      package.load_latest_version(client);
+    } catch (const OperationError& error) {
+      // The mount resolved a name to the file that a publication has replaced.
+      if (error.error_number != ESTALE) throw;
+      client.record_stale_result();
+    }
+  }
   for (size_t index = 0; index < kModuleSearchCount; ++index) {
     const FileDescription file =
         software.search_module(client, SoftwareInputs::kOverrideCount);
