@@ -17,13 +17,13 @@ ln -s "$3" "$2/mnt/1"
 """
 
 
-def test_systems_alternate_and_a_failure_keeps_the_other_results(bench_binary, tmp_path):
+def test_systems_alternate_and_a_failure_keeps_the_other_results(tmp_path):
     launcher = tmp_path / "launcher"
     launcher.write_text(LAUNCHER)
     launcher.chmod(0o755)
     names = ["first", "broken", "last"]
     result = subprocess.run(
-        [sys.executable, Path(__file__).with_name("compare.py"), "--bench", bench_binary,
+        [sys.executable, Path(__file__).with_name("compare.py"),
          *(f"--peer={name} LABEL={name} {launcher}" for name in names),
          "--workload", "hot-directory --rate 50", "--duration", "0.2", "--repeats", "2",
          "--mounts", "2", "--state-dir", tmp_path, "--disk-dir", tmp_path,

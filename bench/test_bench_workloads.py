@@ -8,13 +8,14 @@ import time
 
 import pytest
 
+from compare import DEFAULT_BENCH_PATH
+
 FARM = ["--input-size", "2MiB", "--modules", "8", "--min-frame-size", "20KB",
         "--max-frame-size", "200KB"]
 
 
 class Bench:
-    def __init__(self, binary, directory):
-        self.binary = binary
+    def __init__(self, directory):
         self.root = directory / "volume" / "arenafs-bench"
         self.manifest = directory / "manifest.jsonl"
         self.mounts = [directory / "mount0", directory / "mount1"]
@@ -25,7 +26,7 @@ class Bench:
 
     def start_command(self, command, *arguments):
         self.processes.append(subprocess.Popen(
-            [self.binary, command, *self.mounts, "--threads", "2", "--json", *arguments],
+            [DEFAULT_BENCH_PATH, command, *self.mounts, "--threads", "2", "--json", *arguments],
             stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True))
         return self.processes[-1]
 
@@ -62,8 +63,8 @@ def flip_bit(path, offset):
 
 
 @pytest.fixture
-def bench(bench_binary, tmp_path):
-    instance = Bench(bench_binary, tmp_path)
+def bench(tmp_path):
+    instance = Bench(tmp_path)
     yield instance
     for process in instance.processes:
         process.kill()
