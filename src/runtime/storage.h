@@ -38,6 +38,9 @@ struct OpenOptions {
   // Bypasses the page cache: offsets, lengths and buffers must be aligned to
   // kBlockSize.
   bool direct = false;
+  // Each write is durable when it completes (O_DSYNC). It does not wait for the
+  // file's other unsynced writes.
+  bool synchronous = false;
 };
 
 // The local file system. A missing path is kNotFound. Creations, renames and

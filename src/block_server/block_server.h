@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+#include "net/credentials.h"
+#include "runtime/runtime.h"
+
+namespace arenafs {
+
+// Returns the error for which format_lun() would refuse `lun`, and changes
+// nothing. The references must outlive the task.
+//
+// Errors:
+//   kAlreadyExists:   the LUN holds a label or other data, and `force` is
+//   false. kBusy:            another process has locked it. `force` has no
+//   effect. kNotFound:        it does not exist and `lun.size` is zero.
+//   kInvalidArgument: its size does not suit `config.arena_size`.
+Task<Result<void>> check_lun_formattable(Runtime& runtime, const Config& config,
+                                         const LunConfig& lun, bool force);
+
+// Repeats that check, creates a sparse file if `lun.path` does not exist, and
+// durably writes a new label. The time does not depend on the LUN's size.
+Task<Result<void>> format_lun(Runtime& runtime, const Config& config,
+                              const LunConfig& lun, bool force);
+
+// Serves the LUNs of one entry of `config.block_servers` as
+// protocol/block.proto describes. Must outlive the tasks of `runtime`.
+class BlockServer {
+ public:
+  BlockServer(Runtime& runtime, const Config& config, std::string name,
+              const Key& cluster_key);
+  ~BlockServer();
+
+  // Locks each LUN, checks its label and listens. Does not wait for the
+  // metadata store: each LUN opens when it has obtained the current grants.
+  // Call it once.
+  Task<Result<void>> start();
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace arenafs
