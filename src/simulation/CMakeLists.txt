@@ -1,0 +1,1 @@
+arenafs_add_library(simulation arenafs_runtime)
