@@ -1,0 +1,65 @@
+// The interfaces that the user of a Replica implements.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "raft/log_position.h"
+
+namespace arenafs::raft {
+
+// Bounds a command and a snapshot chunk.
+inline constexpr uint64_t kMaxRecordSize = 4 * kMiB;
+
+// Yields the state as it was at its creation, while commands continue.
+class SnapshotSource {
+ public:
+  virtual ~SnapshotSource() = default;
+
+  // Returns the next chunk, or nothing after the last.
+  virtual std::optional<std::string> read_chunk() = 0;
+};
+
+// Builds a fresh state beside the current one. Destroying it before
+// install_state() succeeds leaves the current state unchanged.
+class SnapshotSink {
+ public:
+  virtual ~SnapshotSink() = default;
+
+  // Receives the chunks of one SnapshotSource in order.
+  virtual Result<void> add_chunk(std::string_view chunk) = 0;
+  // Replaces the current state. Never called while the replica leads.
+  virtual Result<void> install_state() = 0;
+};
+
+// The replicated state. The replica calls it only from its own tasks and from
+// Replica::start(), never from inside another Replica method, and it may call
+// any Replica method in turn.
+class Application {
+ public:
+  virtual ~Application() = default;
+
+  // Applies a committed command, in log order. Indexes have gaps, because the
+  // first entry of each term holds no command. The first index is above 1.
+  virtual void apply_command(LogPosition position,
+                             std::string_view command) = 0;
+
+  // Opens a snapshot of the state after the commands applied so far.
+  virtual std::unique_ptr<SnapshotSource> begin_snapshot() = 0;
+  // Starts to restore the snapshot that was opened at `applied_index`.
+  virtual std::unique_ptr<SnapshotSink> begin_restore(
+      uint64_t applied_index) = 0;
+
+  // Every entry of earlier terms is applied. Until on_leadership_lost(), the
+  // applied commands are exactly those that propose() accepted, in order.
+  virtual void on_leadership_gained(uint64_t term) = 0;
+  // The outcome of each proposal that is not yet applied is unknown.
+  virtual void on_leadership_lost() = 0;
+};
+
+}  // namespace arenafs::raft

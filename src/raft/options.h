@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace arenafs::raft {
+
+struct GroupMember {
+  std::string name;
+  std::string address;
+};
+
+// No safety property depends on these.
+struct Timing {
+  Duration heartbeat_interval = 50ms;
+  // A follower campaigns after this much silence, plus up to half as much.
+  Duration election_timeout = 500ms;
+  // How long an entry that a majority holds waits for the other replicas before
+  // the leader raises the watermark.
+  Duration watermark_grace = 3ms;
+  // A disk or a commit that makes no progress for this long is stalled.
+  Duration stall_timeout = 1s;
+};
+
+struct ReplicaOptions {
+  std::string volume_id;
+  // Selects this replica in `members`.
+  std::string name;
+  std::string directory;
+  // The same names on every replica, in any order.
+  std::vector<GroupMember> members;
+
+  Timing timing;
+  // A snapshot starts when the log since the last one exceeds both this size
+  // and the size of that snapshot.
+  uint64_t min_snapshot_log_size = 64 * kMiB;
+  uint64_t segment_size = 16 * kMiB;
+  // Bounds the applied entries that stay in memory. Older ones are read back
+  // from the disk.
+  uint64_t log_cache_size = 64 * kMiB;
+  // Bounds the entries that are not yet both applied and durable.
+  uint64_t max_backlog_size = 256 * kMiB;
+};
+
+}  // namespace arenafs::raft
