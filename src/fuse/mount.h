@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "config/config.h"
+#include "net/credentials.h"
+
+namespace arenafs {
+
+struct MountOptions {
+  std::string mount_point;
+  // The longest wait for a membership lease before mounting.
+  Duration join_timeout = 30s;
+};
+
+// Joins the cluster as `credentials.principal`, then mounts the file system and
+// serves it until SIGTERM, SIGINT or an unmount. Commits pending writes, leaves
+// the cluster and unmounts before it returns. Creates its own SystemRuntime.
+Result<void> run_mount(const Config& config, const Credentials& credentials,
+                       const MountOptions& options);
+
+}  // namespace arenafs
