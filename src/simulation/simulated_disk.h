@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,7 +55,7 @@ class SimulatedDisk {
   // No call takes effect or completes between these two.
   void stall() { is_stalled_ = true; }
   void resume();
-  uint64_t get_pending_call_count() const { return pending_call_count_; }
+  uint64_t get_pending_call_count() const { return pending_calls_.size(); }
 
   // Returns null if `path` is not a file.
   SimulatedFile* find_file(const std::string& path);
@@ -79,6 +80,7 @@ class SimulatedDisk {
   class ProcessStorage;
   class OpenFile;
   struct Call;
+  static constexpr int kSyncLatencyFactor = 4;
   using Operation = std::function<Result<void>()>;
 
   // An atomic change to the names: a creation, a removal or a rename.
@@ -91,13 +93,23 @@ class SimulatedDisk {
   };
 
   // Runs `operation` after the disk's latency, even if `process` has crashed or
-  // is paused by then.
-  Task<Result<void>> run_call(SimulatedProcess& process, int latency_factor,
-                              Operation operation);
+  // is paused by then. An empty `operation` only waits.
+  Task<Result<void>> run_call(SimulatedProcess& process, Operation operation,
+                              int latency_factor = 1);
   void complete_call(const std::shared_ptr<Call>& call);
+  void schedule_call(const std::shared_ptr<Call>& call, Duration delay);
+  void cancel_calls();
+  bool has_call_of_crashed_process() const;
   void change_name(NameChange change);
-  void sync_names(const std::string& directory);
-  bool is_directory(const std::string& path) const;
+  Result<void> create_file(const std::string& path);
+  Result<void> create_directory(const std::string& path);
+  // An empty `target_path` removes the file.
+  Result<void> rename_file(const std::string& source_path,
+                           const std::string& target_path);
+  Result<void> sync_directory(const std::string& path);
+  Result<void> check_directory(const std::string& path) const;
+  static std::string normalize_path(const std::string& path);
+  static std::string get_parent_path(const std::string& path);
 
   DiskOptions options_;
   Random random_;
@@ -106,14 +118,10 @@ class SimulatedDisk {
   Image current_names_;
   Image durable_names_;
   std::vector<NameChange> unsynced_name_changes_;
-  // A lock is held while its token has an owner: the open file, or a call in
-  // progress on it.
-  std::map<const SimulatedFile*, std::weak_ptr<void>> lock_tokens_;
+  std::set<const SimulatedFile*> locked_files_;
   bool is_stalled_ = false;
   std::vector<std::shared_ptr<Call>> stalled_calls_;
-  uint64_t pending_call_count_ = 0;
-  // A call that was issued in an earlier epoch is cancelled.
-  uint64_t power_epoch_ = 0;
+  std::vector<std::shared_ptr<Call>> pending_calls_;
 };
 
 }  // namespace arenafs

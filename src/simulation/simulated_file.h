@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/buffer.h"
+#include "base/range_set.h"
 #include "base/units.h"
 #include "simulation/random.h"
 
@@ -36,6 +37,8 @@ class SimulatedFile {
   }
   // Makes the first `change_count` changes durable.
   void sync(uint64_t change_count);
+  // Makes one change durable, as O_DSYNC does.
+  void sync_change(uint64_t change_index);
   // Makes the unsynced changes volatile for good, as a failed writeback does:
   // they stay readable, but no later sync makes them durable.
   void fail_sync();
@@ -52,6 +55,7 @@ class SimulatedFile {
     uint64_t offset;
     uint64_t length;
     Buffer data;
+    bool is_synced = false;
   };
 
   struct Image {
@@ -70,7 +74,8 @@ class SimulatedFile {
   Image durable_;
   uint64_t synced_change_count_ = 0;
   std::deque<Change> unsynced_changes_;
-  std::deque<Change> failed_changes_;
+  // The bytes whose writeback failed and that have not been synced since.
+  RangeSet failed_ranges_;
 };
 
 }  // namespace arenafs

@@ -58,7 +58,11 @@ class SimulatedProcess final : public Runtime {
 
   // Schedules the process if it has a ready task or a new earliest timer. The
   // simulation calls it whenever either can have changed.
-  void update_schedule();
+  void update_schedule() {
+    if (is_paused_) return;
+    if (has_ready_task() && !is_run_scheduled_) schedule_run(0s);
+    if (get_next_deadline() < scheduled_deadline_) schedule_timer();
+  }
 
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;
@@ -70,6 +74,9 @@ class SimulatedProcess final : public Runtime {
 
  private:
   Duration to_true_time(TimePoint time) const;
+  Duration draw_scheduling_delay();
+  void schedule_run(Duration extra_delay);
+  void schedule_timer();
   void run_ready_tasks();
 
   std::string machine_name_;
@@ -81,12 +88,9 @@ class SimulatedProcess final : public Runtime {
   double clock_drift_;
   bool is_alive_ = true;
   bool is_paused_ = false;
-  bool is_running_ = false;
-  // The true time of the one valid pending call of run_ready_tasks().
-  Duration wake_time_ = Duration::max();
-  // The timer for which `wake_time_` was last checked.
+  bool is_run_scheduled_ = false;
+  // The earliest deadline for which an event is pending.
   TimePoint scheduled_deadline_ = kNoDeadline;
-  Duration random_pause_end_{0};
   std::unique_ptr<Network> network_;
   std::unique_ptr<Storage> storage_;
   std::vector<std::shared_ptr<void>> objects_;

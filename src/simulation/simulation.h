@@ -110,6 +110,7 @@ class Simulation {
   SimulatedNetwork network_;
   std::map<std::string, SimulatedDisk> disks_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
+  std::vector<SimulatedProcess*> live_processes_;
 };
 
 // Returns ARENAFS_SEED alone if it is set. Otherwise returns ARENAFS_SEED_COUNT
