@@ -1,0 +1,1 @@
+arenafs_add_library(config arenafs_base absl::time tomlplusplus::tomlplusplus)

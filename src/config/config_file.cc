@@ -1,0 +1,230 @@
+#include "config/config_file.h"
+
+#include <absl/time/time.h>
+
+#include <set>
+#include <sstream>
+
+#include "config/local_file.h"
+#include "config/table_reader.h"
+#include "config/values.h"
+
+namespace arenafs {
+namespace {
+
+constexpr uint64_t kMaxConfigFileSize = 4 * kMiB;
+constexpr uint64_t kMaxVolumeIdLength = 128;
+constexpr uint64_t kMinMemoryLimit = 32 * kMiB;
+
+// Reads the server tables, and rejects values that two of them share.
+class ServerReader {
+ public:
+  explicit ServerReader(Config& config) : config_(config) {}
+
+  void read_metadata_server(TableReader& reader) {
+    MetadataServerConfig& server = config_.metadata_servers.emplace_back();
+    reader.require_keys({"name", "address", "directory"});
+    const std::string host = read_identity(reader, server.name, server.address);
+    read_storage_path(reader, "directory", host, server.directory);
+  }
+
+  void read_block_server(TableReader& reader) {
+    BlockServerConfig& server = config_.block_servers.emplace_back();
+    reader.require_keys({"name", "address", "luns"});
+    const std::string host = read_identity(reader, server.name, server.address);
+    for (TableReader& lun_reader :
+         reader.read_tables("luns", {"id", "path", "size", "direct_io"})) {
+      server.luns.push_back(read_lun(lun_reader, host));
+    }
+  }
+
+ private:
+  // Returns the host of the server.
+  std::string read_identity(TableReader& reader, std::string& name,
+                            std::string& address) {
+    reader.read_string("name", name);
+    reader.check_result("name", validate_name(name));
+    require_unique(reader, "name", "name " + name);
+
+    reader.read_string("address", address);
+    const Result<Endpoint> endpoint = parse_address(address);
+    if (!reader.check_result("address", endpoint)) return {};
+    const Endpoint& value = endpoint.get_value();
+    require_unique(reader, "address",
+                   fmt::format("address {}:{}", value.host, value.port));
+    return value.host;
+  }
+
+  // Servers on different hosts may use the same path.
+  void read_storage_path(TableReader& reader, const std::string& key,
+                         const std::string& host, std::string& path) {
+    reader.read_path(key, path);
+    require_unique(reader, key, fmt::format("path {} on host {}", path, host));
+  }
+
+  LunConfig read_lun(TableReader& reader, const std::string& host) {
+    LunConfig lun;
+    reader.require_keys({"id", "path"});
+    uint64_t id = 0;
+    reader.read_integer("id", kMaxLunCount - 1, id);
+    lun.id = static_cast<LunId>(id);
+    require_unique(reader, "id", fmt::format("LUN id {}", id));
+    read_storage_path(reader, "path", host, lun.path);
+    reader.read_boolean("direct_io", lun.direct_io);
+
+    reader.read_size("size", lun.size);
+    constexpr uint64_t kMaxLunSize = uint64_t{1} << kLunOffsetBits;
+    if (lun.size != 0 &&
+        (lun.size <= config_.arena_size || lun.size > kMaxLunSize)) {
+      reader.report_error(
+          "size",
+          fmt::format("{} must exceed arena_size={} and be at most {}",
+                      format_size(lun.size), format_size(config_.arena_size),
+                      format_size(kMaxLunSize)));
+    }
+    lun.size = round_down(lun.size, kBlockSize);
+    return lun;
+  }
+
+  void require_unique(TableReader& reader, const std::string& key,
+                      const std::string& description) {
+    if (!descriptions_.insert(description).second) {
+      reader.report_error(key, "duplicate " + description);
+    }
+  }
+
+  Config& config_;
+  std::set<std::string> descriptions_;
+};
+
+void read_servers(TableReader& root, Config& config) {
+  ServerReader server_reader(config);
+  for (TableReader& reader :
+       root.read_tables("metadata_servers", {"name", "address", "directory"})) {
+    server_reader.read_metadata_server(reader);
+  }
+  root.check_result("metadata_servers",
+                    validate_replica_count(config.metadata_servers.size()));
+  for (TableReader& reader :
+       root.read_tables("block_servers", {"name", "address", "luns"})) {
+    server_reader.read_block_server(reader);
+  }
+}
+
+std::string format_duration(Duration duration) {
+  return absl::FormatDuration(absl::FromChrono(duration));
+}
+
+void read_timers(TableReader& root, TimerConfig& timers) {
+  TableReader reader = root.read_table(
+      "timers", {"membership_renewal", "membership_lease", "cache_lease",
+                 "brake_hold", "operation_timeout", "commit_interval"});
+  reader.read_duration("membership_renewal", timers.membership_renewal);
+  reader.read_duration("membership_lease", timers.membership_lease);
+  reader.read_duration("cache_lease", timers.cache_lease);
+  reader.read_duration("brake_hold", timers.brake_hold);
+  reader.read_duration("operation_timeout", timers.operation_timeout);
+  reader.read_duration("commit_interval", timers.commit_interval);
+
+  if (timers.membership_lease < 2 * timers.membership_renewal) {
+    reader.report_error(
+        "membership_lease",
+        fmt::format("{} must be at least twice membership_renewal={}",
+                    format_duration(timers.membership_lease),
+                    format_duration(timers.membership_renewal)));
+  }
+  if (timers.cache_lease > timers.membership_lease) {
+    reader.report_error("cache_lease",
+                        fmt::format("{} must not exceed membership_lease={}",
+                                    format_duration(timers.cache_lease),
+                                    format_duration(timers.membership_lease)));
+  }
+}
+
+void read_mount_options(TableReader& root, MountConfig& mount) {
+  TableReader reader = root.read_table("mount", {"memory_limit"});
+  reader.read_size("memory_limit", mount.memory_limit);
+  if (mount.memory_limit < kMinMemoryLimit) {
+    reader.report_error("memory_limit",
+                        fmt::format("{} is below the minimum of {}",
+                                    format_size(mount.memory_limit),
+                                    format_size(kMinMemoryLimit)));
+  }
+}
+
+std::string quote_string(const std::string& text) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(toml::value(text),
+                                 toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+}  // namespace
+
+Result<Config> parse_config(std::string_view text,
+                            const std::filesystem::path& path) {
+  toml::table table;
+  try {
+    table = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", path.string(),
+                      error.source().begin.line, error.description());
+  }
+
+  TableReader::Source source{.path = path};
+  TableReader root(source, table, "",
+                   {"volume_id", "key_directory", "arena_size",
+                    "metadata_servers", "block_servers", "timers", "mount"});
+  root.require_keys({"volume_id", "metadata_servers", "block_servers"});
+
+  Config config;
+  root.read_string("volume_id", config.volume_id);
+  if (config.volume_id.size() > kMaxVolumeIdLength) {
+    root.report_error("volume_id",
+                      fmt::format("longer than {} bytes", kMaxVolumeIdLength));
+  }
+  config.key_directory = path.parent_path();
+  root.read_path("key_directory", config.key_directory);
+  root.read_size("arena_size", config.arena_size);
+  root.check_result("arena_size", validate_arena_size(config.arena_size));
+  read_servers(root, config);
+  read_timers(root, config.timers);
+  read_mount_options(root, config.mount);
+
+  if (source.error.has_value()) return *source.error;
+  return config;
+}
+
+Result<Config> load_config(const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const std::string text,
+                   read_local_file(path, kMaxConfigFileSize));
+  return parse_config(text, std::filesystem::absolute(path));
+}
+
+std::string format_config(const Config& config) {
+  std::string text = fmt::format(
+      "volume_id = {}\nkey_directory = {}\narena_size = \"{}\"\n",
+      quote_string(config.volume_id), quote_string(config.key_directory),
+      format_size(config.arena_size));
+  for (const MetadataServerConfig& server : config.metadata_servers) {
+    text += fmt::format(
+        "\n[[metadata_servers]]\nname = {}\naddress = {}\ndirectory = {}\n",
+        quote_string(server.name), quote_string(server.address),
+        quote_string(server.directory));
+  }
+  for (const BlockServerConfig& server : config.block_servers) {
+    text +=
+        fmt::format("\n[[block_servers]]\nname = {}\naddress = {}\n",
+                    quote_string(server.name), quote_string(server.address));
+    text += "luns = [\n";
+    for (const LunConfig& lun : server.luns) {
+      text += fmt::format("  {{ id = {}, path = {}, size = \"{}\"{} }},\n",
+                          lun.id, quote_string(lun.path), format_size(lun.size),
+                          lun.direct_io ? ", direct_io = true" : "");
+    }
+    text += "]\n";
+  }
+  return text;
+}
+
+}  // namespace arenafs
