@@ -16,6 +16,7 @@ namespace arenafs {
 
 // One open file description. Owned by the client until close_file().
 struct FileHandle;
+struct ClientComponents;
 
 struct OpenMode {
   bool is_writable = false;
@@ -95,6 +96,9 @@ class Client {
   // the handle accepts no more writes, and its flush and close fail.
   Task<Result<uint64_t>> write(FileHandle* handle,
                                std::optional<uint64_t> offset, ByteSpan data);
+  // Fails while a handle that has lost its writes is still open on the same
+  // inode: dirty pages of its mappings must not be written through `handle`.
+  static Result<void> check_page_writeback(const FileHandle* handle);
   // Makes this client's writes to the file durable and visible to every member.
   // `is_closing` also releases the write lease.
   Task<Result<void>> flush_file(FileHandle* handle, bool is_closing);
@@ -122,9 +126,7 @@ class Client {
                               std::function<bool()> is_interrupted);
 
  private:
-  struct Components;
-
-  std::unique_ptr<Components> components_;
+  std::unique_ptr<ClientComponents> components_;
 };
 
 }  // namespace arenafs

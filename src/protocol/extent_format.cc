@@ -13,12 +13,21 @@ static_assert(std::endian::native == std::endian::little);
 
 ChecksumTable compute_block_checksums(ByteSpan data) {
   ChecksumTable table;
-  table.reserve(divide_rounding_up(data.size(), kChecksumBlockSize));
-  for (size_t offset = 0; offset < data.size(); offset += kChecksumBlockSize) {
-    table.push_back(compute_checksum(data.subspan(
-        offset, std::min(kChecksumBlockSize, data.size() - offset))));
-  }
+  extend_block_checksums(table, 0, data);
   return table;
+}
+
+void extend_block_checksums(ChecksumTable& checksums, uint64_t prefix_length,
+                            ByteSpan data) {
+  uint64_t block_offset = prefix_length % kChecksumBlockSize;
+  while (!data.empty()) {
+    if (block_offset == 0) checksums.push_back(0);
+    const size_t length =
+        std::min(kChecksumBlockSize - block_offset, data.size());
+    checksums.back() = compute_checksum(data.first(length), checksums.back());
+    data = data.subspan(length);
+    block_offset = 0;
+  }
 }
 
 uint64_t compute_root_checksum(const proto::Extent& extent,

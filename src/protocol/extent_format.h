@@ -34,11 +34,16 @@ constexpr uint64_t get_footprint(uint64_t data_length) {
 
 // Returns the longest data that fits in `footprint`, a multiple of kBlockSize.
 constexpr uint64_t get_data_capacity(uint64_t footprint) {
-  return footprint - get_table_size(footprint);
+  constexpr uint64_t kStride = kChecksumBlockSize + sizeof(uint64_t);
+  return footprint - divide_rounding_up(footprint, kStride) * sizeof(uint64_t);
 }
 
 // Returns the checksum of each kChecksumBlockSize of `data`.
 ChecksumTable compute_block_checksums(ByteSpan data);
+
+// Updates `checksums`, which cover `prefix_length` bytes, to cover `data` too.
+void extend_block_checksums(ChecksumTable& checksums, uint64_t prefix_length,
+                            ByteSpan data);
 
 // Ignores `extent.root_checksum`.
 uint64_t compute_root_checksum(const proto::Extent& extent,

@@ -1,0 +1,1 @@
+arenafs_add_library(client arenafs_net arenafs_protocol arenafs_runtime)

@@ -1,0 +1,178 @@
+#include "client/array_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "protocol/limits.h"
+
+namespace arenafs {
+namespace {
+
+constexpr uint64_t kBulkTransferSize = 256 * kKiB;
+constexpr Duration kProbeInterval = 100ms;
+// A probe only reads, so it cannot tell when a failing disk takes writes again.
+constexpr Duration kDiskErrorDelay = 5s;
+
+}  // namespace
+
+ArrayClient::ArrayClient(Runtime& runtime, const Config& config,
+                         Credentials credentials, Membership& membership,
+                         MetadataClient& metadata)
+    : runtime_(runtime),
+      credentials_(std::move(credentials)),
+      membership_(membership),
+      metadata_(metadata) {
+  for (const BlockServerConfig& server : config.block_servers) {
+    configured_addresses_[server.name] = server.address;
+  }
+}
+
+Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
+                                              proto::ReadBlocks request) {
+  const LunId lun_id = get_lun_id(request.ranges(0).address());
+  uint64_t expected_size = 0;
+  for (const proto::Range& range : request.ranges()) {
+    expected_size += range.length();
+  }
+  request.set_generation(to_integer(operation.generation));
+  proto::BlockRequest envelope;
+  *envelope.mutable_read() = std::move(request);
+  while (true) {
+    Result<Reply<proto::BlockResponse>> reply = co_await call(
+        operation, lun_id, envelope, membership_.get_wait_deadline(operation));
+    if (!reply.has_error()) {
+      if (reply.get_value().payload.size() != expected_size) {
+        co_return make_error(ErrorCode::kIoError,
+                             "lun_id={} returned {} bytes, expected {}", lun_id,
+                             reply.get_value().payload.size(), expected_size);
+      }
+      co_return std::move(reply.get_value().payload);
+    }
+    if (!is_transport_error(reply.get_error())) co_return reply.get_error();
+    COUNT_EVENT("client.read_retried");
+    CO_RETURN_IF_ERROR(co_await membership_.wait_before_retry(operation));
+  }
+}
+
+Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
+                                                 proto::WriteBlocks request,
+                                                 BufferList payload,
+                                                 Duration timeout) {
+  CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
+  const LunId lun_id = get_lun_id(request.address());
+  request.set_generation(to_integer(operation.generation));
+  proto::BlockRequest envelope;
+  *envelope.mutable_write() = std::move(request);
+  const Result<Reply<proto::BlockResponse>> reply =
+      co_await call(operation, lun_id, envelope, runtime_.get_time() + timeout,
+                    std::move(payload));
+  if (!reply.has_error()) co_return reply.get_value().message.incarnation();
+  suspend_lun(lun_id, reply.get_error());
+  co_return reply.get_error();
+}
+
+Task<Result<void>> ArrayClient::flush_lun(Operation operation, LunId lun_id,
+                                          uint64_t incarnation,
+                                          Duration timeout) {
+  proto::BlockRequest request;
+  request.mutable_flush()->set_generation(to_integer(operation.generation));
+  request.mutable_flush()->set_lun_id(to_integer(lun_id));
+  request.mutable_flush()->set_incarnation(incarnation);
+  const Result<Reply<proto::BlockResponse>> reply =
+      co_await call(operation, lun_id, request, runtime_.get_time() + timeout);
+  if (!reply.has_error()) co_return {};
+  suspend_lun(lun_id, reply.get_error());
+  co_return reply.get_error();
+}
+
+Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
+    Operation operation, LunId lun_id, const proto::BlockRequest& request,
+    TimePoint deadline, BufferList payload) {
+  CO_RETURN_IF_ERROR(membership_.check_operation(operation));
+  if (!luns_.contains(lun_id))
+    CO_RETURN_IF_ERROR(co_await load_luns(operation));
+  const auto lun = luns_.find(lun_id);
+  if (lun == luns_.end()) {
+    co_return make_error(ErrorCode::kIoError, "unknown lun_id={}", lun_id);
+  }
+  const uint64_t transfer_size = request.read().ranges().empty()
+                                     ? get_total_size(payload)
+                                     : request.read().ranges(0).length();
+  Result<Reply<proto::BlockResponse>> reply =
+      co_await select_channel(lun->second, transfer_size)
+          .call<proto::BlockResponse>(ServiceId::kBlock, request, deadline,
+                                      std::move(payload));
+  if (reply.has_error()) {
+    membership_.observe_error(operation.generation, reply.get_error());
+  }
+  co_return std::move(reply);
+}
+
+Task<Result<void>> ArrayClient::load_luns(Operation operation) {
+  proto::Query query;
+  query.mutable_list_luns();
+  CO_ASSIGN_OR_RETURN(const proto::QueryResult result,
+                      co_await metadata_.run_query(operation, query));
+  for (const proto::Lun& lun : result.luns()) luns_[LunId{lun.lun_id()}] = lun;
+  co_return {};
+}
+
+Channel& ArrayClient::select_channel(const proto::Lun& lun,
+                                     uint64_t transfer_size) {
+  const auto configured = configured_addresses_.find(lun.server_name());
+  const std::string& address = configured == configured_addresses_.end()
+                                   ? lun.server_address()
+                                   : configured->second;
+  Connections& connections = connections_[address];
+  const size_t index =
+      transfer_size < kBulkTransferSize
+          ? 0
+          : 1 + connections.bulk_count++ % (connections.channels.size() - 1);
+  std::unique_ptr<Channel>& channel = connections.channels[index];
+  if (!channel) {
+    channel = std::make_unique<Channel>(runtime_, credentials_, address);
+  }
+  return *channel;
+}
+
+void ArrayClient::suspend_lun(LunId lun_id, const Error& error) {
+  const bool is_disk_error =
+      error.code == ErrorCode::kIoError || error.code == ErrorCode::kNoSpace;
+  const bool is_server_error =
+      is_transport_error(error) || error.code == ErrorCode::kUnauthenticated;
+  if (!luns_.contains(lun_id) || (!is_disk_error && !is_server_error)) return;
+  for (const auto& [other_id, other] : luns_) {
+    const bool is_affected =
+        other_id == lun_id ||
+        (is_server_error &&
+         other.server_name() == luns_.at(lun_id).server_name());
+    if (is_affected && suspended_luns_.insert(other_id).second) {
+      COUNT_EVENT("client.lun_suspended");
+      spdlog::warn("lun_id={} takes no writes: {}", other_id, error.message);
+      runtime_.spawn(
+          probe_lun(other_id, is_disk_error ? kDiskErrorDelay : Duration{}));
+    }
+  }
+}
+
+Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
+  co_await runtime_.sleep_for(delay);
+  proto::BlockRequest request;
+  proto::Range& range = *request.mutable_read()->add_ranges();
+  range.set_address(
+      make_address(lun_id, luns_.at(lun_id).first_arena_offset()));
+  range.set_length(kBlockSize);
+  while (true) {
+    co_await runtime_.sleep_for(kProbeInterval);
+    const Operation operation = membership_.begin_background_operation();
+    request.mutable_read()->set_generation(to_integer(operation.generation));
+    const Result<Reply<proto::BlockResponse>> reply = co_await call(
+        operation, lun_id, request, runtime_.get_time() + 2 * kMaxServerWait);
+    // A damaged first block must not exclude the whole LUN for ever.
+    if (!reply.has_error() || reply.has_error(ErrorCode::kIoError)) break;
+  }
+  spdlog::info("lun_id={} takes writes again", lun_id);
+  suspended_luns_.erase(lun_id);
+}
+
+}  // namespace arenafs

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "client/metadata_client.h"
+#include "net/channel.h"
+#include "protocol/block.pb.h"
+
+namespace arenafs {
+
+// This member's connections to the block servers, and their reachability.
+class ArrayClient {
+ public:
+  ArrayClient(Runtime& runtime, const Config& config, Credentials credentials,
+              Membership& membership, MetadataClient& metadata);
+
+  // Returns the unverified contents of `request.ranges`. Retries while the LUN
+  // is unreachable.
+  Task<Result<Buffer>> read_blocks(Operation operation,
+                                   proto::ReadBlocks request);
+
+  // One attempt each. A failure of the LUN or of its server suspends the LUN.
+  // write_blocks() returns the incarnation that flush_lun() must name.
+  Task<Result<uint64_t>> write_blocks(Operation operation,
+                                      proto::WriteBlocks request,
+                                      BufferList payload, Duration timeout);
+  Task<Result<void>> flush_lun(Operation operation, LunId lun_id,
+                               uint64_t incarnation, Duration timeout);
+
+  // Sends any request to the server of `lun_id`, once.
+  Task<Result<Reply<proto::BlockResponse>>> call(
+      Operation operation, LunId lun_id, const proto::BlockRequest& request,
+      TimePoint deadline, BufferList payload = {});
+
+  // The LUNs that take no new writes until they answer a probe.
+  const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
+
+ private:
+  // The first connection carries small requests, so that they never queue
+  // behind bulk data. The others take bulk transfers in turn.
+  struct Connections {
+    std::array<std::unique_ptr<Channel>, 5> channels;
+    size_t bulk_count = 0;
+  };
+
+  Task<Result<void>> load_luns(Operation operation);
+  Channel& select_channel(const proto::Lun& lun, uint64_t transfer_size);
+  void suspend_lun(LunId lun_id, const Error& error);
+  Task<void> probe_lun(LunId lun_id, Duration delay);
+
+  Runtime& runtime_;
+  Credentials credentials_;
+  Membership& membership_;
+  MetadataClient& metadata_;
+  // By server name. The configuration overrides the registered address, for
+  // nodes that reach a server through another network.
+  std::map<std::string, std::string> configured_addresses_;
+
+  std::map<LunId, proto::Lun> luns_;
+  // By address.
+  std::map<std::string, Connections> connections_;
+  std::set<LunId> suspended_luns_;
+};
+
+}  // namespace arenafs

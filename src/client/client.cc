@@ -1,0 +1,242 @@
+// The client's life cycle, and its operations on names and attributes.
+#include "client/client.h"
+
+#include "client/components.h"
+#include "protocol/limits.h"
+
+namespace arenafs {
+namespace {
+
+Task<Result<SharedQueryResult>> read_entry(ClientComponents& client,
+                                           Operation operation,
+                                           uint64_t parent_id,
+                                           std::string name) {
+  if (name.size() > kMaxNameLength) {
+    co_return make_error(ErrorCode::kNameTooLong, "name length={} exceeds {}",
+                         name.size(), kMaxNameLength);
+  }
+  proto::Query query;
+  query.mutable_lookup()->set_parent_id(parent_id);
+  query.mutable_lookup()->set_name(std::move(name));
+  co_return co_await client.session.read(operation, std::move(query));
+}
+
+Task<Result<SharedQueryResult>> read_metadata(ClientComponents& client,
+                                              proto::Query query) {
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  co_return co_await client.session.read(operation, std::move(query));
+}
+
+// Applies `mutation` after the pending writes to `inode_id`, which may be zero.
+Task<Result<proto::Attributes>> apply_mutation(ClientComponents& client,
+                                               proto::Mutation mutation,
+                                               InodeId inode_id = {}) {
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  CO_RETURN_IF_ERROR(
+      co_await client.commit_pending_writes(operation, inode_id));
+  CO_ASSIGN_OR_RETURN(
+      proto::MutationResult result,
+      co_await client.metadata.run_mutation(operation, std::move(mutation)));
+  co_return std::move(*result.mutable_attributes());
+}
+
+Task<Result<void>> commit_writes_to_entry(ClientComponents& client,
+                                          Operation operation,
+                                          uint64_t parent_id,
+                                          std::string name) {
+  CO_ASSIGN_OR_RETURN(
+      const SharedQueryResult entry,
+      co_await read_entry(client, operation, parent_id, std::move(name)));
+  co_return co_await client.commit_pending_writes(
+      operation, InodeId{entry->attributes().inode_id()});
+}
+
+}  // namespace
+
+Client::Client(Runtime& runtime, const Config& config,
+               const Credentials& credentials)
+    : components_(
+          std::make_unique<ClientComponents>(runtime, config, credentials)) {}
+
+Client::~Client() = default;
+
+Task<Result<void>> Client::wait_until_live(TimePoint deadline) {
+  return components_->membership.wait_until_live(deadline);
+}
+
+Task<Result<void>> Client::leave() {
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  client.inodes.request_commits();
+  const auto inodes = client.inodes.list_written_inodes();
+  for (const auto& inode : inodes) {
+    CO_RETURN_IF_ERROR(
+        co_await inode->writer->flush(operation, /*release=*/true));
+  }
+  client.membership.stop();
+  client.session.reset();
+  proto::Mutation mutation;
+  mutation.mutable_leave();
+  const Result<proto::MutationResult> result =
+      co_await client.metadata.run_mutation(operation, mutation);
+  // A retry finds the generation already ended.
+  if (result.has_error() && !result.has_error(ErrorCode::kFenced)) {
+    co_return result.get_error();
+  }
+  co_return {};
+}
+
+Generation Client::get_generation() const {
+  return components_->membership.get_generation();
+}
+
+Task<Result<proto::Attributes>> Client::look_up(InodeId parent_id,
+                                                std::string name) {
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  CO_ASSIGN_OR_RETURN(
+      const SharedQueryResult result,
+      co_await read_entry(client, operation, to_integer(parent_id),
+                          std::move(name)));
+  if (!result->has_attributes()) {
+    co_return make_error(ErrorCode::kNotFound, "no such entry");
+  }
+  const InodeId inode_id{result->attributes().inode_id()};
+  const std::shared_ptr<OpenInode> inode = client.inodes.find(inode_id);
+  if (inode && inode->writer) {
+    co_return co_await client.read_attributes(operation, inode_id);
+  }
+  co_return result->attributes();
+}
+
+Task<Result<proto::Attributes>> Client::create_node(proto::Create request) {
+  proto::Mutation mutation;
+  *mutation.mutable_create() = std::move(request);
+  return apply_mutation(*components_, std::move(mutation));
+}
+
+Task<Result<proto::Attributes>> Client::create_link(proto::Link request) {
+  const InodeId inode_id{request.inode_id()};
+  proto::Mutation mutation;
+  *mutation.mutable_link() = std::move(request);
+  return apply_mutation(*components_, std::move(mutation), inode_id);
+}
+
+Task<Result<void>> Client::remove_entry(proto::Remove request) {
+  proto::Mutation mutation;
+  *mutation.mutable_remove() = std::move(request);
+  CO_RETURN_IF_ERROR(
+      co_await apply_mutation(*components_, std::move(mutation)));
+  co_return {};
+}
+
+Task<Result<void>> Client::rename_entry(proto::Rename request) {
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  if (!client.inodes.list_written_inodes().empty()) {
+    CO_RETURN_IF_ERROR(co_await commit_writes_to_entry(
+        client, operation, request.source_parent_id(), request.source_name()));
+    if (request.exchange()) {
+      CO_RETURN_IF_ERROR(co_await commit_writes_to_entry(
+          client, operation, request.target_parent_id(),
+          request.target_name()));
+    }
+  }
+  proto::Mutation mutation;
+  *mutation.mutable_rename() = std::move(request);
+  CO_RETURN_IF_ERROR(
+      co_await client.metadata.run_mutation(operation, std::move(mutation)));
+  co_return {};
+}
+
+Task<Result<DirectoryPage>> Client::list_directory(InodeId inode_id,
+                                                   uint64_t after_cookie) {
+  proto::Query query;
+  query.mutable_list_directory()->set_inode_id(to_integer(inode_id));
+  query.mutable_list_directory()->set_after_cookie(after_cookie);
+  CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
+                      co_await read_metadata(*components_, std::move(query)));
+  DirectoryPage page;
+  page.parent_id = InodeId{result->parent_id()};
+  for (const proto::DirectoryEntry& entry : result->entries()) {
+    if (entry.cookie() > after_cookie) page.entries.push_back(entry);
+  }
+  co_return std::move(page);
+}
+
+Task<Result<proto::Attributes>> Client::get_attributes(InodeId inode_id) {
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      components_->membership.begin_operation());
+  co_return co_await components_->read_attributes(operation, inode_id);
+}
+
+Task<Result<proto::Attributes>> Client::set_attributes(
+    proto::SetAttributes request, FileHandle* handle) {
+  ClientComponents& client = *components_;
+  const InodeId inode_id{request.inode_id()};
+  const bool is_resize = request.has_size();
+  const bool is_handle_write =
+      is_resize && handle != nullptr && handle->is_writable;
+  request.set_acquire_write_lease(is_handle_write);
+  proto::Mutation mutation;
+  *mutation.mutable_set_attributes() = std::move(request);
+  if (!is_resize) {
+    co_return co_await apply_mutation(client, std::move(mutation), inode_id);
+  }
+
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      is_handle_write ? client.begin_write(*handle)
+                                      : client.membership.begin_operation());
+  const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
+  CO_ASSIGN_OR_RETURN(
+      proto::MutationResult result,
+      co_await client.inodes.get_writer(inode).run_exclusive_mutation(
+          operation, std::move(mutation)));
+  co_return std::move(*result.mutable_attributes());
+}
+
+Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {
+  CO_ASSIGN_OR_RETURN(
+      const SharedQueryResult result,
+      co_await read_metadata(*components_, make_inode_query(inode_id)));
+  co_return result->symlink_target();
+}
+
+Task<Result<std::vector<proto::ExtendedAttribute>>>
+Client::get_extended_attributes(InodeId inode_id) {
+  proto::Query query = make_inode_query(inode_id);
+  CO_ASSIGN_OR_RETURN(SharedQueryResult result,
+                      co_await read_metadata(*components_, query));
+  if (result->attributes().has_extended_attributes()) {
+    query.mutable_get_inode()->set_with_extended_attributes(true);
+    CO_ASSIGN_OR_RETURN(result, co_await read_metadata(*components_, query));
+  }
+  co_return std::vector<proto::ExtendedAttribute>(
+      result->extended_attributes().begin(),
+      result->extended_attributes().end());
+}
+
+Task<Result<void>> Client::set_extended_attribute(
+    proto::SetExtendedAttribute request) {
+  const InodeId inode_id{request.inode_id()};
+  proto::Mutation mutation;
+  *mutation.mutable_set_extended_attribute() = std::move(request);
+  CO_RETURN_IF_ERROR(
+      co_await apply_mutation(*components_, std::move(mutation), inode_id));
+  co_return {};
+}
+
+Task<Result<proto::Usage>> Client::get_usage() {
+  proto::Query query;
+  query.mutable_get_usage();
+  CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
+                      co_await read_metadata(*components_, std::move(query)));
+  co_return result->usage();
+}
+
+}  // namespace arenafs

@@ -1,0 +1,140 @@
+// The client's operations on file contents.
+#include <algorithm>
+
+#include "client/components.h"
+#include "protocol/limits.h"
+#include "protocol/timestamp.h"
+
+namespace arenafs {
+namespace {
+
+// Returns `length` bytes at `offset`: `committed`, extended with zeros and
+// overwritten by `writes`.
+Buffer overlay_writes(const BufferList& committed,
+                      const std::vector<PendingBytes>& writes, uint64_t offset,
+                      uint64_t length) {
+  Buffer merged = Buffer::allocate_zeroed(length);
+  std::byte* destination = merged.data();
+  for (const Buffer& part : committed) {
+    destination = std::copy_n(part.data(), part.size(), destination);
+  }
+  for (const PendingBytes& write : writes) {
+    std::copy_n(write.data.data(), write.data.size(),
+                merged.data() + (write.file_offset - offset));
+  }
+  return merged;
+}
+
+// Applies a commit that carries no data.
+Task<Result<void>> commit_change(ClientComponents& client, FileHandle& handle,
+                                 proto::Commit commit) {
+  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(handle));
+  commit.set_inode_id(to_integer(handle.inode->id));
+  *commit.mutable_modification_time() =
+      make_timestamp(client.runtime.get_wall_time_ns());
+  proto::Mutation mutation;
+  *mutation.mutable_commit() = std::move(commit);
+  CO_RETURN_IF_ERROR(co_await handle.inode->writer->run_exclusive_mutation(
+      operation, std::move(mutation)));
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
+                                      uint64_t length) {
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      components_->begin_operation(*handle));
+  // Taken first: a commit can complete while the read is in flight.
+  const FileWriter* writer = handle->inode->writer.get();
+  const std::optional<PendingAttributes> pending =
+      writer == nullptr ? std::nullopt : writer->get_pending_attributes();
+  if (!pending)
+    co_return co_await handle->reader.read(operation, offset, length);
+
+  length =
+      offset >= pending->size ? 0 : std::min(length, pending->size - offset);
+  const std::vector<PendingBytes> writes =
+      writer->find_pending_writes(offset, length);
+  CO_ASSIGN_OR_RETURN(BufferList committed,
+                      co_await handle->reader.read(operation, offset, length));
+  if (writes.empty() && get_total_size(committed) == length) {
+    co_return std::move(committed);
+  }
+  co_return BufferList{overlay_writes(committed, writes, offset, length)};
+}
+
+Task<Result<uint64_t>> Client::write(FileHandle* handle,
+                                     std::optional<uint64_t> offset,
+                                     ByteSpan data) {
+  const Result<Operation> operation = components_->begin_write(*handle);
+  Result<uint64_t> result = offset.value_or(0);
+  if (operation.has_error()) {
+    result = operation.get_error();
+  } else if (!data.empty()) {
+    result = co_await handle->inode->writer->write(operation.get_value(),
+                                                   offset, data);
+  }
+  if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge)) {
+    handle->write_error = result.get_error();
+  }
+  co_return std::move(result);
+}
+
+Result<void> Client::check_page_writeback(const FileHandle* handle) {
+  const auto& counts = handle->inode->writable_handle_counts;
+  if (handle->is_writable && counts.begin()->first != handle->failure_count) {
+    return handle->inode->writer->get_last_failure();
+  }
+  return {};
+}
+
+Task<Result<void>> Client::extend_file(FileHandle* handle, uint64_t size) {
+  proto::Commit commit;
+  commit.set_minimum_size(size);
+  return commit_change(*components_, *handle, std::move(commit));
+}
+
+Task<Result<void>> Client::punch_hole(FileHandle* handle, uint64_t offset,
+                                      uint64_t length) {
+  if (offset >= kMaxFileSize || length == 0) co_return {};
+  proto::Commit commit;
+  proto::Slice& hole = *commit.add_slices();
+  hole.set_file_offset(offset);
+  hole.set_length(std::min(length, kMaxFileSize - offset));
+  co_return co_await commit_change(*components_, *handle, std::move(commit));
+}
+
+Task<Result<uint64_t>> Client::copy_range(FileHandle* source,
+                                          uint64_t source_offset,
+                                          FileHandle* target,
+                                          uint64_t target_offset,
+                                          uint64_t length) {
+  ClientComponents& client = *components_;
+  CO_RETURN_IF_ERROR(client.begin_operation(*source));
+  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(*target));
+  CO_RETURN_IF_ERROR(
+      co_await client.commit_pending_writes(operation, source->inode->id));
+  proto::Mutation mutation;
+  proto::CopyRange& request = *mutation.mutable_copy_range();
+  request.set_source_id(to_integer(source->inode->id));
+  request.set_source_offset(source_offset);
+  request.set_target_id(to_integer(target->inode->id));
+  request.set_target_offset(target_offset);
+  request.set_length(length);
+  CO_ASSIGN_OR_RETURN(const proto::MutationResult result,
+                      co_await target->inode->writer->run_exclusive_mutation(
+                          operation, std::move(mutation)));
+  co_return result.copied_length();
+}
+
+Task<Result<uint64_t>> Client::seek_file(FileHandle* handle, uint64_t offset,
+                                         bool is_hole) {
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      components_->begin_operation(*handle));
+  CO_RETURN_IF_ERROR(co_await components_->commit_pending_writes(
+      operation, handle->inode->id));
+  co_return co_await handle->reader.seek(operation, offset, is_hole);
+}
+
+}  // namespace arenafs

@@ -1,0 +1,169 @@
+// The client's operations that open, flush and close handles.
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "client/components.h"
+
+namespace arenafs {
+namespace {
+
+// Makes sure that the leader asks this member before it reclaims `inode`. A
+// query in an unchanged session does that, and every later session starts with
+// the inode in its list.
+Task<Result<void>> validate_open(ClientComponents& client, Operation operation,
+                                 OpenInode& inode) {
+  while (inode.validated_generation != operation.generation) {
+    CO_ASSIGN_OR_RETURN(const uint64_t session_id,
+                        co_await client.session.wait_for_id(operation));
+    proto::Query query = make_inode_query(inode.id);
+    query.mutable_get_inode()->set_is_open(true);
+    CO_RETURN_IF_ERROR(
+        co_await client.session.read(operation, std::move(query)));
+    if (client.session.get_id() == session_id) {
+      inode.validated_generation = operation.generation;
+    }
+  }
+  co_return {};
+}
+
+OpenedFile add_handle(ClientComponents& client, Operation operation,
+                      const std::shared_ptr<OpenInode>& inode, OpenMode mode,
+                      proto::Attributes attributes) {
+  auto handle = std::make_unique<FileHandle>(client.reader_context, inode);
+  if (mode.is_writable) {
+    handle->is_writable = true;
+    handle->generation = operation.generation;
+    handle->failure_count = client.inodes.get_writer(inode).get_failure_count();
+    ++inode->writable_handle_counts[handle->failure_count];
+  }
+  FileHandle* pointer = handle.get();
+  client.handles.emplace(pointer, std::move(handle));
+  return {pointer, std::move(attributes)};
+}
+
+// Outlasts a fence, which is a common cause of the failure.
+Task<void> report_failed_close(ClientComponents& client,
+                               proto::Mutation mutation) {
+  Result<proto::MutationResult> result = Error{ErrorCode::kFenced, ""};
+  while (result.has_error(ErrorCode::kFenced)) {
+    const Result<void> live =
+        co_await client.membership.wait_until_live(kNoDeadline);
+    if (live.has_error()) co_return;
+    result = co_await client.metadata.run_mutation(
+        client.membership.begin_background_operation(), mutation);
+  }
+}
+
+Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
+                                bool is_closing) {
+  if (!handle.is_writable) {
+    if (is_closing) co_return {};
+    CO_ASSIGN_OR_RETURN(const Operation operation,
+                        client.begin_operation(handle));
+    co_return co_await client.commit_pending_writes(operation,
+                                                    handle.inode->id);
+  }
+  // The accepted data is committed later even if this call fails.
+  FileWriter& writer = *handle.inode->writer;
+  writer.request_commit(is_closing);
+  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(handle));
+  co_return co_await writer.flush(operation, is_closing);
+}
+
+}  // namespace
+
+Task<Result<OpenedFile>> Client::open_file(InodeId inode_id, OpenMode mode) {
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
+  CO_RETURN_IF_ERROR(co_await validate_open(client, operation, *inode));
+  if (!mode.truncate) {
+    CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
+                        co_await client.read_attributes(operation, inode_id));
+    co_return add_handle(client, operation, inode, mode, std::move(attributes));
+  }
+
+  proto::Mutation mutation;
+  proto::SetAttributes& request = *mutation.mutable_set_attributes();
+  request.set_inode_id(to_integer(inode_id));
+  request.set_size(0);
+  request.set_clear_privileges(mode.clear_privileges);
+  request.set_acquire_write_lease(mode.is_writable);
+  CO_ASSIGN_OR_RETURN(
+      const proto::MutationResult result,
+      co_await client.inodes.get_writer(inode).run_exclusive_mutation(
+          operation, std::move(mutation)));
+  co_return add_handle(client, operation, inode, mode, result.attributes());
+}
+
+Task<Result<OpenedFile>> Client::create_file(proto::Create request,
+                                             OpenMode mode) {
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  CO_ASSIGN_OR_RETURN(const uint64_t session_id,
+                      co_await client.session.wait_for_id(operation));
+  request.set_acquire_write_lease(mode.is_writable);
+  proto::Mutation mutation;
+  *mutation.mutable_create() = std::move(request);
+  const uint64_t create_id = client.inodes.begin_create();
+  const Result<proto::MutationResult> created =
+      co_await client.metadata.run_mutation(operation, std::move(mutation));
+  const absl::Cleanup end_create = [&] { client.inodes.end_create(create_id); };
+  if (created.has_error()) co_return created.get_error();
+  if (operation.generation != get_generation()) {
+    co_return client.membership.check_operation(operation).get_error();
+  }
+
+  const proto::MutationResult& result = created.get_value();
+  const std::shared_ptr<OpenInode> inode =
+      client.inodes.acquire(InodeId{result.attributes().inode_id()});
+  // Another thread may have found the new file and used its lease already.
+  if (mode.is_writable && !inode->writer) {
+    client.inodes.get_writer(inode).adopt_lease(result);
+  }
+  if (client.session.get_id() == session_id) {
+    inode->validated_generation = operation.generation;
+  }
+  const Result<void> validated =
+      co_await validate_open(client, operation, *inode);
+  if (validated.has_error()) {
+    if (inode->writer) inode->writer->request_commit(/*release=*/true);
+    co_return validated.get_error();
+  }
+  co_return add_handle(client, operation, inode, mode, result.attributes());
+}
+
+Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
+  Result<void> result =
+      co_await flush_handle(*components_, *handle, is_closing);
+  if (result.has_error() && is_closing &&
+      !std::exchange(handle->is_failed_close_reported, true)) {
+    COUNT_EVENT("client.close_failed");
+    spdlog::error("close of inode_id={} failed: {}", handle->inode->id,
+                  result.get_error().message);
+    proto::Mutation mutation;
+    proto::ReportFailedClose& report = *mutation.mutable_report_failed_close();
+    report.set_inode_id(to_integer(handle->inode->id));
+    report.set_cause(result.get_error().message);
+    components_->runtime.spawn(
+        report_failed_close(*components_, std::move(mutation)));
+  }
+  co_return std::move(result);
+}
+
+Task<Result<void>> Client::close_file(FileHandle* handle) {
+  ClientComponents& client = *components_;
+  Result<void> result = co_await flush_file(handle, /*is_closing=*/true);
+  client.unlock_handle(*handle);
+  auto& counts = handle->inode->writable_handle_counts;
+  if (handle->is_writable && --counts[handle->failure_count] == 0) {
+    counts.erase(handle->failure_count);
+  }
+  client.handles.erase(handle);
+  co_return std::move(result);
+}
+
+}  // namespace arenafs

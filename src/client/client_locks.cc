@@ -1,0 +1,149 @@
+// The client's operations on record locks and flock(2) locks.
+#include "client/components.h"
+
+namespace arenafs {
+namespace {
+
+constexpr uint64_t kLastLockOffset = INT64_MAX;
+
+Task<void> run_unlock(ClientComponents& client, Operation operation,
+                      std::shared_ptr<OpenInode> inode,
+                      proto::Mutation mutation) {
+  if (inode->writer) {
+    // A failure reaches the program through its writable handles.
+    std::ignore = co_await inode->writer->flush(operation, /*release=*/true);
+  }
+  std::ignore =
+      co_await client.metadata.run_mutation(operation, std::move(mutation));
+  --inode->pending_unlock_count;
+  client.unlock_completed.notify_all();
+}
+
+// A later lock must not overtake an unlock.
+Task<Result<void>> wait_for_unlocks(ClientComponents& client,
+                                    Operation operation,
+                                    const OpenInode& inode) {
+  while (inode.pending_unlock_count > 0) {
+    CO_RETURN_IF_ERROR(co_await client.membership.wait_for_change(
+        client.unlock_completed, operation));
+  }
+  co_return {};
+}
+
+Task<Result<proto::FileLock>> find_conflict(ClientComponents& client,
+                                            Operation operation,
+                                            const proto::FileLock& lock,
+                                            bool wait) {
+  proto::Query query;
+  *query.mutable_test_lock()->mutable_lock() = lock;
+  query.mutable_test_lock()->set_wait(wait);
+  CO_ASSIGN_OR_RETURN(
+      const proto::QueryResult result,
+      co_await client.metadata.run_query(operation, std::move(query)));
+  co_return result.conflicting_lock();
+}
+
+Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
+                            const proto::FileLock& lock) {
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.begin_operation(handle));
+  OpenInode& inode = *handle.inode;
+  CO_RETURN_IF_ERROR(co_await wait_for_unlocks(client, operation, inode));
+  // A downgrade lets other members read what the exclusive lock protected.
+  CO_RETURN_IF_ERROR(
+      co_await client.commit_pending_writes(operation, inode.id));
+  // Recorded first, so that a lock with an unknown outcome is released too.
+  inode.lock_owners[{lock.owner(), lock.is_flock()}] = &handle;
+  proto::Mutation mutation;
+  *mutation.mutable_set_lock() = lock;
+  CO_RETURN_IF_ERROR(
+      co_await client.metadata.run_mutation(operation, std::move(mutation)));
+  inode.lock_owners[{lock.owner(), lock.is_flock()}] = &handle;
+  handle.generation = operation.generation;
+  co_return {};
+}
+
+Task<Result<void>> unlock(ClientComponents& client, FileHandle& handle,
+                          const proto::FileLock& lock) {
+  if (!handle.inode->lock_owners.contains({lock.owner(), lock.is_flock()})) {
+    co_return {};
+  }
+  client.start_unlock(handle.inode, lock);
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.begin_operation(handle));
+  co_return co_await wait_for_unlocks(client, operation, *handle.inode);
+}
+
+proto::FileLock make_full_unlock(uint64_t owner, bool is_flock) {
+  proto::FileLock lock;
+  lock.set_owner(owner);
+  lock.set_is_flock(is_flock);
+  lock.set_last_offset(kLastLockOffset);
+  return lock;
+}
+
+}  // namespace
+
+void ClientComponents::start_unlock(const std::shared_ptr<OpenInode>& inode,
+                                    proto::FileLock lock) {
+  if (lock.first_offset() == 0 && lock.last_offset() >= kLastLockOffset) {
+    inode->lock_owners.erase({lock.owner(), lock.is_flock()});
+  }
+  lock.set_inode_id(to_integer(inode->id));
+  proto::Mutation mutation;
+  *mutation.mutable_set_lock() = std::move(lock);
+  ++inode->pending_unlock_count;
+  runtime.spawn(run_unlock(*this, membership.begin_background_operation(),
+                           inode, std::move(mutation)));
+}
+
+void ClientComponents::unlock_handle(const FileHandle& handle) {
+  const auto lock_owners = handle.inode->lock_owners;
+  for (const auto& [key, lock_handle] : lock_owners) {
+    if (lock_handle == &handle) {
+      start_unlock(handle.inode, make_full_unlock(key.first, key.second));
+    }
+  }
+}
+
+Task<Result<proto::FileLock>> Client::test_lock(FileHandle* handle,
+                                                proto::FileLock lock) {
+  ClientComponents& client = *components_;
+  lock.set_inode_id(to_integer(handle->inode->id));
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.begin_operation(*handle));
+  CO_RETURN_IF_ERROR(
+      co_await wait_for_unlocks(client, operation, *handle->inode));
+  co_return co_await find_conflict(client, operation, lock, /*wait=*/false);
+}
+
+Task<Result<void>> Client::set_lock(FileHandle* handle, proto::FileLock lock,
+                                    std::function<bool()> is_interrupted) {
+  ClientComponents& client = *components_;
+  lock.set_inode_id(to_integer(handle->inode->id));
+  if (lock.type() == proto::FileLock::UNLOCKED) {
+    co_return co_await unlock(client, *handle, lock);
+  }
+  Result<void> result = co_await try_lock(client, *handle, lock);
+  if (result.has_error(ErrorCode::kWouldBlock) && lock.is_flock()) {
+    // As on a local file system, a refused conversion drops the old lock.
+    client.start_unlock(handle->inode, make_full_unlock(lock.owner(), true));
+  }
+  while (result.has_error(ErrorCode::kWouldBlock) && is_interrupted) {
+    // A lock wait has no timeout, so each round is an operation of its own.
+    CO_ASSIGN_OR_RETURN(const Operation operation,
+                        client.begin_operation(*handle));
+    CO_ASSIGN_OR_RETURN(
+        const proto::FileLock conflict,
+        co_await find_conflict(client, operation, lock, /*wait=*/true));
+    if (is_interrupted()) {
+      co_return make_error(ErrorCode::kInterrupted, "lock wait interrupted");
+    }
+    if (conflict.type() == proto::FileLock::UNLOCKED) {
+      result = co_await try_lock(client, *handle, lock);
+    }
+  }
+  co_return std::move(result);
+}
+
+}  // namespace arenafs

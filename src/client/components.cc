@@ -1,0 +1,104 @@
+#include "client/components.h"
+
+#include <algorithm>
+
+#include "protocol/timestamp.h"
+
+namespace arenafs {
+
+// The memory limit is divided into 3/8 for uncommitted writes, 2/8 for cached
+// data, 1/8 for readahead and 1/8 for metadata. The rest is slack for requests
+// in flight and for the allocator.
+ClientComponents::ClientComponents(Runtime& process_runtime,
+                                   const Config& config,
+                                   const Credentials& credentials)
+    : runtime(process_runtime),
+      timers(config.timers),
+      leader(runtime, credentials, config.metadata_servers),
+      membership(runtime, timers, leader),
+      metadata(runtime, leader, membership),
+      session(runtime, leader, membership, metadata,
+              config.mount.memory_limit / 8),
+      array(runtime, config, credentials, membership, metadata),
+      allocator(runtime, membership, metadata, array),
+      extents(runtime, array, config.mount.memory_limit / 4),
+      write_budget(runtime, config.mount.memory_limit / 8 * 3),
+      readahead_budget(runtime, config.mount.memory_limit / 8),
+      writer_context{runtime,      timers,
+                     membership,   metadata,
+                     allocator,    array,
+                     write_budget, [this] {
+                       inodes.request_commits(); }},
+      reader_context{runtime, membership, metadata,
+                     session, extents,    readahead_budget},
+      inodes(writer_context, session),
+      unlock_completed(runtime) {
+  session.start(inodes);
+  membership.start(session, [this] {
+    session.reset();
+    allocator.reset();
+    for (const auto& inode : inodes.list_written_inodes()) {
+      inode->writer->fail({ErrorCode::kFenced, "the member was fenced"});
+    }
+  });
+}
+
+Result<Operation> ClientComponents::begin_operation(
+    const FileHandle& handle) const {
+  if (handle.generation && handle.generation != membership.get_generation()) {
+    return make_error(ErrorCode::kFenced, "generation={} was fenced",
+                      *handle.generation);
+  }
+  return membership.begin_operation();
+}
+
+Result<Operation> ClientComponents::begin_write(
+    const FileHandle& handle) const {
+  if (!handle.is_writable) {
+    return make_error(ErrorCode::kAccessDenied, "the handle is read-only");
+  }
+  if (handle.write_error) return *handle.write_error;
+  const FileWriter& writer = *handle.inode->writer;
+  if (writer.get_failure_count() != handle.failure_count) {
+    return writer.get_last_failure();
+  }
+  return begin_operation(handle);
+}
+
+Task<Result<void>> ClientComponents::commit_pending_writes(Operation operation,
+                                                           InodeId inode_id) {
+  const std::shared_ptr<OpenInode> inode = inodes.find(inode_id);
+  if (!inode || !inode->writer) co_return {};
+  co_return co_await inode->writer->flush(operation, /*release=*/false);
+}
+
+std::optional<PendingAttributes> ClientComponents::get_pending_attributes(
+    InodeId inode_id) const {
+  const std::shared_ptr<OpenInode> inode = inodes.find(inode_id);
+  if (!inode || !inode->writer) return std::nullopt;
+  return inode->writer->get_pending_attributes();
+}
+
+Task<Result<proto::Attributes>> ClientComponents::read_attributes(
+    Operation operation, InodeId inode_id) {
+  // Taken first: a commit can complete while the query is in flight.
+  const std::optional<PendingAttributes> pending =
+      get_pending_attributes(inode_id);
+  CO_ASSIGN_OR_RETURN(
+      const SharedQueryResult result,
+      co_await session.read(operation, make_inode_query(inode_id)));
+  proto::Attributes attributes = result->attributes();
+  if (pending) {
+    // Programs such as cp take a file without blocks for one large hole.
+    const uint64_t size = std::max(attributes.size(), pending->size);
+    attributes.set_mapped_bytes(
+        std::min(size, attributes.mapped_bytes() + pending->length));
+    attributes.set_size(size);
+    *attributes.mutable_modification_time() =
+        *attributes.mutable_change_time() =
+            make_timestamp(pending->modification_time_ns);
+  }
+  co_return std::move(attributes);
+}
+
+}  // namespace arenafs

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/client.h"
+#include "client/open_inode.h"
+
+namespace arenafs {
+
+// The parts of a Client, in dependency order, and the steps that several of its
+// operations share.
+struct ClientComponents {
+  ClientComponents(Runtime& process_runtime, const Config& config,
+                   const Credentials& credentials);
+
+  // Begins a foreground operation, unless a fence has ended `handle`.
+  Result<Operation> begin_operation(const FileHandle& handle) const;
+  // The same, unless an earlier write through `handle` has failed or been lost.
+  Result<Operation> begin_write(const FileHandle& handle) const;
+
+  // Commits this client's pending writes to `inode_id`, if any.
+  Task<Result<void>> commit_pending_writes(Operation operation,
+                                           InodeId inode_id);
+  std::optional<PendingAttributes> get_pending_attributes(
+      InodeId inode_id) const;
+  // Returns current attributes that include this client's uncommitted writes.
+  Task<Result<proto::Attributes>> read_attributes(Operation operation,
+                                                  InodeId inode_id);
+  // Starts to remove `lock`, after the file's pending writes are committed. A
+  // suspension only delays it.
+  void start_unlock(const std::shared_ptr<OpenInode>& inode,
+                    proto::FileLock lock);
+  // Removes the locks that belong to `handle`.
+  void unlock_handle(const FileHandle& handle);
+
+  Runtime& runtime;
+  TimerConfig timers;
+  LeaderChannel leader;
+  Membership membership;
+  MetadataClient metadata;
+  Session session;
+  ArrayClient array;
+  Allocator allocator;
+  ExtentReader extents;
+  MemoryBudget write_budget;
+  MemoryBudget readahead_budget;
+  WriterContext writer_context;
+  ReaderContext reader_context;
+  OpenInodeTable inodes;
+  Condition unlock_completed;
+  absl::flat_hash_map<FileHandle*, std::unique_ptr<FileHandle>> handles;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "client/array_client.h"
+#include "client/lru_cache.h"
+#include "protocol/extent_format.h"
+
+namespace arenafs {
+
+// Reads extents and verifies every byte against their root checksums (I7).
+// Extents are immutable, so its caches need no invalidation.
+class ExtentReader {
+ public:
+  ExtentReader(Runtime& runtime, ArrayClient& array, uint64_t cache_capacity)
+      : runtime_(runtime),
+        array_(array),
+        tables_(cache_capacity / 16),
+        blocks_(cache_capacity - cache_capacity / 16) {}
+
+  // Returns [offset, offset + length) of the extent's data, and keeps its
+  // blocks if `should_cache`. kChecksumMismatch means that the extent is
+  // damaged, or that it has been freed and its space reused.
+  Task<Result<BufferList>> read(Operation operation, proto::Extent extent,
+                                uint64_t offset, uint64_t length,
+                                bool should_cache);
+
+ private:
+  // (nonce, root checksum).
+  using ExtentKey = std::pair<uint64_t, uint64_t>;
+
+  // Returns the verified data in [start, end), which are block boundaries or
+  // the end of the data.
+  Task<Result<Buffer>> fetch_blocks(Operation operation,
+                                    const proto::Extent& extent, uint64_t start,
+                                    uint64_t end);
+
+  Runtime& runtime_;
+  ArrayClient& array_;
+  LruCache<ExtentKey, std::shared_ptr<const ChecksumTable>> tables_;
+  // By extent and offset.
+  LruCache<std::pair<ExtentKey, uint64_t>, Buffer> blocks_;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,153 @@
+#include "client/file_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "protocol/limits.h"
+
+namespace arenafs {
+namespace {
+
+bool covers(const proto::QueryResult& mapping, uint64_t offset) {
+  return offset >= mapping.attributes().size() ||
+         (mapping.extent_map().start_offset() <= offset &&
+          offset < mapping.extent_map().end_offset());
+}
+
+// Appends the part of `source`, which starts at `position`, in [start, end).
+void append_range(const BufferList& source, uint64_t position, uint64_t start,
+                  uint64_t end, BufferList& buffers) {
+  for (const Buffer& buffer : source) {
+    const uint64_t first = std::max(start, position);
+    const uint64_t last = std::min(end, position + buffer.size());
+    if (first < last) {
+      buffers.push_back(buffer.get_slice(first - position, last - first));
+    }
+    position += buffer.size();
+  }
+}
+
+}  // namespace
+
+Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
+                                          uint64_t length) {
+  const uint64_t requested_end = offset + length;
+  BufferList buffers;
+  // The extent of the previous attempt's failure.
+  std::optional<uint64_t> suspect_nonce;
+  while (offset < requested_end) {
+    CO_ASSIGN_OR_RETURN(
+        const SharedQueryResult mapping,
+        co_await get_mapping(operation, offset, suspect_nonce.has_value()));
+    const uint64_t size = mapping->attributes().size();
+    if (offset >= size) break;
+    const uint64_t end =
+        std::min({requested_end, size, mapping->extent_map().end_offset()});
+    CO_ASSIGN_OR_RETURN(
+        const auto failed_piece,
+        co_await read_pieces(operation, *mapping, offset, end, buffers));
+    if (!failed_piece) {
+      if (end == size) break;
+      offset = end;
+      suspect_nonce.reset();
+      continue;
+    }
+
+    // The failure may be in readahead, or the extent may have been freed. It is
+    // damage if it repeats on an extent that the file referenced both before
+    // and after the first attempt.
+    COUNT_EVENT("client.read_repeated");
+    CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+    window_.clear();
+    const proto::Slice& slice = failed_piece->slice;
+    if (suspect_nonce == slice.extent().nonce()) {
+      report_damage(slice, failed_piece->result->get_error());
+      co_return failed_piece->result->get_error();
+    }
+    suspect_nonce = slice.extent().nonce();
+  }
+  co_return std::move(buffers);
+}
+
+Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t offset,
+                                        bool is_hole) {
+  for (bool is_first = true;; is_first = false) {
+    CO_ASSIGN_OR_RETURN(
+        const SharedQueryResult mapping,
+        co_await get_mapping(operation, offset, /*bypass_cache=*/false));
+    const uint64_t size = mapping->attributes().size();
+    if (offset >= size) {
+      if (is_hole && !is_first) co_return size;
+      co_return make_error(ErrorCode::kPastEndOfFile, "offset={} size={}",
+                           offset, size);
+    }
+    const proto::Slice* slice = find_slice(mapping->extent_map(), offset);
+    const bool is_in_data = slice != nullptr && slice->file_offset() <= offset;
+    if (is_in_data != is_hole) co_return offset;
+    if (slice == nullptr) {
+      offset = mapping->extent_map().end_offset();
+    } else {
+      offset = is_hole ? get_file_end(*slice) : slice->file_offset();
+    }
+  }
+}
+
+Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
+                                                        uint64_t offset,
+                                                        bool bypass_cache) {
+  proto::Query query = make_inode_query(inode_id_);
+  if (!bypass_cache) {
+    CO_ASSIGN_OR_RETURN(SharedQueryResult inode,
+                        co_await context_.session.read(operation, query));
+    if (covers(*inode, offset)) co_return std::move(inode);
+    if (map_page_ && covers(*map_page_, offset) &&
+        map_page_->attributes().data_version() ==
+            inode->attributes().data_version()) {
+      co_return map_page_;
+    }
+  }
+  query.mutable_get_inode()->set_extent_map_offset(
+      std::min(offset, kMaxFileSize - 1));
+  CO_ASSIGN_OR_RETURN(map_page_,
+                      co_await context_.session.fetch(operation, query));
+  co_return map_page_;
+}
+
+Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
+    Operation operation, const proto::QueryResult& mapping, uint64_t start,
+    uint64_t end, BufferList& buffers) {
+  const ReadWindow::PieceList pieces = window_.start_read(
+      operation, mapping.attributes(), mapping.extent_map(), start, end);
+  for (const auto& piece : pieces) {
+    while (!piece->result.has_value()) {
+      CO_RETURN_IF_ERROR(co_await context_.membership.wait_for_change(
+          piece->completed, operation));
+    }
+    if (piece->result->has_error()) co_return piece;
+  }
+  for (const auto& piece : pieces) {
+    append_range(piece->result->get_value(), piece->slice.file_offset(), start,
+                 end, buffers);
+  }
+  co_return nullptr;
+}
+
+void FileReader::report_damage(const proto::Slice& slice, const Error& error) {
+  if (error.code != ErrorCode::kChecksumMismatch &&
+      error.code != ErrorCode::kIoError) {
+    return;
+  }
+  COUNT_EVENT("client.damage_found");
+  spdlog::error("cannot read inode_id={} at offset={}: {}", inode_id_,
+                slice.file_offset(), error.message);
+  proto::Mutation mutation;
+  proto::ReportDamage& report = *mutation.mutable_report_damage();
+  *report.mutable_extent() = slice.extent();
+  report.set_extent_offset(slice.extent_offset());
+  report.set_length(static_cast<uint32_t>(slice.length()));
+  context_.metadata.spawn_mutation(std::move(mutation));
+}
+
+}  // namespace arenafs

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+
+#include "client/read_window.h"
+#include "client/session.h"
+
+namespace arenafs {
+
+// What the readers of one client share.
+struct ReaderContext {
+  Runtime& runtime;
+  Membership& membership;
+  MetadataClient& metadata;
+  Session& session;
+  ExtentReader& extents;
+  MemoryBudget& readahead_budget;
+};
+
+// Reads the committed contents of a file for one handle.
+class FileReader {
+ public:
+  FileReader(ReaderContext& context, InodeId inode_id)
+      : context_(context),
+        inode_id_(inode_id),
+        window_(context.runtime, context.extents, context.readahead_budget) {}
+
+  // Returns fewer than `length` bytes only at the end of the file. Damage gives
+  // kChecksumMismatch or kIoError, and is reported to the store.
+  Task<Result<BufferList>> read(Operation operation, uint64_t offset,
+                                uint64_t length);
+
+  // Returns the first offset at or after `offset` in a hole, or else in data.
+  Task<Result<uint64_t>> seek(Operation operation, uint64_t offset,
+                              bool is_hole);
+
+ private:
+  // Returns current attributes with an extent map that covers `offset`.
+  Task<Result<SharedQueryResult>> get_mapping(Operation operation,
+                                              uint64_t offset,
+                                              bool bypass_cache);
+  // Appends [start, end) to `buffers`, or returns the piece that failed.
+  Task<Result<std::shared_ptr<ReadWindow::Piece>>> read_pieces(
+      Operation operation, const proto::QueryResult& mapping, uint64_t start,
+      uint64_t end, BufferList& buffers);
+  void report_damage(const proto::Slice& slice, const Error& error);
+
+  ReaderContext& context_;
+  InodeId inode_id_;
+  ReadWindow window_;
+  // The last page of the extent map that was fetched by offset.
+  SharedQueryResult map_page_;
+};
+
+}  // namespace arenafs

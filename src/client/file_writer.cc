@@ -1,0 +1,316 @@
+#include "client/file_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/counter.h"
+#include "protocol/limits.h"
+#include "protocol/timestamp.h"
+
+namespace arenafs {
+namespace {
+
+// Enough for one extent to commit while the next two are sent.
+constexpr uint64_t kMaxPendingSize = 3 * kMaxExtentDataLength;
+// Leaves room in one commit for the slices that extent boundaries add.
+constexpr size_t kMaxPendingSegmentCount = kMaxCommitSliceCount / 2;
+
+}  // namespace
+
+// One tenure of the write lease.
+struct FileWriter::Lease {
+  Lease(WriterContext& context, const proto::MutationResult& result,
+        std::shared_ptr<Condition> changed)
+      : operation(context.membership.begin_background_operation()),
+        epoch{result.lease_epoch()},
+        size(result.attributes().size()),
+        log(context.budget),
+        uploader(context.runtime, context.membership, context.allocator,
+                 context.array, log, std::move(changed)) {}
+
+  Operation operation;
+  LeaseEpoch epoch;
+  // Includes the uncommitted writes. Nobody else can change it.
+  uint64_t size;
+  int64_t modification_time_ns = 0;
+  WriteLog log;
+  LogUploader uploader;
+  // When the oldest write that no seal covers must start to commit.
+  TimePoint seal_deadline = kNoDeadline;
+  bool is_release_requested = false;
+  std::optional<Error> failure;
+};
+
+proto::Mutation make_lease_release(InodeId inode_id, LeaseEpoch epoch) {
+  proto::Mutation mutation;
+  mutation.mutable_commit()->set_inode_id(to_integer(inode_id));
+  mutation.mutable_commit()->set_lease_epoch(to_integer(epoch));
+  mutation.mutable_commit()->set_release_write_lease(true);
+  return mutation;
+}
+
+FileWriter::FileWriter(WriterContext& context, InodeId inode_id,
+                       std::weak_ptr<void> owner)
+    : context_(context),
+      inode_id_(inode_id),
+      owner_(std::move(owner)),
+      changed_(std::make_shared<Condition>(context.runtime)) {}
+
+void FileWriter::adopt_lease(const proto::MutationResult& result) {
+  CHECK(!lease_);
+  lease_ = std::make_shared<Lease>(context_, result, changed_);
+  context_.runtime.spawn(run_uploads(owner_.lock(), lease_));
+  context_.runtime.spawn(run_commits(owner_.lock(), lease_));
+}
+
+Task<Result<uint64_t>> FileWriter::write(Operation operation,
+                                         std::optional<uint64_t> offset,
+                                         ByteSpan data) {
+  const uint64_t initial_failure_count = failure_count_;
+  CO_RETURN_IF_ERROR(co_await context_.allocator.wait_for_space(operation));
+  CO_RETURN_IF_ERROR(co_await lock(operation));
+  const absl::Cleanup unlocker = [this] { unlock(); };
+  if (failure_count_ != initial_failure_count) co_return last_failure_;
+  CO_RETURN_IF_ERROR(co_await acquire_lease(operation));
+  co_return co_await append_to_log(operation, offset, data);
+}
+
+Task<Result<void>> FileWriter::flush(Operation operation, bool release) {
+  const std::shared_ptr<Lease> lease = lease_;
+  if (!lease) co_return {};
+  const uint64_t end = lease->log.get_end();
+  request_commit(release);
+  while (release ? lease_ == lease : lease->log.get_start() < end) {
+    CO_RETURN_IF_ERROR(co_await wait_for_progress(operation, *lease));
+  }
+  co_return {};
+}
+
+void FileWriter::request_commit(bool release) {
+  if (!lease_) return;
+  lease_->seal_deadline = kNoDeadline;
+  lease_->uploader.request_seal();
+  if (release && !std::exchange(lease_->is_release_requested, true)) {
+    changed_->notify_all();
+  }
+}
+
+Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
+    Operation operation, proto::Mutation mutation) {
+  CO_RETURN_IF_ERROR(co_await lock(operation));
+  const absl::Cleanup unlocker = [this] { unlock(); };
+  CO_RETURN_IF_ERROR(co_await flush(operation, /*release=*/false));
+  if (mutation.has_set_attributes()) {
+    if (lease_) mutation.mutable_set_attributes()->clear_acquire_write_lease();
+  } else {
+    CO_RETURN_IF_ERROR(co_await acquire_lease(operation));
+    const uint64_t epoch = to_integer(lease_->epoch);
+    mutation.has_commit()
+        ? mutation.mutable_commit()->set_lease_epoch(epoch)
+        : mutation.mutable_copy_range()->set_lease_epoch(epoch);
+  }
+
+  Result<proto::MutationResult> result =
+      co_await context_.metadata.run_blocking_mutation(operation, mutation);
+  if (result.has_error(ErrorCode::kStaleWriteLease)) {
+    fail(result.get_error());
+  } else if (result.has_error()) {
+    // The size is unknown now. The next acquisition returns it.
+    request_commit(/*release=*/true);
+  } else if (lease_) {
+    lease_->size = result.get_value().attributes().size();
+  } else if (mutation.set_attributes().acquire_write_lease() &&
+             operation.generation == context_.membership.get_generation()) {
+    adopt_lease(result.get_value());
+  }
+  co_return std::move(result);
+}
+
+void FileWriter::hand_over(LeaseEpoch epoch) {
+  COUNT_EVENT("client.handover");
+  if (lease_ && lease_->epoch == epoch) {
+    request_commit(/*release=*/true);
+  } else {
+    context_.runtime.spawn(release_unknown_lease(owner_.lock(), epoch));
+  }
+}
+
+void FileWriter::fail(const Error& error) {
+  ++failure_count_;
+  last_failure_ = error;
+  if (!lease_) return;
+  COUNT_EVENT("client.write_lease_failed");
+  spdlog::warn("dropping {} uncommitted bytes of inode_id={}: {}",
+               lease_->log.get_end() - lease_->log.get_start(), inode_id_,
+               error.message);
+  if (lease_->operation.generation == context_.membership.get_generation()) {
+    context_.metadata.spawn_mutation(
+        make_lease_release(inode_id_, lease_->epoch));
+  }
+  lease_->failure = error;
+  end_lease();
+}
+
+std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
+  if (!lease_ || lease_->log.empty()) return std::nullopt;
+  return PendingAttributes{lease_->size,
+                           lease_->log.get_end() - lease_->log.get_start(),
+                           lease_->modification_time_ns};
+}
+
+std::vector<PendingBytes> FileWriter::find_pending_writes(
+    uint64_t offset, uint64_t length) const {
+  if (!lease_) return {};
+  return lease_->log.find_writes(offset, length);
+}
+
+Task<Result<void>> FileWriter::lock(Operation operation) {
+  while (is_locked_ || (lease_ && lease_->is_release_requested)) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.membership.wait_for_change(*changed_, operation));
+  }
+  is_locked_ = true;
+  co_return {};
+}
+
+void FileWriter::unlock() {
+  is_locked_ = false;
+  changed_->notify_all();
+}
+
+Task<Result<void>> FileWriter::acquire_lease(Operation operation) {
+  if (lease_) co_return {};
+  proto::Mutation mutation;
+  mutation.mutable_acquire_write_lease()->set_inode_id(to_integer(inode_id_));
+  CO_ASSIGN_OR_RETURN(
+      const proto::MutationResult result,
+      co_await context_.metadata.run_blocking_mutation(operation, mutation));
+  CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+  adopt_lease(result);
+  co_return {};
+}
+
+Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
+                                               Lease& lease) {
+  while (true) {
+    if (lease.failure) co_return *lease.failure;
+    if (lease.log.get_segment_count() >= kMaxPendingSegmentCount) {
+      request_commit(/*release=*/false);
+    } else if (lease.log.get_end() - lease.log.get_start() < kMaxPendingSize) {
+      if (!context_.budget.is_exhausted()) co_return {};
+      COUNT_EVENT("client.write_memory_exhausted");
+      context_.seal_all();
+      CO_RETURN_IF_ERROR(co_await context_.membership.wait_for_change(
+          context_.budget.get_condition(), operation));
+      continue;
+    }
+    CO_RETURN_IF_ERROR(co_await wait_for_progress(operation, lease));
+  }
+}
+
+Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
+                                                 std::optional<uint64_t> offset,
+                                                 ByteSpan data) {
+  const std::shared_ptr<Lease> lease = lease_;
+  const uint64_t file_offset = offset.value_or(lease->size);
+  if (file_offset > kMaxFileSize - data.size()) {
+    co_return make_error(ErrorCode::kFileTooLarge,
+                         "offset={} length={} exceeds the file size limit",
+                         file_offset, data.size());
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_memory(operation, *lease));
+
+  const BufferList storage = lease->log.prepare_append(data.size());
+  const auto copy_data = [&] {
+    for (const std::byte* source = data.data(); const Buffer& part : storage) {
+      std::memcpy(part.data(), source, part.size());
+      source += part.size();
+    }
+  };
+  co_await context_.runtime.run_unlocked(data.size(), copy_data);
+  if (lease->failure) co_return *lease->failure;
+
+  lease->log.append(file_offset, data.size());
+  lease->size = std::max(lease->size, file_offset + data.size());
+  lease->modification_time_ns = context_.runtime.get_wall_time_ns();
+  if (lease->is_release_requested || context_.budget.is_exhausted()) {
+    request_commit(/*release=*/false);
+  } else if (lease->seal_deadline == kNoDeadline) {
+    lease->seal_deadline =
+        context_.runtime.get_time() + context_.timers.commit_interval;
+  }
+  co_return file_offset;
+}
+
+Task<Result<void>> FileWriter::wait_for_progress(Operation operation,
+                                                 const Lease& lease) {
+  Result<void> result =
+      co_await context_.membership.wait_for_change(*changed_, operation);
+  if (lease.failure) co_return *lease.failure;
+  co_return std::move(result);
+}
+
+Task<void> FileWriter::run_uploads([[maybe_unused]] std::shared_ptr<void> owner,
+                                   std::shared_ptr<Lease> lease) {
+  const Result<void> result = co_await lease->uploader.run(lease->operation);
+  if (result.has_error() && lease_ == lease) fail(result.get_error());
+}
+
+Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
+                                   std::shared_ptr<Lease> lease) {
+  while (lease_ == lease) {
+    if (context_.runtime.get_time() >= lease->seal_deadline) {
+      request_commit(/*release=*/false);
+    }
+    proto::Commit commit;
+    const uint64_t end = lease->uploader.add_durable_extents(commit);
+    const bool release = lease->is_release_requested && !is_locked_ &&
+                         end == lease->log.get_end();
+    if (commit.slices().empty() && !release) {
+      co_await changed_->wait(lease->seal_deadline);
+      continue;
+    }
+    commit.set_inode_id(to_integer(inode_id_));
+    commit.set_lease_epoch(to_integer(lease->epoch));
+    commit.set_release_write_lease(release);
+    if (!commit.slices().empty()) {
+      *commit.mutable_modification_time() =
+          make_timestamp(lease->modification_time_ns);
+    }
+    proto::Mutation mutation;
+    *mutation.mutable_commit() = std::move(commit);
+    const Result<proto::MutationResult> result =
+        co_await context_.metadata.run_mutation(lease->operation,
+                                                std::move(mutation));
+    if (lease_ != lease) break;
+    if (result.has_error()) {
+      fail(result.get_error());
+      break;
+    }
+    lease->log.trim(end);
+    lease->uploader.pop_extents(end);
+    release ? end_lease() : changed_->notify_all();
+  }
+}
+
+Task<void> FileWriter::release_unknown_lease(
+    [[maybe_unused]] std::shared_ptr<void> owner, LeaseEpoch epoch) {
+  // The reply that assigns `epoch` may still be on its way to the lock's
+  // holder.
+  while (is_locked_ && !lease_) co_await changed_->wait();
+  if (!lease_ || lease_->epoch < epoch) {
+    context_.metadata.spawn_mutation(make_lease_release(inode_id_, epoch));
+  } else if (lease_->epoch == epoch) {
+    request_commit(/*release=*/true);
+  }
+}
+
+void FileWriter::end_lease() {
+  lease_->uploader.cancel();
+  lease_.reset();
+}
+
+}  // namespace arenafs

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "client/log_uploader.h"
+
+namespace arenafs {
+
+// What the writers of one client share.
+struct WriterContext {
+  Runtime& runtime;
+  const TimerConfig& timers;
+  Membership& membership;
+  MetadataClient& metadata;
+  Allocator& allocator;
+  ArrayClient& array;
+  MemoryBudget& budget;
+  // Seals the pending data of every file, so that its memory is freed.
+  std::function<void()> seal_all;
+};
+
+// The effect of uncommitted writes on a file's attributes.
+struct PendingAttributes {
+  uint64_t size;
+  // The number of uncommitted bytes.
+  uint64_t length;
+  int64_t modification_time_ns;
+};
+
+// All writes of this member to one inode: the write lease, the uncommitted data
+// and its commits, which follow write order.
+class FileWriter {
+ public:
+  // Background tasks keep `owner`, which contains this writer, alive.
+  FileWriter(WriterContext& context, InodeId inode_id,
+             std::weak_ptr<void> owner);
+
+  // Takes over the lease that a Create acquired.
+  void adopt_lease(const proto::MutationResult& result);
+
+  // Appends if `offset` is absent. Returns the offset.
+  Task<Result<uint64_t>> write(Operation operation,
+                               std::optional<uint64_t> offset, ByteSpan data);
+  // Commits every accepted write, then releases the lease if `release`.
+  Task<Result<void>> flush(Operation operation, bool release);
+  // Starts the same without waiting.
+  void request_commit(bool release);
+  // Commits every accepted write, then applies `mutation` before any later one.
+  // A Commit or a CopyRange gets the write lease and its epoch first.
+  Task<Result<proto::MutationResult>> run_exclusive_mutation(
+      Operation operation, proto::Mutation mutation);
+  // Commits and releases the lease with `epoch`, even if its acquisition was
+  // never acknowledged.
+  void hand_over(LeaseEpoch epoch);
+  // Drops the lease and the uncommitted data.
+  void fail(const Error& error);
+
+  // Increases whenever accepted data may have been lost.
+  uint64_t get_failure_count() const { return failure_count_; }
+  const Error& get_last_failure() const { return last_failure_; }
+  bool has_lease() const { return lease_ != nullptr; }
+  // Empty if every write is committed.
+  std::optional<PendingAttributes> get_pending_attributes() const;
+  std::vector<PendingBytes> find_pending_writes(uint64_t offset,
+                                                uint64_t length) const;
+
+ private:
+  struct Lease;
+
+  // One write or mutation runs at a time, and none while a release is pending.
+  Task<Result<void>> lock(Operation operation);
+  void unlock();
+  Task<Result<void>> acquire_lease(Operation operation);
+  Task<Result<void>> wait_for_memory(Operation operation, Lease& lease);
+  Task<Result<uint64_t>> append_to_log(Operation operation,
+                                       std::optional<uint64_t> offset,
+                                       ByteSpan data);
+  // Waits once for the uploads and commits of `lease`. Fails if the lease did.
+  Task<Result<void>> wait_for_progress(Operation operation, const Lease& lease);
+  Task<void> run_uploads(std::shared_ptr<void> owner,
+                         std::shared_ptr<Lease> lease);
+  Task<void> run_commits(std::shared_ptr<void> owner,
+                         std::shared_ptr<Lease> lease);
+  Task<void> release_unknown_lease(std::shared_ptr<void> owner,
+                                   LeaseEpoch epoch);
+  void end_lease();
+
+  WriterContext& context_;
+  InodeId inode_id_;
+  std::weak_ptr<void> owner_;
+  std::shared_ptr<Condition> changed_;
+  std::shared_ptr<Lease> lease_;
+  bool is_locked_ = false;
+  uint64_t failure_count_ = 0;
+  Error last_failure_{};
+};
+
+// Returns the mutation that only releases a write lease.
+proto::Mutation make_lease_release(InodeId inode_id, LeaseEpoch epoch);
+
+}  // namespace arenafs

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <list>
+
+namespace arenafs {
+
+// A map that evicts its least recently used values above a total byte size.
+template <typename Key, typename Value>
+class LruCache {
+ public:
+  explicit LruCache(uint64_t capacity) : capacity_(capacity) {}
+
+  // Returns null if `key` is absent. Valid until the next modification.
+  const Value* find(const Key& key) {
+    const auto position = index_.find(key);
+    if (position == index_.end()) return nullptr;
+    items_.splice(items_.begin(), items_, position->second);
+    return &position->second->value;
+  }
+
+  // `heap_size` is the memory that `key` and `value` own.
+  void insert(const Key& key, Value value, uint64_t heap_size) {
+    erase(key);
+    const uint64_t size = heap_size + 2 * sizeof(Item) + 32;
+    items_.push_front({key, std::move(value), size});
+    index_.emplace(key, items_.begin());
+    total_size_ += size;
+    while (total_size_ > capacity_) erase(items_.back().key);
+  }
+
+  void erase(const Key& key) {
+    const auto node = index_.extract(key);
+    if (node.empty()) return;
+    total_size_ -= node.mapped()->size;
+    items_.erase(node.mapped());
+  }
+
+  void clear() {
+    index_.clear();
+    items_.clear();
+    total_size_ = 0;
+  }
+
+ private:
+  struct Item {
+    Key key;
+    Value value;
+    uint64_t size;
+  };
+
+  uint64_t capacity_;
+  uint64_t total_size_ = 0;
+  // Most recently used first.
+  std::list<Item> items_;
+  absl::flat_hash_map<Key, typename std::list<Item>::iterator> index_;
+};
+
+}  // namespace arenafs

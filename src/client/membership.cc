@@ -1,0 +1,182 @@
+#include "client/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace arenafs {
+namespace {
+
+constexpr Duration kRetryDelay = 20ms;
+// After an error that only an operator or another process can resolve.
+constexpr Duration kRefusalDelay = 500ms;
+
+}  // namespace
+
+void Membership::start(Observer& observer, std::function<void()> on_fence) {
+  observer_ = &observer;
+  on_fence_ = std::move(on_fence);
+  process_id_ = runtime_.get_random();
+  runtime_.spawn(run());
+}
+
+Task<Result<void>> Membership::wait_until_live(TimePoint deadline) {
+  while (!is_live()) {
+    if (runtime_.get_time() >= deadline ||
+        last_error_.code == ErrorCode::kUnauthenticated) {
+      co_return last_error_;
+    }
+    co_await state_changed_.wait(deadline);
+  }
+  co_return {};
+}
+
+Result<Operation> Membership::begin_operation() const {
+  const Operation operation{generation_,
+                            runtime_.get_time() + timers_.operation_timeout};
+  RETURN_IF_ERROR(check_operation(operation));
+  return operation;
+}
+
+Result<void> Membership::check_operation(const Operation& operation) const {
+  if (operation.generation != generation_ || generation_ == Generation{}) {
+    return make_error(ErrorCode::kFenced, "generation={} is fenced",
+                      operation.generation);
+  }
+  if (operation.is_background()) return {};
+  const TimePoint now = runtime_.get_time();
+  if (now >= lease_expiry_) {
+    COUNT_EVENT("client.operation_suspended");
+    return make_error(ErrorCode::kSuspended,
+                      "the membership lease of generation={} has lapsed",
+                      generation_);
+  }
+  if (now >= operation.deadline) {
+    COUNT_EVENT("client.operation_timed_out");
+    return make_error(ErrorCode::kTimeout, "operation_timeout has passed");
+  }
+  return {};
+}
+
+TimePoint Membership::get_wait_deadline(const Operation& operation) const {
+  return operation.is_background()
+             ? runtime_.get_time() + timers_.membership_lease
+             : std::min(operation.deadline, lease_expiry_);
+}
+
+Task<Result<void>> Membership::wait_for_change(Condition& condition,
+                                               Operation operation) {
+  CO_RETURN_IF_ERROR(check_operation(operation));
+  co_await condition.wait(get_wait_deadline(operation));
+  co_return check_operation(operation);
+}
+
+Task<Result<void>> Membership::wait_before_retry(Operation operation) {
+  co_await runtime_.sleep_for(kRetryDelay);
+  co_return check_operation(operation);
+}
+
+Task<Result<void>> Membership::wait_for_lease(Operation operation) {
+  while (!is_live()) {
+    CO_RETURN_IF_ERROR(co_await wait_for_change(state_changed_, operation));
+  }
+  co_return check_operation(operation);
+}
+
+void Membership::observe_error(Generation generation, const Error& error) {
+  if (error.code == ErrorCode::kSuspended) request_renewal();
+  if (error.code != ErrorCode::kFenced || generation != generation_ ||
+      generation == Generation{}) {
+    return;
+  }
+  if (!is_stopped_) {
+    COUNT_EVENT("client.fenced");
+    spdlog::warn("generation={} is fenced; rejoining", generation);
+  }
+  generation_ = {};
+  lease_expiry_ = TimePoint::min();
+  ++join_id_;
+  leader_.cancel_calls(LeaderChannel::Lane::kRequests);
+  on_fence_();
+  state_changed_.notify_all();
+  request_renewal();
+}
+
+Task<void> Membership::run() {
+  while (!is_stopped_) {
+    Result<void> attempt;
+    if (generation_ == Generation{}) {
+      attempt = co_await join();
+    } else {
+      const Result<TimePoint> next_time = co_await renew();
+      if (next_time.has_error()) {
+        attempt = next_time.get_error();
+      } else {
+        co_await renewal_requested_.wait(next_time.get_value());
+      }
+    }
+    if (!attempt.has_error() || attempt.has_error(ErrorCode::kFenced)) continue;
+    const Error error = attempt.get_error();
+    if (error.message != last_error_.message) {
+      spdlog::info("cannot obtain a membership lease: {}", error.message);
+    }
+    last_error_ = error;
+    state_changed_.notify_all();
+    const Duration delay =
+        is_transport_error(error) ? kRetryDelay : kRefusalDelay;
+    co_await runtime_.sleep_for(delay);
+  }
+}
+
+Task<Result<void>> Membership::join() {
+  proto::MetadataRequest request;
+  request.mutable_join()->set_process_id(process_id_);
+  request.mutable_join()->set_join_id(join_id_);
+  const Result<proto::MetadataResponse> response = co_await leader_.call_once(
+      request, runtime_.get_time() + timers_.membership_lease,
+      LeaderChannel::Lane::kLeases);
+  if (response.has_error()) {
+    // An earlier attempt may have started a generation that is fenced by now.
+    if (!is_transport_error(response.get_error())) ++join_id_;
+    co_return response.get_error();
+  }
+  generation_ = Generation{response.get_value().joined().generation()};
+  spdlog::info("joined as generation={}", generation_);
+  co_return {};
+}
+
+Task<Result<TimePoint>> Membership::renew() {
+  const Generation generation = generation_;
+  proto::MetadataRequest request;
+  request.mutable_renew()->set_generation(to_integer(generation));
+  observer_->prepare_renewal(*request.mutable_renew());
+  const TimePoint send_time = runtime_.get_time();
+  const Result<proto::MetadataResponse> response = co_await leader_.call_once(
+      request, send_time + timers_.membership_renewal,
+      LeaderChannel::Lane::kLeases);
+  if (response.has_error()) {
+    observe_error(generation, response.get_error());
+    co_return response.get_error();
+  }
+  if (generation != generation_) co_return send_time;
+
+  if (!is_live() && lease_expiry_ != TimePoint::min()) {
+    COUNT_EVENT("client.resumed");
+    spdlog::warn("generation={} resumes after its lease lapsed", generation);
+  }
+  const proto::Renewed& renewed = response.get_value().renewed();
+  const Duration membership_lease(renewed.membership_lease_ns());
+  lease_expiry_ = send_time + membership_lease;
+  observer_->complete_renewal(request.renew(), renewed, send_time);
+  state_changed_.notify_all();
+
+  const Duration shortest_lease = renewed.cache_lease_ns() == 0
+                                      ? membership_lease
+                                      : Duration(renewed.cache_lease_ns());
+  co_return send_time +
+      std::min(timers_.membership_renewal, shortest_lease / 3);
+}
+
+}  // namespace arenafs

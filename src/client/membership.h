@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+
+#include "base/identifiers.h"
+#include "net/leader_channel.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs {
+
+// The scope of one piece of work. Every wait and retry in the client checks it.
+// A foreground operation serves a caller: it fails at its deadline and as soon
+// as the lease has lapsed. A background operation finishes accepted work: it
+// waits out a suspension. Both end with their generation.
+struct Operation {
+  Generation generation{};
+  TimePoint deadline = kNoDeadline;
+
+  bool is_background() const { return deadline == kNoDeadline; }
+};
+
+// Joins the cluster, renews the lease, and rejoins after a fence.
+class Membership {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    // Adds the cache session to a renewal that is about to be sent.
+    virtual void prepare_renewal(proto::Renew& request) = 0;
+    virtual void complete_renewal(const proto::Renew& request,
+                                  const proto::Renewed& response,
+                                  TimePoint send_time) = 0;
+  };
+
+  Membership(Runtime& runtime, const TimerConfig& timers, LeaderChannel& leader)
+      : runtime_(runtime), timers_(timers), leader_(leader) {}
+
+  // `on_fence` runs when a generation ends, before the next one starts.
+  void start(Observer& observer, std::function<void()> on_fence);
+  // Stops renewing and rejoining.
+  void stop() { is_stopped_ = true; }
+
+  // Zero between generations.
+  Generation get_generation() const { return generation_; }
+  bool is_live() const { return runtime_.get_time() < lease_expiry_; }
+  // On failure, returns the last error of a join or a renewal.
+  Task<Result<void>> wait_until_live(TimePoint deadline);
+
+  Result<Operation> begin_operation() const;
+  Operation begin_background_operation() const { return {generation_}; }
+  // Returns kFenced, kSuspended or kTimeout if `operation` must end.
+  Result<void> check_operation(const Operation& operation) const;
+  // Returns the time by which a wait must end to check `operation` again.
+  TimePoint get_wait_deadline(const Operation& operation) const;
+  // Waits on `condition` once, then checks `operation`. Call it in a loop.
+  Task<Result<void>> wait_for_change(Condition& condition, Operation operation);
+  // Sleeps before a retry, then checks `operation`.
+  Task<Result<void>> wait_before_retry(Operation operation);
+  // Succeeds once `operation` may send a request.
+  Task<Result<void>> wait_for_lease(Operation operation);
+
+  // Sends a renewal now, unless one is in progress.
+  void request_renewal() { renewal_requested_.notify_all(); }
+  // Ends `generation` if a server answered with kFenced.
+  void observe_error(Generation generation, const Error& error);
+
+ private:
+  Task<void> run();
+  Task<Result<void>> join();
+  // Returns the time of the next renewal.
+  Task<Result<TimePoint>> renew();
+
+  Runtime& runtime_;
+  TimerConfig timers_;
+  LeaderChannel& leader_;
+  Observer* observer_ = nullptr;
+  std::function<void()> on_fence_;
+
+  uint64_t process_id_ = 0;
+  uint64_t join_id_ = 1;
+  Generation generation_{};
+  TimePoint lease_expiry_ = TimePoint::min();
+  bool is_stopped_ = false;
+  Error last_error_{ErrorCode::kTimeout, "no metadata server has answered"};
+  Condition state_changed_{runtime_};
+  Condition renewal_requested_{runtime_};
+};
+
+}  // namespace arenafs

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "runtime/synchronization.h"
+
+namespace arenafs {
+
+// Accounts for one kind of buffer. Users test is_exhausted() before they
+// allocate, so the total can exceed the limit by one allocation per user.
+class MemoryBudget {
+ public:
+  // Counts against the budget until it is destroyed.
+  class Charge {
+   public:
+    Charge(MemoryBudget& budget, uint64_t size) : budget_(budget), size_(size) {
+      budget_.used_size_ += size_;
+    }
+    Charge(Charge&& other) noexcept
+        : budget_(other.budget_), size_(std::exchange(other.size_, 0)) {}
+    ~Charge() {
+      budget_.used_size_ -= size_;
+      if (!budget_.is_exhausted()) budget_.available_.notify_all();
+    }
+
+   private:
+    MemoryBudget& budget_;
+    uint64_t size_;
+  };
+
+  MemoryBudget(Scheduler& scheduler, uint64_t limit)
+      : limit_(limit), available_(scheduler) {}
+
+  bool is_exhausted() const { return used_size_ >= limit_; }
+  // Notified when the budget is no longer exhausted.
+  Condition& get_condition() { return available_; }
+
+ private:
+  uint64_t limit_;
+  uint64_t used_size_ = 0;
+  Condition available_;
+};
+
+}  // namespace arenafs

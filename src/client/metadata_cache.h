@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/identifiers.h"
+#include "client/lru_cache.h"
+#include "protocol/metadata.pb.h"
+
+namespace arenafs {
+
+using SharedQueryResult = std::shared_ptr<const proto::QueryResult>;
+
+// Stores leased query results. The session decides when they may be used.
+class MetadataCache {
+ public:
+  explicit MetadataCache(uint64_t capacity)
+      : entries_(capacity / 2), inodes_(capacity / 2) {}
+
+  // Returns a result that answers `query`, or null. A listing can start before
+  // the requested cookie.
+  SharedQueryResult find(const proto::Query& query);
+  // Stores the leased parts of `result`.
+  void insert(const proto::Query& query, const SharedQueryResult& result);
+  void erase(const proto::CacheKey& key);
+  void clear();
+
+ private:
+  enum class Part { kAttributes, kExtendedAttributes, kListing };
+
+  SharedQueryResult find_part(uint64_t inode_id, Part part);
+
+  // Maps (parent, name) to an inode, or to 0 for an absent name.
+  LruCache<std::pair<uint64_t, std::string>, uint64_t> entries_;
+  LruCache<std::pair<uint64_t, Part>, SharedQueryResult> inodes_;
+  SharedQueryResult absent_entry_ = std::make_shared<proto::QueryResult>();
+};
+
+}  // namespace arenafs

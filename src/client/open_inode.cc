@@ -1,0 +1,96 @@
+#include "client/open_inode.h"
+
+namespace arenafs {
+
+OpenInode::~OpenInode() {
+  table.inodes_.erase(id);
+  if (is_close_awaited) table.session_.report_closed(id);
+}
+
+std::shared_ptr<OpenInode> OpenInodeTable::acquire(InodeId inode_id) {
+  std::shared_ptr<OpenInode> inode = find(inode_id);
+  if (!inode) {
+    inode = std::make_shared<OpenInode>(*this, inode_id);
+    inodes_.emplace(inode_id, inode);
+  }
+  return inode;
+}
+
+std::shared_ptr<OpenInode> OpenInodeTable::find(InodeId inode_id) const {
+  const auto inode = inodes_.find(inode_id);
+  return inode == inodes_.end() ? nullptr : inode->second.lock();
+}
+
+FileWriter& OpenInodeTable::get_writer(
+    const std::shared_ptr<OpenInode>& inode) {
+  if (!inode->writer) {
+    inode->writer = std::make_unique<FileWriter>(context_, inode->id, inode);
+  }
+  return *inode->writer;
+}
+
+std::vector<std::shared_ptr<OpenInode>> OpenInodeTable::list_written_inodes()
+    const {
+  std::vector<std::shared_ptr<OpenInode>> inodes;
+  for (const auto& [inode_id, reference] : inodes_) {
+    std::shared_ptr<OpenInode> inode = reference.lock();
+    if (inode->writer) inodes.push_back(std::move(inode));
+  }
+  return inodes;
+}
+
+std::vector<uint64_t> OpenInodeTable::list_open_inodes() {
+  std::vector<uint64_t> inode_ids;
+  for (const auto& [inode_id, reference] : inodes_) {
+    // The new session's leader asks again.
+    reference.lock()->is_close_awaited = false;
+    inode_ids.push_back(to_integer(inode_id));
+  }
+  return inode_ids;
+}
+
+uint64_t OpenInodeTable::begin_create() {
+  pending_create_ids_.insert(++last_create_id_);
+  return last_create_id_;
+}
+
+void OpenInodeTable::end_create(uint64_t create_id) {
+  pending_create_ids_.erase(create_id);
+  create_ended_.notify_all();
+}
+
+void OpenInodeTable::handle_notice(const proto::Notice& notice) {
+  if (notice.has_release_grants()) {
+    request_commits();
+    context_.allocator.retire_grants();
+  } else {
+    context_.runtime.spawn(
+        process_notice(notice, session_.get_id(), last_create_id_));
+  }
+}
+
+void OpenInodeTable::request_commits() {
+  for (const auto& inode : list_written_inodes()) {
+    inode->writer->request_commit(/*release=*/false);
+  }
+}
+
+Task<void> OpenInodeTable::process_notice(proto::Notice notice,
+                                          uint64_t session_id,
+                                          uint64_t last_create_id) {
+  while (!pending_create_ids_.empty() &&
+         *pending_create_ids_.begin() <= last_create_id) {
+    co_await create_ended_.wait();
+  }
+  if (session_.get_id() != session_id) co_return;
+  if (notice.has_handover()) {
+    const auto inode = acquire(InodeId{notice.handover().inode_id()});
+    get_writer(inode).hand_over(LeaseEpoch{notice.handover().lease_epoch()});
+  }
+  for (const uint64_t inode_id : notice.report_when_closed().inode_ids()) {
+    // Reported by the destructor, at once if this is the only reference.
+    acquire(InodeId{inode_id})->is_close_awaited = true;
+  }
+}
+
+}  // namespace arenafs

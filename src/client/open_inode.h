@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "client/file_reader.h"
+#include "client/file_writer.h"
+
+namespace arenafs {
+
+class OpenInodeTable;
+struct FileHandle;
+
+// The state of an inode that has a handle, a write lease or a pending unlock on
+// this member. The leader does not reclaim it while this object exists.
+struct OpenInode {
+  OpenInode(OpenInodeTable& owner, InodeId inode_id)
+      : table(owner), id(inode_id) {}
+  OpenInode(const OpenInode&) = delete;
+  OpenInode& operator=(const OpenInode&) = delete;
+  ~OpenInode();
+
+  OpenInodeTable& table;
+  InodeId id;
+  // The leader of this generation knows that the inode may be open here.
+  Generation validated_generation{};
+  // The leader waits for a report when the inode is closed.
+  bool is_close_awaited = false;
+  // Null until the first write.
+  std::unique_ptr<FileWriter> writer;
+  // Maps (owner, is_flock) to the handle of the owner's latest lock request.
+  std::map<std::pair<uint64_t, bool>, const FileHandle*> lock_owners;
+  uint64_t pending_unlock_count = 0;
+  // Counts the open writable handles by their writer's failure count.
+  std::map<uint64_t, uint64_t> writable_handle_counts;
+};
+
+struct FileHandle {
+  FileHandle(ReaderContext& context, std::shared_ptr<OpenInode> open_inode)
+      : inode(std::move(open_inode)), reader(context, inode->id) {}
+
+  std::shared_ptr<OpenInode> inode;
+  FileReader reader;
+  bool is_writable = false;
+  // Set if the handle is writable or has taken a lock: it ends with this
+  // generation.
+  std::optional<Generation> generation;
+  // The writer's failure count when a writable handle was opened.
+  uint64_t failure_count = 0;
+  // The first failure of a write.
+  std::optional<Error> write_error;
+  bool is_failed_close_reported = false;
+};
+
+// The open inodes of one client. Serves the leader's notices about them.
+class OpenInodeTable : public Session::Delegate {
+ public:
+  OpenInodeTable(WriterContext& context, Session& session)
+      : context_(context), session_(session) {}
+
+  // Registers the inode if necessary.
+  std::shared_ptr<OpenInode> acquire(InodeId inode_id);
+  // Returns null if the inode is not open.
+  std::shared_ptr<OpenInode> find(InodeId inode_id) const;
+  FileWriter& get_writer(const std::shared_ptr<OpenInode>& inode);
+  // Returns the inodes that have a writer.
+  std::vector<std::shared_ptr<OpenInode>> list_written_inodes() const;
+
+  // Brackets a create, up to the registration of its inode. A notice can name
+  // that inode before the reply does, so it waits for the earlier creates.
+  uint64_t begin_create();
+  void end_create(uint64_t create_id);
+
+  std::vector<uint64_t> list_open_inodes() override;
+  void handle_notice(const proto::Notice& notice) override;
+
+  // Starts to commit the pending writes of every file.
+  void request_commits();
+
+ private:
+  friend struct OpenInode;
+
+  Task<void> process_notice(proto::Notice notice, uint64_t session_id,
+                            uint64_t last_create_id);
+
+  WriterContext& context_;
+  Session& session_;
+  absl::btree_map<InodeId, std::weak_ptr<OpenInode>> inodes_;
+  uint64_t last_create_id_ = 0;
+  std::set<uint64_t> pending_create_ids_;
+  Condition create_ended_{context_.runtime};
+};
+
+}  // namespace arenafs

@@ -1,0 +1,126 @@
+#include "client/read_window.h"
+
+#include <algorithm>
+
+namespace arenafs {
+namespace {
+
+constexpr uint64_t kMaxPieceSize = kMiB;
+constexpr uint64_t kMaxReadahead = 4 * kMiB;
+// Bounds the requests of one readahead in a fragmented file.
+constexpr size_t kMaxPieceCount = 64;
+// Shorter random reads, such as texture tiles, are worth caching.
+constexpr uint64_t kStreamingReadSize = 256 * kKiB;
+
+Buffer get_zeros(uint64_t length) {
+  static const Buffer zeros = Buffer::allocate_zeroed(kMaxPieceSize);
+  return zeros.get_slice(0, length);
+}
+
+// Returns the piece that starts at `start`. It ends at `end`, extended to the
+// end of its checksum block but not past `limit`, unless a boundary is nearer.
+proto::Slice cut_piece(const proto::ExtentMap& map, uint64_t start,
+                       uint64_t end, uint64_t limit) {
+  proto::Slice piece;
+  piece.set_file_offset(start);
+  const proto::Slice* slice = find_slice(map, start);
+  if (slice == nullptr || slice->file_offset() > start) {
+    if (slice != nullptr) end = std::min(end, slice->file_offset());
+    piece.set_length(std::min(end - start, kMaxPieceSize));
+    return piece;
+  }
+  const uint64_t offset = slice->extent_offset() + start - slice->file_offset();
+  const uint64_t block_end =
+      std::min(round_up(offset + end - start, kChecksumBlockSize),
+               round_down(offset, kChecksumBlockSize) + kMaxPieceSize);
+  piece.set_length(std::min(
+      {block_end - offset, get_file_end(*slice) - start, limit - start}));
+  *piece.mutable_extent() = slice->extent();
+  piece.set_extent_offset(static_cast<uint32_t>(offset));
+  return piece;
+}
+
+}  // namespace
+
+const proto::Slice* find_slice(const proto::ExtentMap& map, uint64_t offset) {
+  const auto slice =
+      std::partition_point(map.slices().begin(), map.slices().end(),
+                           [offset](const proto::Slice& candidate) {
+                             return get_file_end(candidate) <= offset;
+                           });
+  return slice == map.slices().end() ? nullptr : &*slice;
+}
+
+ReadWindow::PieceList ReadWindow::start_read(
+    Operation operation, const proto::Attributes& attributes,
+    const proto::ExtentMap& map, uint64_t start, uint64_t end) {
+  const bool is_in_window = attributes.data_version() == data_version_ &&
+                            !pieces_.empty() && start < end_ &&
+                            start >= pieces_.front()->slice.file_offset();
+  if (!is_in_window) {
+    pieces_.clear();
+    end_ = start;
+    data_version_ = attributes.data_version();
+  }
+  const bool is_sequential = start == next_offset_ || is_in_window;
+  if (!is_sequential) sequential_length_ = 0;
+  const bool is_streaming =
+      sequential_length_ + end - start >= kStreamingReadSize;
+  sequential_length_ += end - start;
+  next_offset_ = end;
+
+  const uint64_t limit = std::min(attributes.size(), map.end_offset());
+  while (end_ < end) {
+    add_piece(operation, cut_piece(map, end_, end, limit), !is_streaming);
+  }
+  // Refilling only at half of the target keeps the requests large.
+  const uint64_t readahead = std::min(2 * sequential_length_, kMaxReadahead);
+  if (is_sequential && is_streaming && end_ - end <= readahead / 2) {
+    const uint64_t target = std::min(end + readahead, limit);
+    while (end_ < target && pieces_.size() < kMaxPieceCount &&
+           !budget_.is_exhausted()) {
+      add_piece(operation, cut_piece(map, end_, target, limit),
+                /*should_cache=*/false);
+    }
+  }
+
+  PieceList pieces;
+  for (const auto& piece : pieces_) {
+    if (piece->slice.file_offset() >= end) break;
+    if (get_file_end(piece->slice) > start) pieces.push_back(piece);
+  }
+  while (!pieces_.empty() && get_file_end(pieces_.front()->slice) <= end) {
+    pieces_.pop_front();
+  }
+  return pieces;
+}
+
+void ReadWindow::clear() {
+  pieces_.clear();
+  next_offset_ = UINT64_MAX;
+}
+
+void ReadWindow::add_piece(Operation operation, const proto::Slice& slice,
+                           bool should_cache) {
+  const bool is_hole = !slice.has_extent();
+  const uint64_t size = is_hole ? 0 : slice.length() + kChecksumBlockSize;
+  auto piece = std::make_shared<Piece>(runtime_, budget_, slice, size);
+  if (is_hole) {
+    piece->result = BufferList{get_zeros(slice.length())};
+  } else {
+    runtime_.spawn(fetch(reader_, operation, piece, should_cache));
+  }
+  pieces_.push_back(std::move(piece));
+  end_ = get_file_end(slice);
+}
+
+Task<void> ReadWindow::fetch(ExtentReader& reader, Operation operation,
+                             std::shared_ptr<Piece> piece, bool should_cache) {
+  const proto::Slice& slice = piece->slice;
+  piece->result =
+      co_await reader.read(operation, slice.extent(), slice.extent_offset(),
+                           slice.length(), should_cache);
+  piece->completed.notify_all();
+}
+
+}  // namespace arenafs

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <vector>
+
+#include "client/metadata_cache.h"
+#include "client/metadata_client.h"
+
+namespace arenafs {
+
+// This member's cache session with the leader. Answers queries from the cache
+// while its lease is valid, and receives the leader's notices.
+class Session : public Membership::Observer {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    virtual std::vector<uint64_t> list_open_inodes() = 0;
+    // Receives every notice except recalls.
+    virtual void handle_notice(const proto::Notice& notice) = 0;
+  };
+
+  Session(Runtime& runtime, LeaderChannel& leader, Membership& membership,
+          MetadataClient& metadata, uint64_t cache_capacity)
+      : runtime_(runtime),
+        leader_(leader),
+        membership_(membership),
+        metadata_(metadata),
+        cache_(cache_capacity) {}
+
+  void start(Delegate& delegate);
+  // Drops the cache. A new session follows.
+  void reset();
+
+  // Zero between sessions.
+  uint64_t get_id() const { return id_; }
+  Task<Result<uint64_t>> wait_for_id(Operation operation);
+
+  // A linearizable read, from the cache or else from the leader.
+  Task<Result<SharedQueryResult>> read(Operation operation, proto::Query query);
+  // The same, always from the leader.
+  Task<Result<SharedQueryResult>> fetch(Operation operation,
+                                        proto::Query query);
+
+  // Answers a report_when_closed notice.
+  void report_closed(InodeId inode_id);
+
+  void prepare_renewal(proto::Renew& request) override;
+  void complete_renewal(const proto::Renew& request,
+                        const proto::Renewed& response,
+                        TimePoint send_time) override;
+
+ private:
+  Task<void> run();
+  Task<void> run_closed_reporter();
+  Task<Result<void>> open_session(Operation operation);
+  Task<Result<void>> poll(Operation operation);
+  Task<void> send_closed_report();
+  Task<Result<proto::MetadataResponse>> send(
+      Operation operation, const proto::MetadataRequest& request);
+  void process_notices(
+      const google::protobuf::RepeatedPtrField<proto::Notice>& notices);
+
+  Runtime& runtime_;
+  LeaderChannel& leader_;
+  Membership& membership_;
+  MetadataClient& metadata_;
+  Delegate* delegate_ = nullptr;
+
+  MetadataCache cache_;
+  uint64_t id_ = 0;
+  uint64_t last_requested_id_ = 0;
+  uint64_t processed_sequence_ = 0;
+  uint64_t last_recall_sequence_ = 0;
+  TimePoint cache_expiry_ = TimePoint::min();
+  // The cache was consulted since the last renewal.
+  bool is_active_ = false;
+  std::vector<uint64_t> closed_inode_ids_;
+  Condition session_started_{runtime_};
+  Condition inode_closed_{runtime_};
+};
+
+// Returns a query for the attributes and the first slices of `inode_id`.
+proto::Query make_inode_query(InodeId inode_id);
+
+}  // namespace arenafs
