@@ -41,7 +41,7 @@ class LeaderChannel {
  private:
   class Implementation;
 
-  std::unique_ptr<Implementation> implementation_;
+  std::shared_ptr<Implementation> implementation_;
 };
 
 // Returns whether `error` leaves the outcome of a request unknown.

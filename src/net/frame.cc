@@ -1,0 +1,60 @@
+#include "net/frame.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/checksum.h"
+#include "base/identifiers.h"
+
+namespace arenafs {
+namespace {
+
+constexpr size_t kMaxErrorTextSize = 2 * kKiB;
+
+}  // namespace
+
+Result<void> check_frame_sizes(uint64_t message_size, uint64_t payload_size,
+                               FrameLimits limits) {
+  if (message_size > limits.message_size ||
+      payload_size > limits.payload_size) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "oversized frame: message_size={} (limit {}) "
+                      "payload_size={} (limit {})",
+                      message_size, limits.message_size, payload_size,
+                      limits.payload_size);
+  }
+  return {};
+}
+
+uint64_t compute_frame_checksum(const FrameHeader& header, ByteSpan message) {
+  const ByteSpan fields = std::as_bytes(std::span(&header, 1))
+                              .first(offsetof(FrameHeader, checksum));
+  return compute_checksum(message, compute_checksum(fields));
+}
+
+EncodedFrame encode_frame(FrameHeader header, ByteSpan message,
+                          BufferList payload) {
+  header.message_size = message.size();
+  header.payload_size = get_total_size(payload);
+  header.checksum = compute_frame_checksum(header, message);
+  Buffer prefix = Buffer::allocate(sizeof(header) + message.size());
+  std::memcpy(prefix.data(), &header, sizeof(header));
+  std::copy(message.begin(), message.end(), prefix.data() + sizeof(header));
+  return {header.request_id, std::move(prefix), std::move(payload)};
+}
+
+EncodedFrame encode_error_frame(uint64_t request_id, const Error& error) {
+  return encode_frame(
+      {.error_code = to_integer(error.code), .request_id = request_id},
+      to_bytes(std::string_view(error.message).substr(0, kMaxErrorTextSize)));
+}
+
+Result<Reply<Buffer>> decode_reply(ReceivedFrame frame) {
+  if (frame.header.error_code != 0) {
+    return Error{static_cast<ErrorCode>(frame.header.error_code),
+                 std::string(to_string_view(frame.message.get_span()))};
+  }
+  return Reply<Buffer>{std::move(frame.message), std::move(frame.payload)};
+}
+
+}  // namespace arenafs

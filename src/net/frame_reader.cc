@@ -1,0 +1,88 @@
+#include "net/frame_reader.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace arenafs {
+namespace {
+
+// After this much input the reader lets the consumers run. That keeps one peer
+// from starving the others, and processes a large payload on the thread that
+// received it, while it is in the CPU cache.
+constexpr uint64_t kMaxFramesPerYield = 32;
+constexpr uint64_t kMaxBytesPerYield = 64 * kKiB;
+
+Result<void> check_header(const FrameHeader& header, FrameLimits limits) {
+  if (header.version != kWireVersion) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "wire version mismatch: expected={} actual={}",
+                      kWireVersion, header.version);
+  }
+  return check_frame_sizes(header.message_size, header.payload_size, limits);
+}
+
+}  // namespace
+
+Task<Result<ReceivedFrame>> FrameReader::read_frame(FrameLimits limits) {
+  if (frames_since_yield_ >= kMaxFramesPerYield ||
+      bytes_since_yield_ >= kMaxBytesPerYield) {
+    frames_since_yield_ = 0;
+    bytes_since_yield_ = 0;
+    co_await scheduler_.yield();
+  }
+
+  ReceivedFrame frame;
+  MutableByteSpan missing =
+      take_buffered_bytes(std::as_writable_bytes(std::span(&frame.header, 1)));
+  if (!missing.empty()) CO_RETURN_IF_ERROR(co_await receive_exactly(missing));
+  const Result<void> validity = check_header(frame.header, limits);
+  if (validity.has_error()) {
+    COUNT_EVENT("net.invalid_frame_header");
+    co_return validity.get_error();
+  }
+
+  frame.message = Buffer::allocate(frame.header.message_size);
+  missing = take_buffered_bytes(frame.message.get_span());
+  if (!missing.empty()) CO_RETURN_IF_ERROR(co_await receive_exactly(missing));
+  if (compute_frame_checksum(frame.header, frame.message.get_span()) !=
+      frame.header.checksum) {
+    COUNT_EVENT("net.frame_checksum_mismatch");
+    co_return make_error(ErrorCode::kChecksumMismatch,
+                         "frame checksum mismatch: request_id={}",
+                         frame.header.request_id);
+  }
+
+  frame.payload = Buffer::allocate(frame.header.payload_size);
+  missing = take_buffered_bytes(frame.payload.get_span());
+  if (!missing.empty()) CO_RETURN_IF_ERROR(co_await receive_exactly(missing));
+
+  ++frames_since_yield_;
+  bytes_since_yield_ += frame.message.size() + frame.payload.size();
+  co_return std::move(frame);
+}
+
+MutableByteSpan FrameReader::take_buffered_bytes(MutableByteSpan destination) {
+  const size_t size = std::min(destination.size(), buffered_bytes_.size());
+  std::copy_n(buffered_bytes_.data(), size, destination.data());
+  buffered_bytes_ = buffered_bytes_.subspan(size);
+  return destination.subspan(size);
+}
+
+Task<Result<void>> FrameReader::receive_exactly(MutableByteSpan destination) {
+  while (!destination.empty()) {
+    const bool is_direct = destination.size() >= buffer_.size();
+    const MutableByteSpan target = is_direct ? destination : buffer_;
+    CO_ASSIGN_OR_RETURN(const size_t size, co_await stream_.read_some(target));
+    received_byte_count_ += size;
+    if (is_direct) {
+      destination = destination.subspan(size);
+    } else {
+      buffered_bytes_ = target.first(size);
+      destination = take_buffered_bytes(destination);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace arenafs

@@ -1,0 +1,310 @@
+#include "net/leader_channel.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <set>
+
+#include "base/counter.h"
+#include "net/channel.h"
+#include "protocol/limits.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs {
+namespace {
+
+// A call that is unanswered for this long starts probes of the other replicas.
+constexpr Duration kOverdueDelay = 150ms;
+constexpr Duration kProbeTimeout = 1s;
+// Probe rounds are between a half and the whole of one of these apart.
+constexpr Duration kSearchInterval = 100ms;
+constexpr Duration kOverdueInterval = 250ms;
+constexpr Duration kOutageInterval = 500ms;
+// A search that lasts this long continues at kOutageInterval.
+constexpr Duration kOutageDelay = 10s;
+// For this long, a search ignores leaders below the term of the last one. Only
+// a restored store has a legitimate one.
+constexpr Duration kLowerTermDelay = 3s;
+
+constexpr size_t kLaneCount = 2;
+
+// WatchLun is a long poll too, but counts as an ordinary request: block servers
+// are few, and new grants are unusable until they follow the new leader.
+Duration get_overdue_delay(const proto::MetadataRequest& request) {
+  const bool is_long_poll =
+      request.has_poll() || request.query().test_lock().wait();
+  return is_long_poll ? kMaxServerWait + kOverdueDelay : kOverdueDelay;
+}
+
+struct Replica {
+  Replica(Runtime& runtime, const Credentials& credentials,
+          const MetadataServerConfig& server)
+      : name(server.name),
+        lanes{Channel(runtime, credentials, server.address),
+              Channel(runtime, credentials, server.address)},
+        probe_channel(runtime, credentials, server.address) {}
+
+  void disconnect_lanes() {
+    for (Channel& channel : lanes) channel.disconnect();
+  }
+
+  std::string name;
+  std::array<Channel, kLaneCount> lanes;
+  Channel probe_channel;
+  bool is_probe_pending = false;
+  // Why the last probe did not find a leader.
+  Error probe_error{ErrorCode::kTimeout, "no reply"};
+};
+
+}  // namespace
+
+// Its tasks share ownership, so the LeaderChannel may be destroyed before them.
+class LeaderChannel::Implementation
+    : public std::enable_shared_from_this<Implementation> {
+ public:
+  Implementation(Runtime& runtime, const Credentials& credentials,
+                 const std::vector<MetadataServerConfig>& servers)
+      : runtime_(runtime), search_progressed_(runtime), probe_due_(runtime) {
+    for (const MetadataServerConfig& server : servers) {
+      replicas_.emplace_back(runtime, credentials, server);
+    }
+  }
+
+  static Task<Result<proto::MetadataResponse>> call_once(
+      std::shared_ptr<Implementation> self,
+      const proto::MetadataRequest& request, TimePoint deadline, size_t lane) {
+    const uint64_t cancellation_count = self->cancellation_counts_[lane];
+    if (self->leader_ == nullptr) {
+      CO_RETURN_IF_ERROR(co_await self->wait_for_leader(deadline, lane));
+    }
+    const uint64_t leader_epoch = self->leader_epoch_;
+    const TimePoint start_time = self->runtime_.get_time();
+    const auto position =
+        self->add_overdue_time(start_time + get_overdue_delay(request));
+    const absl::Cleanup unregister = [&] {
+      self->overdue_times_.erase(position);
+    };
+    Result<Reply<proto::MetadataResponse>> reply =
+        co_await self->leader_->lanes[lane].call<proto::MetadataResponse>(
+            ServiceId::kMetadata, request, deadline);
+    if (!reply.has_error()) co_return std::move(reply.get_value().message);
+
+    const bool is_leader_failure =
+        (is_transport_error(reply.get_error()) ||
+         reply.has_error(ErrorCode::kUnauthenticated)) &&
+        start_time < deadline &&
+        cancellation_count == self->cancellation_counts_[lane];
+    if (is_leader_failure && leader_epoch == self->leader_epoch_) {
+      COUNT_EVENT("net.leader_lost");
+      self->set_leader(nullptr);
+    }
+    co_return reply.get_error();
+  }
+
+  void cancel_calls(size_t lane) {
+    ++cancellation_counts_[lane];
+    for (Replica& replica : replicas_) replica.lanes[lane].disconnect();
+    search_progressed_.notify_all();
+  }
+
+  void stop() {
+    is_stopped_ = true;
+    probe_due_.notify_one();
+    for (Replica& replica : replicas_) replica.probe_channel.disconnect();
+  }
+
+  TimePoint get_time() const { return runtime_.get_time(); }
+
+ private:
+  Task<Result<void>> wait_for_leader(TimePoint deadline, size_t lane) {
+    const uint64_t cancellation_count = cancellation_counts_[lane];
+    const uint64_t refusal_count = refusal_count_;
+    if (!search_start_time_) search_start_time_ = get_time();
+    const auto position = add_overdue_time(get_time());
+    const absl::Cleanup unregister = [&] { overdue_times_.erase(position); };
+    while (cancellation_count == cancellation_counts_[lane]) {
+      if (leader_ != nullptr) co_return {};
+      if (refusal_count != refusal_count_ || get_time() >= deadline) {
+        co_return make_search_error();
+      }
+      co_await search_progressed_.wait(deadline);
+    }
+    co_return make_error(ErrorCode::kUnavailable, "the call was cancelled");
+  }
+
+  size_t count_probe_errors(ErrorCode code) const {
+    return std::count_if(replicas_.begin(), replicas_.end(),
+                         [&](const Replica& replica) {
+                           return replica.probe_error.code == code;
+                         });
+  }
+
+  bool is_refused_by_majority() const {
+    return 2 * count_probe_errors(ErrorCode::kUnauthenticated) >
+           replicas_.size();
+  }
+
+  Error make_search_error() const {
+    std::vector<std::string> reasons;
+    for (const Replica& replica : replicas_) {
+      reasons.push_back(replica.name + ": " + replica.probe_error.message);
+    }
+    const bool is_refused =
+        is_refused_by_majority() ||
+        (count_probe_errors(ErrorCode::kUnauthenticated) > 0 &&
+         count_probe_errors(ErrorCode::kNotLeader) == 0);
+    if (is_refused) {
+      return make_error(ErrorCode::kUnauthenticated,
+                        "the metadata servers refused the credentials ({})",
+                        absl::StrJoin(reasons, "; "));
+    }
+    return make_error(ErrorCode::kTimeout, "found no metadata leader ({})",
+                      absl::StrJoin(reasons, "; "));
+  }
+
+  std::multiset<TimePoint>::iterator add_overdue_time(TimePoint time) {
+    if (!std::exchange(is_prober_started_, true)) {
+      runtime_.spawn(run_prober(shared_from_this()));
+    }
+    if (std::max(time, next_round_time_) < prober_wake_time_) {
+      probe_due_.notify_one();
+    }
+    return overdue_times_.insert(overdue_times_.end(), time);
+  }
+
+  static Task<void> run_prober(std::shared_ptr<Implementation> self) {
+    while (!self->is_stopped_) {
+      self->prober_wake_time_ =
+          self->overdue_times_.empty()
+              ? kNoDeadline
+              : std::max(*self->overdue_times_.begin(), self->next_round_time_);
+      if (self->prober_wake_time_ <= self->get_time()) {
+        self->start_probe_round();
+      } else {
+        co_await self->probe_due_.wait(self->prober_wake_time_);
+      }
+    }
+  }
+
+  // A replica has at most one probe pending, so a dead one delays no round.
+  void start_probe_round() {
+    for (Replica& replica : replicas_) {
+      if (&replica != leader_ &&
+          !std::exchange(replica.is_probe_pending, true)) {
+        runtime_.spawn(probe_replica(shared_from_this(), replica));
+      }
+    }
+    Duration interval = leader_ != nullptr ? kOverdueInterval : kSearchInterval;
+    if (get_search_duration() >= kOutageDelay) interval = kOutageInterval;
+    const Duration jitter(runtime_.get_random() % (interval.count() / 2));
+    next_round_time_ = get_time() + interval - jitter;
+  }
+
+  static Task<void> probe_replica(std::shared_ptr<Implementation> self,
+                                  Replica& replica) {
+    COUNT_EVENT("net.leader_probe");
+    proto::MetadataRequest request;
+    request.mutable_get_replica_status();
+    const Result<Reply<proto::MetadataResponse>> reply =
+        co_await replica.probe_channel.call<proto::MetadataResponse>(
+            ServiceId::kMetadata, request, self->get_time() + kProbeTimeout);
+    replica.is_probe_pending = false;
+    if (!reply.has_error()) {
+      self->apply_status(replica, reply.get_value().message.replica_status());
+      co_return;
+    }
+    replica.probe_error = reply.get_error();
+    if (reply.has_error(ErrorCode::kUnauthenticated) &&
+        self->is_refused_by_majority()) {
+      ++self->refusal_count_;
+      self->search_progressed_.notify_all();
+    }
+  }
+
+  void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
+    replica.probe_error = make_error(
+        ErrorCode::kNotLeader, "{} in term {}",
+        status.is_leader() ? "led" : "not the leader", status.term());
+    if (!status.recovery_reason().empty()) {
+      replica.probe_error.message = status.recovery_reason();
+    }
+    const bool is_acceptable =
+        status.term() > leader_term_ ||
+        (leader_ == nullptr && (status.term() == leader_term_ ||
+                                get_search_duration() >= kLowerTermDelay));
+    if (!status.is_leader() || !is_acceptable) return;
+
+    COUNT_EVENT("net.leader_found");
+    leader_term_ = status.term();
+    set_leader(&replica);
+    for (Replica& other : replicas_) {
+      if (&other != &replica) other.disconnect_lanes();
+    }
+    search_progressed_.notify_all();
+  }
+
+  void set_leader(Replica* leader) {
+    leader_ = leader;
+    ++leader_epoch_;
+    search_start_time_.reset();
+  }
+
+  Duration get_search_duration() const {
+    return search_start_time_ ? get_time() - *search_start_time_ : Duration{};
+  }
+
+  Runtime& runtime_;
+  std::deque<Replica> replicas_;
+  // Null during a search.
+  Replica* leader_ = nullptr;
+  uint64_t leader_term_ = 0;
+  // Changes with `leader_`, so that an old call's failure starts no search.
+  uint64_t leader_epoch_ = 0;
+  std::optional<TimePoint> search_start_time_;
+  std::array<uint64_t, kLaneCount> cancellation_counts_{};
+  // Counts the probes after which a majority refused the credentials.
+  uint64_t refusal_count_ = 0;
+  Condition search_progressed_;
+
+  // For each call in progress, the time from which it requires probes.
+  std::multiset<TimePoint> overdue_times_;
+  TimePoint next_round_time_ = TimePoint::min();
+  TimePoint prober_wake_time_ = kNoDeadline;
+  Condition probe_due_;
+  bool is_prober_started_ = false;
+  bool is_stopped_ = false;
+};
+
+LeaderChannel::LeaderChannel(Runtime& runtime, const Credentials& credentials,
+                             const std::vector<MetadataServerConfig>& servers)
+    : implementation_(
+          std::make_shared<Implementation>(runtime, credentials, servers)) {}
+
+LeaderChannel::~LeaderChannel() { implementation_->stop(); }
+
+Task<Result<proto::MetadataResponse>> LeaderChannel::call_once(
+    const proto::MetadataRequest& request, TimePoint deadline, Lane lane) {
+  return Implementation::call_once(implementation_, request, deadline,
+                                   to_integer(lane));
+}
+
+Task<Result<proto::MetadataResponse>> LeaderChannel::call(
+    const proto::MetadataRequest& request, TimePoint deadline) {
+  while (true) {
+    Result<proto::MetadataResponse> response =
+        co_await call_once(request, deadline);
+    if (!response.has_error() || !is_transport_error(response.get_error()) ||
+        implementation_->get_time() >= deadline) {
+      co_return std::move(response);
+    }
+  }
+}
+
+void LeaderChannel::cancel_calls(Lane lane) {
+  implementation_->cancel_calls(to_integer(lane));
+}
+
+}  // namespace arenafs
