@@ -1,0 +1,128 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/synchronization.h"
+#include "system/descriptor.h"
+#include "system/spinning_mutex.h"
+
+namespace arenafs {
+
+class EventLoop;
+class SystemRuntime;
+
+enum class CallDuration {
+  // Shorter than a thread wake-up, so ready tasks wait for the call.
+  kShort,
+  // Another thread takes over the ready tasks, timers and socket events.
+  kLong,
+};
+
+// Returns the duration of a call that copies or checksums `byte_count` bytes.
+constexpr CallDuration estimate_duration(uint64_t byte_count) {
+  return byte_count >= 128 * kKiB ? CallDuration::kLong : CallDuration::kShort;
+}
+
+// Whether an I/O call in one direction may succeed. Events are edge-triggered:
+// clear `is_ready` before the call, so that an event during the call is kept.
+struct Readiness {
+  explicit Readiness(Scheduler& scheduler) : changed(scheduler) {}
+
+  void set_ready() {
+    is_ready = true;
+    changed.notify_all();
+  }
+
+  bool is_ready = true;
+  Condition changed;
+};
+
+// A non-blocking descriptor that an EventLoop watches.
+struct WatchedDescriptor {
+  WatchedDescriptor(EventLoop& owner, Descriptor owned_descriptor);
+  ~WatchedDescriptor();
+
+  EventLoop& loop;
+  Descriptor descriptor;
+  uint64_t watch_id = 0;
+  Readiness input;
+  Readiness output;
+  // No further event will announce the end of the input.
+  bool is_hung_up = false;
+};
+
+// The threads of a SystemRuntime, and the lock under which they run its tasks.
+// Idle threads wait on one epoll descriptor. Except for run() and
+// enter_from_foreign_thread(), call the methods only from tasks.
+class EventLoop {
+ public:
+  // Calls that can block indefinitely must be limited to fewer than this.
+  static constexpr size_t kMaxThreadCount = 64;
+
+  explicit EventLoop(SystemRuntime& runtime);
+
+  // See SystemRuntime.
+  void run(Task<void> main_task);
+  void enter_from_foreign_thread(Task<void> task);
+
+  // Calls `function` on the current thread without the lock.
+  void call_unlocked(CallDuration duration, absl::FunctionRef<void()> function);
+  // As call_unlocked(). Returns what retry_system_call() returns.
+  int64_t call_system(CallDuration duration,
+                      absl::FunctionRef<int64_t()> system_call);
+  // True now and then. A task whose calls all complete without suspension must
+  // yield then, or it would starve the ready queue.
+  bool should_yield() { return ++call_count_ % kTasksPerPoll == 0; }
+
+  Result<std::unique_ptr<WatchedDescriptor>> watch(Descriptor descriptor);
+
+  Scheduler& get_scheduler();
+
+ private:
+  friend struct WatchedDescriptor;
+
+  static constexpr uint64_t kTasksPerPoll = 64;
+  static constexpr uint64_t kWakeEventId = 0;
+  static constexpr uint64_t kTimerEventId = 1;
+
+  Task<void> run_main_task(Task<void> main_task);
+  // Requires the lock, and releases it when the loop stops.
+  void run_worker();
+  // Returns after kTasksPerPoll tasks at most.
+  void run_ready_tasks();
+  void poll_events(bool may_block);
+  void dispatch_event(uint64_t event_id, uint32_t event_mask);
+  void start_thread();
+  void release_lock();
+  // Makes sure that another thread serves events and the ready queue.
+  void hand_off_and_release_lock();
+  void wake_idle_thread();
+  bool add_to_epoll(const Descriptor& descriptor, uint32_t event_mask,
+                    uint64_t event_id);
+
+  SystemRuntime& runtime_;
+  const Descriptor epoll_;
+  const Descriptor wake_event_;
+  const Descriptor timer_;
+
+  // Guards the following members, the scheduler and the state of every task.
+  SpinningMutex mutex_;
+  // An event can arrive after its descriptor is closed, so it carries an ID.
+  absl::flat_hash_map<uint64_t, WatchedDescriptor*> watched_descriptors_;
+  uint64_t last_watch_id_ = kTimerEventId;
+  std::vector<std::thread> threads_;
+  // Threads that are starting or waiting for events.
+  size_t idle_thread_count_ = 0;
+  bool is_wake_pending_ = false;
+  bool is_stopping_ = false;
+  TimePoint armed_deadline_ = kNoDeadline;
+  uint64_t call_count_ = 0;
+};
+
+}  // namespace arenafs

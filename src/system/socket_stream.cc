@@ -1,0 +1,135 @@
+#include "system/socket_stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <climits>
+
+namespace arenafs {
+namespace {
+
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 10;
+constexpr int kKeepaliveProbeCount = 3;
+
+// Removes the first `byte_count` bytes from `vectors`.
+void consume_vectors(std::span<iovec>& vectors, size_t byte_count) {
+  while (!vectors.empty() && byte_count >= vectors.front().iov_len) {
+    byte_count -= vectors.front().iov_len;
+    vectors = vectors.subspan(1);
+  }
+  if (byte_count == 0) return;
+  iovec& first = vectors.front();
+  first.iov_base = static_cast<std::byte*>(first.iov_base) + byte_count;
+  first.iov_len -= byte_count;
+}
+
+class SocketStream final : public Stream {
+ public:
+  explicit SocketStream(std::unique_ptr<WatchedDescriptor> socket)
+      : socket_(std::move(socket)), loop_(socket_->loop) {
+    set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+    set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+    set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+    set_option(IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  }
+
+  Task<Result<size_t>> read_some(MutableByteSpan destination) override {
+    Readiness& input = socket_->input;
+    if (input.is_ready && loop_.should_yield()) {
+      co_await loop_.get_scheduler().yield();
+    }
+    while (!failure_) {
+      if (!input.is_ready) {
+        co_await input.changed.wait();
+        continue;
+      }
+      const int64_t size = receive_bytes(destination);
+      if (size > 0 && !failure_) co_return static_cast<size_t>(size);
+      if (size == 0) fail("closed by the peer");
+      if (size < 0 && size != -EAGAIN) fail(describe_errno(-size));
+    }
+    co_return *failure_;
+  }
+
+  Task<Result<void>> write_all(const BufferList& buffers) override {
+    std::vector<iovec> vectors;
+    vectors.reserve(buffers.size());
+    for (const Buffer& buffer : buffers) {
+      if (!buffer.empty()) vectors.push_back({buffer.data(), buffer.size()});
+    }
+    std::span<iovec> unsent = vectors;
+    const CallDuration duration = estimate_duration(get_total_size(buffers));
+    Readiness& output = socket_->output;
+    while (!failure_ && !unsent.empty()) {
+      if (!output.is_ready) {
+        co_await output.changed.wait();
+        continue;
+      }
+      const int64_t size = send_bytes(unsent, duration);
+      if (size >= 0) consume_vectors(unsent, size);
+      if (size < 0 && size != -EAGAIN) fail(describe_errno(-size));
+    }
+    if (loop_.should_yield()) co_await loop_.get_scheduler().yield();
+    if (!unsent.empty()) co_return *failure_;
+    co_return {};
+  }
+
+  void close() override { fail("the stream is closed"); }
+
+ private:
+  void set_option(int level, int name, int value) {
+    // Fails only for a connection that is already reset.
+    setsockopt(socket_->descriptor.get(), level, name, &value, sizeof(value));
+  }
+
+  int64_t receive_bytes(MutableByteSpan destination) {
+    socket_->input.is_ready = false;
+    const int64_t size =
+        loop_.call_system(estimate_duration(destination.size()), [&] {
+          return recv(socket_->descriptor.get(), destination.data(),
+                      destination.size(), 0);
+        });
+    // A short read has drained the socket, so the next recv would only fail.
+    if (size == std::ssize(destination) || (size > 0 && socket_->is_hung_up)) {
+      socket_->input.is_ready = true;
+    }
+    return size;
+  }
+
+  int64_t send_bytes(std::span<iovec> vectors, CallDuration duration) {
+    const msghdr message{
+        .msg_iov = vectors.data(),
+        .msg_iovlen = std::min<size_t>(vectors.size(), IOV_MAX)};
+    socket_->output.is_ready = false;
+    const int64_t size = loop_.call_system(duration, [&] {
+      return sendmsg(socket_->descriptor.get(), &message, MSG_NOSIGNAL);
+    });
+    if (size >= 0) socket_->output.is_ready = true;
+    return size;
+  }
+
+  // The descriptor stays open, because another thread may be in a call on it.
+  void fail(std::string reason) {
+    if (failure_) return;
+    failure_ = Error{ErrorCode::kUnavailable, std::move(reason)};
+    shutdown(socket_->descriptor.get(), SHUT_RDWR);
+    socket_->input.set_ready();
+    socket_->output.set_ready();
+  }
+
+  const std::unique_ptr<WatchedDescriptor> socket_;
+  EventLoop& loop_;
+  std::optional<Error> failure_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> make_socket_stream(
+    std::unique_ptr<WatchedDescriptor> socket) {
+  return std::make_unique<SocketStream>(std::move(socket));
+}
+
+}  // namespace arenafs

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "runtime/network.h"
+#include "system/event_loop.h"
+
+namespace arenafs {
+
+// Returns the stream of the connected TCP socket `socket`.
+std::unique_ptr<Stream> make_socket_stream(
+    std::unique_ptr<WatchedDescriptor> socket);
+
+}  // namespace arenafs

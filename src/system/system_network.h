@@ -1,0 +1,11 @@
+#pragma once
+
+#include "runtime/network.h"
+#include "system/event_loop.h"
+
+namespace arenafs {
+
+// Returns a TCP network. An IPv6 host is written in brackets: "[::1]:7000".
+std::unique_ptr<Network> make_system_network(EventLoop& loop);
+
+}  // namespace arenafs

@@ -1,0 +1,269 @@
+#include "system/system_storage.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "base/counter.h"
+
+namespace arenafs {
+namespace {
+
+constexpr uint64_t kMaxDiskCallCount = EventLoop::kMaxThreadCount - 12;
+constexpr uint64_t kMaxCallCountPerFile = 24;
+constexpr mode_t kFileMode = 0600;
+
+using SystemCall = absl::FunctionRef<int64_t()>;
+
+// Returns the error for `result`, if it is a negated errno.
+Result<void> check_result(int64_t result, std::string_view operation,
+                          const std::string& path) {
+  if (result >= 0) return {};
+  ErrorCode code = ErrorCode::kIoError;
+  if (result == -ENOENT) code = ErrorCode::kNotFound;
+  if (result == -ENOSPC || result == -EDQUOT) code = ErrorCode::kNoSpace;
+  return make_error(code, "cannot {} {}: {}", operation, path,
+                    describe_errno(-result));
+}
+
+// Converts `error` to the convention of a system call.
+int64_t convert_to_errno(const std::error_code& error) {
+  errno = error.value();
+  return error ? -1 : 0;
+}
+
+// Runs the blocking calls of all files.
+class DiskExecutor {
+ public:
+  explicit DiskExecutor(EventLoop& loop)
+      : loop_(loop), calls_(loop.get_scheduler(), kMaxDiskCallCount) {}
+
+  // Returns what retry_system_call() returns.
+  Task<int64_t> run_call(SystemCall system_call) {
+    if (loop_.should_yield()) co_await get_scheduler().yield();
+    const Semaphore::Permit permit = co_await calls_.acquire();
+    co_return loop_.call_system(CallDuration::kLong, system_call);
+  }
+
+  Scheduler& get_scheduler() { return loop_.get_scheduler(); }
+
+ private:
+  EventLoop& loop_;
+  Semaphore calls_;
+};
+
+class SystemFile final : public File {
+ public:
+  SystemFile(DiskExecutor& executor, std::string path, Descriptor descriptor,
+             bool is_block_device)
+      : executor_(executor),
+        path_(std::move(path)),
+        descriptor_(std::move(descriptor)),
+        is_block_device_(is_block_device),
+        calls_(executor.get_scheduler(), kMaxCallCountPerFile),
+        sync_mutex_(executor.get_scheduler(), 1) {}
+
+  Task<Result<void>> read(uint64_t offset,
+                          MutableByteSpan destination) override {
+    const auto call = [&] {
+      return pread(descriptor_.get(), destination.data(), destination.size(),
+                   offset);
+    };
+    while (!destination.empty()) {
+      CO_ASSIGN_OR_RETURN(const uint64_t size, co_await run_call("read", call));
+      if (size == 0) {
+        co_return make_error(ErrorCode::kIoError,
+                             "cannot read {}: offset={} is past the end", path_,
+                             offset);
+      }
+      offset += size;
+      destination = destination.subspan(size);
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> write(uint64_t offset, ByteSpan source) override {
+    const auto call = [&] {
+      return pwrite(descriptor_.get(), source.data(), source.size(), offset);
+    };
+    while (!source.empty()) {
+      CO_ASSIGN_OR_RETURN(const uint64_t size,
+                          co_await run_call("write", call));
+      offset += size;
+      source = source.subspan(size);
+    }
+    co_return {};
+  }
+
+  // Linux reports a writeback error to one fdatasync only, so they must not
+  // overlap. The callers that arrive during one share the next.
+  Task<Result<void>> sync() override {
+    const uint64_t earlier_sync_count = sync_count_;
+    const Semaphore::Permit permit = co_await sync_mutex_.acquire();
+    if (!sync_result_.has_error() && sync_count_ == earlier_sync_count) {
+      ++sync_count_;
+      const auto call = [&] { return fdatasync(descriptor_.get()); };
+      const int64_t result = co_await executor_.run_call(call);
+      if (result < 0) COUNT_EVENT("system.sync_failed");
+      sync_result_ = check_result(result, "sync", path_);
+    }
+    co_return sync_result_;
+  }
+
+  Task<Result<uint64_t>> get_size() override {
+    // Unlike fstat, this also covers block devices.
+    const auto call = [&] { return lseek(descriptor_.get(), 0, SEEK_END); };
+    co_return co_await run_call("get the size of", call);
+  }
+
+  Task<Result<void>> set_size(uint64_t size) override {
+    const auto call = [&] { return ftruncate(descriptor_.get(), size); };
+    CO_RETURN_IF_ERROR(co_await run_call("resize", call));
+    co_return {};
+  }
+
+  Task<Result<void>> discard(uint64_t offset, uint64_t length) override {
+    if (length == 0) co_return {};
+    const auto call = [&] {
+      const std::array<uint64_t, 2> range{offset, length};
+      const int result =
+          is_block_device_
+              ? ioctl(descriptor_.get(), BLKDISCARD, range.data())
+              : fallocate(descriptor_.get(),
+                          FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                          length);
+      // The contents are unspecified afterwards, so they may also remain.
+      return result < 0 && errno == EOPNOTSUPP ? 0 : result;
+    };
+    CO_RETURN_IF_ERROR(co_await run_call("discard a range of", call));
+    co_return {};
+  }
+
+ private:
+  Task<Result<uint64_t>> run_call(const char* operation,
+                                  SystemCall system_call) {
+    const Semaphore::Permit permit = co_await calls_.acquire();
+    const int64_t result = co_await executor_.run_call(system_call);
+    CO_RETURN_IF_ERROR(check_result(result, operation, path_));
+    co_return static_cast<uint64_t>(result);
+  }
+
+  DiskExecutor& executor_;
+  const std::string path_;
+  const Descriptor descriptor_;
+  const bool is_block_device_;
+  Semaphore calls_;
+  Semaphore sync_mutex_;
+  // The number of fdatasync calls that have started.
+  uint64_t sync_count_ = 0;
+  Result<void> sync_result_;
+};
+
+class SystemStorage final : public Storage {
+ public:
+  explicit SystemStorage(EventLoop& loop) : executor_(loop) {}
+
+  Task<Result<std::unique_ptr<File>>> open_file(std::string path,
+                                                OpenOptions options) override {
+    const int flags = O_RDWR | (options.create ? O_CREAT : 0) |
+                      (options.direct ? O_DIRECT : 0) |
+                      (options.synchronous ? O_DSYNC : 0);
+    CO_ASSIGN_OR_RETURN(Descriptor descriptor,
+                        co_await open_descriptor(path, flags));
+    if (options.lock) {
+      const auto call_flock = [&] {
+        return flock(descriptor.get(), LOCK_EX | LOCK_NB);
+      };
+      const int64_t result = co_await executor_.run_call(call_flock);
+      if (result == -EWOULDBLOCK) {
+        co_return make_error(ErrorCode::kBusy,
+                             "{} is locked by another process", path);
+      }
+      CO_RETURN_IF_ERROR(check_result(result, "lock", path));
+    }
+    struct stat status {};
+    const auto call_fstat = [&] { return fstat(descriptor.get(), &status); };
+    CO_RETURN_IF_ERROR(co_await run_call("stat", path, call_fstat));
+    co_return std::make_unique<SystemFile>(executor_, std::move(path),
+                                           std::move(descriptor),
+                                           S_ISBLK(status.st_mode));
+  }
+
+  Task<Result<void>> create_directory(std::string path) override {
+    const auto call = [&] {
+      std::error_code error;
+      std::filesystem::create_directories(path, error);
+      return convert_to_errno(error);
+    };
+    co_return co_await run_call("create directory", path, call);
+  }
+
+  Task<Result<std::vector<std::string>>> list_directory(
+      std::string path) override {
+    std::vector<std::string> names;
+    const auto call = [&] {
+      names.clear();
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(path, error), end;
+           !error && entry != end; entry.increment(error)) {
+        names.push_back(entry->path().filename());
+      }
+      std::sort(names.begin(), names.end());
+      return convert_to_errno(error);
+    };
+    CO_RETURN_IF_ERROR(co_await run_call("list", path, call));
+    co_return std::move(names);
+  }
+
+  Task<Result<void>> sync_directory(std::string path) override {
+    CO_ASSIGN_OR_RETURN(const Descriptor descriptor,
+                        co_await open_descriptor(path, O_RDONLY | O_DIRECTORY));
+    const auto call = [&] { return fsync(descriptor.get()); };
+    co_return co_await run_call("sync", path, call);
+  }
+
+  Task<Result<void>> rename_file(std::string source_path,
+                                 std::string target_path) override {
+    const auto call = [&] {
+      return rename(source_path.c_str(), target_path.c_str());
+    };
+    co_return co_await run_call("rename", source_path, call);
+  }
+
+  Task<Result<void>> remove_file(std::string path) override {
+    const auto call = [&] { return remove(path.c_str()); };
+    co_return co_await run_call("remove", path, call);
+  }
+
+ private:
+  Task<Result<void>> run_call(const char* operation, const std::string& path,
+                              SystemCall system_call) {
+    const int64_t result = co_await executor_.run_call(system_call);
+    co_return check_result(result, operation, path);
+  }
+
+  Task<Result<Descriptor>> open_descriptor(const std::string& path, int flags) {
+    const auto call = [&] {
+      return open(path.c_str(), flags | O_CLOEXEC, kFileMode);
+    };
+    const int64_t result = co_await executor_.run_call(call);
+    CO_RETURN_IF_ERROR(check_result(result, "open", path));
+    co_return Descriptor(result);
+  }
+
+  DiskExecutor executor_;
+};
+
+}  // namespace
+
+std::unique_ptr<Storage> make_system_storage(EventLoop& loop) {
+  return std::make_unique<SystemStorage>(loop);
+}
+
+}  // namespace arenafs
