@@ -41,6 +41,7 @@ struct MemberIdentity {
   Generation generation{};
   // The principal.
   std::string name;
+  uint32_t role = 0;
 };
 
 struct WriteLease {

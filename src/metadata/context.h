@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/identifiers.h"
+#include "metadata/effects.h"
+#include "metadata/state.h"
+
+namespace arenafs::metadata {
+
+// The application of one command.
+struct Context {
+  State& state;
+  Effects& effects;
+  uint64_t log_index = 0;
+  Time time;
+  // The live sender of a mutation.
+  Generation sender{};
+};
+
+// Removes the duplicates in and between the two lists of keys.
+void deduplicate_keys(Effects& effects);
+
+}  // namespace arenafs::metadata

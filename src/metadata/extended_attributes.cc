@@ -1,0 +1,42 @@
+#include "metadata/extended_attributes.h"
+
+#include <utility>
+
+namespace arenafs::metadata {
+namespace {
+
+// Every supported namespace sorts below this name.
+constexpr const char* kNameUpperBound = "~";
+
+}  // namespace
+
+IteratorRange<Table<AttributeKey, std::string>::Map::const_iterator>
+get_extended_attributes(const State& state, InodeId inode_id) {
+  return state.extended_attributes.get_range({inode_id},
+                                             {inode_id, kNameUpperBound});
+}
+
+size_t erase_extended_attributes(State& state, InodeId inode_id) {
+  return state.extended_attributes.erase_range({inode_id},
+                                               {inode_id, kNameUpperBound});
+}
+
+void store_extended_attribute(State& state, InodeRow& inode,
+                              const AttributeKey& key,
+                              std::optional<std::string> value) {
+  if (value) {
+    state.extended_attributes.put_row(key, std::move(*value));
+  } else {
+    state.extended_attributes.erase_row(key);
+  }
+  inode.has_extended_attributes =
+      !get_extended_attributes(state, key.inode_id).empty();
+}
+
+std::optional<Acl> find_acl(const State& state, const AttributeKey& key) {
+  const std::string* value = state.extended_attributes.find_row(key);
+  if (value == nullptr) return std::nullopt;
+  return Acl::parse_value(*value).get_value();
+}
+
+}  // namespace arenafs::metadata

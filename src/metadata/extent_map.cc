@@ -1,0 +1,119 @@
+#include "metadata/extent_map.h"
+
+#include <algorithm>
+#include <iterator>
+#include <limits>
+
+#include "metadata/inodes.h"
+#include "metadata/space.h"
+#include "protocol/extent_format.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+
+FileSlice FileSlice::clip_to(uint64_t start, uint64_t end) const {
+  start = std::max(start, file_offset);
+  end = std::min(end, get_end());
+  return {start,
+          {row.extent_address,
+           static_cast<uint32_t>(row.extent_offset + start - file_offset),
+           static_cast<uint32_t>(end - start)}};
+}
+
+Result<void> check_file_range(uint64_t offset, uint64_t length) {
+  if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
+  return make_error(ErrorCode::kFileTooLarge,
+                    "offset={} length={} exceeds the maximum file size {}",
+                    offset, length, kMaxFileSize);
+}
+
+std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
+                                   uint64_t start, uint64_t end,
+                                   size_t max_count) {
+  std::vector<FileSlice> slices;
+  if (start >= end) return slices;
+  const auto& rows = state.slices.get_rows();
+  auto iterator = rows.lower_bound({inode_id, start});
+  if (iterator != rows.begin()) {
+    const auto& [key, row] = *std::prev(iterator);
+    if (key.inode_id == inode_id && key.file_offset + row.length > start) {
+      --iterator;
+    }
+  }
+  const SliceKey end_key{inode_id, end};
+  for (; iterator != rows.end() && iterator->first < end_key &&
+         slices.size() < max_count;
+       ++iterator) {
+    slices.push_back({iterator->first.file_offset, iterator->second});
+  }
+  return slices;
+}
+
+IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
+    const State& state, uint64_t extent_address) {
+  return get_key_range(state.indexes.extent_owners, {extent_address, {}},
+                       {extent_address, {InodeId{kMaxUint64}, kMaxUint64}});
+}
+
+void store_extent(uint64_t address, const ExtentRow& row,
+                  proto::Extent& extent) {
+  extent.set_address(address);
+  extent.set_data_length(row.data_length);
+  extent.set_nonce(row.nonce);
+  extent.set_root_checksum(row.root_checksum);
+}
+
+void insert_extent(Context& context, const proto::Extent& extent) {
+  consume_range(context, extent.address(), get_footprint(extent.data_length()));
+  context.state.extents.put_row(extent.address(),
+                                {.nonce = extent.nonce(),
+                                 .root_checksum = extent.root_checksum(),
+                                 .reference_count = 1,
+                                 .data_length = extent.data_length()});
+}
+
+void acquire_extent(Context& context, uint64_t address) {
+  ++context.state.extents.edit_row(address).reference_count;
+}
+
+void release_extent(Context& context, uint64_t address) {
+  State& state = context.state;
+  ExtentRow& extent = state.extents.edit_row(address);
+  if (--extent.reference_count > 0) return;
+  free_range(context, address, get_footprint(extent.data_length));
+  state.extents.erase_row(address);
+  state.findings.erase_range({address, 0},
+                             {address, std::numeric_limits<uint32_t>::max()});
+}
+
+FileEditor::FileEditor(Context& context, InodeId inode_id)
+    : context_(context),
+      inode_id_(inode_id),
+      inode_(edit_inode(context, inode_id)) {
+  inode_.data_version = context.log_index;
+}
+
+void FileEditor::erase_range(uint64_t start, uint64_t end) {
+  if (inode_.mapped_bytes == 0) return;
+  State& state = context_.state;
+  for (const FileSlice& slice :
+       list_slices(state, inode_id_, start, end, kMaxUint64)) {
+    const SliceKey key{inode_id_, slice.file_offset};
+    state.slices.erase_row(key);
+    state.indexes.extent_owners.erase({slice.row.extent_address, key});
+    inode_.mapped_bytes -= slice.row.length;
+    if (slice.file_offset < start) insert_slice(slice.clip_to(0, start));
+    if (slice.get_end() > end) insert_slice(slice.clip_to(end, kMaxFileSize));
+    release_extent(context_, slice.row.extent_address);
+  }
+}
+
+void FileEditor::insert_slice(const FileSlice& slice) {
+  const SliceKey key{inode_id_, slice.file_offset};
+  context_.state.slices.put_row(key, slice.row);
+  context_.state.indexes.extent_owners.insert({slice.row.extent_address, key});
+  inode_.mapped_bytes += slice.row.length;
+  acquire_extent(context_, slice.row.extent_address);
+}
+
+}  // namespace arenafs::metadata

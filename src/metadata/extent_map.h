@@ -1,0 +1,64 @@
+// The slices of files and the reference counts of extents.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+#include "metadata/context.h"
+#include "protocol/types.pb.h"
+
+namespace arenafs::metadata {
+
+struct FileSlice {
+  uint64_t file_offset = 0;
+  SliceRow row;
+
+  uint64_t get_end() const { return file_offset + row.length; }
+  // Returns the part in [start, end), which must overlap the slice.
+  FileSlice clip_to(uint64_t start, uint64_t end) const;
+};
+
+// kFileTooLarge if [offset, offset + length) ends after kMaxFileSize.
+Result<void> check_file_range(uint64_t offset, uint64_t length);
+
+// Returns the first `max_count` slices that overlap [start, end), not clipped.
+std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
+                                   uint64_t start, uint64_t end,
+                                   size_t max_count);
+
+// Returns the slices that reference an extent. find_path() resolves each.
+IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
+    const State& state, uint64_t extent_address);
+
+void store_extent(uint64_t address, const ExtentRow& row,
+                  proto::Extent& extent);
+
+// Adds an extent whose footprint passed check_granted(). The caller holds its
+// only reference.
+void insert_extent(Context& context, const proto::Extent& extent);
+void acquire_extent(Context& context, uint64_t address);
+// The last release frees the footprint and erases the extent's findings.
+void release_extent(Context& context, uint64_t address);
+
+// Changes the slices of one existing file, and sets its data version. No inode
+// may be inserted or erased during its lifetime.
+class FileEditor {
+ public:
+  FileEditor(Context& context, InodeId inode_id);
+
+  InodeRow& get_inode() { return inode_; }
+
+  // Turns [start, end) into a hole.
+  void erase_range(uint64_t start, uint64_t end);
+  // Requires that the slice's range is a hole.
+  void insert_slice(const FileSlice& slice);
+
+ private:
+  Context& context_;
+  InodeId inode_id_;
+  InodeRow& inode_;
+};
+
+}  // namespace arenafs::metadata

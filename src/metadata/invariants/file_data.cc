@@ -1,0 +1,67 @@
+#include <sys/stat.h>
+
+#include <iterator>
+
+#include "metadata/extent_map.h"
+#include "metadata/invariants/invariants.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// Returns the number of slices.
+size_t check_file(const State& state, InodeId inode_id, const InodeRow& inode,
+                  Violations& violations) {
+  size_t slice_count = 0;
+  uint64_t mapped_bytes = 0;
+  uint64_t previous_end = 0;
+  for (const auto& [key, slice] :
+       state.slices.get_range({inode_id, 0}, {inode_id, kMaxUint64})) {
+    const uint64_t end = key.file_offset + slice.length;
+    violations.expect_true(
+        S_ISREG(inode.mode) && key.file_offset >= previous_end &&
+            key.file_offset < end && end <= inode.size,
+        "slice at file_offset={} of inode_id={} is empty, overlaps another or "
+        "lies outside the file",
+        key.file_offset, inode_id);
+    const ExtentRow* extent = state.extents.find_row(slice.extent_address);
+    violations.expect_true(
+        extent != nullptr &&
+            uint64_t{slice.extent_offset} + slice.length <= extent->data_length,
+        "slice at file_offset={} of inode_id={} lies outside any extent",
+        key.file_offset, inode_id);
+    ++slice_count;
+    mapped_bytes += slice.length;
+    previous_end = end;
+  }
+  violations.expect_true(inode.mapped_bytes == mapped_bytes,
+                         "inode_id={} has mapped_bytes={}, expected {}",
+                         inode_id, inode.mapped_bytes, mapped_bytes);
+  return slice_count;
+}
+
+}  // namespace
+
+void check_file_data(const State& state, Violations& violations) {
+  size_t orphan_count = state.slices.get_rows().size();
+  for (const auto& [inode_id, inode] : state.inodes.get_rows()) {
+    orphan_count -= check_file(state, inode_id, inode, violations);
+  }
+  violations.expect_true(orphan_count == 0, "{} slices have no inode",
+                         orphan_count);
+
+  for (const auto& [address, extent] : state.extents.get_rows()) {
+    const auto owners = get_extent_owners(state, address);
+    const uint64_t slice_count = std::distance(owners.begin(), owners.end());
+    violations.expect_true(
+        slice_count > 0 && extent.reference_count == slice_count,
+        "extent at address={} has reference_count={} and {} slices", address,
+        extent.reference_count, slice_count);
+  }
+  for (const auto& [key, finding] : state.findings.get_rows()) {
+    violations.expect_true(
+        state.extents.find_row(key.extent_address) != nullptr,
+        "finding at address={} has no extent", key.extent_address);
+  }
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,149 @@
+#include "metadata/members.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+#include <vector>
+
+#include "metadata/events.h"
+#include "metadata/locks.h"
+#include "metadata/space.h"
+#include "metadata/write_leases.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// Returns a copy, so that the caller can change the index.
+template <typename Value>
+std::vector<Value> list_member_values(
+    const absl::btree_set<std::pair<Generation, Value>>& index,
+    Generation generation) {
+  std::vector<Value> values;
+  for (const auto& element : get_member_range(index, generation)) {
+    values.push_back(element.second);
+  }
+  return values;
+}
+
+void erase_retired_member(State& state, Generation generation) {
+  state.indexes.member_names.erase(
+      {state.members.get_row(generation).name, generation});
+  state.indexes.retired_generations.erase(generation);
+  state.members.erase_row(generation);
+}
+
+void retire_if_finished(State& state, Generation generation) {
+  const MemberRow& member = state.members.get_row(generation);
+  if (!member.is_released || !member.is_confirmed) return;
+  if (find_latest_generation(state, member.name) != generation) {
+    erase_retired_member(state, generation);
+    return;
+  }
+  absl::btree_set<Generation>& retired = state.indexes.retired_generations;
+  retired.insert(generation);
+  if (retired.size() > kMaxRetiredMemberCount) {
+    erase_retired_member(state, *retired.begin());
+  }
+}
+
+void begin_fence(Context& context, Generation generation) {
+  State& state = context.state;
+  MemberRow& member = state.members.edit_row(generation);
+  member.fence_index = context.log_index;
+  member.retry_record_count = 0;
+  state.retry_records.erase_range({generation, 0}, {generation, kMaxUint64});
+  for (const uint64_t arena_address :
+       list_member_values(state.indexes.open_grants, generation)) {
+    revoke_grant(context, arena_address);
+  }
+  state.globals.last_fence_index = context.log_index;
+  state.indexes.unconfirmed_fences.emplace(context.log_index, generation);
+  context.effects.fenced_generations.push_back(generation);
+  // Without any LUN there is no confirmation to wait for.
+  if (state.luns.get_rows().empty()) confirm_fences(context);
+}
+
+}  // namespace
+
+const MemberRow* find_live_member(const State& state, Generation generation) {
+  const MemberRow* member = state.members.find_row(generation);
+  return member != nullptr && member->fence_index == 0 ? member : nullptr;
+}
+
+std::optional<Generation> find_latest_generation(const State& state,
+                                                 const std::string& name) {
+  const auto generations =
+      get_key_range(state.indexes.member_names, {name, Generation{0}},
+                    {name, Generation{kMaxUint64}});
+  if (generations.empty()) return std::nullopt;
+  return std::prev(generations.end())->second;
+}
+
+Generation insert_member(Context& context, MemberRow member) {
+  State& state = context.state;
+  const std::optional<Generation> previous =
+      find_latest_generation(state, member.name);
+  const Generation generation{context.log_index};
+  state.indexes.member_names.emplace(member.name, generation);
+  state.members.put_row(generation, std::move(member));
+  if (previous) retire_if_finished(state, *previous);
+  context.effects.joined_generations.push_back(generation);
+  return generation;
+}
+
+void fence_member(Context& context, Generation generation,
+                  std::string_view cause) {
+  State& state = context.state;
+  for (const InodeId inode_id :
+       list_member_values(state.indexes.leased_inodes, generation)) {
+    record_failed_close(context, generation, inode_id, "member was fenced");
+  }
+  const uint64_t event_id = record_fence(context, generation, cause);
+  state.members.edit_row(generation).fence_event_id = event_id;
+  begin_fence(context, generation);
+}
+
+void remove_member(Context& context, Generation generation) {
+  context.state.members.edit_row(generation).has_left = true;
+  begin_fence(context, generation);
+  release_member(context, generation);
+}
+
+void release_member(Context& context, Generation generation) {
+  State& state = context.state;
+  for (const InodeId inode_id :
+       list_member_values(state.indexes.leased_inodes, generation)) {
+    release_write_lease(context, inode_id);
+  }
+  for (const InodeId inode_id :
+       list_member_values(state.indexes.locked_inodes, generation)) {
+    release_locks(context, generation, inode_id);
+  }
+  state.members.edit_row(generation).is_released = true;
+  context.effects.released_generations.push_back(generation);
+  retire_if_finished(state, generation);
+}
+
+void confirm_fences(Context& context) {
+  State& state = context.state;
+  auto& fences = state.indexes.unconfirmed_fences;
+  if (fences.empty()) return;
+  uint64_t confirmed_index = kMaxUint64;
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    confirmed_index = std::min(confirmed_index, lun.confirmed_index);
+  }
+  while (!fences.empty() && fences.begin()->first <= confirmed_index) {
+    const Generation generation = fences.begin()->second;
+    fences.erase(fences.begin());
+    MemberRow& member = state.members.edit_row(generation);
+    member.is_confirmed = true;
+    if (!member.has_left) {
+      ++state.globals.confirmed_fence_count;
+      record_confirmation(context, member.fence_event_id);
+    }
+    context.effects.confirmed_generations.push_back(generation);
+    retire_if_finished(state, generation);
+  }
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,73 @@
+#include <algorithm>
+#include <vector>
+
+#include "metadata/extent_map.h"
+#include "metadata/inodes.h"
+#include "metadata/operations/operations.h"
+#include "metadata/write_leases.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// Requires length > 0. Returns the length that was copied.
+uint64_t share_slices(Context& context, const proto::CopyRange& request,
+                      uint64_t length) {
+  const uint64_t source_offset = request.source_offset();
+  const uint64_t target_offset = request.target_offset();
+  std::vector<FileSlice> slices =
+      list_slices(context.state, InodeId{request.source_id()}, source_offset,
+                  source_offset + length, kMaxCommitSliceCount + 1);
+  if (slices.size() > kMaxCommitSliceCount) {
+    length = slices.back().file_offset - source_offset;
+    slices.pop_back();
+  }
+
+  // The source range is disjoint from the target range, so it keeps its extents
+  // referenced.
+  FileEditor editor(context, InodeId{request.target_id()});
+  editor.erase_range(target_offset, target_offset + length);
+  for (const FileSlice& slice : slices) {
+    FileSlice copy = slice.clip_to(source_offset, source_offset + length);
+    copy.file_offset = copy.file_offset - source_offset + target_offset;
+    editor.insert_slice(copy);
+  }
+  InodeRow& target = editor.get_inode();
+  target.size = std::max(target.size, target_offset + length);
+  target.modification_time = context.time;
+  target.change_time = context.time;
+  return length;
+}
+
+}  // namespace
+
+MutationOutcome apply_copy_range(Context& context,
+                                 const proto::CopyRange& request) {
+  const InodeId source_id{request.source_id()};
+  const InodeId target_id{request.target_id()};
+  ASSIGN_OR_RETURN(const InodeRow* source,
+                   read_regular_file(context, source_id));
+  RETURN_IF_ERROR(read_regular_file(context, target_id));
+  RETURN_IF_ERROR(
+      check_lease_held(context, target_id, LeaseEpoch{request.lease_epoch()}));
+  const uint64_t source_offset = request.source_offset();
+  const uint64_t target_offset = request.target_offset();
+  const uint64_t length = std::min(
+      request.length(), source->size - std::min(source->size, source_offset));
+  RETURN_IF_ERROR(check_file_range(target_offset, length));
+  if (source_id == target_id && source_offset < target_offset + length &&
+      target_offset < source_offset + length) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "source_offset={} and target_offset={} overlap with "
+                      "length={}",
+                      source_offset, target_offset, length);
+  }
+
+  const uint64_t copied_length =
+      length == 0 ? 0 : share_slices(context, request, length);
+  proto::MutationResult result = make_inode_result(context.state, target_id);
+  result.set_copied_length(copied_length);
+  return result;
+}
+
+}  // namespace arenafs::metadata

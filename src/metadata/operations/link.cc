@@ -1,0 +1,47 @@
+#include <sys/stat.h>
+
+#include "metadata/directories.h"
+#include "metadata/inodes.h"
+#include "metadata/operations/operations.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+
+MutationOutcome apply_link(Context& context, const proto::Link& request) {
+  const InodeId inode_id{request.inode_id()};
+  ASSIGN_OR_RETURN(const InodeRow* inode, read_inode(context, inode_id));
+  ASSIGN_OR_RETURN(
+      const EntrySlot slot,
+      read_entry(context, InodeId{request.parent_id()}, request.name()));
+  RETURN_IF_ERROR(check_insertable(slot));
+  if (S_ISDIR(inode->mode)) {
+    return make_error(ErrorCode::kNotPermitted, "inode_id={} is a directory",
+                      inode_id);
+  }
+  if (inode->link_count == 0) {
+    return make_error(ErrorCode::kNotFound, "inode_id={} has no links",
+                      inode_id);
+  }
+  if (inode->link_count >= kMaxLinkCount) {
+    return make_error(ErrorCode::kTooManyLinks, "inode_id={} has {} links",
+                      inode_id, inode->link_count);
+  }
+
+  insert_entry(context, slot, inode_id, inode->mode & S_IFMT);
+  ++touch_inode(context, inode_id).link_count;
+  return make_inode_result(context.state, inode_id);
+}
+
+MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
+  ASSIGN_OR_RETURN(
+      const EntrySlot slot,
+      read_entry(context, InodeId{request.parent_id()}, request.name()));
+  RETURN_IF_ERROR(check_present(slot));
+  RETURN_IF_ERROR(check_sticky_bit(context, slot, request.uid()));
+  RETURN_IF_ERROR(check_deletable(context, slot, request.is_directory()));
+
+  unlink_entry(context, slot, /*is_replaced=*/false);
+  return make_inode_result(context.state, slot.inode_id);
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,114 @@
+#include <algorithm>
+#include <vector>
+
+#include "base/units.h"
+#include "metadata/members.h"
+#include "metadata/operations/operations.h"
+#include "metadata/space.h"
+
+namespace arenafs::metadata {
+namespace {
+
+Result<void> check_description(const proto::Lun& lun) {
+  constexpr uint64_t kMaxOffset = get_lun_offset(kMaxUint64);
+  const uint64_t offset = lun.first_arena_offset();
+  const uint64_t size = lun.arena_size();
+  if (lun.lun_id() >= kMaxLunCount || offset == 0 || offset > kMaxOffset ||
+      offset % kBlockSize != 0 || size == 0 || size % kBlockSize != 0 ||
+      lun.arena_count() == 0 ||
+      lun.arena_count() > (kMaxOffset - offset) / size) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "lun_id={} first_arena_offset={} arena_size={} "
+                      "arena_count={} is not a valid geometry",
+                      lun.lun_id(), offset, size, lun.arena_count());
+  }
+  if (lun.server_name().empty() ||
+      lun.server_name().size() > kMaxPrincipalLength ||
+      lun.server_address().size() > kMaxPrincipalLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "server_name length={} or server_address length={} is "
+                      "invalid",
+                      lun.server_name().size(), lun.server_address().size());
+  }
+  return {};
+}
+
+Result<void> check_same_lun(const LunRow& known, const proto::Lun& lun) {
+  if (known.uuid == lun.uuid() &&
+      known.first_arena_offset == lun.first_arena_offset() &&
+      known.arena_size == lun.arena_size() &&
+      known.arena_count == lun.arena_count() &&
+      known.server_name == lun.server_name()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "lun_id={} differs from its registration: uuid={:016x} "
+                    "first_arena_offset={} arena_size={} arena_count={} "
+                    "server_name={}",
+                    lun.lun_id(), known.uuid, known.first_arena_offset,
+                    known.arena_size, known.arena_count, known.server_name);
+}
+
+}  // namespace
+
+Result<proto::Lun> apply_register_lun(Context& context,
+                                      const proto::RegisterLun& request) {
+  State& state = context.state;
+  const proto::Lun& lun = request.lun();
+  const LunId lun_id{lun.lun_id()};
+  RETURN_IF_ERROR(check_description(lun));
+  if (request.highest_seen_index() >= context.log_index) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "lun_id={} has seen log index {}, but the log ends at {}: "
+        "the metadata store has lost entries",
+        lun_id, request.highest_seen_index(), context.log_index - 1);
+  }
+  if (const LunRow* known = state.luns.find_row(lun_id)) {
+    RETURN_IF_ERROR(check_same_lun(*known, lun));
+  } else {
+    // A new LUN has never admitted the generations that are already fenced.
+    state.luns.put_row(lun_id, {.uuid = lun.uuid(),
+                                .first_arena_offset = lun.first_arena_offset(),
+                                .arena_size = lun.arena_size(),
+                                .arena_count = lun.arena_count(),
+                                .server_name = lun.server_name(),
+                                .confirmed_index = context.log_index});
+    state.globals.capacity_bytes += lun.arena_size() * lun.arena_count();
+  }
+  LunRow& row = state.luns.edit_row(lun_id);
+  row.server_address = lun.server_address();
+  row.incarnation = context.log_index;
+  return describe_lun(lun_id, row);
+}
+
+Result<void> apply_confirm_lun(Context& context,
+                               const proto::ConfirmLun& request) {
+  State& state = context.state;
+  const LunId lun_id{request.lun_id()};
+  const LunRow* lun = state.luns.find_row(lun_id);
+  if (lun == nullptr || lun->incarnation != request.incarnation()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "incarnation={} is not the latest of lun_id={}",
+                      request.incarnation(), lun_id);
+  }
+  if (request.log_index() >= context.log_index) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "confirmed log_index={} is beyond the log",
+                      request.log_index());
+  }
+
+  uint64_t& confirmed_index = state.luns.edit_row(lun_id).confirmed_index;
+  confirmed_index = std::max(confirmed_index, request.log_index());
+  const auto revoked = get_revoked_arenas(state, lun_id);
+  for (const uint64_t address :
+       std::vector<uint64_t>(revoked.begin(), revoked.end())) {
+    if (state.grants.get_row(address).revocation_index <= confirmed_index) {
+      close_grant(context, address);
+    }
+  }
+  confirm_fences(context);
+  return {};
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,160 @@
+#include <algorithm>
+#include <string>
+
+#include "base/counter.h"
+#include "metadata/members.h"
+#include "metadata/operations/operations.h"
+#include "metadata/storage.pb.h"
+
+namespace arenafs::metadata {
+namespace {
+
+MutationOutcome apply_operation(Context& context,
+                                const proto::Mutation& mutation) {
+  switch (mutation.operation_case()) {
+    case proto::Mutation::kCreate:
+      return apply_create(context, mutation.create());
+    case proto::Mutation::kLink:
+      return apply_link(context, mutation.link());
+    case proto::Mutation::kRemove:
+      return apply_remove(context, mutation.remove());
+    case proto::Mutation::kRename:
+      return apply_rename(context, mutation.rename());
+    case proto::Mutation::kSetAttributes:
+      return apply_set_attributes(context, mutation.set_attributes());
+    case proto::Mutation::kSetExtendedAttribute:
+      return apply_set_extended_attribute(context,
+                                          mutation.set_extended_attribute());
+    case proto::Mutation::kAcquireWriteLease:
+      return apply_acquire_write_lease(context, mutation.acquire_write_lease());
+    case proto::Mutation::kCommit:
+      return apply_commit(context, mutation.commit());
+    case proto::Mutation::kCopyRange:
+      return apply_copy_range(context, mutation.copy_range());
+    case proto::Mutation::kAcquireGrant:
+      return apply_acquire_grant(context, mutation.acquire_grant());
+    case proto::Mutation::kReleaseGrant:
+      return apply_release_grant(context, mutation.release_grant());
+    case proto::Mutation::kSetLock:
+      return apply_set_lock(context, mutation.set_lock());
+    case proto::Mutation::kReportFailedClose:
+      return apply_report_failed_close(context, mutation.report_failed_close());
+    case proto::Mutation::kReportDamage:
+      return apply_report_damage(context, mutation.report_damage());
+    case proto::Mutation::kBarrier:
+      context.state.members.edit_row(context.sender).barrier_sequence =
+          mutation.sequence();
+      return proto::MutationResult();
+    case proto::Mutation::kLeave:
+      remove_member(context, context.sender);
+      return proto::MutationResult();
+    case proto::Mutation::OPERATION_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kNotSupported, "unknown mutation");
+}
+
+std::string serialize_outcome(MutationOutcome& outcome,
+                              const Effects& effects) {
+  proto::RetryRecord record;
+  for (const CacheKeyList* keys : {&effects.changed_keys, &effects.read_keys}) {
+    for (const CacheKey& key : *keys) {
+      proto::CacheKey& stored_key = *record.add_keys();
+      stored_key.set_inode_id(to_integer(key.inode_id));
+      if (!key.name.empty()) stored_key.set_name(key.name);
+    }
+  }
+  if (outcome.has_error()) {
+    record.set_error_code(to_integer(outcome.get_error().code));
+    record.set_error_message(outcome.get_error().message);
+    return record.SerializeAsString();
+  }
+  // Swapping avoids a copy of the result.
+  record.mutable_result()->Swap(&outcome.get_value());
+  std::string serialized = record.SerializeAsString();
+  record.mutable_result()->Swap(&outcome.get_value());
+  return serialized;
+}
+
+MutationOutcome replay_outcome(const std::string& serialized,
+                               Effects& effects) {
+  COUNT_EVENT("metadata.retry_replayed");
+  proto::RetryRecord record;
+  CHECK(record.ParseFromString(serialized));
+  effects.is_retry = true;
+  for (const proto::CacheKey& key : record.keys()) {
+    effects.read_keys.push_back({InodeId{key.inode_id()}, key.name()});
+  }
+  if (record.error_code() != 0) {
+    return Error{ErrorCode{record.error_code()}, record.error_message()};
+  }
+  return std::move(*record.mutable_result());
+}
+
+// Decides whether a mutation without a retry record may be applied.
+Result<void> check_sequence(const MemberRow& member,
+                            const proto::Mutation& mutation) {
+  const uint64_t sequence = mutation.sequence();
+  if (sequence < member.first_pending_sequence ||
+      sequence < member.barrier_sequence) {
+    COUNT_EVENT("metadata.sequence_aborted");
+    return make_error(ErrorCode::kAborted, "sequence={} is obsolete", sequence);
+  }
+  if (member.retry_record_count >= kMaxRetryRecordsPerMember &&
+      sequence != member.first_pending_sequence && !mutation.has_leave()) {
+    COUNT_EVENT("metadata.retry_records_full");
+    return make_error(ErrorCode::kUnavailable,
+                      "too many results follow first_pending_sequence={}",
+                      member.first_pending_sequence);
+  }
+  return {};
+}
+
+}  // namespace
+
+MutationOutcome apply_mutation(Context& context,
+                               const proto::Mutation& mutation) {
+  State& state = context.state;
+  const Generation sender{mutation.generation()};
+  const MemberRow* known_member = state.members.find_row(sender);
+  if (known_member == nullptr || known_member->fence_index != 0) {
+    if (known_member != nullptr && known_member->has_left &&
+        mutation.has_leave()) {
+      context.effects.is_retry = true;
+      return proto::MutationResult();
+    }
+    COUNT_EVENT("metadata.fenced_mutation_rejected");
+    return make_error(ErrorCode::kFenced, "generation={} is not live", sender);
+  }
+  const uint64_t first_pending = mutation.first_pending_sequence();
+  if (mutation.sequence() == 0 || first_pending > mutation.sequence()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "sequence={} is zero or below first_pending_sequence={}",
+                      mutation.sequence(), first_pending);
+  }
+
+  MemberRow& member = state.members.edit_row(sender);
+  if (first_pending > member.first_pending_sequence) {
+    member.first_pending_sequence = first_pending;
+    member.retry_record_count -= state.retry_records.erase_range(
+        {sender, 0}, {sender, first_pending - 1});
+  }
+  const RetryKey key{sender, mutation.sequence()};
+  if (const std::string* record = state.retry_records.find_row(key)) {
+    return replay_outcome(*record, context.effects);
+  }
+  RETURN_IF_ERROR(check_sequence(member, mutation));
+
+  context.sender = sender;
+  MutationOutcome outcome = apply_operation(context, mutation);
+  deduplicate_keys(context.effects);
+  // Only Leave erases member rows, and a fenced member has no retry records.
+  if (!mutation.has_leave()) {
+    ++member.retry_record_count;
+    state.retry_records.put_row(key,
+                                serialize_outcome(outcome, context.effects));
+  }
+  return outcome;
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,70 @@
+// One function per command. Each validates completely before it changes any
+// table. mutation.proto and command.proto state the contracts.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/result.h"
+#include "metadata/command.pb.h"
+#include "metadata/context.h"
+
+namespace arenafs::metadata {
+
+// A further mutation is kUnavailable, unless it is the sender's first pending
+// one or a Leave.
+inline constexpr uint64_t kMaxRetryRecordsPerMember = 16384;
+inline constexpr size_t kMaxGrantsPerMember = 1024;
+// A further ReportDamage is kNoSpace.
+inline constexpr size_t kMaxFindingCount = 65536;
+// The number of rows after which a Reclaim stops.
+inline constexpr size_t kReclaimRowLimit = 4096;
+// For the names of members and servers, and the addresses of servers.
+inline constexpr size_t kMaxPrincipalLength = 1024;
+
+using MutationOutcome = Result<proto::MutationResult>;
+
+// Checks the sender, applies the operation at most once and records its result.
+MutationOutcome apply_mutation(Context& context,
+                               const proto::Mutation& mutation);
+
+// The operations of a mutation. They require `context.sender`.
+MutationOutcome apply_create(Context& context, const proto::Create& request);
+MutationOutcome apply_link(Context& context, const proto::Link& request);
+MutationOutcome apply_remove(Context& context, const proto::Remove& request);
+MutationOutcome apply_rename(Context& context, const proto::Rename& request);
+MutationOutcome apply_set_attributes(Context& context,
+                                     const proto::SetAttributes& request);
+MutationOutcome apply_set_extended_attribute(
+    Context& context, const proto::SetExtendedAttribute& request);
+MutationOutcome apply_acquire_write_lease(
+    Context& context, const proto::AcquireWriteLease& request);
+MutationOutcome apply_commit(Context& context, const proto::Commit& request);
+MutationOutcome apply_copy_range(Context& context,
+                                 const proto::CopyRange& request);
+MutationOutcome apply_acquire_grant(Context& context,
+                                    const proto::AcquireGrant& request);
+MutationOutcome apply_release_grant(Context& context,
+                                    const proto::ReleaseGrant& request);
+MutationOutcome apply_set_lock(Context& context,
+                               const proto::FileLock& request);
+MutationOutcome apply_report_failed_close(
+    Context& context, const proto::ReportFailedClose& request);
+MutationOutcome apply_report_damage(Context& context,
+                                    const proto::ReportDamage& request);
+
+// The leader's commands.
+Result<Generation> apply_join(Context& context,
+                              const proto::JoinMember& request);
+void apply_fence(Context& context, const proto::Fence& request);
+Result<void> apply_release_member(Context& context,
+                                  const proto::ReleaseMember& request);
+void apply_revoke_write_lease(Context& context,
+                              const proto::RevokeWriteLease& request);
+Result<void> apply_reclaim(Context& context, const proto::Reclaim& request);
+Result<proto::Lun> apply_register_lun(Context& context,
+                                      const proto::RegisterLun& request);
+Result<void> apply_confirm_lun(Context& context,
+                               const proto::ConfirmLun& request);
+
+}  // namespace arenafs::metadata

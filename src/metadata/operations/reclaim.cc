@@ -1,0 +1,65 @@
+#include <vector>
+
+#include "metadata/extended_attributes.h"
+#include "metadata/extent_map.h"
+#include "metadata/locks.h"
+#include "metadata/operations/operations.h"
+#include "metadata/state_machine.h"
+#include "metadata/write_leases.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// Erases an inode without slices. Returns the number of erased rows.
+size_t erase_inode(Context& context, InodeId inode_id) {
+  State& state = context.state;
+  size_t row_count = 1;
+  while (!get_inode_locks(state, inode_id).empty()) {
+    const Generation holder =
+        get_inode_locks(state, inode_id).begin()->first.generation;
+    row_count += release_locks(context, holder, inode_id);
+  }
+  row_count += erase_extended_attributes(state, inode_id);
+  state.symlink_targets.erase_row(inode_id);
+  state.inodes.erase_row(inode_id);
+  state.indexes.unlinked_inode_ids.erase(inode_id);
+  context.effects.reclaimed_inode_ids.push_back(inode_id);
+  return row_count;
+}
+
+// Erases up to `max_slice_count` slices, and the inode if none remain. Returns
+// the number of erased rows.
+size_t reclaim_inode(Context& context, InodeId inode_id,
+                     size_t max_slice_count) {
+  release_write_lease(context, inode_id);
+  const std::vector<FileSlice> slices =
+      list_slices(context.state, inode_id, 0, kMaxFileSize, max_slice_count);
+  FileEditor editor(context, inode_id);
+  editor.get_inode().is_reclaiming = true;
+  if (!slices.empty()) editor.erase_range(0, slices.back().get_end());
+  if (editor.get_inode().mapped_bytes > 0) return slices.size();
+  return slices.size() + erase_inode(context, inode_id);
+}
+
+}  // namespace
+
+Result<void> apply_reclaim(Context& context, const proto::Reclaim& request) {
+  if (request.inode_ids_size() > kMaxReclaimInodeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "inode count={} exceeds {}",
+                      request.inode_ids_size(), kMaxReclaimInodeCount);
+  }
+  size_t row_count = 0;
+  for (const uint64_t requested_id : request.inode_ids()) {
+    if (row_count >= kReclaimRowLimit) break;
+    const InodeId inode_id{requested_id};
+    if (context.state.indexes.unlinked_inode_ids.contains(inode_id)) {
+      row_count +=
+          reclaim_inode(context, inode_id, kReclaimRowLimit - row_count);
+    }
+  }
+  deduplicate_keys(context.effects);
+  return {};
+}
+
+}  // namespace arenafs::metadata

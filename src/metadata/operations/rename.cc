@@ -1,0 +1,88 @@
+#include <sys/stat.h>
+
+#include "metadata/directories.h"
+#include "metadata/inodes.h"
+#include "metadata/operations/operations.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// Whether `inner` lies in the subtree of the inode that `outer` names.
+bool contains_entry(Context& context, const EntrySlot& outer,
+                    const EntrySlot& inner) {
+  if (!S_ISDIR(outer.file_type)) return false;
+  InodeId directory_id = inner.key.parent_id;
+  while (directory_id != kRootInodeId && directory_id != outer.key.parent_id) {
+    // Moving a directory changes its inode key.
+    context.effects.read_keys.push_back({directory_id});
+    if (directory_id == outer.inode_id) return true;
+    directory_id = find_first_link(context.state, directory_id)->parent_id;
+  }
+  return false;
+}
+
+// The checks that Linux makes before it compares the two inodes, in its order.
+Result<void> check_names(Context& context, const proto::Rename& request,
+                         const EntrySlot& source, const EntrySlot& target) {
+  RETURN_IF_ERROR(check_present(source));
+  if (request.exchange()) {
+    RETURN_IF_ERROR(check_present(target));
+  } else if (request.no_replace() || !target.is_present()) {
+    RETURN_IF_ERROR(check_insertable(target));
+  }
+  if (contains_entry(context, source, target)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "source inode_id={} is an ancestor of the target",
+                      source.inode_id);
+  }
+  if (contains_entry(context, target, source)) {
+    return make_error(
+        request.exchange() ? ErrorCode::kInvalidArgument : ErrorCode::kNotEmpty,
+        "target inode_id={} is an ancestor of the source", target.inode_id);
+  }
+  return {};
+}
+
+Result<void> check_removals(Context& context, const proto::Rename& request,
+                            const EntrySlot& source, const EntrySlot& target) {
+  RETURN_IF_ERROR(check_sticky_bit(context, source, request.uid()));
+  if (!target.is_present()) return {};
+  RETURN_IF_ERROR(check_sticky_bit(context, target, request.uid()));
+  if (request.exchange()) return {};
+  return check_deletable(context, target, S_ISDIR(source.file_type));
+}
+
+}  // namespace
+
+MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
+  if (request.no_replace() && request.exchange()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no_replace and exchange are both set");
+  }
+  ASSIGN_OR_RETURN(const EntrySlot source,
+                   read_entry(context, InodeId{request.source_parent_id()},
+                              request.source_name()));
+  ASSIGN_OR_RETURN(const EntrySlot target,
+                   read_entry(context, InodeId{request.target_parent_id()},
+                              request.target_name()));
+  RETURN_IF_ERROR(check_names(context, request, source, target));
+  if (source.inode_id == target.inode_id) {
+    context.effects.read_keys.push_back({source.inode_id});
+    return make_inode_result(context.state, source.inode_id);
+  }
+  RETURN_IF_ERROR(check_removals(context, request, source, target));
+
+  erase_entry(context, source);
+  if (request.exchange()) {
+    erase_entry(context, target);
+    insert_entry(context, source, target.inode_id, target.file_type);
+    touch_inode(context, target.inode_id);
+  } else if (target.is_present()) {
+    unlink_entry(context, target, /*is_replaced=*/true);
+  }
+  insert_entry(context, target, source.inode_id, source.file_type);
+  touch_inode(context, source.inode_id);
+  return make_inode_result(context.state, source.inode_id);
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,95 @@
+#include <sys/stat.h>
+
+#include <optional>
+
+#include "metadata/extended_attributes.h"
+#include "metadata/extent_map.h"
+#include "metadata/inodes.h"
+#include "metadata/operations/operations.h"
+#include "metadata/write_leases.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+namespace {
+
+Result<Time> resolve_time(const Context& context,
+                          const proto::TimeUpdate& update) {
+  if (update.has_value()) return parse_time(update.value());
+  return context.time;
+}
+
+Result<void> check_request(Context& context,
+                           const proto::SetAttributes& request) {
+  const InodeId inode_id{request.inode_id()};
+  ASSIGN_OR_RETURN(const InodeRow* inode, read_inode(context, inode_id));
+  if (request.has_mode() && S_ISLNK(inode->mode)) {
+    return make_error(ErrorCode::kNotSupported,
+                      "the mode of symbolic link inode_id={} is fixed",
+                      inode_id);
+  }
+  if (request.has_size()) {
+    RETURN_IF_ERROR(read_regular_file(context, inode_id));
+    RETURN_IF_ERROR(check_file_range(0, request.size()));
+    return check_lease_available(context, inode_id);
+  }
+  if (request.acquire_write_lease()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "acquire_write_lease requires size");
+  }
+  return {};
+}
+
+void change_mode(State& state, InodeId inode_id, InodeRow& inode,
+                 uint32_t mode) {
+  inode.mode = (inode.mode & S_IFMT) | (mode & ALLPERMS);
+  const AttributeKey key{inode_id, kAccessAclName};
+  if (std::optional<Acl> acl = find_acl(state, key)) {
+    acl->set_permission_bits(inode.mode);
+    store_extended_attribute(state, inode, key, acl->serialize_value());
+  }
+}
+
+void clear_privileges(State& state, InodeId inode_id, InodeRow& inode) {
+  if (S_ISDIR(inode.mode)) return;
+  inode.mode &= ~S_ISUID;
+  if ((inode.mode & S_IXGRP) != 0) inode.mode &= ~S_ISGID;
+  if (inode.has_extended_attributes) {
+    store_extended_attribute(state, inode, {inode_id, "security.capability"},
+                             std::nullopt);
+  }
+}
+
+}  // namespace
+
+MutationOutcome apply_set_attributes(Context& context,
+                                     const proto::SetAttributes& request) {
+  ASSIGN_OR_RETURN(const Time access_time,
+                   resolve_time(context, request.access_time()));
+  ASSIGN_OR_RETURN(const Time modification_time,
+                   resolve_time(context, request.modification_time()));
+  RETURN_IF_ERROR(check_request(context, request));
+
+  State& state = context.state;
+  const InodeId inode_id{request.inode_id()};
+  InodeRow& inode = touch_inode(context, inode_id);
+  if (request.has_mode()) change_mode(state, inode_id, inode, request.mode());
+  if (request.clear_privileges()) clear_privileges(state, inode_id, inode);
+  if (request.has_uid()) inode.uid = request.uid();
+  if (request.has_gid()) inode.gid = request.gid();
+  if (request.has_access_time()) inode.access_time = access_time;
+  if (request.has_modification_time() || request.has_size()) {
+    inode.modification_time = modification_time;
+  }
+  if (request.has_size() && request.size() != inode.size) {
+    FileEditor(context, inode_id).erase_range(request.size(), kMaxFileSize);
+    inode.size = request.size();
+  }
+
+  proto::MutationResult result = make_inode_result(state, inode_id);
+  if (request.acquire_write_lease()) {
+    result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
+  }
+  return result;
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,36 @@
+#include "base/counter.h"
+#include "metadata/events.h"
+#include "metadata/inodes.h"
+#include "metadata/members.h"
+#include "metadata/operations/operations.h"
+#include "metadata/write_leases.h"
+
+namespace arenafs::metadata {
+
+MutationOutcome apply_acquire_write_lease(
+    Context& context, const proto::AcquireWriteLease& request) {
+  const InodeId inode_id{request.inode_id()};
+  RETURN_IF_ERROR(read_regular_file(context, inode_id));
+  RETURN_IF_ERROR(check_lease_available(context, inode_id));
+  proto::MutationResult result = make_inode_result(context.state, inode_id);
+  result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
+  return result;
+}
+
+void apply_revoke_write_lease(Context& context,
+                              const proto::RevokeWriteLease& request) {
+  const InodeId inode_id{request.inode_id()};
+  const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
+  if (lease == nullptr || lease->epoch != LeaseEpoch{request.lease_epoch()}) {
+    return;
+  }
+  COUNT_EVENT("metadata.write_lease_revoked");
+  // A fence has already recorded the files of its member.
+  if (find_live_member(context.state, lease->generation) != nullptr) {
+    record_failed_close(context, lease->generation, inode_id,
+                        "write lease was revoked");
+  }
+  release_write_lease(context, inode_id);
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,76 @@
+// Moves keys and rows to and from the lists of a proto::StateChunk.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <type_traits>
+#include <utility>
+
+#include "metadata/storage.pb.h"
+
+namespace arenafs::metadata {
+
+class RowEncoder {
+ public:
+  explicit RowEncoder(proto::StateChunk& chunk) : chunk_(chunk) {}
+
+  template <typename Value>
+  void encode_value(const Value& value) {
+    if constexpr (std::is_same_v<Value, std::string>) {
+      chunk_.add_strings(value);
+      size_ += sizeof(uint64_t) + value.size();
+    } else if constexpr (std::is_scalar_v<Value>) {
+      chunk_.add_integers(static_cast<uint64_t>(value));
+      size_ += sizeof(uint64_t);
+    } else {
+      std::apply([&](auto... fields) { (encode_value(value.*fields), ...); },
+                 Value::get_fields());
+    }
+  }
+
+  // Approximates the size of the serialized values.
+  size_t get_size() const { return size_; }
+
+ private:
+  proto::StateChunk& chunk_;
+  size_t size_ = 0;
+};
+
+// Moves the strings out of its chunk.
+class RowDecoder {
+ public:
+  explicit RowDecoder(proto::StateChunk& chunk) : chunk_(chunk) {}
+
+  // Returns false if a list runs out or an integer does not fit its field.
+  template <typename Value>
+  bool decode_value(Value& value) {
+    if constexpr (std::is_same_v<Value, std::string>) {
+      if (string_index_ == chunk_.strings_size()) return false;
+      value = std::move(*chunk_.mutable_strings(string_index_++));
+      return true;
+    } else if constexpr (std::is_scalar_v<Value>) {
+      if (integer_index_ == chunk_.integers_size()) return false;
+      const uint64_t integer = chunk_.integers(integer_index_++);
+      value = static_cast<Value>(integer);
+      return static_cast<uint64_t>(value) == integer;
+    } else {
+      return std::apply(
+          [&](auto... fields) { return (decode_value(value.*fields) && ...); },
+          Value::get_fields());
+    }
+  }
+
+  bool is_finished() const {
+    return integer_index_ == chunk_.integers_size() &&
+           string_index_ == chunk_.strings_size();
+  }
+
+ private:
+  proto::StateChunk& chunk_;
+  int integer_index_ = 0;
+  int string_index_ = 0;
+};
+
+}  // namespace arenafs::metadata

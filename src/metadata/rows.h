@@ -1,0 +1,275 @@
+// The keys and rows of the tables. get_fields() lists what a snapshot stores,
+// in order: changing a list requires a new kSnapshotVersion.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <tuple>
+
+#include "base/identifiers.h"
+
+namespace arenafs::metadata {
+
+struct Time {
+  int64_t seconds = 0;
+  uint32_t nanoseconds = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&Time::seconds, &Time::nanoseconds);
+  }
+};
+
+struct InodeRow {
+  uint64_t size = 0;
+  uint64_t mapped_bytes = 0;
+  uint64_t data_version = 0;
+  uint64_t device_number = 0;
+  Time access_time;
+  Time modification_time;
+  Time change_time;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t link_count = 0;
+  uint16_t mode = 0;
+  bool has_extended_attributes = false;
+  // Reclaim has begun, so slices are missing and nobody may use the inode.
+  bool is_reclaiming = false;
+
+  static constexpr auto get_fields() {
+    return std::tuple(
+        &InodeRow::size, &InodeRow::mapped_bytes, &InodeRow::data_version,
+        &InodeRow::device_number, &InodeRow::access_time,
+        &InodeRow::modification_time, &InodeRow::change_time, &InodeRow::uid,
+        &InodeRow::gid, &InodeRow::link_count, &InodeRow::mode,
+        &InodeRow::has_extended_attributes, &InodeRow::is_reclaiming);
+  }
+};
+
+struct EntryKey {
+  InodeId parent_id{};
+  // A keyed hash of the name, whose low bits distinguish collisions.
+  uint64_t cookie = 0;
+
+  auto operator<=>(const EntryKey&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&EntryKey::parent_id, &EntryKey::cookie);
+  }
+};
+
+struct EntryRow {
+  InodeId inode_id{};
+  // The S_IFMT bits.
+  uint16_t file_type = 0;
+  std::string name;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&EntryRow::inode_id, &EntryRow::file_type,
+                      &EntryRow::name);
+  }
+};
+
+struct AttributeKey {
+  InodeId inode_id{};
+  std::string name;
+
+  auto operator<=>(const AttributeKey&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&AttributeKey::inode_id, &AttributeKey::name);
+  }
+};
+
+struct SliceKey {
+  InodeId inode_id{};
+  uint64_t file_offset = 0;
+
+  auto operator<=>(const SliceKey&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&SliceKey::inode_id, &SliceKey::file_offset);
+  }
+};
+
+struct SliceRow {
+  uint64_t extent_address = 0;
+  uint32_t extent_offset = 0;
+  uint32_t length = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&SliceRow::extent_address, &SliceRow::extent_offset,
+                      &SliceRow::length);
+  }
+};
+
+struct ExtentRow {
+  uint64_t nonce = 0;
+  uint64_t root_checksum = 0;
+  // The number of slices.
+  uint64_t reference_count = 0;
+  uint32_t data_length = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&ExtentRow::nonce, &ExtentRow::root_checksum,
+                      &ExtentRow::reference_count, &ExtentRow::data_length);
+  }
+};
+
+struct FindingKey {
+  uint64_t extent_address = 0;
+  uint32_t extent_offset = 0;
+
+  auto operator<=>(const FindingKey&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&FindingKey::extent_address, &FindingKey::extent_offset);
+  }
+};
+
+struct FindingRow {
+  uint32_t length = 0;
+  Time time;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&FindingRow::length, &FindingRow::time);
+  }
+};
+
+struct LunRow {
+  uint64_t uuid = 0;
+  uint64_t first_arena_offset = 0;
+  uint64_t arena_size = 0;
+  uint64_t arena_count = 0;
+  std::string server_name;
+  std::string server_address;
+  uint64_t incarnation = 0;
+  // The LUN enforces every fence and revocation up to this log index.
+  uint64_t confirmed_index = 0;
+  // The arenas from this index on were never granted and have no rows.
+  uint64_t touched_arena_count = 0;
+  GrantEpoch last_grant_epoch{};
+
+  static constexpr auto get_fields() {
+    return std::tuple(&LunRow::uuid, &LunRow::first_arena_offset,
+                      &LunRow::arena_size, &LunRow::arena_count,
+                      &LunRow::server_name, &LunRow::server_address,
+                      &LunRow::incarnation, &LunRow::confirmed_index,
+                      &LunRow::touched_arena_count, &LunRow::last_grant_epoch);
+  }
+};
+
+struct ArenaRow {
+  // The bytes outside extents: in the free map or unused in a grant.
+  uint64_t free_bytes = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&ArenaRow::free_bytes);
+  }
+};
+
+struct GrantRow {
+  Generation generation{};
+  GrantEpoch epoch{};
+  // The log index of the revocation. Zero while the grant is open.
+  uint64_t revocation_index = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&GrantRow::generation, &GrantRow::epoch,
+                      &GrantRow::revocation_index);
+  }
+};
+
+struct MemberRow {
+  std::string name;
+  uint32_t role = 0;
+  uint64_t process_id = 0;
+  uint64_t join_id = 0;
+  // The process from which this one took the name.
+  uint64_t replaced_process_id = 0;
+  // Lower sequences have no retry records.
+  uint64_t first_pending_sequence = 0;
+  // Lower sequences without a retry record are refused.
+  uint64_t barrier_sequence = 0;
+  uint64_t retry_record_count = 0;
+  // The log index of the fence. Zero while the member is live.
+  uint64_t fence_index = 0;
+  uint64_t fence_event_id = 0;
+  bool has_left = false;
+  bool is_released = false;
+  bool is_confirmed = false;
+
+  static constexpr auto get_fields() {
+    return std::tuple(
+        &MemberRow::name, &MemberRow::role, &MemberRow::process_id,
+        &MemberRow::join_id, &MemberRow::replaced_process_id,
+        &MemberRow::first_pending_sequence, &MemberRow::barrier_sequence,
+        &MemberRow::retry_record_count, &MemberRow::fence_index,
+        &MemberRow::fence_event_id, &MemberRow::has_left,
+        &MemberRow::is_released, &MemberRow::is_confirmed);
+  }
+};
+
+struct RetryKey {
+  Generation generation{};
+  uint64_t sequence = 0;
+
+  auto operator<=>(const RetryKey&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&RetryKey::generation, &RetryKey::sequence);
+  }
+};
+
+struct WriteLeaseRow {
+  Generation generation{};
+  LeaseEpoch epoch{};
+
+  static constexpr auto get_fields() {
+    return std::tuple(&WriteLeaseRow::generation, &WriteLeaseRow::epoch);
+  }
+};
+
+struct LockKey {
+  InodeId inode_id{};
+  Generation generation{};
+  uint64_t owner = 0;
+  bool is_flock = false;
+  uint64_t first_offset = 0;
+
+  auto operator<=>(const LockKey&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&LockKey::inode_id, &LockKey::generation, &LockKey::owner,
+                      &LockKey::is_flock, &LockKey::first_offset);
+  }
+};
+
+struct LockRow {
+  uint64_t last_offset = 0;
+  uint32_t pid = 0;
+  bool is_exclusive = false;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&LockRow::last_offset, &LockRow::pid,
+                      &LockRow::is_exclusive);
+  }
+};
+
+// The values that exist once.
+struct Globals {
+  uint64_t applied_index = 0;
+  // Empty before the first command.
+  std::string name_hash_key;
+  InodeId last_inode_id{};
+  uint64_t last_event_id = 0;
+  uint64_t last_fence_index = 0;
+  uint64_t confirmed_fence_count = 0;
+  uint64_t capacity_bytes = 0;
+  // The footprints of all extents.
+  uint64_t used_bytes = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&Globals::applied_index, &Globals::name_hash_key,
+                      &Globals::last_inode_id, &Globals::last_event_id,
+                      &Globals::last_fence_index,
+                      &Globals::confirmed_fence_count, &Globals::capacity_bytes,
+                      &Globals::used_bytes);
+  }
+};
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,171 @@
+#include "metadata/snapshot.h"
+
+#include <functional>
+#include <limits>
+#include <utility>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/units.h"
+#include "metadata/row_codec.h"
+#include "metadata/state.h"
+
+namespace arenafs::metadata {
+namespace {
+
+constexpr uint32_t kSnapshotVersion = 1;
+// A chunk ends with the row that reaches this size. The digest depends on it.
+constexpr size_t kChunkSize = 512 * kKiB;
+
+// Encodes the next chunk of one table. Returns true if it was the last.
+using TableReader = std::function<bool(RowEncoder&)>;
+// Decodes one chunk of one table. Returns false if it is malformed.
+using TableLoader = std::function<bool(RowDecoder&)>;
+
+template <typename Key, typename Row>
+TableReader make_table_reader(const Table<Key, Row>& table) {
+  const auto cursor = std::make_shared<typename Table<Key, Row>::Cursor>(table);
+  return [cursor](RowEncoder& encoder) {
+    return cursor->visit_rows([&](const Key& key, const Row& row) {
+      encoder.encode_value(key);
+      encoder.encode_value(row);
+      return encoder.get_size() < kChunkSize;
+    });
+  };
+}
+
+template <typename Key, typename Row>
+TableLoader make_table_loader(Table<Key, Row>& table) {
+  return [&table](RowDecoder& decoder) {
+    while (!decoder.is_finished()) {
+      Key key{};
+      Row row{};
+      if (!decoder.decode_value(key) || !decoder.decode_value(row) ||
+          !table.append_row(std::move(key), std::move(row))) {
+        return false;
+      }
+    }
+    return true;
+  };
+}
+
+}  // namespace
+
+struct SnapshotReader::Progress {
+  // Declared first, so that it outlives the cursors.
+  std::shared_ptr<const State> state;
+  std::vector<TableReader> readers;
+  uint32_t table_index = 0;
+  uint64_t checksum = 0;
+  // Reused, so that its lists keep their capacity.
+  proto::StateChunk chunk;
+};
+
+SnapshotReader::SnapshotReader(const StateMachine& state_machine)
+    : progress_(std::make_unique<Progress>()) {
+  progress_->state = state_machine.get_state();
+  std::vector<TableReader>& readers = progress_->readers;
+  for_each_table(*progress_->state, [&](const auto& table) {
+    readers.push_back(make_table_reader(table));
+  });
+  readers.emplace_back(
+      [globals = progress_->state->globals](RowEncoder& encoder) {
+        encoder.encode_value(globals);
+        return true;
+      });
+  // The last chunk carries only the checksum of the others.
+  readers.emplace_back([](RowEncoder&) { return true; });
+}
+
+SnapshotReader::~SnapshotReader() = default;
+
+std::optional<std::string> SnapshotReader::read_chunk() {
+  Progress& progress = *progress_;
+  if (progress.table_index == progress.readers.size()) return std::nullopt;
+  proto::StateChunk& chunk = progress.chunk;
+  chunk.Clear();
+  chunk.set_version(kSnapshotVersion);
+  chunk.set_prefix_checksum(progress.checksum);
+  chunk.set_table_index(progress.table_index);
+  RowEncoder encoder(chunk);
+  if (progress.readers[progress.table_index](encoder)) ++progress.table_index;
+  std::string serialized = chunk.SerializeAsString();
+  progress.checksum = compute_checksum(to_bytes(serialized), progress.checksum);
+  return serialized;
+}
+
+uint64_t SnapshotReader::get_digest() const { return progress_->checksum; }
+
+struct SnapshotLoader::Progress {
+  std::shared_ptr<State> state = std::make_shared<State>();
+  std::vector<TableLoader> loaders;
+  // The number of tables of which a chunk has been added.
+  size_t table_count = 0;
+  uint64_t checksum = 0;
+};
+
+SnapshotLoader::SnapshotLoader() : progress_(std::make_unique<Progress>()) {
+  State& state = *progress_->state;
+  std::vector<TableLoader>& loaders = progress_->loaders;
+  for_each_table(
+      state, [&](auto& table) { loaders.push_back(make_table_loader(table)); });
+  loaders.emplace_back([&globals = state.globals](RowDecoder& decoder) {
+    return decoder.decode_value(globals) &&
+           (globals.name_hash_key.empty() ||
+            globals.name_hash_key.size() == kEntropySize);
+  });
+  loaders.emplace_back([](RowDecoder&) { return true; });
+}
+
+SnapshotLoader::~SnapshotLoader() = default;
+
+Result<void> SnapshotLoader::add_chunk(std::string_view chunk) {
+  Progress& progress = *progress_;
+  proto::StateChunk parsed;
+  if (chunk.size() > std::numeric_limits<int>::max() ||
+      !parsed.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
+    return make_error(ErrorCode::kChecksumMismatch,
+                      "snapshot chunk of length={} cannot be parsed",
+                      chunk.size());
+  }
+  if (parsed.version() != kSnapshotVersion) {
+    return make_error(ErrorCode::kNotSupported,
+                      "snapshot has version={}, expected {}", parsed.version(),
+                      kSnapshotVersion);
+  }
+  const size_t table_index = parsed.table_index();
+  const bool is_expected_table = table_index == progress.table_count ||
+                                 table_index + 1 == progress.table_count;
+  RowDecoder decoder(parsed);
+  if (parsed.prefix_checksum() != progress.checksum || !is_expected_table ||
+      table_index >= progress.loaders.size() ||
+      !progress.loaders[table_index](decoder) || !decoder.is_finished()) {
+    return make_error(ErrorCode::kChecksumMismatch,
+                      "snapshot is damaged at or before a chunk of "
+                      "table_index={}",
+                      table_index);
+  }
+  progress.table_count = table_index + 1;
+  progress.checksum = compute_checksum(to_bytes(chunk), progress.checksum);
+  return {};
+}
+
+Result<StateMachine> SnapshotLoader::finish_loading() {
+  Progress& progress = *progress_;
+  if (progress.table_count != progress.loaders.size()) {
+    return make_error(ErrorCode::kChecksumMismatch,
+                      "snapshot ends after {} of {} tables",
+                      progress.table_count, progress.loaders.size());
+  }
+  progress.state->indexes = build_indexes(*progress.state);
+  return StateMachine(std::move(progress.state));
+}
+
+uint64_t compute_digest(const StateMachine& state_machine) {
+  SnapshotReader reader(state_machine);
+  while (reader.read_chunk()) {
+  }
+  return reader.get_digest();
+}
+
+}  // namespace arenafs::metadata

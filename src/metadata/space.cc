@@ -1,0 +1,243 @@
+#include "metadata/space.h"
+
+#include <algorithm>
+#include <iterator>
+#include <tuple>
+#include <vector>
+
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+namespace {
+
+struct AddressRange {
+  uint64_t address = 0;
+  uint64_t length = 0;
+
+  uint64_t get_end() const { return address + length; }
+};
+
+std::vector<AddressRange> list_ranges(const RangeTable& table,
+                                      ArenaBounds arena) {
+  std::vector<AddressRange> ranges;
+  for (const auto& [address, length] :
+       table.get_range(arena.address, arena.get_last_address())) {
+    ranges.push_back({address, length});
+  }
+  return ranges;
+}
+
+// Returns the last range that starts at or before `address`, or an empty one.
+AddressRange find_preceding_range(const RangeTable& table, uint64_t address) {
+  const auto next = table.get_rows().upper_bound(address);
+  if (next == table.get_rows().begin()) return {};
+  return {std::prev(next)->first, std::prev(next)->second};
+}
+
+void insert_free_range(Context& context, ArenaBounds arena,
+                       AddressRange range) {
+  context.effects.freed_bytes += range.length;
+  RangeTable& table = context.state.free_ranges;
+  const uint64_t end = range.get_end();
+  if (const uint64_t* next_length = table.find_row(end);
+      next_length != nullptr && end <= arena.get_last_address()) {
+    range.length += *next_length;
+    table.erase_row(end);
+  }
+  const AddressRange previous = find_preceding_range(table, range.address);
+  if (previous.get_end() == range.address && range.address != arena.address) {
+    range = {previous.address, previous.length + range.length};
+  }
+  table.put_row(range.address, range.length);
+}
+
+void keep_largest_ranges(std::vector<AddressRange>& ranges) {
+  if (ranges.size() <= kMaxGrantRangeCount) return;
+  // The order is total, so the selection does not depend on the algorithm.
+  std::nth_element(ranges.begin(), ranges.begin() + kMaxGrantRangeCount,
+                   ranges.end(), [](AddressRange left, AddressRange right) {
+                     return std::tie(right.length, left.address) <
+                            std::tie(left.length, right.address);
+                   });
+  ranges.resize(kMaxGrantRangeCount);
+}
+
+}  // namespace
+
+std::optional<ArenaBounds> find_arena(const State& state, uint64_t address) {
+  const LunRow* lun = state.luns.find_row(get_lun_id(address));
+  if (lun == nullptr || get_lun_offset(address) < lun->first_arena_offset) {
+    return std::nullopt;
+  }
+  const uint64_t offset = get_lun_offset(address) - lun->first_arena_offset;
+  if (offset / lun->arena_size >= lun->arena_count) return std::nullopt;
+  return ArenaBounds{address - offset % lun->arena_size, lun->arena_size};
+}
+
+ArenaBounds get_arena(const State& state, uint64_t address) {
+  const std::optional<ArenaBounds> arena = find_arena(state, address);
+  CHECK(arena, "address={} is outside every arena", address);
+  return *arena;
+}
+
+std::optional<GrantableArena> find_best_arena(const State& state,
+                                              LunId lun_id) {
+  const auto arenas = get_key_range(state.indexes.grantable_arenas, {lun_id},
+                                    {lun_id, kMaxUint64});
+  std::optional<GrantableArena> best;
+  if (!arenas.empty()) best = *std::prev(arenas.end());
+
+  // An emptied arena wins the tie, so that a thin LUN grows only when needed.
+  const LunRow& lun = state.luns.get_row(lun_id);
+  if (lun.touched_arena_count == lun.arena_count ||
+      (best && best->free_bytes == lun.arena_size)) {
+    return best;
+  }
+  const uint64_t offset =
+      lun.first_arena_offset + lun.touched_arena_count * lun.arena_size;
+  return GrantableArena{lun_id, lun.arena_size, make_address(lun_id, offset)};
+}
+
+proto::Grant open_grant(Context& context, const GrantableArena& candidate) {
+  State& state = context.state;
+  const ArenaBounds arena = get_arena(state, candidate.address);
+  const GrantEpoch epoch{context.log_index};
+  LunRow& lun = state.luns.edit_row(candidate.lun_id);
+  lun.last_grant_epoch = epoch;
+  if (state.indexes.grantable_arenas.erase(candidate) == 0) {
+    ++lun.touched_arena_count;
+    state.arenas.put_row(arena.address, {arena.size});
+    state.free_ranges.put_row(arena.address, arena.size);
+  }
+
+  std::vector<AddressRange> ranges = list_ranges(state.free_ranges, arena);
+  keep_largest_ranges(ranges);
+  for (const AddressRange& range : ranges) {
+    state.free_ranges.erase_row(range.address);
+    state.granted_ranges.put_row(range.address, range.length);
+  }
+  state.grants.put_row(arena.address, {context.sender, epoch});
+  state.indexes.open_grants.emplace(context.sender, arena.address);
+  return context.effects.opened_grants.emplace_back(
+      describe_grant(state, arena.address));
+}
+
+void revoke_grant(Context& context, uint64_t arena_address) {
+  State& state = context.state;
+  GrantRow& grant = state.grants.edit_row(arena_address);
+  grant.revocation_index = context.log_index;
+  state.indexes.open_grants.erase({grant.generation, arena_address});
+  state.indexes.revoked_arena_addresses.insert(arena_address);
+  context.effects.revoked_grants.push_back(
+      {arena_address, grant.generation, grant.epoch});
+}
+
+void close_grant(Context& context, uint64_t arena_address) {
+  State& state = context.state;
+  const ArenaBounds arena = get_arena(state, arena_address);
+  for (const AddressRange& range : list_ranges(state.granted_ranges, arena)) {
+    state.granted_ranges.erase_row(range.address);
+    insert_free_range(context, arena, range);
+  }
+  state.grants.erase_row(arena_address);
+  state.indexes.revoked_arena_addresses.erase(arena_address);
+  const uint64_t free_bytes = state.arenas.get_row(arena_address).free_bytes;
+  if (free_bytes > 0) {
+    state.indexes.grantable_arenas.insert(
+        {get_lun_id(arena_address), free_bytes, arena_address});
+  }
+  ++context.effects.closed_grant_count;
+}
+
+proto::Grant describe_grant(const State& state, uint64_t arena_address) {
+  const GrantRow& row = state.grants.get_row(arena_address);
+  proto::Grant grant;
+  grant.set_arena_address(arena_address);
+  grant.set_generation(to_integer(row.generation));
+  grant.set_epoch(to_integer(row.epoch));
+  for (const AddressRange& unused :
+       list_ranges(state.granted_ranges, get_arena(state, arena_address))) {
+    proto::Range& range = *grant.add_ranges();
+    range.set_address(unused.address);
+    range.set_length(unused.length);
+  }
+  return grant;
+}
+
+IteratorRange<absl::btree_set<uint64_t>::const_iterator> get_revoked_arenas(
+    const State& state, LunId lun_id) {
+  return get_key_range(state.indexes.revoked_arena_addresses,
+                       make_address(lun_id, 0),
+                       make_address(lun_id, get_lun_offset(kMaxUint64)));
+}
+
+Result<void> check_granted(const Context& context, uint64_t address,
+                           uint64_t length) {
+  const State& state = context.state;
+  const AddressRange unused =
+      find_preceding_range(state.granted_ranges, address);
+  if (address < unused.get_end() && length <= unused.get_end() - address) {
+    const GrantRow& grant =
+        state.grants.get_row(get_arena(state, address).address);
+    if (grant.generation == context.sender && grant.revocation_index == 0) {
+      return {};
+    }
+  }
+  return make_error(
+      ErrorCode::kStaleGrant,
+      "address={} length={} is not unused in an open grant of generation={}",
+      address, length, context.sender);
+}
+
+void consume_range(Context& context, uint64_t address, uint64_t length) {
+  State& state = context.state;
+  RangeTable& table = state.granted_ranges;
+  const AddressRange unused = find_preceding_range(table, address);
+  if (unused.address < address) {
+    table.put_row(unused.address, address - unused.address);
+  } else {
+    table.erase_row(address);
+  }
+  const uint64_t end = address + length;
+  if (end < unused.get_end()) table.put_row(end, unused.get_end() - end);
+  state.arenas.edit_row(get_arena(state, address).address).free_bytes -= length;
+  state.globals.used_bytes += length;
+}
+
+void free_range(Context& context, uint64_t address, uint64_t length) {
+  State& state = context.state;
+  const ArenaBounds arena = get_arena(state, address);
+  insert_free_range(context, arena, {address, length});
+  uint64_t& free_bytes = state.arenas.edit_row(arena.address).free_bytes;
+  if (state.grants.find_row(arena.address) == nullptr) {
+    const LunId lun_id = get_lun_id(address);
+    state.indexes.grantable_arenas.erase({lun_id, free_bytes, arena.address});
+    state.indexes.grantable_arenas.insert(
+        {lun_id, free_bytes + length, arena.address});
+  }
+  free_bytes += length;
+  state.globals.used_bytes -= length;
+}
+
+proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
+  proto::Lun description;
+  description.set_lun_id(to_integer(lun_id));
+  description.set_uuid(lun.uuid);
+  description.set_first_arena_offset(lun.first_arena_offset);
+  description.set_arena_size(lun.arena_size);
+  description.set_arena_count(lun.arena_count);
+  description.set_server_name(lun.server_name);
+  description.set_server_address(lun.server_address);
+  description.set_incarnation(lun.incarnation);
+  return description;
+}
+
+proto::Usage get_usage(const State& state) {
+  proto::Usage usage;
+  usage.set_capacity_bytes(state.globals.capacity_bytes);
+  usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes);
+  usage.set_inode_count(state.inodes.get_rows().size());
+  return usage;
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,137 @@
+// The tables of the state machine and the indexes derived from them.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <compare>
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <utility>
+
+#include "base/identifiers.h"
+#include "metadata/rows.h"
+#include "metadata/table.h"
+
+namespace arenafs::metadata {
+
+inline constexpr uint64_t kMaxUint64 = std::numeric_limits<uint64_t>::max();
+
+// Maps the address of each range to its length. Ranges are maximal, except that
+// none crosses the boundary of an arena.
+using RangeTable = Table<uint64_t, uint64_t>;
+
+struct InodeLink {
+  InodeId inode_id{};
+  EntryKey entry;
+
+  auto operator<=>(const InodeLink&) const = default;
+};
+
+struct ExtentOwner {
+  uint64_t extent_address = 0;
+  SliceKey slice;
+
+  auto operator<=>(const ExtentOwner&) const = default;
+};
+
+struct GrantableArena {
+  LunId lun_id{};
+  uint64_t free_bytes = 0;
+  uint64_t address = 0;
+
+  auto operator<=>(const GrantableArena&) const = default;
+};
+
+// A function of the tables. Snapshots omit it.
+struct Indexes {
+  // One per directory entry.
+  absl::btree_set<InodeLink> links;
+  // One per slice.
+  absl::btree_set<ExtentOwner> extent_owners;
+  absl::btree_set<InodeId> unlinked_inode_ids;
+
+  // Arenas with a row, free bytes and no grant.
+  absl::btree_set<GrantableArena> grantable_arenas;
+  // Holder and arena address.
+  absl::btree_set<std::pair<Generation, uint64_t>> open_grants;
+  absl::btree_set<uint64_t> revoked_arena_addresses;
+
+  absl::btree_set<std::pair<std::string, Generation>> member_names;
+  // Fence index and member.
+  absl::btree_set<std::pair<uint64_t, Generation>> unconfirmed_fences;
+  // Members that are fenced, released and confirmed.
+  absl::btree_set<Generation> retired_generations;
+  absl::btree_set<std::pair<Generation, InodeId>> leased_inodes;
+  absl::btree_set<std::pair<Generation, InodeId>> locked_inodes;
+
+  bool operator==(const Indexes&) const = default;
+};
+
+struct State {
+  Globals globals;
+
+  Table<InodeId, InodeRow> inodes;
+  Table<EntryKey, EntryRow> entries;
+  Table<InodeId, std::string> symlink_targets;
+  Table<AttributeKey, std::string> extended_attributes;
+  Table<SliceKey, SliceRow> slices;
+  // By address, which is disk order.
+  Table<uint64_t, ExtentRow> extents;
+  Table<FindingKey, FindingRow> findings;
+
+  // Each byte of an arena with a row lies in exactly one extent footprint, free
+  // range or granted range. Arenas and grants are keyed by arena address.
+  Table<LunId, LunRow> luns;
+  Table<uint64_t, ArenaRow> arenas;
+  Table<uint64_t, GrantRow> grants;
+  RangeTable free_ranges;
+  RangeTable granted_ranges;
+
+  Table<Generation, MemberRow> members;
+  // Serialized proto::RetryRecord.
+  Table<RetryKey, std::string> retry_records;
+  Table<InodeId, WriteLeaseRow> write_leases;
+  Table<LockKey, LockRow> locks;
+  // Serialized proto::Event, by ascending event id.
+  Table<uint64_t, std::string> events;
+
+  Indexes indexes;
+};
+
+// Calls visit(table) for each table of a State, in the order of the snapshot
+// format.
+template <typename StateType, typename Visitor>
+void for_each_table(StateType& state, Visitor visit) {
+  visit(state.inodes);
+  visit(state.entries);
+  visit(state.symlink_targets);
+  visit(state.extended_attributes);
+  visit(state.slices);
+  visit(state.extents);
+  visit(state.findings);
+  visit(state.luns);
+  visit(state.arenas);
+  visit(state.grants);
+  visit(state.free_ranges);
+  visit(state.granted_ranges);
+  visit(state.members);
+  visit(state.retry_records);
+  visit(state.write_leases);
+  visit(state.locks);
+  visit(state.events);
+}
+
+// Computes the indexes from the tables, which need not be consistent.
+Indexes build_indexes(const State& state);
+
+// Returns the pairs of an index whose first element is `generation`.
+template <typename Second>
+auto get_member_range(
+    const absl::btree_set<std::pair<Generation, Second>>& index,
+    Generation generation) {
+  return get_key_range(index, {generation, Second{0}},
+                       {generation, Second{kMaxUint64}});
+}
+
+}  // namespace arenafs::metadata

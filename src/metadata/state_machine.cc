@@ -1,0 +1,104 @@
+// Command dispatch. query.cc and inspection.cc define the read-only methods.
+#include "metadata/state_machine.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "metadata/inodes.h"
+#include "metadata/operations/operations.h"
+
+namespace arenafs::metadata {
+namespace {
+
+Time convert_wall_time(int64_t wall_time_ns) {
+  wall_time_ns = std::max<int64_t>(wall_time_ns, 0);
+  return {wall_time_ns / kNanosecondsPerSecond,
+          static_cast<uint32_t>(wall_time_ns % kNanosecondsPerSecond)};
+}
+
+Result<void> initialize_state(Context& context, const proto::Command& command) {
+  if (command.entropy().size() != kEntropySize) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the first command has entropy length={}, expected {}",
+                      command.entropy().size(), kEntropySize);
+  }
+  context.state.globals.name_hash_key = command.entropy();
+  CHECK(insert_inode(context, {.link_count = 2, .mode = S_IFDIR | 0755}) ==
+        kRootInodeId);
+  return {};
+}
+
+Result<proto::MetadataResponse> dispatch_command(
+    Context& context, const proto::Command& command) {
+  if (context.state.globals.name_hash_key.empty()) {
+    RETURN_IF_ERROR(initialize_state(context, command));
+  }
+  proto::MetadataResponse response;
+  switch (command.kind_case()) {
+    case proto::Command::kMutation: {
+      ASSIGN_OR_RETURN(*response.mutable_mutation_result(),
+                       apply_mutation(context, command.mutation()));
+      break;
+    }
+    case proto::Command::kJoin: {
+      ASSIGN_OR_RETURN(const Generation generation,
+                       apply_join(context, command.join()));
+      response.mutable_joined()->set_generation(to_integer(generation));
+      break;
+    }
+    case proto::Command::kFence:
+      apply_fence(context, command.fence());
+      break;
+    case proto::Command::kReleaseMember:
+      RETURN_IF_ERROR(apply_release_member(context, command.release_member()));
+      break;
+    case proto::Command::kRevokeWriteLease:
+      apply_revoke_write_lease(context, command.revoke_write_lease());
+      break;
+    case proto::Command::kReclaim:
+      RETURN_IF_ERROR(apply_reclaim(context, command.reclaim()));
+      break;
+    case proto::Command::kRegisterLun: {
+      ASSIGN_OR_RETURN(*response.mutable_lun(),
+                       apply_register_lun(context, command.register_lun()));
+      break;
+    }
+    case proto::Command::kConfirmLun:
+      RETURN_IF_ERROR(apply_confirm_lun(context, command.confirm_lun()));
+      break;
+    case proto::Command::KIND_NOT_SET:
+      return make_error(ErrorCode::kNotSupported, "unknown command");
+  }
+  return response;
+}
+
+}  // namespace
+
+StateMachine::StateMachine() : state_(std::make_shared<State>()) {}
+
+StateMachine::StateMachine(std::shared_ptr<State> state)
+    : state_(std::move(state)) {}
+
+CommandOutcome StateMachine::apply_command(uint64_t log_index,
+                                           const proto::Command& command) {
+  CHECK(log_index > get_applied_index(), "log_index={} applied_index={}",
+        log_index, get_applied_index());
+  state_->globals.applied_index = log_index;
+  CommandOutcome outcome{.result = proto::MetadataResponse()};
+  Context context{*state_, outcome.effects, log_index,
+                  convert_wall_time(command.wall_time_ns())};
+  outcome.result = dispatch_command(context, command);
+  return outcome;
+}
+
+uint64_t StateMachine::get_applied_index() const {
+  return state_->globals.applied_index;
+}
+
+bool StateMachine::is_initialized() const {
+  return !state_->globals.name_hash_key.empty();
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,42 @@
+#include "metadata/write_leases.h"
+
+namespace arenafs::metadata {
+
+Result<void> check_lease_available(Context& context, InodeId inode_id) {
+  const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
+  if (lease == nullptr || lease->generation == context.sender) return {};
+  context.effects.contended_inode_id = inode_id;
+  return make_error(ErrorCode::kWouldBlock,
+                    "generation={} holds the write lease of inode_id={}",
+                    lease->generation, inode_id);
+}
+
+Result<void> check_lease_held(const Context& context, InodeId inode_id,
+                              LeaseEpoch epoch) {
+  const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
+  if (lease != nullptr && lease->generation == context.sender &&
+      lease->epoch == epoch) {
+    return {};
+  }
+  return make_error(ErrorCode::kStaleWriteLease,
+                    "generation={} does not hold lease_epoch={} of inode_id={}",
+                    context.sender, epoch, inode_id);
+}
+
+LeaseEpoch assign_write_lease(Context& context, InodeId inode_id) {
+  const LeaseEpoch epoch{context.log_index};
+  context.state.write_leases.put_row(inode_id, {context.sender, epoch});
+  context.state.indexes.leased_inodes.emplace(context.sender, inode_id);
+  return epoch;
+}
+
+void release_write_lease(Context& context, InodeId inode_id) {
+  State& state = context.state;
+  const WriteLeaseRow* lease = state.write_leases.find_row(inode_id);
+  if (lease == nullptr) return;
+  state.indexes.leased_inodes.erase({lease->generation, inode_id});
+  state.write_leases.erase_row(inode_id);
+  context.effects.released_lease_inode_ids.push_back(inode_id);
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,20 @@
+// The exclusive right to change the data of a file.
+#pragma once
+
+#include "base/result.h"
+#include "metadata/context.h"
+
+namespace arenafs::metadata {
+
+// kWouldBlock if a member other than the sender holds the lease.
+Result<void> check_lease_available(Context& context, InodeId inode_id);
+// kStaleWriteLease unless the sender holds the lease with `epoch`.
+Result<void> check_lease_held(const Context& context, InodeId inode_id,
+                              LeaseEpoch epoch);
+
+// Gives an available lease to the sender, and returns its new epoch.
+LeaseEpoch assign_write_lease(Context& context, InodeId inode_id);
+// Releases the lease, whoever holds it, if anybody does.
+void release_write_lease(Context& context, InodeId inode_id);
+
+}  // namespace arenafs::metadata
