@@ -1,0 +1,28 @@
+# Kernel caching of names and attributes
+
+## Problem
+
+With zero timeouts and `default_permissions`, `stat` of a path with four components takes nine FUSE round
+trips: a GETATTR for each directory's permission check, a LOOKUP per component, and the final GETATTR.
+
+## Options
+
+This is an analysis against `fs/fuse/dir.c`. None of the variants was built.
+
+The kernel computes an expiry as `jiffies + timeout` in the calling task, after it wakes
+(`fuse_change_entry_timeout`). If the whole node pauses between the reply and that wake-up, the entry is
+valid for a full timeout after the pause. The daemon can invalidate it, but nothing makes the daemon run
+before the caller's next system call. So every call needs one step that reaches the daemon.
+
+| Variant | Round trips | What stays stale after a pause |
+|---|---|---|
+| Everything cached | 0 | Any name or attribute |
+| Only the root's attributes uncached | 1 | Paths relative to a working directory or a descriptor |
+| Directories cached; files and absent names uncached, with ESTALE after a lapse | 2 | `stat`, `access` and `chdir` of a directory |
+| Entries uncached, attributes cached, so that each LOOKUP refreshes what the walk uses next | 4 | `stat(".")` and `fstat` of an `O_PATH` descriptor. The daemon is not told about either reference |
+| Entries cached, attributes uncached | 5 | Nothing, but recalls need entry invalidation, which takes the parent's lock, or a new epoch, which drops every entry and detaches bind mounts |
+| No `default_permissions`; the daemon checks in LOOKUP | 5 | Nothing, but the daemon must read groups and capabilities from `/proc` and evaluate ACLs itself |
+| Nothing cached (chosen) | 9 | Nothing |
+
+P2 rules out the first four as a default. The next two are safe and save less than half, at a high cost in
+mechanism. The work went into making a round trip cheap instead.
