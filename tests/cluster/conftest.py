@@ -1,0 +1,57 @@
+"""Fixtures for tests on real processes and mounts.
+
+ARENAFS_BUILD_DIRECTORY selects the executables (default: build/release), and
+ARENAFS_TEST_DIRECTORY the parent of the clusters (default: /var/tmp, which is on a disk).
+"""
+
+import os
+import subprocess
+import tempfile
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Argument, Cluster  # noqa: E402
+
+
+@pytest.fixture
+def scratch_directory() -> Iterator[Path]:
+    """A new directory that every user can search. Unlike tmp_path, it is always removed."""
+    parent = os.environ.get("ARENAFS_TEST_DIRECTORY", "/var/tmp")
+    directory = Path(tempfile.mkdtemp(prefix="arenafs-test.", dir=parent)).resolve()
+    directory.chmod(0o755)
+    yield directory
+    subprocess.run(["rm", "-rf", "--one-file-system", directory], check=True)
+
+
+@pytest.fixture
+def create_cluster(scratch_directory: Path) -> Iterator[Callable[..., Cluster]]:
+    """Returns a function that creates a Cluster, which is not started and is always destroyed."""
+    with ExitStack() as stack:
+        def create(directory_name: str = "cluster") -> Cluster:
+            cluster = Cluster(scratch_directory / directory_name)
+            stack.callback(cluster.destroy)
+            return cluster
+
+        yield create
+
+
+@pytest.fixture
+def start_cluster(create_cluster: Callable[..., Cluster]) -> Callable[..., Cluster]:
+    """Returns a function that starts a cluster. Its keywords are flags of `cluster up`."""
+    def start(mounts: int = 2, size: str = "1G", **flags: Argument) -> Cluster:
+        cluster = create_cluster()
+        cluster.start(mounts=mounts, size=size, **flags)
+        return cluster
+
+    return start
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """A running cluster of 3 replicas, 2 block servers and 2 mounts, with 1 GiB."""
+    return start_cluster()
