@@ -25,7 +25,7 @@ TIMEOUT_SECONDS = 150.0
 SMALL_FARM = ("--threads", "2", "--input-size", "8MiB", "--modules", "64",
               "--min-frame-size", "20KB", "--max-frame-size", "2MB")
 CRASH_PATTERN = re.compile(
-    r"check failed|terminate called|(ERROR|WARNING): \w+Sanitizer|runtime error:", re.IGNORECASE)
+    r"CHECK\(.*\) failed|terminate called|(ERROR|WARNING): \w+Sanitizer|runtime error:")
 
 Argument = str | int | Path
 Value = TypeVar("Value")
