@@ -1,0 +1,228 @@
+#include "block_server/block_server.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/counter.h"
+#include "block_server/lun.h"
+#include "net/server.h"
+#include "protocol/limits.h"
+
+namespace arenafs {
+namespace {
+
+using block::LogPosition;
+using block::Lun;
+using BlockReply = Reply<proto::BlockResponse>;
+
+// The LUNs divide this number of concurrent reads and writes equally.
+constexpr uint64_t kMaxDiskCallCount = 32;
+constexpr uint64_t kMinDiskCallCountPerLun = 2;
+// An acknowledged watermark survives the loss of any one of several LUNs.
+constexpr uint64_t kWatermarkCopyCount = 2;
+
+bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
+  switch (kind) {
+    case proto::BlockRequest::kWrite:
+    case proto::BlockRequest::kRead:
+    case proto::BlockRequest::kFlush:
+      return role == Role::kMount || role == Role::kScrubber;
+    case proto::BlockRequest::kRaiseWatermark:
+    case proto::BlockRequest::kGetWatermark:
+      return role == Role::kMetadataServer;
+    default:
+      return role == Role::kAdministrator;
+  }
+}
+
+}  // namespace
+
+class BlockServer::Implementation {
+ public:
+  Implementation(Runtime& runtime, const Config& config, std::string name,
+                 const Key& cluster_key)
+      : runtime_(runtime),
+        config_(config),
+        name_(std::move(name)),
+        leader_(runtime,
+                derive_credentials(cluster_key, config.volume_id,
+                                   {Role::kBlockServer, name_}),
+                config_.metadata_servers),
+        watermark_written_(runtime),
+        server_(runtime, cluster_key, config.volume_id) {}
+
+  Task<Result<void>> start() {
+    const auto server = std::ranges::find(config_.block_servers, name_,
+                                          &BlockServerConfig::name);
+    if (server == config_.block_servers.end() || server->luns.empty()) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the configuration has no block server \"{}\" "
+                           "with at least one LUN",
+                           name_);
+    }
+    CO_RETURN_IF_ERROR(co_await open_luns(*server));
+    server_.add_service<proto::BlockRequest, proto::BlockResponse>(
+        ServiceId::kBlock,
+        std::bind_front(&Implementation::handle_request, this));
+    CO_RETURN_IF_ERROR(server_.listen(server->address));
+    for (auto& [lun_id, lun] : luns_) lun.spawn_tasks();
+    co_return {};
+  }
+
+ private:
+  Task<Result<void>> open_luns(const BlockServerConfig& server) {
+    const Lun::Context context{runtime_, config_, server, leader_,
+                               watermark_written_};
+    const uint64_t max_call_count = std::max(
+        kMaxDiskCallCount / server.luns.size(), kMinDiskCallCountPerLun);
+    for (const LunConfig& config : server.luns) {
+      Lun& lun = luns_.try_emplace(config.id, context, config, max_call_count)
+                     .first->second;
+      const Result<void> result = co_await lun.open_storage();
+      if (result.has_error()) {
+        co_return make_error(result.get_error().code,
+                             "cannot open LUN {} ({}): {}", config.id,
+                             config.path, result.get_error().message);
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<BlockReply>> handle_request(const Principal& principal,
+                                          proto::BlockRequest request,
+                                          Buffer payload) {
+    if (!is_authorized(principal.role, request.kind_case())) {
+      COUNT_EVENT("block.unauthorized_request");
+      co_return make_error(ErrorCode::kAccessDenied,
+                           "{} with role={} may not send request kind={}",
+                           principal.name, principal.role,
+                           static_cast<int>(request.kind_case()));
+    }
+    BlockReply reply;
+    if (request.has_write()) {
+      CO_ASSIGN_OR_RETURN(const uint64_t incarnation,
+                          co_await write_blocks(principal.name, request.write(),
+                                                std::move(payload)));
+      reply.message.set_incarnation(incarnation);
+    } else if (request.has_read() && !request.read().ranges().empty()) {
+      CO_ASSIGN_OR_RETURN(
+          Lun* const lun,
+          find_lun(get_lun_id(request.read().ranges(0).address())));
+      CO_ASSIGN_OR_RETURN(reply.payload, co_await lun->read_blocks(
+                                             principal.name, request.read()));
+    } else if (request.has_flush()) {
+      CO_ASSIGN_OR_RETURN(Lun* const lun,
+                          find_lun(LunId{request.flush().lun_id()}));
+      CO_RETURN_IF_ERROR(
+          co_await lun->flush_writes(principal.name, request.flush()));
+    } else if (request.has_raise_watermark()) {
+      CO_RETURN_IF_ERROR(co_await raise_watermark(request.raise_watermark()));
+    } else if (request.has_get_watermark()) {
+      *reply.message.mutable_watermark() = get_watermark();
+    } else if (request.has_get_status()) {
+      *reply.message.mutable_status() = get_status();
+    } else {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "empty or unknown block request");
+    }
+    co_return std::move(reply);
+  }
+
+  Result<Lun*> find_lun(LunId lun_id) {
+    const auto lun = luns_.find(lun_id);
+    if (lun != luns_.end()) return &lun->second;
+    return make_error(ErrorCode::kUnavailable, "{} does not serve LUN {}",
+                      name_, lun_id);
+  }
+
+  Task<Result<uint64_t>> write_blocks(std::string_view member_name,
+                                      const proto::WriteBlocks& request,
+                                      Buffer data) {
+    CO_ASSIGN_OR_RETURN(Lun* const lun,
+                        find_lun(get_lun_id(request.address())));
+    Result<uint64_t> result =
+        co_await lun->write_blocks(member_name, request, std::move(data));
+    if (result.has_error(ErrorCode::kFenced) ||
+        result.has_error(ErrorCode::kStaleGrant)) {
+      COUNT_EVENT("block.write_rejected");
+      ++rejected_write_count_;
+    }
+    co_return result;
+  }
+
+  Task<Result<void>> raise_watermark(const proto::Watermark& request) {
+    const LogPosition watermark{request.term(), request.index()};
+    for (auto& [lun_id, lun] : luns_) {
+      lun.get_reserved_area().raise_watermark(watermark);
+    }
+    const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
+    while (!is_watermark_durable(watermark)) {
+      const bool is_notified = co_await watermark_written_.wait(deadline);
+      if (!is_notified) {
+        COUNT_EVENT("block.watermark_timed_out");
+        co_return make_error(ErrorCode::kUnavailable,
+                             "{} could not store watermark term={} index={}",
+                             name_, watermark.term, watermark.index);
+      }
+    }
+    co_return {};
+  }
+
+  // A LUN whose writes fail counts as already lost.
+  bool is_watermark_durable(LogPosition watermark) {
+    uint64_t copy_count = 0;
+    bool has_pending_copy = false;
+    for (auto& [lun_id, lun] : luns_) {
+      const block::ReservedArea& area = lun.get_reserved_area();
+      if (area.get_durable_watermark() >= watermark) {
+        ++copy_count;
+      } else if (!area.has_write_error()) {
+        has_pending_copy = true;
+      }
+    }
+    return copy_count >= (has_pending_copy ? kWatermarkCopyCount : 1);
+  }
+
+  proto::Watermark get_watermark() {
+    LogPosition highest;
+    for (auto& [lun_id, lun] : luns_) {
+      highest =
+          std::max(highest, lun.get_reserved_area().get_durable_watermark());
+    }
+    proto::Watermark watermark;
+    watermark.set_term(highest.term);
+    watermark.set_index(highest.index);
+    return watermark;
+  }
+
+  proto::BlockServerStatus get_status() const {
+    proto::BlockServerStatus status;
+    status.set_rejected_write_count(rejected_write_count_);
+    for (const auto& [lun_id, lun] : luns_) {
+      if (lun.is_open()) status.add_open_lun_ids(to_integer(lun_id));
+    }
+    const auto counters = get_counter_values();
+    status.mutable_counters()->insert(counters.begin(), counters.end());
+    return status;
+  }
+
+  Runtime& runtime_;
+  const Config config_;
+  const std::string name_;
+  LeaderChannel leader_;
+  Condition watermark_written_;
+  std::map<LunId, Lun> luns_;
+  uint64_t rejected_write_count_ = 0;
+  Server server_;
+};
+
+BlockServer::BlockServer(Runtime& runtime, const Config& config,
+                         std::string name, const Key& cluster_key)
+    : implementation_(std::make_unique<Implementation>(
+          runtime, config, std::move(name), cluster_key)) {}
+
+BlockServer::~BlockServer() = default;
+
+Task<Result<void>> BlockServer::start() { return implementation_->start(); }
+
+}  // namespace arenafs

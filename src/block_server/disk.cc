@@ -1,0 +1,107 @@
+#include "block_server/disk.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "protocol/limits.h"
+
+namespace arenafs::block {
+
+Disk::Disk(Runtime& runtime, LunConfig config, uint64_t max_call_count)
+    : runtime_(runtime),
+      config_(std::move(config)),
+      permits_(runtime, max_call_count),
+      sync_completed_(runtime) {}
+
+Task<Result<void>> Disk::open() {
+  const OpenOptions options{.lock = true, .direct = config_.direct_io};
+  CO_ASSIGN_OR_RETURN(
+      file_, co_await runtime_.get_storage().open_file(config_.path, options));
+  CO_ASSIGN_OR_RETURN(size_, co_await file_->get_size());
+  co_return {};
+}
+
+Task<Result<Semaphore::Permit>> Disk::acquire_permit() {
+  const TimePoint now = runtime_.get_time();
+  if (queued_count_ == 0) queue_progress_time_ = now;
+  if (now - queue_progress_time_ > kMaxServerWait) {
+    COUNT_EVENT("block.stalled_disk_refused");
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "the disk of LUN {} is stalled with {} queued requests", config_.id,
+        queued_count_);
+  }
+  ++queued_count_;
+  Semaphore::Permit permit = co_await permits_.acquire();
+  if (--queued_count_ > 0) queue_progress_time_ = runtime_.get_time();
+  co_return std::move(permit);
+}
+
+Result<void> Disk::check_bounds(uint64_t offset, uint64_t length) const {
+  if (offset <= size_ && length <= size_ - offset) return {};
+  COUNT_EVENT("block.access_beyond_end");
+  return make_error(ErrorCode::kIoError,
+                    "offset={} length={} is beyond the end of {} (size={})",
+                    offset, length, config_.path, size_);
+}
+
+Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
+  CO_RETURN_IF_ERROR(check_bounds(offset, destination.size()));
+  const Result<void> result = co_await file_->read(offset, destination);
+  if (result.has_error()) {
+    COUNT_EVENT("block.read_failed");
+    // The file may have been truncated since open().
+    const Result<uint64_t> size = co_await file_->get_size();
+    if (!size.has_error()) size_ = size.get_value();
+  }
+  co_return result;
+}
+
+Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
+  if (sync_error_) co_return *sync_error_;
+  CO_RETURN_IF_ERROR(check_bounds(offset, source.size()));
+  const Result<void> result = co_await file_->write(offset, source);
+  // A failed write can have changed part of its range.
+  ++completed_write_count_;
+  if (result.has_error()) COUNT_EVENT("block.write_failed");
+  co_return result;
+}
+
+Task<Result<void>> Disk::flush(TimePoint deadline) {
+  const uint64_t required_count = completed_write_count_;
+  while (durable_write_count_ < required_count) {
+    if (sync_error_) co_return *sync_error_;
+    if (!is_syncing_) {
+      co_await sync_file();
+      continue;
+    }
+    const bool is_notified = co_await sync_completed_.wait(deadline);
+    if (!is_notified) {
+      COUNT_EVENT("block.flush_timed_out");
+      co_return make_error(ErrorCode::kUnavailable,
+                           "a sync of LUN {} is stalled", config_.id);
+    }
+  }
+  co_return {};
+}
+
+Task<void> Disk::sync_file() {
+  const uint64_t covered_count = completed_write_count_;
+  is_syncing_ = true;
+  COUNT_EVENT("block.sync");
+  const Result<void> result = co_await file_->sync();
+  is_syncing_ = false;
+  sync_completed_.notify_all();
+  if (!result.has_error()) {
+    durable_write_count_ = covered_count;
+    co_return;
+  }
+  COUNT_EVENT("block.sync_failed");
+  sync_error_ = make_error(
+      ErrorCode::kIoError,
+      "LUN {} is read-only until its block server restarts: sync failed: {}",
+      config_.id, result.get_error().message);
+  spdlog::error("{}", sync_error_->message);
+}
+
+}  // namespace arenafs::block

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "config/config.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs::block {
+
+// The locked descriptor through which the file data of one LUN passes.
+class Disk {
+ public:
+  // At most `max_call_count` permits exist, so that a stalled disk occupies a
+  // bounded number of threads.
+  Disk(Runtime& runtime, LunConfig config, uint64_t max_call_count);
+
+  Task<Result<void>> open();
+  uint64_t get_size() const { return size_; }
+
+  // Waits for the right to call read() or write(). Returns kUnavailable instead
+  // of joining a queue that has not moved for kMaxServerWait.
+  Task<Result<Semaphore::Permit>> acquire_permit();
+
+  // Both fail with kIoError beyond the end of the file, which never grows.
+  Task<Result<void>> read(uint64_t offset, MutableByteSpan destination);
+  Task<Result<void>> write(uint64_t offset, ByteSpan source);
+
+  // Makes durable every write that completed before the call, those of earlier
+  // processes included. Concurrent callers share one sync. Returns kUnavailable
+  // if another caller's sync is still running at `deadline`. After one failed
+  // sync, every write and flush fails.
+  Task<Result<void>> flush(TimePoint deadline);
+
+ private:
+  Result<void> check_bounds(uint64_t offset, uint64_t length) const;
+  Task<void> sync_file();
+
+  Runtime& runtime_;
+  const LunConfig config_;
+  std::unique_ptr<File> file_;
+  uint64_t size_ = 0;
+
+  Semaphore permits_;
+  uint64_t queued_count_ = 0;
+  // When the queue for permits last formed or advanced.
+  TimePoint queue_progress_time_;
+
+  // Starts at 1, for the unsynced writes of earlier processes.
+  uint64_t completed_write_count_ = 1;
+  uint64_t durable_write_count_ = 0;
+  bool is_syncing_ = false;
+  Condition sync_completed_;
+  std::optional<Error> sync_error_;
+};
+
+}  // namespace arenafs::block

@@ -1,0 +1,130 @@
+#include "block_server/lun.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "net/rpc.h"
+#include "protocol/extent_format.h"
+
+namespace arenafs::block {
+
+Lun::Lun(const Context& context, const LunConfig& config,
+         uint64_t max_call_count)
+    : context_(context),
+      config_(config),
+      disk_(context.runtime, config, max_call_count),
+      reserved_area_(context.runtime, config, context.watermark_written),
+      follower_(context.runtime, context.leader, context.server, reserved_area_,
+                disk_) {}
+
+Task<Result<void>> Lun::open_storage() {
+  CO_RETURN_IF_ERROR(co_await disk_.open());
+  CO_RETURN_IF_ERROR(co_await reserved_area_.open(context_.config.volume_id));
+  const uint64_t expected_size = reserved_area_.get_label().size();
+  if (disk_.get_size() < expected_size) {
+    COUNT_EVENT("block.truncated_lun_opened");
+    spdlog::error(
+        "LUN {} ({}) is truncated, and I/O beyond its end fails: "
+        "expected_size={} actual_size={}",
+        config_.id, config_.path, expected_size, disk_.get_size());
+  }
+  co_return {};
+}
+
+void Lun::spawn_tasks() {
+  context_.runtime.spawn(reserved_area_.run_writer());
+  follower_.spawn_tasks();
+}
+
+Result<void> Lun::check_range(uint64_t address, uint64_t length) const {
+  const proto::LunLabel& label = reserved_area_.get_label();
+  const uint64_t start = label.first_arena_offset();
+  const uint64_t end = start + label.arena_count() * label.arena_size();
+  const uint64_t offset = get_lun_offset(address);
+  if (get_lun_id(address) == config_.id && offset >= start && offset < end &&
+      length > 0 && length <= end - offset && offset % kBlockSize == 0 &&
+      length % kBlockSize == 0) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "address={:#x} length={} is not an aligned range in the arenas of LUN {}",
+      address, length, config_.id);
+}
+
+Task<Result<void>> Lun::verify_checksums(const proto::WriteBlocks& request,
+                                         ByteSpan data) {
+  ChecksumTable checksums;
+  const auto compute = [&] { checksums = compute_block_checksums(data); };
+  co_await context_.runtime.run_unlocked(data.size(), compute);
+  if (std::ranges::equal(checksums, request.checksums())) co_return {};
+  COUNT_EVENT("block.write_checksum_mismatch");
+  co_return make_error(
+      ErrorCode::kChecksumMismatch,
+      "checksum mismatch in a write to address={:#x} length={}",
+      request.address(), data.size());
+}
+
+Task<Result<uint64_t>> Lun::write_blocks(std::string_view member_name,
+                                         const proto::WriteBlocks& request,
+                                         Buffer data) {
+  const Claim claim{member_name, Generation{request.generation()},
+                    WriteTarget{GrantEpoch{request.grant_epoch()},
+                                request.address(), data.size()}};
+  CO_RETURN_IF_ERROR(check_range(request.address(), data.size()));
+  CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
+  CO_RETURN_IF_ERROR(co_await verify_checksums(request, data.get_span()));
+  // Admission follows the queue, so a fence rejects the queued writes and waits
+  // only for those that are on the disk.
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
+  CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
+  const uint64_t incarnation = follower_.get_incarnation();
+  CO_RETURN_IF_ERROR(
+      co_await disk_.write(get_lun_offset(request.address()), data.get_span()));
+  co_return incarnation;
+}
+
+Task<Result<Buffer>> Lun::read_blocks(std::string_view member_name,
+                                      const proto::ReadBlocks& request) {
+  uint64_t total_length = 0;
+  for (const proto::Range& range : request.ranges()) {
+    CO_RETURN_IF_ERROR(check_range(range.address(), range.length()));
+    total_length += range.length();
+    if (total_length > kMaxPayloadSize) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "a read exceeds the limit of {} bytes",
+                           kMaxPayloadSize);
+    }
+  }
+  const Claim claim{member_name, Generation{request.generation()}};
+  CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
+  CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
+  Buffer data = Buffer::allocate(total_length);
+  MutableByteSpan remainder = data.get_span();
+  for (const proto::Range& range : request.ranges()) {
+    CO_RETURN_IF_ERROR(co_await disk_.read(get_lun_offset(range.address()),
+                                           remainder.first(range.length())));
+    remainder = remainder.subspan(range.length());
+  }
+  co_return std::move(data);
+}
+
+Task<Result<void>> Lun::flush_writes(std::string_view member_name,
+                                     const proto::FlushLun& request) {
+  const Claim claim{member_name, Generation{request.generation()}};
+  CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
+  if (request.incarnation() != follower_.get_incarnation()) {
+    COUNT_EVENT("block.flush_after_restart");
+    co_return make_error(
+        ErrorCode::kRestarted,
+        "LUN {} restarted after the writes: incarnation={} current={}",
+        config_.id, request.incarnation(), follower_.get_incarnation());
+  }
+  co_return co_await disk_.flush(context_.runtime.get_time() +
+                                 context_.config.timers.operation_timeout);
+}
+
+}  // namespace arenafs::block

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "block_server/disk.h"
+#include "block_server/reserved_area.h"
+#include "block_server/store_follower.h"
+#include "protocol/block.pb.h"
+
+namespace arenafs::block {
+
+// Executes the requests of members on one LUN, as protocol/block.proto
+// describes. Every reference must outlive the object or task that receives it.
+class Lun {
+ public:
+  // The parts of a block server that its LUNs share.
+  struct Context {
+    Runtime& runtime;
+    const Config& config;
+    const BlockServerConfig& server;
+    LeaderChannel& leader;
+    Condition& watermark_written;
+  };
+
+  Lun(const Context& context, const LunConfig& config, uint64_t max_call_count);
+
+  // Locks the LUN and checks its records.
+  Task<Result<void>> open_storage();
+  // Requires a successful open_storage().
+  void spawn_tasks();
+
+  bool is_open() const { return follower_.is_open(); }
+  ReservedArea& get_reserved_area() { return reserved_area_; }
+
+  // Returns the incarnation under which the write was admitted.
+  Task<Result<uint64_t>> write_blocks(std::string_view member_name,
+                                      const proto::WriteBlocks& request,
+                                      Buffer data);
+  Task<Result<Buffer>> read_blocks(std::string_view member_name,
+                                   const proto::ReadBlocks& request);
+  Task<Result<void>> flush_writes(std::string_view member_name,
+                                  const proto::FlushLun& request);
+
+ private:
+  // Returns kInvalidArgument unless the range is aligned and within the arenas.
+  Result<void> check_range(uint64_t address, uint64_t length) const;
+  Task<Result<void>> verify_checksums(const proto::WriteBlocks& request,
+                                      ByteSpan data);
+
+  const Context context_;
+  const LunConfig& config_;
+  Disk disk_;
+  ReservedArea reserved_area_;
+  StoreFollower follower_;
+};
+
+}  // namespace arenafs::block

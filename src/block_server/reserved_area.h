@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "block_server/records.pb.h"
+#include "config/config.h"
+#include "raft/log_position.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs::block {
+
+using raft::LogPosition;
+
+// The label and the log progress of one LUN. It has its own descriptor with
+// synchronous writes, so a record never waits for a flush of file data.
+class ReservedArea {
+ public:
+  // `write_completed` is notified after each attempt to write the progress.
+  ReservedArea(Runtime& runtime, LunConfig config, Condition& write_completed);
+
+  // Reads and checks the records. The caller holds the LUN's lock.
+  Task<Result<void>> open(std::string volume_id);
+  // Writes the progress whenever it changes, one write for all changes so far.
+  Task<void> run_writer();
+
+  const proto::LunLabel& get_label() const { return label_; }
+
+  // Starts a write at once, unless `watermark` is not the highest.
+  void raise_watermark(LogPosition watermark);
+  LogPosition get_durable_watermark() const;
+  bool has_write_error() const { return has_write_error_; }
+
+  // The index becomes durable within a second, or with the next watermark.
+  void raise_seen_index(uint64_t index);
+  uint64_t get_highest_seen_index() const { return highest_seen_index_; }
+
+ private:
+  Task<Result<void>> read_label(const std::string& volume_id);
+  Task<Result<proto::LogProgress>> read_progress_copy(uint64_t parity);
+  Task<Result<void>> read_progress();
+  Task<Result<void>> write_progress(const proto::LogProgress& progress);
+
+  Runtime& runtime_;
+  const LunConfig config_;
+  Condition& write_completed_;
+  Condition watermark_raised_;
+  std::unique_ptr<File> file_;
+  proto::LunLabel label_;
+  proto::LogProgress durable_progress_;
+  LogPosition watermark_;
+  uint64_t highest_seen_index_ = 0;
+  bool has_write_error_ = false;
+};
+
+}  // namespace arenafs::block

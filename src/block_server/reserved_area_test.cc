@@ -1,0 +1,206 @@
+#include <cstring>
+
+#include "base/checksum.h"
+#include "block_server/test_cluster.h"
+
+namespace arenafs::block {
+namespace {
+
+TestCluster::PendingCall start_raise(TestCluster& cluster, uint64_t term,
+                                     uint64_t index) {
+  proto::BlockRequest request;
+  request.mutable_raise_watermark()->set_term(term);
+  request.mutable_raise_watermark()->set_index(index);
+  return cluster.start_call(request, {}, {Role::kMetadataServer, "store"});
+}
+
+proto::Watermark get_watermark(TestCluster& cluster) {
+  proto::BlockRequest request;
+  request.mutable_get_watermark();
+  return cluster.run_call(request, {}, {Role::kMetadataServer, "store"})
+      .get_value()
+      .message.watermark();
+}
+
+TEST(FormatTest, LargeLunIsDurableAndReportsItsGeometry) {
+  TestCluster cluster;
+  cluster.config.arena_size = kGiB;
+  cluster.get_lun_config(0).size = 400'000 * kGiB;
+  cluster.get_lun_config(1).size = 2 * kGiB;
+  ASSERT_THAT(cluster.run_format(0), Succeeds());
+  ASSERT_THAT(cluster.run_format(1), Succeeds());
+  cluster.simulation.lose_power("block");
+  cluster.restart_server();
+  EXPECT_EQ(cluster.store.luns[0].arena_count(), 399'999);
+  EXPECT_EQ(cluster.store.luns[0].first_arena_offset(), 2 * kMiB);
+  EXPECT_NE(cluster.store.luns[0].uuid(), cluster.store.luns[1].uuid());
+}
+
+TEST(FormatTest, RefusesDataUnlessForcedAndAlwaysRefusesLockedLun) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  EXPECT_THAT(cluster.run_format(0, /*force=*/true),
+              FailsWith(ErrorCode::kBusy, "/luns/0"));
+  cluster.server_process->crash();
+  cluster.simulation.advance_clock(1s);
+  const std::string label = cluster.read_medium(kLabelOffset);
+  EXPECT_THAT(cluster.run_format(0),
+              FailsWith(ErrorCode::kAlreadyExists, "already formatted"));
+  SimulatedProcess& process = cluster.simulation.start_process("block");
+  EXPECT_THAT(cluster.simulation.run_task(
+                  process, check_lun_formattable(process, cluster.config,
+                                                 cluster.get_lun_config(0),
+                                                 /*force=*/true)),
+              Succeeds());
+  EXPECT_EQ(cluster.read_medium(kLabelOffset), label);
+
+  cluster.get_file().discard(0, kReservedAreaSize);
+  cluster.get_file().flip_bit(10 * kMiB - 1);
+  EXPECT_THAT(cluster.run_format(0),
+              FailsWith(ErrorCode::kAlreadyExists, "holds data"));
+  EXPECT_THAT(cluster.run_format(0, /*force=*/true), Succeeds());
+  EXPECT_NE(cluster.read_medium(kLabelOffset), label);
+}
+
+TEST(FormatTest, RefusesUnusableSizeWithoutCreatingFile) {
+  TestCluster cluster;
+  cluster.get_lun_config(0).size = kReservedAreaSize + kArenaSize - 1;
+  EXPECT_THAT(cluster.run_format(0),
+              FailsWith(ErrorCode::kInvalidArgument, "cannot hold"));
+  cluster.get_lun_config(0).size = 0;
+  EXPECT_THAT(cluster.run_format(0),
+              FailsWith(ErrorCode::kNotFound, "/luns/0"));
+  EXPECT_THAT(cluster.disk.get_file_paths(), testing::IsEmpty());
+}
+
+TEST(LabelTest, StartNamesTheDefect) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  cluster.config.volume_id = "other";
+  EXPECT_THAT(cluster.start_server(),
+              FailsWith(ErrorCode::kFailedPrecondition, "another volume"));
+  cluster.config.volume_id = "volume";
+  std::swap(cluster.get_lun_config(0).path, cluster.get_lun_config(1).path);
+  EXPECT_THAT(cluster.start_server(),
+              FailsWith(ErrorCode::kFailedPrecondition, "another LUN id"));
+  std::swap(cluster.get_lun_config(0).path, cluster.get_lun_config(1).path);
+  cluster.get_file().flip_bit(get_progress_offset(0) + 30);
+  cluster.get_file().flip_bit(get_progress_offset(1) + 30);
+  EXPECT_THAT(cluster.start_server(),
+              FailsWith(ErrorCode::kChecksumMismatch, "both copies"));
+  cluster.get_file().flip_bit(kBlockSize - 1);
+  EXPECT_THAT(cluster.start_server(),
+              FailsWith(ErrorCode::kChecksumMismatch, "no valid label"));
+  cluster.get_file().discard(0, kBlockSize);
+  EXPECT_THAT(cluster.start_server(),
+              FailsWith(ErrorCode::kNotFound, "not formatted"));
+}
+
+TEST(LabelTest, SecondServerCannotLockLun) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  cluster.server_process = nullptr;
+  EXPECT_THAT(cluster.start_server(), FailsWith(ErrorCode::kBusy, "/luns/0"));
+}
+
+// The mutations keep a valid checksum, so they reach the parser.
+TEST(LabelTest, MutatedLabelIsRefusedOrFitsItsSize) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.run_format(0), Succeeds());
+  const std::string original = cluster.read_medium(kLabelOffset);
+  Random random(1);
+  uint64_t accepted_count = 0;
+  constexpr uint64_t kMutationCount = 100'000;
+  for (uint64_t iteration = 0; iteration < kMutationCount; ++iteration) {
+    std::string block = original;
+    do {
+      block[random.get_between(16, 64)] = static_cast<char>(random.get_next());
+    } while (random.get_bool());
+    const uint64_t checksum = compute_checksum(to_bytes(block).subspan(16));
+    std::memcpy(&block[8], &checksum, sizeof(checksum));
+    const Result<proto::LunLabel> result = decode_label(to_bytes(block));
+    if (result.has_error()) continue;
+    ++accepted_count;
+    const proto::LunLabel& label = result.get_value();
+    ASSERT_TRUE(label.first_arena_offset() +
+                    __uint128_t{label.arena_count()} * label.arena_size() <=
+                label.size());
+  }
+  EXPECT_GT(accepted_count, 0);
+  EXPECT_LT(accepted_count, kMutationCount);
+}
+
+TEST(WatermarkTest, NeverDecreasesAndDoesNotFlushData) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 2, 5)), Succeeds());
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 9)), Succeeds());
+  EXPECT_EQ(get_watermark(cluster).index(), 5);
+  EXPECT_FALSE(cluster.get_file().is_durable(kArenaAddress, kBlockSize));
+
+  cluster.disk.get_options().write_error_probability = 1;
+  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)),
+              FailsWith(ErrorCode::kUnavailable, "could not store"));
+  cluster.disk.get_options().write_error_probability = 0;
+  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)), Succeeds());
+}
+
+TEST(WatermarkTest, SurvivesPowerLossAndLossOfOneLun) {
+  for (const uint64_t seed : get_test_seeds(/*default_seed_count=*/50)) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    TestCluster cluster(seed);
+    cluster.start_with_grant();
+    Random& random = cluster.simulation.get_random();
+    std::vector<TestCluster::PendingCall> raises;
+    for (uint64_t index = 1; index <= 20; ++index) {
+      raises.push_back(start_raise(cluster, 1, index));
+      cluster.simulation.advance_clock(random.get_between(0us, 400us));
+    }
+    cluster.simulation.lose_power("block");
+    ASSERT_THAT(cluster.run_format(seed % 2, /*force=*/true), Succeeds());
+    cluster.store.is_leader = false;
+    ASSERT_THAT(cluster.start_server(), Succeeds());
+    uint64_t acknowledged_index = 0;
+    for (uint64_t index = 1; index <= raises.size(); ++index) {
+      if (!cluster.finish_call(raises[index - 1]).has_error()) {
+        acknowledged_index = index;
+      }
+    }
+    EXPECT_GT(acknowledged_index, 0);
+    // This call may be the one that detects the broken connection.
+    std::ignore = cluster.finish_call(start_raise(cluster, 0, 0));
+    EXPECT_GE(get_watermark(cluster).index(), acknowledged_index);
+  }
+}
+
+TEST(WatermarkTest, TornWriteLeavesThePreviousCopy) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 5)), Succeeds());
+  std::map<std::string, uint64_t> last_offsets;
+  cluster.disk.get_observer().on_write = [&](const std::string& path,
+                                             uint64_t offset, auto...) {
+    last_offsets[path] = offset;
+  };
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 6)), Succeeds());
+  ASSERT_EQ(last_offsets.size(), 2);
+  for (const auto& [path, offset] : last_offsets) {
+    cluster.disk.find_file(path)->flip_bit(offset + 600);
+  }
+  cluster.restart_server();
+  EXPECT_EQ(get_watermark(cluster).index(), 5);
+}
+
+TEST(WatermarkTest, RegistrationReportsHighestSeenIndex) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  cluster.simulation.advance_clock(2s);
+  cluster.simulation.lose_power("block");
+  ASSERT_THAT(cluster.start_server(), Succeeds());
+  cluster.simulation.advance_clock(1s);
+  EXPECT_EQ(cluster.store.reported_index, grant.epoch());
+}
+
+}  // namespace
+}  // namespace arenafs::block

@@ -1,0 +1,172 @@
+#include "block_server/store_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "protocol/limits.h"
+
+namespace arenafs::block {
+namespace {
+
+constexpr Duration kCallTimeout = 2 * kMaxServerWait;
+constexpr Duration kRetryInterval = 200ms;
+
+}  // namespace
+
+StoreFollower::StoreFollower(Runtime& runtime, LeaderChannel& leader,
+                             const BlockServerConfig& server,
+                             ReservedArea& reserved_area, Disk& disk)
+    : runtime_(runtime),
+      leader_(leader),
+      server_(server),
+      reserved_area_(reserved_area),
+      disk_(disk),
+      table_changed_(runtime),
+      confirmation_possible_(runtime),
+      table_(confirmation_possible_) {}
+
+void StoreFollower::spawn_tasks() {
+  runtime_.spawn(run_watcher());
+  runtime_.spawn(run_confirmer());
+}
+
+Result<AdmissionTable::Admission> StoreFollower::admit_request(
+    const Claim& claim) {
+  if (is_open_) return table_.admit_request(claim);
+  return make_error(ErrorCode::kUnavailable, "LUN {} is closed",
+                    reserved_area_.get_label().lun_id());
+}
+
+Task<Result<void>> StoreFollower::check_claim(const Claim& claim) {
+  const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
+  while (is_open_ && admit_request(claim).has_error(ErrorCode::kUnavailable)) {
+    COUNT_EVENT("block.catch_up_waited");
+    const bool is_notified = co_await table_changed_.wait(deadline);
+    if (!is_notified) break;
+  }
+  CO_RETURN_IF_ERROR(admit_request(claim));
+  co_return {};
+}
+
+Task<Result<proto::MetadataResponse>> StoreFollower::call_store(
+    const proto::MetadataRequest& request) {
+  return leader_.call(request, runtime_.get_time() + kCallTimeout);
+}
+
+Task<void> StoreFollower::back_off(Error error) {
+  // The channel paces its own search for a leader.
+  const bool needs_delay = !is_transport_error(error);
+  if (error.message != last_error_message_) {
+    spdlog::log(needs_delay ? spdlog::level::err : spdlog::level::warn,
+                "LUN {} ({}) cannot follow the metadata store: {}",
+                reserved_area_.get_label().lun_id(),
+                is_open_ ? "open" : "closed", error.message);
+    last_error_message_ = std::move(error.message);
+  }
+  if (needs_delay) co_await runtime_.sleep_for(kRetryInterval);
+}
+
+Task<void> StoreFollower::run_watcher() {
+  while (true) {
+    Task<Result<void>> step = is_registered_ ? watch_changes() : register_lun();
+    const Result<void> result = co_await step;
+    if (result.has_error()) co_await back_off(result.get_error());
+  }
+}
+
+Task<Result<void>> StoreFollower::register_lun() {
+  const proto::LunLabel& label = reserved_area_.get_label();
+  proto::MetadataRequest request;
+  proto::RegisterLun& registration = *request.mutable_register_lun();
+  registration.set_highest_seen_index(reserved_area_.get_highest_seen_index());
+  // A delayed registration from this address can supersede the incarnation, and
+  // must not close the LUN for good. Another server's registration must.
+  registration.set_require_same_address(incarnation_ != 0);
+  proto::Lun& lun = *registration.mutable_lun();
+  lun.set_lun_id(label.lun_id());
+  lun.set_uuid(label.uuid());
+  lun.set_first_arena_offset(label.first_arena_offset());
+  lun.set_arena_size(label.arena_size());
+  lun.set_arena_count(label.arena_count());
+  lun.set_server_name(server_.name);
+  lun.set_server_address(server_.address);
+  CO_ASSIGN_OR_RETURN(const proto::MetadataResponse response,
+                      co_await call_store(request));
+  incarnation_ = response.lun().incarnation();
+  is_registered_ = true;
+  co_return {};
+}
+
+Task<Result<void>> StoreFollower::watch_changes() {
+  const uint32_t lun_id = reserved_area_.get_label().lun_id();
+  proto::MetadataRequest request;
+  proto::WatchLun& watch = *request.mutable_watch_lun();
+  watch.set_lun_id(lun_id);
+  watch.set_incarnation(incarnation_);
+  watch.set_after_index(is_open_ ? table_.get_log_index() : 0);
+  const auto response = co_await call_store(request);
+  if (response.has_error(ErrorCode::kFailedPrecondition)) {
+    COUNT_EVENT("block.incarnation_superseded");
+    is_open_ = false;
+    is_registered_ = false;
+    table_changed_.notify_all();
+  }
+  if (response.has_error()) co_return response.get_error();
+
+  const proto::LunChanges& changes = response.get_value().lun_changes();
+  const uint64_t minimum_index =
+      std::max(reserved_area_.get_highest_seen_index(), incarnation_);
+  if (changes.log_index() < minimum_index ||
+      !(is_open_ || changes.is_complete())) {
+    COUNT_EVENT("block.stale_changes_ignored");
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "ignoring changes with log_index={} is_complete={} after log_index={}",
+        changes.log_index(), changes.is_complete(), minimum_index);
+  }
+  table_.apply_changes(changes);
+  reserved_area_.raise_seen_index(changes.log_index());
+  if (changes.needs_confirmation()) unconfirmed_index_ = changes.log_index();
+  if (!std::exchange(is_open_, true)) {
+    spdlog::info("LUN {} is open: incarnation={} log_index={}", lun_id,
+                 incarnation_, changes.log_index());
+  }
+  last_error_message_.clear();
+  table_changed_.notify_all();
+  confirmation_possible_.notify_all();
+  co_return {};
+}
+
+// One confirmation covers every change that has drained by its start.
+Task<void> StoreFollower::run_confirmer() {
+  uint64_t confirmed_index = 0;
+  while (true) {
+    const uint64_t drained_index = table_.get_drained_index();
+    if (!is_open_ ||
+        std::min(drained_index, unconfirmed_index_) <= confirmed_index) {
+      co_await confirmation_possible_.wait();
+      continue;
+    }
+    const Result<void> result = co_await confirm_index(drained_index);
+    if (result.has_error()) {
+      COUNT_EVENT("block.confirmation_failed");
+      co_await back_off(result.get_error());
+    } else {
+      COUNT_EVENT("block.confirmation");
+      confirmed_index = drained_index;
+    }
+  }
+}
+
+Task<Result<void>> StoreFollower::confirm_index(uint64_t log_index) {
+  proto::MetadataRequest request;
+  proto::ConfirmLun& confirmation = *request.mutable_confirm_lun();
+  confirmation.set_lun_id(reserved_area_.get_label().lun_id());
+  confirmation.set_incarnation(incarnation_);
+  confirmation.set_log_index(log_index);
+  CO_RETURN_IF_ERROR(co_await disk_.flush(kNoDeadline));
+  CO_RETURN_IF_ERROR(co_await call_store(request));
+  co_return {};
+}
+
+}  // namespace arenafs::block

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "block_server/admission_table.h"
+#include "block_server/disk.h"
+#include "block_server/reserved_area.h"
+#include "net/leader_channel.h"
+
+namespace arenafs::block {
+
+// Keeps the admission table of one LUN current with the metadata store, and
+// confirms fences and revocations to it. The references must outlive it.
+class StoreFollower {
+ public:
+  StoreFollower(Runtime& runtime, LeaderChannel& leader,
+                const BlockServerConfig& server, ReservedArea& reserved_area,
+                Disk& disk);
+
+  // Requires that the reserved area and the disk are open.
+  void spawn_tasks();
+
+  // The LUN is open from the first complete state under an incarnation until
+  // that incarnation is superseded, whether or not the store has a leader.
+  bool is_open() const { return is_open_; }
+  uint64_t get_incarnation() const { return incarnation_; }
+
+  // As AdmissionTable::admit_request(), and kUnavailable while closed.
+  Result<AdmissionTable::Admission> admit_request(const Claim& claim);
+  // Waits up to kMaxServerWait for an outcome of admit_request() other than
+  // kUnavailable, and returns it. The request is not admitted.
+  Task<Result<void>> check_claim(const Claim& claim);
+
+ private:
+  Task<void> run_watcher();
+  Task<Result<void>> register_lun();
+  Task<Result<void>> watch_changes();
+  Task<void> run_confirmer();
+  Task<Result<void>> confirm_index(uint64_t log_index);
+  Task<Result<proto::MetadataResponse>> call_store(
+      const proto::MetadataRequest& request);
+  // Logs `error` unless it repeats the previous one, and delays the retry.
+  Task<void> back_off(Error error);
+
+  Runtime& runtime_;
+  LeaderChannel& leader_;
+  const BlockServerConfig& server_;
+  ReservedArea& reserved_area_;
+  Disk& disk_;
+
+  Condition table_changed_;
+  Condition confirmation_possible_;
+  AdmissionTable table_;
+  bool is_open_ = false;
+  bool is_registered_ = false;
+  // Zero until the first registration.
+  uint64_t incarnation_ = 0;
+  // The store awaits a confirmation of some change up to this index.
+  uint64_t unconfirmed_index_ = 0;
+  std::string last_error_message_;
+};
+
+}  // namespace arenafs::block
