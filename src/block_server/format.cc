@@ -114,6 +114,19 @@ Task<Result<void>> write_reserved_area(FormatPlan& plan) {
   co_return co_await file.sync();
 }
 
+// Creates `path` and its missing ancestors so that they survive a power loss.
+Task<Result<void>> create_durable_directory(Storage& storage,
+                                            std::filesystem::path path) {
+  const auto names = co_await storage.list_directory(path);
+  if (!names.has_error(ErrorCode::kNotFound)) co_return {};
+  const std::filesystem::path parent = path.parent_path();
+  if (parent != path) {
+    CO_RETURN_IF_ERROR(co_await create_durable_directory(storage, parent));
+  }
+  CO_RETURN_IF_ERROR(co_await storage.create_directory(path));
+  co_return co_await storage.sync_directory(parent);
+}
+
 Task<Result<void>> execute_format(Runtime& runtime, const Config& config,
                                   const LunConfig& lun, bool force) {
   CO_ASSIGN_OR_RETURN(FormatPlan plan,
@@ -122,7 +135,7 @@ Task<Result<void>> execute_format(Runtime& runtime, const Config& config,
 
   Storage& storage = runtime.get_storage();
   const std::string directory = std::filesystem::path(lun.path).parent_path();
-  CO_RETURN_IF_ERROR(co_await storage.create_directory(directory));
+  CO_RETURN_IF_ERROR(co_await create_durable_directory(storage, directory));
   const OpenOptions options{.create = true, .lock = true};
   CO_ASSIGN_OR_RETURN(plan.file, co_await storage.open_file(lun.path, options));
   const Result<void> written = co_await write_reserved_area(plan);
