@@ -1,0 +1,3 @@
+add_library(disk_stall MODULE disk_stall.cc)
+set_target_properties(disk_stall PROPERTIES LIBRARY_OUTPUT_DIRECTORY
+                                            ${PROJECT_BINARY_DIR})
