@@ -11,8 +11,8 @@
 namespace arenafs {
 namespace {
 
-using block::LogPosition;
 using block::Lun;
+using block::Watermark;
 using BlockReply = Reply<proto::BlockResponse>;
 
 // The LUNs divide this number of concurrent reads and writes equally.
@@ -151,7 +151,8 @@ class BlockServer::Implementation {
   }
 
   Task<Result<void>> raise_watermark(const proto::Watermark& request) {
-    const LogPosition watermark{request.term(), request.index()};
+    const Watermark watermark{request.claimed_term(),
+                              {request.term(), request.index()}};
     for (auto& [lun_id, lun] : luns_) {
       lun.get_reserved_area().raise_watermark(watermark);
     }
@@ -162,19 +163,20 @@ class BlockServer::Implementation {
         COUNT_EVENT("block.watermark_timed_out");
         co_return make_error(ErrorCode::kUnavailable,
                              "{} could not store watermark term={} index={}",
-                             name_, watermark.term, watermark.index);
+                             name_, request.term(), request.index());
       }
     }
     co_return {};
   }
 
   // A LUN whose writes fail counts as already lost.
-  bool is_watermark_durable(LogPosition watermark) {
+  bool is_watermark_durable(const Watermark& watermark) {
     uint64_t copy_count = 0;
     bool has_pending_copy = false;
     for (auto& [lun_id, lun] : luns_) {
       const block::ReservedArea& area = lun.get_reserved_area();
-      if (area.get_durable_watermark() >= watermark) {
+      const Watermark durable = area.get_durable_watermark();
+      if (merge_watermarks(durable, watermark) == durable) {
         ++copy_count;
       } else if (!area.has_write_error()) {
         has_pending_copy = true;
@@ -184,14 +186,15 @@ class BlockServer::Implementation {
   }
 
   proto::Watermark get_watermark() {
-    LogPosition highest;
+    Watermark highest;
     for (auto& [lun_id, lun] : luns_) {
-      highest =
-          std::max(highest, lun.get_reserved_area().get_durable_watermark());
+      highest = merge_watermarks(
+          highest, lun.get_reserved_area().get_durable_watermark());
     }
     proto::Watermark watermark;
-    watermark.set_term(highest.term);
-    watermark.set_index(highest.index);
+    watermark.set_claimed_term(highest.claimed_term);
+    watermark.set_term(highest.position.term);
+    watermark.set_index(highest.position.index);
     return watermark;
   }
 

@@ -116,8 +116,9 @@ Task<void> ReservedArea::run_writer() {
     // A failed write is repeated on the same copy, so the other stays valid.
     proto::LogProgress progress = durable_progress_;
     progress.set_sequence(progress.sequence() + 1);
-    progress.set_watermark_term(watermark_.term);
-    progress.set_watermark_index(watermark_.index);
+    progress.set_claimed_term(watermark_.claimed_term);
+    progress.set_watermark_term(watermark_.position.term);
+    progress.set_watermark_index(watermark_.position.index);
     progress.set_highest_seen_index(highest_seen_index_);
     const Result<void> result = co_await write_progress(progress);
     has_write_error_ = result.has_error();
@@ -132,15 +133,15 @@ Task<void> ReservedArea::run_writer() {
   }
 }
 
-void ReservedArea::raise_watermark(LogPosition watermark) {
-  if (watermark <= watermark_) return;
-  watermark_ = watermark;
+void ReservedArea::raise_watermark(const Watermark& watermark) {
+  watermark_ = merge_watermarks(watermark_, watermark);
   watermark_raised_.notify_one();
 }
 
-LogPosition ReservedArea::get_durable_watermark() const {
-  return {durable_progress_.watermark_term(),
-          durable_progress_.watermark_index()};
+Watermark ReservedArea::get_durable_watermark() const {
+  return {durable_progress_.claimed_term(),
+          {durable_progress_.watermark_term(),
+           durable_progress_.watermark_index()}};
 }
 
 void ReservedArea::raise_seen_index(uint64_t index) {

@@ -4,13 +4,13 @@
 
 #include "block_server/records.pb.h"
 #include "config/config.h"
-#include "raft/log_position.h"
+#include "raft/watermark.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
 
 namespace arenafs::block {
 
-using raft::LogPosition;
+using raft::Watermark;
 
 // The label and the log progress of one LUN. It has its own descriptor with
 // synchronous writes, so a record never waits for a flush of file data.
@@ -26,9 +26,9 @@ class ReservedArea {
 
   const proto::LunLabel& get_label() const { return label_; }
 
-  // Starts a write at once, unless `watermark` is not the highest.
-  void raise_watermark(LogPosition watermark);
-  LogPosition get_durable_watermark() const;
+  // Starts a write at once, if either field of `watermark` is the highest.
+  void raise_watermark(const Watermark& watermark);
+  Watermark get_durable_watermark() const;
   bool has_write_error() const { return has_write_error_; }
 
   // The index becomes durable within a second, or with the next watermark.
@@ -48,7 +48,7 @@ class ReservedArea {
   std::unique_ptr<File> file_;
   proto::LunLabel label_;
   proto::LogProgress durable_progress_;
-  LogPosition watermark_;
+  Watermark watermark_;
   uint64_t highest_seen_index_ = 0;
   bool has_write_error_ = false;
 };

@@ -7,8 +7,10 @@ namespace arenafs::block {
 namespace {
 
 TestCluster::PendingCall start_raise(TestCluster& cluster, uint64_t term,
-                                     uint64_t index) {
+                                     uint64_t index,
+                                     uint64_t claimed_term = 0) {
   proto::BlockRequest request;
+  request.mutable_raise_watermark()->set_claimed_term(claimed_term);
   request.mutable_raise_watermark()->set_term(term);
   request.mutable_raise_watermark()->set_index(index);
   return cluster.start_call(request, {}, {Role::kMetadataServer, "store"});
@@ -144,6 +146,17 @@ TEST(WatermarkTest, NeverDecreasesAndDoesNotFlushData) {
               FailsWith(ErrorCode::kUnavailable, "could not store"));
   cluster.disk.get_options().write_error_probability = 0;
   EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)), Succeeds());
+}
+
+TEST(WatermarkTest, ClaimedTermAndPositionRiseIndependently) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 2, 5, 2)), Succeeds());
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 1, 7)), Succeeds());
+  cluster.restart_server();
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 2, 6, 3)), Succeeds());
+  EXPECT_EQ(get_watermark(cluster).claimed_term(), 7);
+  EXPECT_EQ(get_watermark(cluster).index(), 6);
 }
 
 TEST(WatermarkTest, SurvivesPowerLossAndLossOfOneLun) {
