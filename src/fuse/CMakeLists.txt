@@ -1,0 +1,2 @@
+arenafs_add_library(fuse arenafs_client arenafs_system PkgConfig::fuse3)
+target_compile_definitions(arenafs_fuse PUBLIC FUSE_USE_VERSION=312)

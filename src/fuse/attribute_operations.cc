@@ -1,0 +1,87 @@
+// Requests for the attributes of an inode and of the file system.
+#include "fuse/conversion.h"
+#include "fuse/operations.h"
+#include "protocol/limits.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// There is no inode table. Each free block can hold one more file.
+struct statvfs convert_to_statvfs(const proto::Usage& usage) {
+  struct statvfs status {};
+  status.f_bsize = status.f_frsize = kBlockSize;
+  status.f_blocks = usage.capacity_bytes() / kBlockSize;
+  status.f_bfree = status.f_bavail = usage.free_bytes() / kBlockSize;
+  status.f_ffree = status.f_favail = status.f_bfree;
+  status.f_files = usage.inode_count() + status.f_ffree;
+  status.f_namemax = kMaxNameLength;
+  return status;
+}
+
+// `fields` is a combination of FUSE_SET_ATTR_ flags. For chown and truncate,
+// the kernel adds the mode without its privilege bits.
+proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
+                                 int fields) {
+  const auto has_field = [&](int field) { return (fields & field) != 0; };
+  proto::SetAttributes update;
+  update.set_inode_id(inode);
+  if (has_field(FUSE_SET_ATTR_MODE)) update.set_mode(values.st_mode & ALLPERMS);
+  if (has_field(FUSE_SET_ATTR_UID)) update.set_uid(values.st_uid);
+  if (has_field(FUSE_SET_ATTR_GID)) update.set_gid(values.st_gid);
+  if (has_field(FUSE_SET_ATTR_SIZE)) update.set_size(values.st_size);
+  if (has_field(FUSE_SET_ATTR_ATIME_NOW)) {
+    update.mutable_access_time();
+  } else if (has_field(FUSE_SET_ATTR_ATIME)) {
+    *update.mutable_access_time()->mutable_value() =
+        convert_to_timestamp(values.st_atim);
+  }
+  if (has_field(FUSE_SET_ATTR_MTIME_NOW)) {
+    update.mutable_modification_time();
+  } else if (has_field(FUSE_SET_ATTR_MTIME)) {
+    *update.mutable_modification_time()->mutable_value() =
+        convert_to_timestamp(values.st_mtim);
+  }
+  return update;
+}
+
+Task<Result<void>> get_attributes(Request request, fuse_ino_t inode,
+                                  fuse_file_info /*info*/) {
+  co_return co_await request.reply_attributes(
+      request.get_client().get_attributes(static_cast<InodeId>(inode)));
+}
+
+Task<Result<void>> set_attributes(Request request, fuse_ino_t inode,
+                                  struct stat values, int fields,
+                                  fuse_file_info info) {
+  FileHandle* file = info.fh == 0 ? nullptr : get_handle(info).file;
+  co_return co_await request.reply_attributes(
+      request.get_client().set_attributes(make_update(inode, values, fields),
+                                          file));
+}
+
+Task<Result<void>> read_symlink(Request request, fuse_ino_t inode) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string target,
+      co_await request.get_client().read_symlink(static_cast<InodeId>(inode)));
+  co_await request.reply(fuse_reply_readlink, target.c_str());
+  co_return {};
+}
+
+Task<Result<void>> get_usage(Request request, fuse_ino_t /*inode*/) {
+  CO_ASSIGN_OR_RETURN(const proto::Usage usage,
+                      co_await request.get_client().get_usage());
+  const struct statvfs status = convert_to_statvfs(usage);
+  co_await request.reply(fuse_reply_statfs, &status);
+  co_return {};
+}
+
+}  // namespace
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = dispatch<get_attributes>;
+  operations.setattr = dispatch<set_attributes>;
+  operations.readlink = dispatch<read_symlink>;
+  operations.statfs = dispatch<get_usage>;
+}
+
+}  // namespace arenafs::fuse

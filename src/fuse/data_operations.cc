@@ -1,0 +1,159 @@
+// Requests for the contents of regular files.
+#include <linux/fuse.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+
+#include "fuse/operations.h"
+#include "fuse/request_reader.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// The reply has a 32-bit length.
+constexpr uint64_t kMaxCopyLength = kGiB;
+
+Buffer concatenate_buffers(const BufferList& buffers) {
+  Buffer joined = Buffer::allocate(get_total_size(buffers));
+  std::byte* destination = joined.data();
+  for (const Buffer& buffer : buffers) {
+    destination = std::copy_n(buffer.data(), buffer.size(), destination);
+  }
+  return joined;
+}
+
+Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
+                             size_t length, off_t offset, fuse_file_info info) {
+  CO_ASSIGN_OR_RETURN(BufferList buffers,
+                      co_await request.get_client().read(get_handle(info).file,
+                                                         offset, length));
+  // libfuse adds one vector for the header.
+  if (buffers.size() >= IOV_MAX)
+    buffers.assign(1, concatenate_buffers(buffers));
+  std::vector<iovec> vectors;
+  vectors.reserve(buffers.size());
+  for (const Buffer& buffer : buffers) {
+    vectors.push_back({buffer.data(), buffer.size()});
+  }
+  co_await request.reply_with_data(get_total_size(buffers), fuse_reply_iov,
+                                   vectors.data(), vectors.size());
+  co_return {};
+}
+
+// For a direct write, the kernel leaves the privilege bits to the file system.
+// libfuse does not pass on the flag that says so.
+bool must_clear_privileges(const BorrowedRequest& raw_request) {
+  fuse_write_in arguments{};
+  std::memcpy(&arguments,
+              raw_request.get_bytes().subspan(sizeof(fuse_in_header)).data(),
+              sizeof(arguments));
+  return (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
+}
+
+Task<Result<void>> clear_privileges(FileSystem& file_system, InodeId inode_id) {
+  proto::SetAttributes update;
+  update.set_inode_id(to_integer(inode_id));
+  update.set_clear_privileges(true);
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await file_system.client.set_attributes(std::move(update), nullptr));
+  file_system.record_mode(attributes);
+  co_return {};
+}
+
+// `data` points into `raw_request`.
+Task<Result<void>> write_data(Request request, BorrowedRequest raw_request,
+                              ByteSpan data, uint64_t kernel_offset,
+                              fuse_file_info info) {
+  FileSystem& file_system = request.get_file_system();
+  const OpenHandle& handle = get_handle(info);
+  if (must_clear_privileges(raw_request) &&
+      file_system.has_privilege_bits(handle.inode_id)) {
+    CO_RETURN_IF_ERROR(co_await clear_privileges(file_system, handle.inode_id));
+  }
+
+  std::optional<uint64_t> offset = kernel_offset;
+  if (info.writepage) {
+    CO_RETURN_IF_ERROR(Client::check_page_writeback(handle.file));
+  } else if ((info.flags & O_APPEND) != 0) {
+    // The kernel computed the offset from a size that can be stale.
+    offset.reset();
+  }
+  CO_RETURN_IF_ERROR(
+      co_await file_system.client.write(handle.file, offset, data));
+
+  // O_SYNC includes O_DSYNC. munmap(2) after close(2) waits for its page
+  // writes, but not for the RELEASE that would commit them.
+  if ((info.flags & O_DSYNC) != 0 || (info.writepage && handle.is_flushed)) {
+    CO_RETURN_IF_ERROR(co_await file_system.client.flush_file(
+        handle.file, /*is_closing=*/false));
+  }
+  co_await request.reply(fuse_reply_write, data.size());
+  co_return {};
+}
+
+void dispatch_write(fuse_req_t raw_request, fuse_ino_t /*inode*/,
+                    const char* data, size_t length, off_t offset,
+                    fuse_file_info* info) {
+  const Request request(raw_request);
+  request.start_handler(write_data(request, BorrowedRequest(),
+                                   to_bytes({data, length}), offset, *info));
+}
+
+// Blocks are never overwritten in place, so no mode reserves space.
+Task<Result<void>> allocate_range(Request request, fuse_ino_t /*inode*/,
+                                  int mode, off_t offset, off_t length,
+                                  fuse_file_info info) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
+    co_return make_error(ErrorCode::kNotSupported,
+                         "unsupported fallocate mode={}", mode);
+  }
+  Client& client = request.get_client();
+  FileHandle* file = get_handle(info).file;
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    CO_RETURN_IF_ERROR(co_await client.extend_file(file, offset + length));
+  }
+  if ((mode & kZeroingModes) != 0) {
+    CO_RETURN_IF_ERROR(co_await client.punch_hole(file, offset, length));
+  }
+  co_await request.reply(fuse_reply_err, 0);
+  co_return {};
+}
+
+Task<Result<void>> copy_range(Request request, fuse_ino_t /*source_inode*/,
+                              off_t source_offset, fuse_file_info source,
+                              fuse_ino_t /*target_inode*/, off_t target_offset,
+                              fuse_file_info target, uint64_t length,
+                              int /*flags*/) {
+  length = std::min(length, kMaxCopyLength);
+  CO_ASSIGN_OR_RETURN(const uint64_t copied_length,
+                      co_await request.get_client().copy_range(
+                          get_handle(source).file, source_offset,
+                          get_handle(target).file, target_offset, length));
+  co_await request.reply(fuse_reply_write, copied_length);
+  co_return {};
+}
+
+// The kernel forwards only SEEK_DATA and SEEK_HOLE.
+Task<Result<void>> seek_file(Request request, fuse_ino_t /*inode*/,
+                             off_t offset, int whence, fuse_file_info info) {
+  CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
+                      co_await request.get_client().seek_file(
+                          get_handle(info).file, offset, whence == SEEK_HOLE));
+  co_await request.reply(fuse_reply_lseek, found_offset);
+  co_return {};
+}
+
+}  // namespace
+
+void add_data_operations(fuse_lowlevel_ops& operations) {
+  operations.read = dispatch<read_data>;
+  operations.write = dispatch_write;
+  operations.fallocate = dispatch<allocate_range>;
+  operations.copy_file_range = dispatch<copy_range>;
+  operations.lseek = dispatch<seek_file>;
+}
+
+}  // namespace arenafs::fuse

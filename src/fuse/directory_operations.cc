@@ -1,0 +1,84 @@
+// The listing of directories. An offset is the cookie of the preceding entry.
+#include "fuse/operations.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// The cookies of other entries are higher.
+constexpr uint64_t kSelfCookie = 1;
+constexpr uint64_t kParentCookie = 2;
+
+// The kernel's format of a list of entries.
+class EntryBuffer {
+ public:
+  EntryBuffer(fuse_req_t request, size_t capacity)
+      : request_(request), buffer_(Buffer::allocate(capacity)) {}
+
+  // Returns false if the entry does not fit.
+  bool add_entry(const char* name, uint64_t inode_id, mode_t mode,
+                 uint64_t cookie) {
+    struct stat status {};
+    status.st_ino = inode_id;
+    status.st_mode = mode;
+    const size_t free_size = buffer_.size() - size_;
+    const size_t entry_size = fuse_add_direntry(
+        request_, data() + size_, free_size, name, &status, cookie);
+    if (entry_size > free_size) return false;
+    size_ += entry_size;
+    return true;
+  }
+
+  char* data() const { return reinterpret_cast<char*>(buffer_.data()); }
+  size_t size() const { return size_; }
+
+ private:
+  fuse_req_t request_;
+  Buffer buffer_;
+  size_t size_ = 0;
+};
+
+bool has_entries_after(const OpenHandle& handle, uint64_t cookie) {
+  return !handle.page.entries.empty() && handle.page_cookie <= cookie &&
+         cookie < handle.page.entries.back().cookie();
+}
+
+// A page can fill several replies. The kernel serializes the reads of a handle.
+Task<Result<void>> read_directory(Request request, fuse_ino_t inode,
+                                  size_t capacity, off_t offset,
+                                  fuse_file_info info) {
+  OpenHandle& handle = get_handle(info);
+  const uint64_t cookie = offset;
+  // After rewinddir the listing must be current.
+  if (cookie == 0 || !has_entries_after(handle, cookie)) {
+    const uint64_t page_cookie = cookie > kParentCookie ? cookie : 0;
+    CO_ASSIGN_OR_RETURN(handle.page,
+                        co_await request.get_client().list_directory(
+                            handle.inode_id, page_cookie));
+    handle.page_cookie = page_cookie;
+  }
+
+  EntryBuffer buffer(request.get(), capacity);
+  if (cookie < kSelfCookie) buffer.add_entry(".", inode, S_IFDIR, kSelfCookie);
+  if (cookie < kParentCookie) {
+    buffer.add_entry("..", to_integer(handle.page.parent_id), S_IFDIR,
+                     kParentCookie);
+  }
+  for (const proto::DirectoryEntry& entry : handle.page.entries) {
+    if (entry.cookie() > cookie &&
+        !buffer.add_entry(entry.name().c_str(), entry.inode_id(), entry.mode(),
+                          entry.cookie())) {
+      break;
+    }
+  }
+  co_await request.reply(fuse_reply_buf, buffer.data(), buffer.size());
+  co_return {};
+}
+
+}  // namespace
+
+// Directory changes are durable when acknowledged, so there is no fsyncdir.
+void add_directory_operations(fuse_lowlevel_ops& operations) {
+  operations.readdir = dispatch<read_directory>;
+}
+
+}  // namespace arenafs::fuse

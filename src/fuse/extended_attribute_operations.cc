@@ -1,0 +1,129 @@
+// Requests for extended attributes, which include POSIX ACLs.
+#include <sys/xattr.h>
+
+#include "fuse/operations.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr std::string_view kTrustedPrefix = "trusted.";
+
+// The kernel checks permissions for these namespaces only.
+Result<void> check_name(std::string_view name) {
+  if (name == kAccessAclName || name == kDefaultAclName) return {};
+  const std::string_view prefix = name.substr(0, name.find('.') + 1);
+  if (prefix != "user." && prefix != "security." && prefix != kTrustedPrefix) {
+    return make_error(ErrorCode::kNotSupported, "unknown attribute namespace");
+  }
+  if (name == prefix) {
+    return make_error(ErrorCode::kInvalidArgument, "empty attribute name");
+  }
+  return {};
+}
+
+// A `capacity` of zero requests only the size.
+Task<void> reply_value(Request request, const std::string& value,
+                       size_t capacity) {
+  if (capacity == 0) {
+    co_await request.reply(fuse_reply_xattr, value.size());
+  } else if (value.size() > capacity) {
+    co_await request.reply(fuse_reply_err, ERANGE);
+  } else {
+    co_await request.reply(fuse_reply_buf, value.data(), value.size());
+  }
+}
+
+Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
+                                 std::string name, size_t capacity) {
+  CO_RETURN_IF_ERROR(check_name(name));
+  CO_ASSIGN_OR_RETURN(
+      const std::string value,
+      co_await read_extended_attribute(request.get_client(),
+                                       static_cast<InodeId>(inode), name));
+  co_await reply_value(request, value, capacity);
+  co_return {};
+}
+
+Task<Result<void>> list_attributes(Request request, fuse_ino_t inode,
+                                   size_t capacity) {
+  CO_ASSIGN_OR_RETURN(const std::vector<proto::ExtendedAttribute> attributes,
+                      co_await request.get_client().get_extended_attributes(
+                          static_cast<InodeId>(inode)));
+  const Caller caller{.uid = request.get_context().uid};
+  std::string names;
+  for (const proto::ExtendedAttribute& attribute : attributes) {
+    if (caller.is_privileged() ||
+        !attribute.name().starts_with(kTrustedPrefix)) {
+      names.append(attribute.name()).push_back('\0');
+    }
+  }
+  co_await reply_value(request, names, capacity);
+  co_return {};
+}
+
+// As with chmod, a new access ACL clears set-group-ID unless the caller is in
+// the inode's group.
+Task<Result<bool>> must_clear_set_group_id(Request request, InodeId inode_id) {
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await request.get_client().get_attributes(inode_id));
+  if ((attributes.mode() & S_ISGID) == 0) co_return false;
+  const Caller caller = co_await request.read_caller();
+  co_return !caller.is_privileged() && !caller.is_in_group(attributes.gid());
+}
+
+Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
+                                    std::string name,
+                                    std::optional<std::string> value,
+                                    int flags) {
+  CO_RETURN_IF_ERROR(check_name(name));
+  proto::SetExtendedAttribute update;
+  if (value && name == kAccessAclName) {
+    CO_ASSIGN_OR_RETURN(
+        const bool must_clear,
+        co_await must_clear_set_group_id(request, static_cast<InodeId>(inode)));
+    update.set_clear_set_group_id(must_clear);
+  }
+  update.set_inode_id(inode);
+  update.set_name(std::move(name));
+  if (value) update.set_value(std::move(*value));
+  update.set_must_create((flags & XATTR_CREATE) != 0);
+  update.set_must_replace((flags & XATTR_REPLACE) != 0);
+  co_return co_await request.reply_status(
+      request.get_client().set_extended_attribute(std::move(update)));
+}
+
+Task<Result<void>> remove_attribute(Request request, fuse_ino_t inode,
+                                    std::string name) {
+  return update_attribute(request, inode, std::move(name), std::nullopt, 0);
+}
+
+// `value` is not null-terminated, so dispatch() cannot copy it.
+void dispatch_set_attribute(fuse_req_t raw_request, fuse_ino_t inode,
+                            const char* name, const char* value, size_t size,
+                            int flags) {
+  const Request request(raw_request);
+  request.start_handler(
+      update_attribute(request, inode, name, std::string(value, size), flags));
+}
+
+}  // namespace
+
+Task<Result<std::string>> read_extended_attribute(Client& client,
+                                                  InodeId inode_id,
+                                                  std::string_view name) {
+  CO_ASSIGN_OR_RETURN(const std::vector<proto::ExtendedAttribute> attributes,
+                      co_await client.get_extended_attributes(inode_id));
+  for (const proto::ExtendedAttribute& attribute : attributes) {
+    if (attribute.name() == name) co_return attribute.value();
+  }
+  co_return make_error(ErrorCode::kNoAttribute, "no attribute");
+}
+
+void add_extended_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getxattr = dispatch<get_attribute>;
+  operations.listxattr = dispatch<list_attributes>;
+  operations.setxattr = dispatch_set_attribute;
+  operations.removexattr = dispatch<remove_attribute>;
+}
+
+}  // namespace arenafs::fuse

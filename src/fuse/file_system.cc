@@ -1,0 +1,73 @@
+#include "fuse/file_system.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "fuse/conversion.h"
+#include "fuse/request.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kWarningInterval = 1s;
+
+}  // namespace
+
+Task<void> FileSystem::serve_request(fuse_req_t request,
+                                     Task<Result<void>> handler) {
+  ++active_request_count_;
+  const Result<void> result = co_await handler;
+  if (result.has_error()) {
+    const int error_number = convert_to_errno(result.get_error().code);
+    if (error_number == EIO) log_io_error(result.get_error());
+    const Request failed_request(request);
+    co_await failed_request.reply(fuse_reply_err, error_number);
+  }
+  if (--active_request_count_ == 0) requests_completed_.notify_all();
+}
+
+Task<void> FileSystem::drain_requests() {
+  is_draining_ = true;
+  // Requests in the ready queue are not counted yet.
+  co_await runtime.yield();
+  while (active_request_count_ > 0) co_await requests_completed_.wait();
+}
+
+OpenHandle& FileSystem::add_handle(const OpenedFile& opened) {
+  OpenHandle& handle = handles_.emplace_front();
+  handle.position = handles_.begin();
+  handle.file = opened.handle;
+  handle.inode_id = InodeId{opened.attributes.inode_id()};
+  ++open_inodes_[handle.inode_id].handle_count;
+  record_mode(opened.attributes);
+  return handle;
+}
+
+Task<void> FileSystem::close_handle(OpenHandle& handle) {
+  FileHandle* file = handle.file;
+  const auto inode = open_inodes_.find(handle.inode_id);
+  if (--inode->second.handle_count == 0) open_inodes_.erase(inode);
+  handles_.erase(handle.position);
+  std::ignore = co_await client.close_file(file);
+}
+
+void FileSystem::record_mode(const proto::Attributes& attributes) {
+  const auto inode = open_inodes_.find(InodeId{attributes.inode_id()});
+  if (inode != open_inodes_.end()) inode->second.mode = attributes.mode();
+}
+
+bool FileSystem::has_privilege_bits(InodeId inode_id) const {
+  const uint32_t mode = open_inodes_.at(inode_id).mode;
+  return (mode & S_ISUID) != 0 ||
+         ((mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0);
+}
+
+void FileSystem::log_io_error(const Error& error) {
+  COUNT_EVENT("fuse.io_error");
+  const TimePoint now = runtime.get_time();
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kWarningInterval;
+  spdlog::warn("returning EIO: {}", error.message);
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,99 @@
+#include "fuse/kernel_session.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "fuse/operations.h"
+#include "fuse/request_reader.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// Readahead, page writeback and RELEASE requests in flight.
+constexpr unsigned kMaxBackgroundRequestCount = 128;
+
+// Omitted on purpose:
+//   WRITEBACK_CACHE: the kernel would ignore sizes that other nodes set.
+//   ASYNC_DIO:       the parts of one append could be reordered.
+//   HANDLE_KILLPRIV: without it, the kernel clears privilege bits in most
+//   cases.
+constexpr unsigned kCapabilities =
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+    FUSE_CAP_DONT_MASK | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
+    FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
+
+#ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
+constexpr unsigned kDirectIoCapability = FUSE_CAP_DIRECT_IO_ALLOW_MMAP;
+#else
+constexpr unsigned kDirectIoCapability = 0;
+#endif
+
+void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
+  connection->want =
+      connection->capable & (kCapabilities | kDirectIoCapability);
+  connection->max_write = kMaxTransferSize;
+  connection->max_read = kMaxTransferSize;
+  connection->max_background = kMaxBackgroundRequestCount;
+  // Otherwise a shared mapping of a direct handle would fail.
+  const bool uses_direct_io = (connection->want & kDirectIoCapability) != 0;
+  static_cast<FileSystem*>(user_data)->uses_direct_io = uses_direct_io;
+  spdlog::info("FUSE protocol {}.{}, libfuse {}, direct_io={}",
+               connection->proto_major, connection->proto_minor,
+               fuse_pkgversion(), uses_direct_io);
+}
+
+fuse_lowlevel_ops make_operations() {
+  fuse_lowlevel_ops operations{.init = negotiate_capabilities};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_extended_attribute_operations(operations);
+  add_directory_operations(operations);
+  add_open_operations(operations);
+  add_data_operations(operations);
+  add_lock_operations(operations);
+  return operations;
+}
+
+bool may_allow_other_users() {
+  if (getuid() == 0) return true;
+  std::ifstream configuration("/etc/fuse.conf");
+  for (std::string line; std::getline(configuration, line);) {
+    if (absl::StripAsciiWhitespace(line) == "user_allow_other") return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void SessionDeleter::operator()(fuse_session* session) const {
+  fuse_session_unmount(session);
+  fuse_session_destroy(session);
+}
+
+Result<KernelSession> mount_session(FileSystem& file_system,
+                                    const std::string& mount_point) {
+  std::string program_name = "arenafs";
+  std::string options = fmt::format(
+      "-onosuid,nodev,default_permissions,fsname=arenafs,subtype=arenafs,"
+      "max_read={}{}",
+      kMaxTransferSize, may_allow_other_users() ? ",allow_other" : "");
+  std::array<char*, 2> argument_values{program_name.data(), options.data()};
+  fuse_args arguments{.argc = argument_values.size(),
+                      .argv = argument_values.data()};
+  const fuse_lowlevel_ops operations = make_operations();
+  KernelSession session(fuse_session_new(&arguments, &operations,
+                                         sizeof(operations), &file_system));
+  fuse_opt_free_args(&arguments);
+  if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError,
+                      "cannot mount {}: libfuse wrote the cause to stderr",
+                      mount_point);
+  }
+  return session;
+}
+
+}  // namespace arenafs::fuse

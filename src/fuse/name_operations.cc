@@ -1,0 +1,112 @@
+// Requests that look up, create, remove and rename directory entries.
+#include <cstdio>
+
+#include "fuse/operations.h"
+#include "protocol/limits.h"
+
+namespace arenafs::fuse {
+namespace {
+
+Task<Result<void>> look_up(Request request, fuse_ino_t parent,
+                           std::string name) {
+  // The kernel looks up every name before it uses it.
+  if (name.size() > kMaxNameLength) {
+    co_return make_error(ErrorCode::kNameTooLong, "name of {} bytes",
+                         name.size());
+  }
+  co_return co_await request.reply_entry(request.get_client().look_up(
+      static_cast<InodeId>(parent), std::move(name)));
+}
+
+Task<Result<void>> make_node(Request request, fuse_ino_t parent,
+                             std::string name, mode_t mode, dev_t device) {
+  proto::Create create = make_create(request, parent, std::move(name), mode);
+  create.set_device_number(device);
+  co_return co_await request.reply_entry(
+      request.get_client().create_node(std::move(create)));
+}
+
+Task<Result<void>> make_directory(Request request, fuse_ino_t parent,
+                                  std::string name, mode_t mode) {
+  return make_node(request, parent, std::move(name), mode | S_IFDIR, 0);
+}
+
+Task<Result<void>> make_symlink(Request request, std::string target,
+                                fuse_ino_t parent, std::string name) {
+  proto::Create create =
+      make_create(request, parent, std::move(name), S_IFLNK | ACCESSPERMS);
+  create.clear_umask();
+  create.set_symlink_target(std::move(target));
+  co_return co_await request.reply_entry(
+      request.get_client().create_node(std::move(create)));
+}
+
+Task<Result<void>> make_link(Request request, fuse_ino_t inode,
+                             fuse_ino_t parent, std::string name) {
+  proto::Link link;
+  link.set_inode_id(inode);
+  link.set_parent_id(parent);
+  link.set_name(std::move(name));
+  co_return co_await request.reply_entry(
+      request.get_client().create_link(std::move(link)));
+}
+
+template <bool IsDirectory>
+Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
+                                std::string name) {
+  proto::Remove remove;
+  remove.set_parent_id(parent);
+  remove.set_name(std::move(name));
+  remove.set_is_directory(IsDirectory);
+  remove.set_uid(request.get_context().uid);
+  co_return co_await request.reply_status(
+      request.get_client().remove_entry(std::move(remove)));
+}
+
+Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
+                                std::string source_name,
+                                fuse_ino_t target_parent,
+                                std::string target_name, unsigned flags) {
+  if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "unsupported rename flags={}", flags);
+  }
+  proto::Rename rename;
+  rename.set_source_parent_id(source_parent);
+  rename.set_source_name(std::move(source_name));
+  rename.set_target_parent_id(target_parent);
+  rename.set_target_name(std::move(target_name));
+  rename.set_no_replace((flags & RENAME_NOREPLACE) != 0);
+  rename.set_exchange((flags & RENAME_EXCHANGE) != 0);
+  rename.set_uid(request.get_context().uid);
+  co_return co_await request.reply_status(
+      request.get_client().rename_entry(std::move(rename)));
+}
+
+}  // namespace
+
+proto::Create make_create(const Request& request, fuse_ino_t parent,
+                          std::string name, mode_t mode) {
+  const fuse_ctx& context = request.get_context();
+  proto::Create create;
+  create.set_parent_id(parent);
+  create.set_name(std::move(name));
+  create.set_mode(mode);
+  create.set_umask(context.umask);
+  create.set_uid(context.uid);
+  create.set_gid(context.gid);
+  return create;
+}
+
+void add_name_operations(fuse_lowlevel_ops& operations) {
+  operations.lookup = dispatch<look_up>;
+  operations.mknod = dispatch<make_node>;
+  operations.mkdir = dispatch<make_directory>;
+  operations.symlink = dispatch<make_symlink>;
+  operations.link = dispatch<make_link>;
+  operations.unlink = dispatch<remove_entry<false>>;
+  operations.rmdir = dispatch<remove_entry<true>>;
+  operations.rename = dispatch<rename_entry>;
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,158 @@
+// Requests that open, flush and close handles.
+#include <unistd.h>
+
+#include "base/counter.h"
+#include "fuse/conversion.h"
+#include "fuse/operations.h"
+
+namespace arenafs::fuse {
+namespace {
+
+OpenMode get_open_mode(const Request& request, int flags) {
+  const Caller caller{.uid = request.get_context().uid};
+  return {.is_writable = (flags & O_ACCMODE) != O_RDONLY,
+          .truncate = (flags & O_TRUNC) != 0,
+          .clear_privileges = !caller.is_privileged()};
+}
+
+// Without `keep_cache`, every open drops the inode's pages. `noflush` is not an
+// option: FLUSH is the only notice that close(2) must release record locks.
+fuse_file_info add_cache_flags(const Request& request, fuse_file_info info) {
+  // The page cache would store appended data at an offset that can be stale.
+  info.direct_io =
+      request.get_file_system().uses_direct_io || (info.flags & O_APPEND) != 0;
+#ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
+  info.parallel_direct_writes = info.direct_io;
+#endif
+  return info;
+}
+
+Task<Result<void>> open_file(Request request, fuse_ino_t inode,
+                             fuse_file_info info) {
+  const OpenMode mode = get_open_mode(request, info.flags);
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
+                      co_await request.get_client().open_file(
+                          static_cast<InodeId>(inode), mode));
+  if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
+  co_await request.reply_open(opened, info, /*is_create=*/false);
+  co_return {};
+}
+
+Task<Result<void>> check_access(Request request,
+                                const proto::Attributes& attributes,
+                                int flags) {
+  const Result<std::string> acl = co_await read_extended_attribute(
+      request.get_client(), static_cast<InodeId>(attributes.inode_id()),
+      kAccessAclName);
+  if (!acl.has_error(ErrorCode::kNoAttribute)) CO_RETURN_IF_ERROR(acl);
+  uint32_t access = 0;
+  if ((flags & O_ACCMODE) != O_WRONLY) access |= R_OK;
+  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) access |= W_OK;
+  const Caller caller = co_await request.read_caller();
+  if (!has_access(caller, attributes, acl.has_error() ? "" : acl.get_value(),
+                  access)) {
+    co_return make_error(ErrorCode::kAccessDenied,
+                         "uid={} may not open inode_id={}", caller.uid,
+                         attributes.inode_id());
+  }
+  co_return {};
+}
+
+// Opens the regular file that another node created first. The kernel checks no
+// permissions for a file that it believes new.
+Task<Result<OpenedFile>> open_existing_file(Request request,
+                                            const proto::Attributes& attributes,
+                                            int flags) {
+  CO_RETURN_IF_ERROR(co_await check_access(request, attributes, flags));
+  const OpenMode mode = get_open_mode(request, flags);
+  co_return co_await request.get_client().open_file(
+      static_cast<InodeId>(attributes.inode_id()), mode);
+}
+
+// The kernel repeats an open only once after ESTALE, so races with other nodes
+// over a regular file are resolved here.
+Task<Result<OpenedFile>> create_or_open_file(Request request,
+                                             const proto::Create& create,
+                                             int flags) {
+  Client& client = request.get_client();
+  const OpenMode mode = get_open_mode(request, flags);
+  while (true) {
+    Result<OpenedFile> opened = co_await client.create_file(create, mode);
+    if (!opened.has_error(ErrorCode::kAlreadyExists) || (flags & O_EXCL) != 0) {
+      co_return std::move(opened);
+    }
+    COUNT_EVENT("fuse.create_race_lost");
+    const Result<proto::Attributes> existing = co_await client.look_up(
+        static_cast<InodeId>(create.parent_id()), create.name());
+    if (existing.has_error(ErrorCode::kNotFound)) continue;
+    CO_RETURN_IF_ERROR(existing);
+    const uint32_t existing_mode = existing.get_value().mode();
+    if (!S_ISREG(existing_mode)) {
+      // Only the kernel can follow a symbolic link or open a FIFO.
+      co_return make_error(S_ISDIR(existing_mode) ? ErrorCode::kIsDirectory
+                                                  : ErrorCode::kStaleInode,
+                           "the name now has mode={:o}", existing_mode);
+    }
+    opened = co_await open_existing_file(request, existing.get_value(), flags);
+    if (!opened.has_error(ErrorCode::kStaleInode)) co_return std::move(opened);
+  }
+}
+
+Task<Result<void>> create_file(Request request, fuse_ino_t parent,
+                               std::string name, mode_t mode,
+                               fuse_file_info info) {
+  const proto::Create create =
+      make_create(request, parent, std::move(name), mode);
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile opened,
+      co_await create_or_open_file(request, create, info.flags));
+  co_await request.reply_open(opened, add_cache_flags(request, info),
+                              /*is_create=*/true);
+  co_return {};
+}
+
+// Arrives for every close(2), also of a duplicate.
+Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
+                              fuse_file_info info) {
+  Client& client = request.get_client();
+  OpenHandle& handle = get_handle(info);
+  handle.is_flushed = true;
+  const Result<void> flushed =
+      co_await client.flush_file(handle.file, /*is_closing=*/true);
+  struct flock whole_file {};
+  whole_file.l_type = F_UNLCK;
+  // The client continues a failed unlock in the background.
+  std::ignore = co_await client.set_lock(
+      handle.file, convert_to_file_lock(whole_file, info.lock_owner), nullptr);
+  CO_RETURN_IF_ERROR(flushed);
+  co_await request.reply(fuse_reply_err, 0);
+  co_return {};
+}
+
+Task<Result<void>> sync_file(Request request, fuse_ino_t /*inode*/,
+                             int /*is_data_only*/, fuse_file_info info) {
+  co_return co_await request.reply_status(request.get_client().flush_file(
+      get_handle(info).file, /*is_closing=*/false));
+}
+
+// The kernel ignores the result.
+Task<Result<void>> release_handle(Request request, fuse_ino_t /*inode*/,
+                                  fuse_file_info info) {
+  co_await request.get_file_system().close_handle(get_handle(info));
+  co_await request.reply(fuse_reply_err, 0);
+  co_return {};
+}
+
+}  // namespace
+
+void add_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = dispatch<open_file>;
+  operations.opendir = dispatch<open_file>;
+  operations.create = dispatch<create_file>;
+  operations.flush = dispatch<flush_file>;
+  operations.fsync = dispatch<sync_file>;
+  operations.release = dispatch<release_handle>;
+  operations.releasedir = dispatch<release_handle>;
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,71 @@
+#include "fuse/request.h"
+
+#include <climits>
+
+#include "base/counter.h"
+#include "fuse/conversion.h"
+
+namespace arenafs::fuse {
+
+Task<Caller> Request::read_caller() const {
+  Caller caller{.uid = get_context().uid};
+  const auto read_groups = [&] {
+    std::vector<gid_t> gids(NGROUPS_MAX);
+    // Fails for a caller in another PID namespace, which then has no
+    // supplementary groups.
+    const int count = fuse_req_getgroups(request_, gids.size(), gids.data());
+    caller.gids.assign(gids.begin(), gids.begin() + std::max(count, 0));
+    caller.gids.push_back(get_context().gid);
+  };
+  co_await file_system_.runtime.run_unlocked(/*byte_count=*/0, read_groups);
+  co_return caller;
+}
+
+Task<Result<void>> Request::reply_status(Task<Result<void>> operation) const {
+  CO_RETURN_IF_ERROR(co_await operation);
+  co_await reply(fuse_reply_err, 0);
+  co_return {};
+}
+
+Task<Result<void>> Request::reply_attributes(
+    Task<Result<proto::Attributes>> operation) const {
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
+  const fuse_entry_param entry = make_entry(attributes);
+  co_await reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
+  co_return {};
+}
+
+Task<Result<void>> Request::reply_entry(
+    Task<Result<proto::Attributes>> operation) const {
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
+  const fuse_entry_param entry = make_entry(attributes);
+  co_await reply(fuse_reply_entry, &entry);
+  co_return {};
+}
+
+Task<void> Request::reply_open(const OpenedFile& opened, fuse_file_info info,
+                               bool is_create) const {
+  OpenHandle& handle = file_system_.add_handle(opened);
+  info.fh = reinterpret_cast<uint64_t>(&handle);
+  const fuse_entry_param entry = make_entry(opened.attributes);
+  Task<bool> sending = is_create ? reply(fuse_reply_create, &entry, &info)
+                                 : reply(fuse_reply_open, &info);
+  const bool is_delivered = co_await sending;
+  if (!is_delivered) {
+    COUNT_EVENT("fuse.open_aborted");
+    co_await file_system_.close_handle(handle);
+  }
+}
+
+void Request::start_handler(Task<Result<void>> handler) const {
+  file_system_.runtime.enter_from_foreign_thread(
+      file_system_.serve_request(request_, std::move(handler)));
+}
+
+fuse_entry_param Request::make_entry(
+    const proto::Attributes& attributes) const {
+  file_system_.record_mode(attributes);
+  return {.ino = attributes.inode_id(), .attr = convert_to_stat(attributes)};
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <optional>
+#include <string>
+
+#include "fuse/file_system.h"
+#include "fuse/permissions.h"
+
+namespace arenafs::fuse {
+
+// One request from the kernel. It is invalid after its reply.
+class Request {
+ public:
+  explicit Request(fuse_req_t request)
+      : request_(request),
+        file_system_(*static_cast<FileSystem*>(fuse_req_userdata(request))) {}
+
+  fuse_req_t get() const { return request_; }
+  FileSystem& get_file_system() const { return file_system_; }
+  Client& get_client() const { return file_system_.client; }
+  const fuse_ctx& get_context() const { return *fuse_req_ctx(request_); }
+  // Reads the caller's supplementary groups from /proc.
+  Task<Caller> read_caller() const;
+
+  // Calls the fuse_reply_ function `send` without the runtime's lock. Returns
+  // false if the kernel no longer waits for the reply.
+  template <typename Function, typename... Arguments>
+  Task<bool> reply_with_data(uint64_t byte_count, Function send,
+                             Arguments... arguments) const {
+    int status = 0;
+    const auto send_reply = [&] { status = send(request_, arguments...); };
+    co_await file_system_.runtime.run_unlocked(byte_count, send_reply);
+    co_return status == 0;
+  }
+  template <typename Function, typename... Arguments>
+  Task<bool> reply(Function send, Arguments... arguments) const {
+    return reply_with_data(/*byte_count=*/0, send, arguments...);
+  }
+
+  // These await `operation`, and reply to a success or return the error. Kernel
+  // timeouts are zero, so every system call consults the client's cache.
+  Task<Result<void>> reply_status(Task<Result<void>> operation) const;
+  Task<Result<void>> reply_attributes(
+      Task<Result<proto::Attributes>> operation) const;
+  Task<Result<void>> reply_entry(
+      Task<Result<proto::Attributes>> operation) const;
+
+  // Passes `opened` to the kernel, or closes it if the request was aborted.
+  Task<void> reply_open(const OpenedFile& opened, fuse_file_info info,
+                        bool is_create) const;
+
+  // Queues `handler` and runs it on the calling thread, which must be outside
+  // the runtime. See FileSystem::serve_request().
+  void start_handler(Task<Result<void>> handler) const;
+
+ private:
+  fuse_entry_param make_entry(const proto::Attributes& attributes) const;
+
+  fuse_req_t request_;
+  FileSystem& file_system_;
+};
+
+// Copies an argument of a libfuse callback, which is valid only during the
+// call.
+template <typename T>
+T copy_argument(T value) {
+  return value;
+}
+template <typename T>
+T copy_argument(T* pointer) {
+  return *pointer;
+}
+inline std::string copy_argument(const char* text) { return text; }
+// An absent handle has `fh` zero.
+inline fuse_file_info copy_argument(fuse_file_info* info) {
+  return info == nullptr ? fuse_file_info{} : *info;
+}
+
+// The libfuse callback that runs the coroutine `Handler`.
+template <auto Handler, typename... Arguments>
+void dispatch(fuse_req_t raw_request, Arguments... arguments) {
+  const Request request(raw_request);
+  request.start_handler(Handler(request, copy_argument(arguments)...));
+}
+
+}  // namespace arenafs::fuse
