@@ -98,8 +98,8 @@ class StateMachine {
   std::vector<MemberIdentity> list_live_members() const;
   // Fenced generations that await ReleaseMember.
   std::vector<Generation> list_unreleased_members() const;
-  // Resolves a zero generation to the latest of the name. kNotFound if the name
-  // never had the generation. `is_confirmed` is false for a live one.
+  // Resolves a zero generation to the latest of the name. kNotFound for an
+  // unknown name, or a generation that is later or belongs to another name.
   Result<proto::FenceProgress> get_fence_progress(
       const proto::FenceMember& request) const;
 

@@ -33,20 +33,25 @@ Result<void> check_description(const proto::Lun& lun) {
   return {};
 }
 
-Result<void> check_same_lun(const LunRow& known, const proto::Lun& lun) {
+Result<void> check_same_lun(const LunRow& known,
+                            const proto::RegisterLun& request) {
+  const proto::Lun& lun = request.lun();
   if (known.uuid == lun.uuid() &&
       known.first_arena_offset == lun.first_arena_offset() &&
       known.arena_size == lun.arena_size() &&
       known.arena_count == lun.arena_count() &&
-      known.server_name == lun.server_name()) {
+      known.server_name == lun.server_name() &&
+      (!request.require_same_address() ||
+       known.server_address == lun.server_address())) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "lun_id={} differs from its registration: uuid={:016x} "
                     "first_arena_offset={} arena_size={} arena_count={} "
-                    "server_name={}",
+                    "server_name={} server_address={}",
                     lun.lun_id(), known.uuid, known.first_arena_offset,
-                    known.arena_size, known.arena_count, known.server_name);
+                    known.arena_size, known.arena_count, known.server_name,
+                    known.server_address);
 }
 
 }  // namespace
@@ -65,7 +70,7 @@ Result<proto::Lun> apply_register_lun(Context& context,
         lun_id, request.highest_seen_index(), context.log_index - 1);
   }
   if (const LunRow* known = state.luns.find_row(lun_id)) {
-    RETURN_IF_ERROR(check_same_lun(*known, lun));
+    RETURN_IF_ERROR(check_same_lun(*known, request));
   } else {
     // A new LUN has never admitted the generations that are already fenced.
     state.luns.put_row(lun_id, {.uuid = lun.uuid(),
