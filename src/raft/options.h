@@ -13,7 +13,6 @@ struct GroupMember {
   std::string address;
 };
 
-// No safety property depends on these.
 struct Timing {
   Duration heartbeat_interval = 50ms;
   // A follower campaigns after this much silence, plus up to half as much.
@@ -21,6 +20,9 @@ struct Timing {
   // How long an entry that a majority holds waits for the other replicas before
   // the leader raises the watermark.
   Duration watermark_grace = 3ms;
+  // Without a lagging replica, the watermark follows the commit index at this
+  // interval, off the commit path. It then reveals a rollback of a majority.
+  Duration watermark_interval = 100ms;
   // A disk or a commit that makes no progress for this long is stalled.
   Duration stall_timeout = 1s;
 };

@@ -20,6 +20,11 @@ namespace arenafs::raft {
 Task<Result<void>> format_replica(Runtime& runtime, ReplicaOptions options,
                                   bool force = false);
 
+// Returns the error that format_replica() would, and changes nothing.
+Task<Result<void>> check_replica_formattable(Runtime& runtime,
+                                             ReplicaOptions options,
+                                             bool force = false);
+
 enum class ReplicaRole { kRecovering, kFollower, kCandidate, kLeader };
 
 struct ReplicaStatus {

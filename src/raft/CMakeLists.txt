@@ -1,0 +1,2 @@
+arenafs_add_library(raft arenafs_net arenafs_runtime)
+arenafs_add_protobuf(arenafs_raft raft.proto)

@@ -1,0 +1,137 @@
+#include "raft/applier.h"
+
+#include <spdlog/spdlog.h>
+
+namespace arenafs::raft {
+namespace {
+
+// Other tasks run after this many entries.
+constexpr uint64_t kApplyBatchCount = 256;
+
+}  // namespace
+
+Applier::Applier(ReplicaContext& context)
+    : context_(context),
+      work_available_(context.runtime),
+      applied_(context.runtime),
+      round_confirmed_(context.runtime) {}
+
+bool Applier::is_leader() const {
+  return reported_term_ != 0 && context_.core->get_leadership() != nullptr &&
+         context_.core->get_state().term == reported_term_;
+}
+
+Error Applier::make_not_leader_error() const {
+  return make_error(ErrorCode::kNotLeader, "replica {} is not the leader",
+                    context_.options.name);
+}
+
+void Applier::report_lost_leadership() {
+  if (reported_term_ == 0 || is_leader()) return;
+  spdlog::info("lost the leadership of term={}", reported_term_);
+  reported_term_ = 0;
+  awaited_rounds_.clear();
+  round_confirmed_.notify_all();
+  applied_.notify_all();
+  context_.application.on_leadership_lost();
+}
+
+bool Applier::has_work() const {
+  return !context_.storage_error && context_.core->get_applied_index() <
+                                        context_.core->get_state().commit_index;
+}
+
+void Applier::wake_waiters() {
+  report_lost_leadership();
+  if (has_work()) work_available_.notify_one();
+  if (!is_leader()) return;
+  const uint64_t confirmed_round =
+      context_.core->get_leadership()->get_followers().get_confirmed_round();
+  while (!awaited_rounds_.empty() &&
+         awaited_rounds_.front() <= confirmed_round) {
+    awaited_rounds_.pop_front();
+    round_confirmed_.notify_one();
+  }
+}
+
+Task<void> Applier::run_apply_loop() {
+  const Core& core = *context_.core;
+  while (true) {
+    if (!has_work()) {
+      co_await work_available_.wait();
+      continue;
+    }
+    if (core.get_applied_index() >= core.get_state().log.get_uncached_index()) {
+      apply_cached_entries();
+    } else {
+      const Result<void> result = co_await apply_stored_entries();
+      if (result.has_error()) context_.fail_storage(result.get_error());
+    }
+    applied_.notify_all();
+    if (has_work()) co_await context_.runtime.yield();
+  }
+}
+
+void Applier::apply_entry(LogPosition position, std::string_view command) {
+  report_lost_leadership();
+  context_.core->record_applied_index(position.index);
+  if (!command.empty()) {
+    context_.application.apply_command(position, command);
+    return;
+  }
+  const Leadership* leadership = context_.core->get_leadership();
+  if (leadership != nullptr &&
+      position.index == leadership->get_first_index()) {
+    reported_term_ = position.term;
+    spdlog::info("leading term={} from index={}", position.term,
+                 position.index);
+    context_.application.on_leadership_gained(position.term);
+  }
+}
+
+void Applier::apply_cached_entries() {
+  const CoreState& state = context_.core->get_state();
+  const uint64_t applied_index = context_.core->get_applied_index();
+  const uint64_t last_index =
+      std::min(state.commit_index, applied_index + kApplyBatchCount);
+  for (uint64_t index = applied_index + 1; index <= last_index; ++index) {
+    apply_entry(state.log.get_terms().get_position(index),
+                state.log.get_command(index));
+  }
+}
+
+Task<Result<void>> Applier::apply_stored_entries() {
+  const Core& core = *context_.core;
+  uint64_t index = core.get_applied_index();
+  wire::EntryBatch batch;
+  batch.mutable_previous()->set_index(index);
+  const Result<void> result = co_await context_.log_store.read_entries(
+      std::min(core.get_state().commit_index,
+               core.get_state().log.get_uncached_index()),
+      batch);
+  // A snapshot can have replaced the state meanwhile.
+  if (index != core.get_applied_index()) co_return {};
+  for (const wire::Entry& entry : batch.entries()) {
+    apply_entry({entry.term(), ++index}, entry.command());
+  }
+  co_return result;
+}
+
+Task<Result<void>> Applier::confirm_leadership(bool waits_for_apply) {
+  if (!is_leader()) co_return make_not_leader_error();
+  Core& core = *context_.core;
+  const uint64_t term = reported_term_;
+  const uint64_t read_index =
+      waits_for_apply ? core.get_state().commit_index : 0;
+  const uint64_t round = core.get_leadership()->get_followers().request_round();
+  awaited_rounds_.push_back(round);
+  context_.core_updated.notify_one();
+  co_await round_confirmed_.wait();
+  while (reported_term_ == term && core.get_applied_index() < read_index) {
+    co_await applied_.wait();
+  }
+  if (reported_term_ != term || !is_leader()) co_return make_not_leader_error();
+  co_return {};
+}
+
+}  // namespace arenafs::raft

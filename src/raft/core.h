@@ -1,0 +1,122 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <string>
+
+#include "raft/core_state.h"
+#include "raft/election.h"
+#include "raft/leadership.h"
+#include "raft/stored_state.h"
+
+namespace arenafs::raft {
+
+struct CoreOptions {
+  Timing timing;
+  size_t member_count = 1;
+  size_t self_index = 0;
+  // Random and not zero. It also seeds the election timeouts.
+  uint64_t incarnation = 1;
+  uint64_t log_cache_size = UINT64_MAX / 2;
+  uint64_t max_backlog_size = UINT64_MAX;
+};
+
+// The consensus logic of one start of one replica, without I/O, threads or
+// clocks. The driver passes in time, messages and completions, then calls
+// advance_state() and performs what take_outbox() and begin_write() return.
+class Core {
+ public:
+  Core(const CoreOptions& options, StoredState stored_state, TimePoint now);
+  Core(const Core&) = delete;
+  Core& operator=(const Core&) = delete;
+
+  const CoreState& get_state() const { return state_; }
+  // Null unless this replica leads.
+  Leadership* get_leadership() { return leadership_ ? &*leadership_ : nullptr; }
+  bool is_candidate() const { return election_.has_value(); }
+  std::optional<size_t> get_leader_index() const { return leader_index_; }
+  uint64_t get_applied_index() const { return applied_index_; }
+  uint64_t get_backlog_size() const;
+  // Empty once the replica has recovered.
+  std::string get_recovery_reason() const;
+
+  // A long gap between two calls is a pause of this process, which does not
+  // count as silence of the others.
+  void set_time(TimePoint now);
+  void advance_state();
+  // The time after which advance_state() is due without any input.
+  Duration get_next_timeout() const;
+  Outbox take_outbox() { return std::exchange(state_.outbox, {}); }
+
+  // A PENDING response can be sent at once, or after refresh_response() has
+  // changed its outcome. For a snapshot chunk, this checks only the term.
+  wire::Response handle_request(size_t sender_index, wire::Request& request);
+  void refresh_response(const wire::Request& request,
+                        wire::Response& response) const;
+  // `response` is null after a failure.
+  void handle_response(const PeerRequest& request,
+                       const wire::Response* response);
+  // `stored_value` is the value that was read or raised, or empty on failure.
+  void complete_watermark_request(const WatermarkRequest& request,
+                                  std::optional<Watermark> stored_value);
+
+  // Whether begin_write() has a record. At most one write is in progress.
+  bool needs_write() const;
+  wire::LogRecord begin_write();
+  void complete_write();
+
+  void record_applied_index(uint64_t index);
+  // Adopts a durable snapshot from a leader. Returns true if it replaces the
+  // log, and the driver must then install its state.
+  bool restore_snapshot(LogPosition position);
+  // Drops the durable and applied entries up to `index`, and returns the base.
+  uint64_t compact_log(uint64_t index);
+
+  // Steps down and never campaigns again, because the storage has failed.
+  void stop_participating();
+
+ private:
+  void reset_election_timer();
+  void become_follower(uint64_t term);
+  void record_contact(size_t member_index);
+  bool has_recent_contact() const;
+  bool can_campaign() const;
+  void start_election(bool skip_pre_vote);
+  void advance_election();
+  void finish_recovery();
+  uint64_t get_match_index() const;
+
+  bool grant_pre_vote(size_t sender_index, const wire::Request& request);
+  bool grant_vote(size_t sender_index, const wire::Vote& vote);
+  void handle_leader_request(size_t sender_index, wire::Request& request,
+                             wire::Response& response);
+  void handle_append(wire::EntryBatch& batch, wire::Response& response);
+  bool is_backlog_full() const;
+
+  CoreOptions options_;
+  CoreState state_;
+  std::minstd_rand random_;
+  TimePoint last_real_time_;
+  uint64_t applied_index_;
+  std::optional<Election> election_;
+  std::optional<Leadership> leadership_;
+  TimePoint election_time_;
+  bool is_stopped_ = false;
+  std::string_view wait_reason_ = "waiting for a leader";
+
+  // The leader or the candidate that this replica last supported.
+  std::optional<size_t> contact_index_;
+  TimePoint contact_time_;
+
+  // The last term in which a leader was seen.
+  uint64_t followed_term_ = 0;
+  // The term in the log write in progress.
+  uint64_t written_term_ = 0;
+
+  // These refer to the leader of the current term.
+  std::optional<size_t> leader_index_;
+  uint64_t accepted_index_ = 0;
+  std::optional<uint64_t> recovery_index_;
+};
+
+}  // namespace arenafs::raft

@@ -1,0 +1,84 @@
+// The state that the parts of the core share, and the requests that they emit.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "raft/log.h"
+#include "raft/options.h"
+#include "raft/watermark.h"
+
+namespace arenafs::raft {
+
+inline constexpr size_t kMaxMemberCount = 7;
+
+// The driver sends each request and reports its response or failure once.
+//
+// For a snapshot request it streams its newest snapshot, and reports the last
+// response. If `load_limit` is not zero, it first adds entries from the disk,
+// up to that index, to the append request.
+struct PeerRequest {
+  size_t member_index = 0;
+  // Identifies the election or the leadership that sent the request.
+  uint64_t activity_id = 0;
+  // A heartbeat's round, or a counter that makes older responses obsolete.
+  uint64_t sequence = 0;
+  uint64_t load_limit = 0;
+  wire::Request message;
+};
+
+struct WatermarkRequest {
+  uint64_t activity_id = 0;
+  // Empty for a read.
+  std::optional<Watermark> raised_value;
+};
+
+struct Outbox {
+  std::vector<PeerRequest> peer_requests;
+  std::vector<WatermarkRequest> watermark_requests;
+};
+
+// What one start of a replica reports about itself.
+struct Voter {
+  uint64_t incarnation = 0;
+  bool is_recovering = true;
+  bool is_incomplete = false;
+};
+
+struct CoreState {
+  size_t get_majority() const { return member_count / 2 + 1; }
+
+  // Returns the request, which is valid until the next call.
+  PeerRequest& add_request(size_t member_index, uint64_t sequence) {
+    PeerRequest& request = outbox.peer_requests.emplace_back(
+        PeerRequest{member_index, activity_id, sequence});
+    request.message.set_term(term);
+    request.message.set_commit_index(commit_index);
+    return request;
+  }
+
+  Timing timing;
+  size_t member_count;
+  size_t self_index;
+  Voter self;
+  Log log;
+  uint64_t term;
+  uint64_t durable_term;
+  uint64_t commit_index;
+
+  // Stands still while this process is paused.
+  TimePoint now{};
+  // The start of the log write in progress.
+  std::optional<TimePoint> write_start_time;
+  // The candidate that has this replica's vote in `term`, or zero.
+  uint64_t voted_incarnation = 0;
+  // The term of the last vote, which counts once that term is durable.
+  uint64_t voted_term = 0;
+  // A lower bound of the stored watermark.
+  Watermark watermark;
+  uint64_t activity_id = 0;
+  Outbox outbox;
+};
+
+}  // namespace arenafs::raft

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "raft/core_state.h"
+
+namespace arenafs::raft {
+
+// Indexed by member. An empty element has not voted.
+using Votes = std::vector<std::optional<Voter>>;
+
+// One attempt to become the leader. After a pre-vote it has four steps:
+//
+// 1. Collect durable votes.
+// 2. Validate them. A majority of recovered voters is enough. Otherwise the
+//    watermark is read, since a voter may have forgotten terms and entries.
+// 3. Unless every member has voted, claim the term in the watermark, so that
+//    forgotten votes cannot elect a later leader in this term or a lower one.
+// 4. Ask the same incarnations for their votes again, which proves that none
+//    forgot its vote before the claim was stored.
+class Election {
+ public:
+  enum class Phase { kPreVote, kVote, kConfirm, kWon, kLost };
+
+  Election(CoreState& state, bool skip_pre_vote);
+
+  Phase get_phase() const { return phase_; }
+  // The term that this election is for.
+  uint64_t get_term() const { return term_; }
+  // Whether other members are being asked for real votes.
+  bool is_collecting_votes() const;
+  // The voters that elected this replica, once the phase is kWon.
+  const Votes& get_quorum() const { return quorum_; }
+  std::string_view get_wait_reason() const;
+
+  // Evaluates the responses and timers, and emits the requests that are due.
+  void advance_state();
+  // `response` is null after a failure.
+  void handle_response(const PeerRequest& request,
+                       const wire::Response* response);
+  void complete_watermark_request(const WatermarkRequest& request,
+                                  bool is_successful);
+
+ private:
+  struct Peer {
+    bool is_in_flight = false;
+    // The last request failed or was refused.
+    bool has_refused = false;
+    TimePoint send_time{};
+  };
+
+  void enter_phase(Phase phase);
+  void enter_term();
+  void advance_vote();
+  bool validate_votes();
+  void request_watermark(std::optional<Watermark> raised_value);
+  bool has_lost_majority() const;
+  void send_requests();
+
+  CoreState& state_;
+  uint64_t term_;
+  Phase phase_ = Phase::kPreVote;
+  TimePoint deadline_;
+  std::vector<Peer> peers_;
+  // The grants of the current phase.
+  Votes votes_;
+  // The voters at the start of the watermark read, then the validated ones.
+  Votes quorum_;
+  bool is_validated_ = false;
+  bool has_read_watermark_ = false;
+  bool has_watermark_failed_ = false;
+  bool is_claimed_ = false;
+  // kNoDeadline while a request is in flight.
+  TimePoint read_time_{};
+  TimePoint claim_time_{};
+};
+
+}  // namespace arenafs::raft

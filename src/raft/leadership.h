@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "raft/committer.h"
+#include "raft/followers.h"
+
+namespace arenafs::raft {
+
+// One term as the leader: replication, commits, check-quorum and transfers.
+class Leadership {
+ public:
+  // Appends the term's first entry.
+  Leadership(CoreState& state, const Votes& quorum);
+
+  uint64_t get_first_index() const { return first_index_; }
+  Followers& get_followers() { return followers_; }
+  Committer& get_committer() { return committer_; }
+  bool must_step_down() const;
+  bool is_healthy() const;
+
+  // Returns kNotLeader during a transfer.
+  Result<LogPosition> append_command(std::string command);
+  // An empty `target_index` selects the most complete follower.
+  Result<void> begin_transfer(std::optional<size_t> target_index);
+  // The leader is unhealthy until a majority has answered again.
+  void record_pause() { resume_round_ = followers_.request_round(); }
+
+  // Evaluates the responses and timers, and emits the requests that are due.
+  void advance_state();
+  TimePoint get_next_deadline() const;
+
+ private:
+  struct Transfer {
+    size_t target_index;
+    TimePoint deadline;
+    bool is_campaign_requested = false;
+  };
+
+  Duration get_quorum_silence() const;
+  bool is_disk_stalled() const;
+  bool is_transfer_candidate(size_t member_index) const;
+  void handle_stalled_disk();
+  void advance_transfer();
+
+  CoreState& state_;
+  uint64_t first_index_;
+  Followers followers_;
+  Committer committer_;
+  std::optional<Transfer> transfer_;
+  uint64_t resume_round_ = 0;
+  // When the commit index last advanced or had nothing to wait for.
+  TimePoint commit_time_;
+  // An entry appended while the disk was stalled, or zero.
+  uint64_t probe_index_ = 0;
+  TimePoint handover_time_ = kNoDeadline;
+};
+
+}  // namespace arenafs::raft

@@ -1,0 +1,292 @@
+#include "raft/log_store.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "raft/record.h"
+
+namespace arenafs::raft {
+namespace {
+
+constexpr uint64_t kSectorSize = 512;
+constexpr uint64_t kMaxSegmentSize = kGiB;
+constexpr uint64_t kReadSize = kMiB;
+// A segment grows by zero-filled steps, so that most syncs change no metadata.
+constexpr uint64_t kMinGrowthSize = 16 * kKiB;
+constexpr uint64_t kMaxGrowthSize = kMiB;
+
+std::string get_segment_name(uint64_t number) {
+  return fmt::format("{}{:012}", kSegmentPrefix, number);
+}
+
+bool is_zero_sector(ByteSpan bytes, uint64_t offset) {
+  bytes = bytes.subspan(std::min(offset, bytes.size()));
+  return std::ranges::all_of(
+      bytes.first(std::min(kSectorSize, bytes.size())),
+      [](std::byte value) { return value == std::byte{0}; });
+}
+
+// A write that was interrupted lacks a whole sector, and no record follows it.
+bool is_torn_tail(const Directory& directory, uint64_t segment_number,
+                  ByteSpan bytes, uint64_t end_offset) {
+  const uint64_t size = get_declared_size(bytes.subspan(end_offset));
+  bool lacks_sector =
+      is_zero_sector(bytes, end_offset) || end_offset + size > bytes.size();
+  wire::LogRecord record;
+  for (uint64_t offset = end_offset + kSectorSize; offset < bytes.size();
+       offset += kSectorSize) {
+    lacks_sector |= offset < end_offset + size && is_zero_sector(bytes, offset);
+    if (get_declared_size(bytes.subspan(offset)) > 0 &&
+        !decode_record(bytes.subspan(offset),
+                       directory.get_salt(segment_number, offset), record)
+             .has_error()) {
+      return false;
+    }
+  }
+  return lacks_sector;
+}
+
+void replay_record(const wire::LogRecord& record, StoredState& state) {
+  state.term = std::max(state.term, record.term());
+  const LogPosition previous = decode_position(record.batch().previous());
+  if (state.terms.contains(previous)) {
+    state.terms.truncate_after(previous.index);
+  } else {
+    state.terms = TermMap(previous);
+  }
+  for (const wire::Entry& entry : record.batch().entries()) {
+    state.terms.append_term(entry.term());
+  }
+}
+
+}  // namespace
+
+Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
+  StoredState state{.term = snapshot_position.term,
+                    .snapshot_position = snapshot_position};
+  CO_ASSIGN_OR_RETURN(const auto names, co_await directory_.list_files());
+  for (const std::string& name : names) {
+    uint64_t number = 0;
+    if (!name.starts_with(kSegmentPrefix) ||
+        !absl::SimpleAtoi(name.substr(kSegmentPrefix.size()), &number) ||
+        name != get_segment_name(number)) {
+      continue;
+    }
+    next_segment_number_ = number + 1;
+    if (state.is_incomplete) {
+      discarded_numbers_.push_back(number);
+    } else {
+      CO_ASSIGN_OR_RETURN(const bool is_intact,
+                          co_await replay_segment(number, state));
+      state.is_incomplete = !is_intact;
+    }
+  }
+  // Formatting writes a record, and compaction keeps one.
+  state.is_incomplete |= log_offset_ == 0;
+
+  if (state.terms.get_base().index > snapshot_position.index) {
+    COUNT_EVENT("raft.log_gap_found");
+    spdlog::warn("{}: the entries from index={} to index={} are missing",
+                 directory_.get_path(""), snapshot_position.index + 1,
+                 state.terms.get_base().index);
+    state.is_incomplete = true;
+    discarded_numbers_.insert(discarded_numbers_.begin(),
+                              segment_numbers_.begin(), segment_numbers_.end());
+    segment_numbers_.clear();
+    locations_.clear();
+    tail_file_.reset();
+  }
+  if (!state.terms.contains(snapshot_position)) {
+    state.terms = TermMap(snapshot_position);
+  }
+  co_return std::move(state);
+}
+
+Task<Result<bool>> LogStore::replay_segment(uint64_t number,
+                                            StoredState& state) {
+  CO_ASSIGN_OR_RETURN(tail_file_,
+                      co_await directory_.open_file(get_segment_name(number)));
+  CO_ASSIGN_OR_RETURN(const uint64_t file_size,
+                      co_await tail_file_->get_size());
+  const Buffer contents = Buffer::allocate(
+      round_down(std::min(file_size, kMaxSegmentSize), kSectorSize));
+  const ByteSpan bytes = contents.get_span();
+  CO_RETURN_IF_ERROR(co_await tail_file_->read(0, contents.get_span()));
+  segment_numbers_.push_back(number);
+  end_offset_ = 0;
+  uint64_t last_offset = 0;
+  wire::LogRecord record;
+  while (true) {
+    const Result<uint64_t> size =
+        decode_record(bytes.subspan(end_offset_),
+                      directory_.get_salt(number, end_offset_), record);
+    if (size.has_error(ErrorCode::kChecksumMismatch)) break;
+    CO_RETURN_IF_ERROR(size);
+    if (!has_ordered_terms(record.batch(), record.term())) break;
+    replay_record(record, state);
+    last_offset = end_offset_;
+    index_record(record.batch(), round_up(size.get_value(), kSectorSize));
+  }
+  // The last record can be readable and volatile, after a kill or a failed
+  // sync.
+  if (end_offset_ > 0) {
+    CO_RETURN_IF_ERROR(co_await tail_file_->write(
+        last_offset, bytes.subspan(last_offset, end_offset_ - last_offset)));
+    CO_RETURN_IF_ERROR(co_await tail_file_->sync());
+  }
+  if (is_torn_tail(directory_, number, bytes, end_offset_)) co_return true;
+  COUNT_EVENT("raft.log_corruption_found");
+  spdlog::warn("{}: the record at offset={} is corrupt",
+               directory_.get_path(get_segment_name(number)), end_offset_);
+  co_return false;
+}
+
+void LogStore::index_record(const wire::EntryBatch& batch, uint64_t size) {
+  const uint64_t previous_index = batch.previous().index();
+  while (!locations_.empty() &&
+         locations_.back().previous_index >= previous_index) {
+    locations_.pop_back();
+  }
+  if (!batch.entries().empty()) {
+    locations_.push_back({previous_index, segment_numbers_.back(), end_offset_,
+                          size, log_offset_});
+  }
+  end_offset_ += size;
+  log_offset_ += size;
+}
+
+// The damage goes last, so that an interruption never joins the records on its
+// two sides.
+Task<Result<void>> LogStore::trim_tail() {
+  for (; !discarded_numbers_.empty(); discarded_numbers_.pop_back()) {
+    CO_RETURN_IF_ERROR(co_await directory_.remove_file(
+        get_segment_name(discarded_numbers_.back())));
+  }
+  is_trimmed_ = true;
+  if (tail_file_ == nullptr) co_return {};
+  tail_size_ = end_offset_;
+  CO_RETURN_IF_ERROR(co_await tail_file_->set_size(tail_size_));
+  co_return co_await tail_file_->sync();
+}
+
+Task<Result<void>> LogStore::create_segment() {
+  const uint64_t number = next_segment_number_++;
+  CO_ASSIGN_OR_RETURN(
+      tail_file_, co_await directory_.create_file(get_segment_name(number)));
+  segment_numbers_.push_back(number);
+  end_offset_ = tail_size_ = 0;
+  co_return {};
+}
+
+Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
+  if (!is_trimmed_) CO_RETURN_IF_ERROR(co_await trim_tail());
+  const uint64_t size_limit = std::min(segment_size_, kMaxSegmentSize / 2);
+  if (tail_file_ == nullptr || end_offset_ >= size_limit) {
+    CO_RETURN_IF_ERROR(co_await create_segment());
+  }
+  const Buffer bytes = encode_record(
+      record, directory_.get_salt(segment_numbers_.back(), end_offset_),
+      kSectorSize);
+  CO_RETURN_IF_ERROR(co_await tail_file_->write(end_offset_, bytes.get_span()));
+  const uint64_t record_end = end_offset_ + bytes.size();
+  if (record_end > tail_size_ && record_end < size_limit) {
+    const uint64_t growth_size =
+        std::clamp(log_offset_, kMinGrowthSize, kMaxGrowthSize);
+    tail_size_ =
+        round_up(std::min(record_end + growth_size, size_limit), kBlockSize);
+    const Buffer zeros = Buffer::allocate_zeroed(tail_size_ - record_end);
+    CO_RETURN_IF_ERROR(
+        co_await tail_file_->write(record_end, zeros.get_span()));
+  }
+  CO_RETURN_IF_ERROR(co_await tail_file_->sync());
+  index_record(record.batch(), bytes.size());
+  co_return {};
+}
+
+LogStore::Locations::const_iterator LogStore::find_next_location(
+    uint64_t index) const {
+  return std::ranges::upper_bound(locations_, index, {},
+                                  &Location::previous_index);
+}
+
+Task<Result<void>> LogStore::read_entries(uint64_t last_index,
+                                          wire::EntryBatch& batch) {
+  auto next = find_next_location(batch.previous().index());
+  if (next == locations_.begin()) {
+    co_return make_error(ErrorCode::kNotFound, "index={} is compacted",
+                         batch.previous().index() + 1);
+  }
+  const Location first = *std::prev(next);
+  std::vector<Location> locations = {first};
+  for (; next != locations_.end() && next->previous_index < last_index;
+       ++next) {
+    if (next->segment_number != first.segment_number ||
+        next->offset + next->size - first.offset > kReadSize) {
+      last_index = next->previous_index;
+      break;
+    }
+    locations.push_back(*next);
+  }
+
+  const std::string name = get_segment_name(first.segment_number);
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                      co_await directory_.open_file(name));
+  const Buffer bytes = Buffer::allocate(locations.back().offset +
+                                        locations.back().size - first.offset);
+  CO_RETURN_IF_ERROR(co_await file->read(first.offset, bytes.get_span()));
+  wire::LogRecord record;
+  for (size_t position = 0; position < locations.size(); ++position) {
+    const Location& location = locations[position];
+    const uint64_t salt =
+        directory_.get_salt(location.segment_number, location.offset);
+    if (decode_record(bytes.get_span().subspan(location.offset - first.offset),
+                      salt, record)
+            .has_error()) {
+      co_return make_error(ErrorCode::kChecksumMismatch,
+                           "{}: the record at offset={} is corrupt",
+                           directory_.get_path(name), location.offset);
+    }
+    // The next record supersedes the entries after its previous index.
+    const uint64_t end_index = position + 1 < locations.size()
+                                   ? locations[position + 1].previous_index
+                                   : last_index;
+    uint64_t index = location.previous_index;
+    for (wire::Entry& entry : *record.mutable_batch()->mutable_entries()) {
+      if (++index == get_last_index(batch) + 1 && index <= end_index) {
+        *batch.add_entries() = std::move(entry);
+      }
+    }
+  }
+  co_return {};
+}
+
+Task<Result<void>> LogStore::compact_through(uint64_t index) {
+  const auto next = find_next_location(index);
+  if (next == locations_.begin()) co_return {};
+  const uint64_t kept_number = std::prev(next)->segment_number;
+  while (locations_.front().segment_number < kept_number) {
+    locations_.pop_front();
+  }
+  while (segment_numbers_.front() < kept_number) {
+    const std::string name = get_segment_name(segment_numbers_.front());
+    segment_numbers_.pop_front();
+    CO_RETURN_IF_ERROR(co_await directory_.remove_file(name));
+  }
+  co_return {};
+}
+
+uint64_t LogStore::get_size_between(uint64_t first_index,
+                                    uint64_t last_index) const {
+  const auto get_log_offset = [this](uint64_t index) {
+    const auto next = find_next_location(index);
+    return next == locations_.end() ? log_offset_ : next->log_offset;
+  };
+  return last_index > first_index
+             ? get_log_offset(last_index) - get_log_offset(first_index)
+             : 0;
+}
+
+}  // namespace arenafs::raft

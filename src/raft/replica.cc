@@ -1,0 +1,317 @@
+#include "raft/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "raft/applier.h"
+#include "raft/snapshot_manager.h"
+#include "raft/transport.h"
+
+namespace arenafs::raft {
+namespace {
+
+std::optional<size_t> find_member(const std::vector<std::string>& member_names,
+                                  const std::string& name) {
+  const auto iterator = std::ranges::find(member_names, name);
+  if (iterator == member_names.end()) return std::nullopt;
+  return iterator - member_names.begin();
+}
+
+Result<void> check_options(const ReplicaOptions& options) {
+  const std::vector<std::string> names = get_member_names(options);
+  if (!find_member(names, options.name) || names.size() > kMaxMemberCount ||
+      std::ranges::adjacent_find(names) != names.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "members={} must be at most {} distinct names that "
+                      "include name={}",
+                      fmt::join(names, ","), kMaxMemberCount, options.name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<void>> format_replica(Runtime& runtime, ReplicaOptions options,
+                                  bool force) {
+  CO_RETURN_IF_ERROR(check_options(options));
+  Directory directory(runtime.get_storage(), options);
+  CO_RETURN_IF_ERROR(co_await directory.lock_directory());
+  if (!force) CO_RETURN_IF_ERROR(co_await directory.check_empty());
+  CO_RETURN_IF_ERROR(co_await directory.remove_all_files());
+  CO_RETURN_IF_ERROR(co_await directory.verify_identity());
+  LogStore log_store(directory, options.segment_size);
+  const wire::LogRecord record;
+  CO_RETURN_IF_ERROR(co_await log_store.append_record(record));
+  co_return co_await directory.mark_complete();
+}
+
+Task<Result<void>> check_replica_formattable(Runtime& runtime,
+                                             ReplicaOptions options,
+                                             bool force) {
+  CO_RETURN_IF_ERROR(check_options(options));
+  Directory directory(runtime.get_storage(), options);
+  CO_RETURN_IF_ERROR(co_await directory.check_unlocked());
+  if (force) co_return {};
+  co_return co_await directory.check_empty();
+}
+
+class Replica::Implementation {
+ public:
+  Implementation(Runtime& runtime, ReplicaOptions options,
+                 const Key& cluster_key, Server& server,
+                 WatermarkStore& watermark_store, Application& application)
+      : context(runtime, std::move(options), application),
+        member_names(get_member_names(context.options)),
+        applier(context),
+        snapshot_manager(context, applier),
+        transport_(context, cluster_key, watermark_store),
+        write_needed_(runtime),
+        write_completed_(runtime) {
+    server.add_service<wire::Request, wire::Response>(
+        ServiceId::kRaft,
+        std::bind_front(&Implementation::handle_request, this));
+  }
+
+  Task<Result<void>> start() {
+    const ReplicaOptions& options = context.options;
+    CO_RETURN_IF_ERROR(check_options(options));
+    CO_ASSIGN_OR_RETURN(StoredState stored_state, co_await load_directory());
+    const CoreOptions core_options{
+        .timing = options.timing,
+        .member_count = member_names.size(),
+        .self_index = *find_member(member_names, options.name),
+        .incarnation = context.runtime.get_random() | 1,
+        .log_cache_size = options.log_cache_size,
+        .max_backlog_size = options.max_backlog_size};
+    context.core.emplace(core_options, std::move(stored_state),
+                         context.runtime.get_time());
+    context.runtime.spawn(run_core_loop());
+    context.runtime.spawn(run_write_loop());
+    context.runtime.spawn(applier.run_apply_loop());
+    context.runtime.spawn(snapshot_manager.run_snapshot_loop());
+    co_return {};
+  }
+
+  ReplicaContext context;
+  const std::vector<std::string> member_names;
+  Applier applier;
+  SnapshotManager snapshot_manager;
+
+ private:
+  Task<Result<StoredState>> load_directory() {
+    Directory& directory = context.directory;
+    CO_RETURN_IF_ERROR(co_await directory.lock_directory());
+    CO_RETURN_IF_ERROR(co_await directory.verify_identity());
+    CO_RETURN_IF_ERROR(co_await snapshot_manager.load_snapshot());
+    CO_ASSIGN_OR_RETURN(
+        StoredState state,
+        co_await context.log_store.open_log(snapshot_manager.get_position()));
+    if (state.is_incomplete) {
+      CO_RETURN_IF_ERROR(co_await directory.mark_incomplete());
+    }
+    CO_ASSIGN_OR_RETURN(is_marked_complete_,
+                        co_await directory.is_marked_complete());
+    state.is_incomplete = !is_marked_complete_;
+    if (state.is_incomplete) {
+      COUNT_EVENT("raft.started_incomplete");
+      spdlog::warn("directory {} is empty or damaged and will be refilled",
+                   context.options.directory);
+    }
+    co_return std::move(state);
+  }
+
+  // Inputs only notify this task, so those of one scheduler pass share a batch.
+  Task<void> run_core_loop() {
+    Core& core = *context.core;
+    while (true) {
+      core.set_time(context.runtime.get_time());
+      core.advance_state();
+      transport_.send_requests(core.take_outbox());
+      if (core.needs_write() || needs_marker()) write_needed_.notify_one();
+      applier.wake_waiters();
+      co_await context.core_updated.wait(context.runtime.get_time() +
+                                         core.get_next_timeout());
+    }
+  }
+
+  bool needs_marker() const {
+    return !is_marked_complete_ &&
+           !context.core->get_state().self.is_incomplete;
+  }
+
+  Task<void> run_write_loop() {
+    while (!context.storage_error) {
+      Result<void> result;
+      if (needs_marker()) {
+        is_marked_complete_ = true;
+        result = co_await context.directory.mark_complete();
+      } else if (context.core->needs_write()) {
+        result = co_await write_record();
+      } else {
+        co_await write_needed_.wait();
+      }
+      if (result.has_error()) context.fail_storage(result.get_error());
+    }
+  }
+
+  Task<Result<void>> write_record() {
+    const wire::LogRecord record = context.core->begin_write();
+    CO_RETURN_IF_ERROR(co_await context.log_store.append_record(record));
+    context.update_core().complete_write();
+    write_completed_.notify_all();
+    co_return {};
+  }
+
+  Result<size_t> authorize_request(const Principal& principal,
+                                   const wire::Request& request) const {
+    const std::optional<size_t> index =
+        find_member(member_names, principal.name);
+    if (principal.role != Role::kMetadataServer || !index ||
+        principal.name == context.options.name) {
+      return make_error(ErrorCode::kNotPermitted,
+                        "name={} is not another replica of this group",
+                        principal.name);
+    }
+    if (!is_well_formed(request)) {
+      return Error{ErrorCode::kInvalidArgument, "malformed Raft request"};
+    }
+    if (context.storage_error) return *context.storage_error;
+    if (!context.core) {
+      return Error{ErrorCode::kUnavailable, "the replica is starting"};
+    }
+    return *index;
+  }
+
+  Task<Result<Reply<wire::Response>>> handle_request(const Principal& principal,
+                                                     wire::Request request,
+                                                     Buffer /*payload*/) {
+    CO_ASSIGN_OR_RETURN(const size_t sender_index,
+                        authorize_request(principal, request));
+    Core& core = context.update_core();
+    Reply<wire::Response> reply;
+    wire::Response& response = reply.message;
+    response = core.handle_request(sender_index, request);
+    if (request.has_snapshot() &&
+        response.outcome() == wire::Response::ACCEPTED) {
+      CO_RETURN_IF_ERROR(
+          co_await snapshot_manager.receive_chunk(request.snapshot()));
+      response.set_accepted_index(request.snapshot().position().index());
+      core.refresh_response(request, response);
+    }
+    const Timing& timing = context.options.timing;
+    const TimePoint deadline =
+        context.runtime.get_time() +
+        (request.has_vote() ? timing.heartbeat_interval : timing.stall_timeout);
+    while (response.outcome() == wire::Response::PENDING &&
+           context.runtime.get_time() < deadline) {
+      co_await write_completed_.wait(deadline);
+      core.refresh_response(request, response);
+    }
+    co_return std::move(reply);
+  }
+
+  Transport transport_;
+  Condition write_needed_;
+  Condition write_completed_;
+  bool is_marked_complete_ = false;
+};
+
+Replica::Replica(Runtime& runtime, ReplicaOptions options,
+                 const Key& cluster_key, Server& server,
+                 WatermarkStore& watermark_store, Application& application)
+    : implementation_(std::make_unique<Implementation>(
+          runtime, std::move(options), cluster_key, server, watermark_store,
+          application)) {}
+
+Replica::~Replica() = default;
+
+Task<Result<void>> Replica::start() { return implementation_->start(); }
+
+bool Replica::is_leader() const { return implementation_->applier.is_leader(); }
+
+Result<LogPosition> Replica::propose(std::string command) {
+  ReplicaContext& context = implementation_->context;
+  if (!is_leader()) return implementation_->applier.make_not_leader_error();
+  if (command.empty() || command.size() > kMaxRecordSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "command size={} is not between 1 and {}", command.size(),
+                      kMaxRecordSize);
+  }
+  if (get_backlog_size() > context.options.max_backlog_size) {
+    COUNT_EVENT("raft.backlog_full");
+    return make_error(ErrorCode::kBusy, "the log backlog exceeds {} bytes",
+                      context.options.max_backlog_size);
+  }
+  context.core_updated.notify_one();
+  return context.core->get_leadership()->append_command(std::move(command));
+}
+
+Task<Result<void>> Replica::confirm_leadership() {
+  return implementation_->applier.confirm_leadership(/*waits_for_apply=*/false);
+}
+
+Task<Result<void>> Replica::wait_for_read_index() {
+  return implementation_->applier.confirm_leadership(/*waits_for_apply=*/true);
+}
+
+bool Replica::is_leader_healthy() const {
+  if (!is_leader()) return false;
+  ReplicaContext& context = implementation_->context;
+  context.core->set_time(context.runtime.get_time());
+  return context.core->get_leadership()->is_healthy();
+}
+
+uint64_t Replica::get_backlog_size() const {
+  const std::optional<Core>& core = implementation_->context.core;
+  return core ? core->get_backlog_size() : 0;
+}
+
+uint64_t Replica::get_applied_index() const {
+  const std::optional<Core>& core = implementation_->context.core;
+  return core ? core->get_applied_index() : 0;
+}
+
+Result<void> Replica::transfer_leadership(const std::string& target_name) {
+  if (!is_leader()) return implementation_->applier.make_not_leader_error();
+  const std::optional<size_t> target_index =
+      find_member(implementation_->member_names, target_name);
+  if (!target_name.empty() && !target_index) {
+    return make_error(ErrorCode::kUnavailable, "name={} is not a replica",
+                      target_name);
+  }
+  Core& core = implementation_->context.update_core();
+  return core.get_leadership()->begin_transfer(target_index);
+}
+
+ReplicaStatus Replica::get_status() const {
+  const ReplicaContext& context = implementation_->context;
+  if (!context.core) return {.recovery_reason = "reading the directory"};
+  const Core& core = *context.core;
+  const CoreState& state = core.get_state();
+  ReplicaStatus status{
+      .term = state.term,
+      .last_index = state.log.get_last().index,
+      .commit_index = state.commit_index,
+      .applied_index = core.get_applied_index(),
+      .snapshot_index = implementation_->snapshot_manager.get_position().index,
+      .recovery_reason = context.storage_error ? context.storage_error->message
+                                               : core.get_recovery_reason()};
+  if (core.get_leader_index()) {
+    status.leader_name =
+        implementation_->member_names[*core.get_leader_index()];
+  }
+  if (is_leader()) {
+    status.role = ReplicaRole::kLeader;
+    status.recovery_reason.clear();
+  } else if (status.recovery_reason.empty()) {
+    const bool is_candidate =
+        core.is_candidate() || core.get_leader_index() == state.self_index;
+    status.role =
+        is_candidate ? ReplicaRole::kCandidate : ReplicaRole::kFollower;
+  }
+  return status;
+}
+
+}  // namespace arenafs::raft

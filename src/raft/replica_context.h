@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+
+#include "raft/application.h"
+#include "raft/core.h"
+#include "raft/log_store.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs::raft {
+
+// What the parts of a Replica share.
+struct ReplicaContext {
+  ReplicaContext(Runtime& runtime, ReplicaOptions options,
+                 Application& application);
+
+  // Returns the core with its time updated, and schedules advance_state().
+  Core& update_core();
+  // Takes the replica out of the group until its process restarts.
+  void fail_storage(const Error& error);
+
+  Runtime& runtime;
+  const ReplicaOptions options;
+  Application& application;
+  Directory directory;
+  LogStore log_store;
+  // Empty until the replica has started.
+  std::optional<Core> core;
+  std::optional<Error> storage_error;
+  Condition core_updated;
+};
+
+}  // namespace arenafs::raft

@@ -1,0 +1,156 @@
+#include "raft/snapshot_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace arenafs::raft {
+namespace {
+
+constexpr const char* kTakenName = "snapshot.taking";
+constexpr const char* kReceivedName = "snapshot.receiving";
+
+}  // namespace
+
+SnapshotManager::SnapshotManager(ReplicaContext& context, Applier& applier)
+    : context_(context),
+      applier_(applier),
+      publish_mutex_(context.runtime, 1) {}
+
+Task<Result<void>> SnapshotManager::load_snapshot() {
+  CO_RETURN_IF_ERROR(co_await context_.directory.remove_file(kTakenName));
+  CO_RETURN_IF_ERROR(co_await context_.directory.remove_file(kReceivedName));
+  const Result<void> result = co_await restore_from_file();
+  if (result.has_error(ErrorCode::kChecksumMismatch)) {
+    COUNT_EVENT("raft.snapshot_corruption_found");
+    spdlog::warn("ignoring a damaged snapshot: {}", result.get_error().message);
+    co_return {};
+  }
+  if (result.has_error(ErrorCode::kNotFound)) co_return {};
+  co_return result;
+}
+
+Task<Result<void>> SnapshotManager::restore_from_file() {
+  SnapshotFileReader reader(context_.directory);
+  wire::SnapshotChunk chunk;
+  CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
+  const std::unique_ptr<SnapshotSink> sink =
+      context_.application.begin_restore(chunk.position().index());
+  while (chunk.has_data()) {
+    CO_RETURN_IF_ERROR(sink->add_chunk(chunk.data()));
+    CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
+  }
+  CO_RETURN_IF_ERROR(sink->install_state());
+  position_ = decode_position(chunk.position());
+  size_ = reader.get_offset();
+  co_return {};
+}
+
+bool SnapshotManager::is_snapshot_due() const {
+  return context_.log_store.get_size_between(
+             position_.index, context_.core->get_applied_index()) >
+         std::max(context_.options.min_snapshot_log_size, size_);
+}
+
+Task<void> SnapshotManager::run_snapshot_loop() {
+  while (!context_.storage_error) {
+    co_await context_.runtime.sleep_for(
+        context_.options.timing.heartbeat_interval);
+    // A transfer that its leader has abandoned holds a partial state.
+    if (transfer_ && !is_receiving_ &&
+        transfer_->term != context_.core->get_state().term) {
+      transfer_.reset();
+    }
+    if (!is_snapshot_due()) continue;
+    const Result<void> result = co_await take_snapshot();
+    if (result.has_error()) context_.fail_storage(result.get_error());
+  }
+}
+
+Task<Result<void>> SnapshotManager::take_snapshot() {
+  const Core& core = *context_.core;
+  const LogPosition position =
+      core.get_state().log.get_terms().get_position(core.get_applied_index());
+  std::unique_ptr<SnapshotSource> source =
+      context_.application.begin_snapshot();
+  SnapshotFileWriter writer(context_.directory, kTakenName);
+  wire::SnapshotChunk chunk;
+  encode_position(position, *chunk.mutable_position());
+  // A snapshot from a leader can overtake this one.
+  while (source != nullptr && position.index > position_.index) {
+    if (std::optional<std::string> data = source->read_chunk()) {
+      CHECK(data->size() <= kMaxRecordSize, "chunk size={}", data->size());
+      chunk.set_data(std::move(*data));
+    } else {
+      chunk.clear_data();
+      source.reset();
+    }
+    CO_RETURN_IF_ERROR(co_await writer.write_chunk(chunk));
+    chunk.set_chunk_index(chunk.chunk_index() + 1);
+  }
+  COUNT_EVENT("raft.snapshot_taken");
+  co_return co_await publish_snapshot(writer, position, nullptr);
+}
+
+Task<Result<void>> SnapshotManager::receive_chunk(
+    const wire::SnapshotChunk& chunk) {
+  const uint64_t term = context_.core->get_state().term;
+  const LogPosition position = decode_position(chunk.position());
+  if (chunk.chunk_index() == 0 && !is_receiving_) {
+    transfer_.reset();
+    transfer_ = std::make_unique<Transfer>(Transfer{
+        term, position, context_.application.begin_restore(position.index),
+        SnapshotFileWriter(context_.directory, kReceivedName)});
+  }
+  if (is_receiving_ || transfer_ == nullptr || transfer_->term != term ||
+      transfer_->position != position ||
+      transfer_->chunk_count != chunk.chunk_index() ||
+      chunk.data().size() > kMaxRecordSize) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "unexpected chunk_index={} of the snapshot at index={}",
+        chunk.chunk_index(), position.index);
+  }
+  if (chunk.has_data()) {
+    CO_RETURN_IF_ERROR(transfer_->sink->add_chunk(chunk.data()));
+  }
+  is_receiving_ = true;
+  const Result<void> result = co_await store_chunk(chunk);
+  is_receiving_ = false;
+  if (result.has_error()) context_.fail_storage(result.get_error());
+  if (!chunk.has_data()) transfer_.reset();
+  co_return result;
+}
+
+Task<Result<void>> SnapshotManager::store_chunk(
+    const wire::SnapshotChunk& chunk) {
+  ++transfer_->chunk_count;
+  CO_RETURN_IF_ERROR(co_await transfer_->writer.write_chunk(chunk));
+  if (chunk.has_data()) co_return {};
+  co_return co_await publish_snapshot(transfer_->writer, transfer_->position,
+                                      transfer_->sink.get());
+}
+
+Task<Result<void>> SnapshotManager::publish_snapshot(SnapshotFileWriter& writer,
+                                                     LogPosition position,
+                                                     SnapshotSink* sink) {
+  const Semaphore::Permit permit = co_await publish_mutex_.acquire();
+  if (position.index <= position_.index) {
+    co_return co_await writer.remove_file();
+  }
+  CO_RETURN_IF_ERROR(co_await writer.publish_file());
+  const uint64_t older_index = std::exchange(position_, position).index;
+  size_ = writer.get_size();
+  Core& core = context_.update_core();
+  if (sink != nullptr && core.restore_snapshot(position)) {
+    COUNT_EVENT("raft.snapshot_installed");
+    spdlog::info("installing the leader's snapshot at index={}",
+                 position.index);
+    applier_.report_lost_leadership();
+    CO_RETURN_IF_ERROR(sink->install_state());
+  }
+  co_return co_await context_.log_store.compact_through(
+      core.compact_log(older_index));
+}
+
+}  // namespace arenafs::raft

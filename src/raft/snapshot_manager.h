@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include "raft/applier.h"
+#include "raft/snapshot_file.h"
+
+namespace arenafs::raft {
+
+// Takes, loads and receives snapshots, and compacts the log. The log is kept
+// back to the snapshot before the newest, for the followers that lag.
+class SnapshotManager {
+ public:
+  SnapshotManager(ReplicaContext& context, Applier& applier);
+
+  // Restores the directory's snapshot into the application. A damaged snapshot
+  // is treated as a missing one.
+  Task<Result<void>> load_snapshot();
+  LogPosition get_position() const { return position_; }
+
+  // Never completes.
+  Task<void> run_snapshot_loop();
+
+  // Stores one chunk from a leader, and installs the snapshot after the last.
+  // kFailedPrecondition if the chunk does not continue the current transfer.
+  Task<Result<void>> receive_chunk(const wire::SnapshotChunk& chunk);
+
+ private:
+  struct Transfer {
+    // Snapshots at one position can differ in their chunks between replicas.
+    uint64_t term;
+    LogPosition position;
+    std::unique_ptr<SnapshotSink> sink;
+    SnapshotFileWriter writer;
+    uint64_t chunk_count = 0;
+  };
+
+  Task<Result<void>> restore_from_file();
+  bool is_snapshot_due() const;
+  Task<Result<void>> take_snapshot();
+  Task<Result<void>> store_chunk(const wire::SnapshotChunk& chunk);
+  // `sink` is null for a snapshot of this replica's own state.
+  Task<Result<void>> publish_snapshot(SnapshotFileWriter& writer,
+                                      LogPosition position, SnapshotSink* sink);
+
+  ReplicaContext& context_;
+  Applier& applier_;
+  LogPosition position_;
+  uint64_t size_ = 0;
+  Semaphore publish_mutex_;
+  std::unique_ptr<Transfer> transfer_;
+  bool is_receiving_ = false;
+};
+
+}  // namespace arenafs::raft

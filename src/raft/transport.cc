@@ -1,0 +1,138 @@
+#include "raft/transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "raft/snapshot_file.h"
+
+namespace arenafs::raft {
+namespace {
+
+// In stall timeouts. The last chunk includes the installation of the state.
+constexpr int kAppendTimeoutFactor = 2;
+constexpr int kChunkTimeoutFactor = 5;
+constexpr int kLastChunkTimeoutFactor = 30;
+
+Duration get_call_timeout(const wire::Request& request, const Timing& timing) {
+  if (request.has_append()) return timing.stall_timeout * kAppendTimeoutFactor;
+  if (!request.has_snapshot()) return timing.election_timeout;
+  return timing.stall_timeout * (request.snapshot().has_data()
+                                     ? kChunkTimeoutFactor
+                                     : kLastChunkTimeoutFactor);
+}
+
+}  // namespace
+
+Transport::Transport(ReplicaContext& context, const Key& cluster_key,
+                     WatermarkStore& watermark_store)
+    : context_(context), watermark_store_(watermark_store) {
+  const ReplicaOptions& options = context.options;
+  const Credentials credentials = derive_credentials(
+      cluster_key, options.volume_id, {Role::kMetadataServer, options.name});
+  for (const std::string& name : get_member_names(options)) {
+    const std::string& address =
+        std::ranges::find(options.members, name, &GroupMember::name)->address;
+    peers_.push_back(
+        {std::make_unique<Channel>(context.runtime, credentials, address),
+         std::make_unique<Channel>(context.runtime, credentials, address)});
+  }
+}
+
+void Transport::send_requests(Outbox outbox) {
+  for (PeerRequest& request : outbox.peer_requests) {
+    context_.runtime.spawn(run_peer_request(std::move(request)));
+  }
+  for (const WatermarkRequest& request : outbox.watermark_requests) {
+    context_.runtime.spawn(run_watermark_request(request));
+  }
+}
+
+Task<void> Transport::run_peer_request(PeerRequest request) {
+  Task<Result<wire::Response>> task =
+      request.message.has_snapshot() ? send_snapshot(request)
+      : request.load_limit != 0      ? send_stored_entries(request)
+                                     : call_peer(request);
+  const Result<wire::Response> response = co_await task;
+  // The other calls would wait for their own, longer timeouts.
+  if (request.message.has_heartbeat() &&
+      response.has_error(ErrorCode::kUnavailable)) {
+    peers_[request.member_index].data_channel->disconnect();
+  }
+  context_.update_core().handle_response(
+      request, response.has_error() ? nullptr : &response.get_value());
+}
+
+Task<Result<wire::Response>> Transport::call_peer(const PeerRequest& request) {
+  const wire::Request& message = request.message;
+  Peer& peer = peers_[request.member_index];
+  Channel& channel = message.has_append() || message.has_snapshot()
+                         ? *peer.data_channel
+                         : *peer.control_channel;
+  const TimePoint deadline = context_.runtime.get_time() +
+                             get_call_timeout(message, context_.options.timing);
+  CO_ASSIGN_OR_RETURN(Reply<wire::Response> reply,
+                      co_await channel.call<wire::Response>(ServiceId::kRaft,
+                                                            message, deadline));
+  co_return std::move(reply.message);
+}
+
+Result<void> Transport::check_leadership(const PeerRequest& request) const {
+  if (context_.core->get_leadership() != nullptr &&
+      context_.core->get_state().activity_id == request.activity_id) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotLeader, "term={} has ended",
+                    request.message.term());
+}
+
+Task<Result<wire::Response>> Transport::send_stored_entries(
+    PeerRequest& request) {
+  COUNT_EVENT("raft.stored_entries_sent");
+  CO_RETURN_IF_ERROR(check_leadership(request));
+  wire::EntryBatch& batch = *request.message.mutable_append();
+  const Result<void> result =
+      co_await context_.log_store.read_entries(request.load_limit, batch);
+  // Another leader can have replaced the entries meanwhile.
+  CO_RETURN_IF_ERROR(check_leadership(request));
+  const TermMap& terms = context_.core->get_state().log.get_terms();
+  if (result.has_error() &&
+      batch.previous().index() >= terms.get_base().index) {
+    context_.fail_storage(result.get_error());
+  }
+  CO_RETURN_IF_ERROR(result);
+  co_return co_await call_peer(request);
+}
+
+Task<Result<wire::Response>> Transport::send_snapshot(PeerRequest& request) {
+  COUNT_EVENT("raft.snapshot_transfer_started");
+  SnapshotFileReader reader(context_.directory);
+  wire::SnapshotChunk& chunk = *request.message.mutable_snapshot();
+  while (true) {
+    const Result<void> result = co_await reader.read_chunk(chunk);
+    if (result.has_error()) context_.fail_storage(result.get_error());
+    CO_RETURN_IF_ERROR(check_leadership(request));
+    CO_ASSIGN_OR_RETURN(wire::Response response, co_await call_peer(request));
+    if (!chunk.has_data() || response.outcome() != wire::Response::ACCEPTED) {
+      co_return std::move(response);
+    }
+  }
+}
+
+Task<void> Transport::run_watermark_request(WatermarkRequest request) {
+  const TimePoint deadline =
+      context_.runtime.get_time() + context_.options.timing.stall_timeout;
+  std::optional<Watermark> stored_value;
+  if (request.raised_value) {
+    const Result<void> result = co_await watermark_store_.raise_watermark(
+        *request.raised_value, deadline);
+    if (!result.has_error()) stored_value = request.raised_value;
+  } else {
+    const Result<Watermark> result =
+        co_await watermark_store_.read_watermark(deadline);
+    if (!result.has_error()) stored_value = result.get_value();
+  }
+  if (!stored_value) COUNT_EVENT("raft.watermark_unavailable");
+  context_.update_core().complete_watermark_request(request, stored_value);
+}
+
+}  // namespace arenafs::raft
