@@ -1,2 +1,3 @@
 arenafs_add_library(net arenafs_protocol arenafs_runtime PkgConfig::sodium)
 arenafs_add_protobuf(arenafs_net handshake.proto)
+target_link_libraries(net_test PRIVATE arenafs_simulation)

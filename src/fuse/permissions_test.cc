@@ -1,0 +1,54 @@
+#include "fuse/permissions.h"
+
+#include <gtest/gtest.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
+#include <unistd.h>
+
+#include "base/buffer.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr uint32_t kOwnerUid = 10;
+constexpr uint32_t kOwnerGid = 20;
+
+bool may_write(const Caller& caller, uint32_t mode,
+               const std::vector<posix_acl_xattr_entry>& entries = {}) {
+  proto::Attributes attributes;
+  attributes.set_uid(kOwnerUid);
+  attributes.set_gid(kOwnerGid);
+  attributes.set_mode(mode);
+  std::string acl;
+  if (!entries.empty()) {
+    acl.resize(sizeof(posix_acl_xattr_header));
+    acl += to_string_view(std::as_bytes(std::span(entries)));
+  }
+  return has_access(caller, attributes, acl, W_OK);
+}
+
+TEST(PermissionsTest, OnlyTheFirstMatchingClassCounts) {
+  EXPECT_TRUE(may_write({0, {}}, 0));
+  EXPECT_TRUE(may_write({kOwnerUid, {}}, 0200));
+  EXPECT_FALSE(may_write({kOwnerUid, {kOwnerGid}}, 0466));
+  EXPECT_TRUE(may_write({11, {5, kOwnerGid}}, 0020));
+  EXPECT_FALSE(may_write({11, {kOwnerGid}}, 0646));
+  EXPECT_TRUE(may_write({11, {5}}, 0002));
+  EXPECT_FALSE(may_write({11, {5}}, 0664));
+}
+
+TEST(PermissionsTest, AclEntriesApplyUnderTheMask) {
+  const std::vector<posix_acl_xattr_entry> entries{
+      {ACL_USER_OBJ, 6, 0},  {ACL_USER, 6, 11},  {ACL_USER, 4, 12},
+      {ACL_GROUP_OBJ, 4, 0}, {ACL_GROUP, 6, 21}, {ACL_MASK, 6, 0},
+      {ACL_OTHER, 6, 0}};
+  EXPECT_TRUE(may_write({11, {}}, 0666, entries));
+  EXPECT_FALSE(may_write({11, {}}, 0646, entries));
+  EXPECT_FALSE(may_write({12, {21}}, 0666, entries));
+  EXPECT_FALSE(may_write({13, {kOwnerGid}}, 0666, entries));
+  EXPECT_TRUE(may_write({13, {kOwnerGid, 21}}, 0666, entries));
+  EXPECT_TRUE(may_write({13, {}}, 0666, entries));
+}
+
+}  // namespace
+}  // namespace arenafs::fuse
