@@ -1,21 +1,46 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "base/result.h"
 #include "config/config.h"
+#include "metadata/state_machine.h"
 #include "net/credentials.h"
+#include "raft/replica.h"
 #include "runtime/runtime.h"
 
 namespace arenafs {
 
+// Returns the error for which format_metadata_server() would refuse, and
+// changes nothing.
+Task<Result<void>> check_metadata_server_formattable(Runtime& runtime,
+                                                     const Config& config,
+                                                     std::string name,
+                                                     bool force);
+
 // Creates the log of the replica `name` of `config` in its directory, as a
-// founding member of a new store. Fails if the directory already holds a
-// replica. `runtime` and `config` must outlive the task.
+// founding member of a new store. kAlreadyExists if the directory holds a
+// replica, unless `force` is set, which erases it. kBusy if a running replica
+// has locked it. `runtime` and `config` must outlive the task.
 Task<Result<void>> format_metadata_server(Runtime& runtime,
                                           const Config& config,
-                                          std::string name);
+                                          std::string name, bool force = false);
+
+// The defaults suit production. A simulation lowers the sizes, so that short
+// runs reach snapshots and compaction, and checks every applied command.
+struct MetadataServerOptions {
+  // See raft::ReplicaOptions.
+  uint64_t min_snapshot_log_size = raft::ReplicaOptions().min_snapshot_log_size;
+  uint64_t segment_size = raft::ReplicaOptions().segment_size;
+  uint64_t log_cache_size = raft::ReplicaOptions().log_cache_size;
+  // If set, every replica calls it after it applies a command.
+  std::function<void(uint64_t log_index, const proto::Command&,
+                     const metadata::CommandOutcome&,
+                     const metadata::StateMachine&)>
+      on_command_applied;
+};
 
 // One replica of the metadata store. It serves ServiceId::kRaft and
 // ServiceId::kMetadata (protocol/metadata.proto) on its configured address.
@@ -27,12 +52,15 @@ class MetadataServer {
  public:
   // `name` selects an element of `config.metadata_servers`. `config` is copied.
   MetadataServer(Runtime& runtime, const Config& config, std::string name,
-                 const Key& cluster_key);
+                 const Key& cluster_key, MetadataServerOptions options = {});
   ~MetadataServer();
 
   // Opens the replica's directory, listens and spawns the server's tasks. Does
   // not wait for a leader. kInvalidArgument if `name` is not configured.
   Task<Result<void>> start();
+
+  // Requires that start() has been called with a configured name.
+  raft::ReplicaStatus get_replica_status() const;
 
  private:
   class Implementation;

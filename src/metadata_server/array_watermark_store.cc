@@ -1,0 +1,108 @@
+#include "metadata_server/array_watermark_store.h"
+
+#include "base/counter.h"
+#include "protocol/block.pb.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+// Bounds the calls that accumulate on a block server that does not answer.
+constexpr size_t kMaxPendingRaiseCount = 16;
+
+Error add_server_name(const std::string& name, const Error& error) {
+  return make_error(error.code, "block server {}: {}", name, error.message);
+}
+
+}  // namespace
+
+struct ArrayWatermarkStore::Raise {
+  explicit Raise(Scheduler& scheduler) : finished(scheduler) {}
+
+  proto::BlockRequest request;
+  TimePoint deadline;
+  size_t pending_count = 0;
+  // Success once any server has succeeded.
+  Result<void> result =
+      make_error(ErrorCode::kUnavailable, "no block server is answering");
+  Condition finished;
+};
+
+ArrayWatermarkStore::ArrayWatermarkStore(
+    Runtime& runtime, const Credentials& credentials,
+    const std::vector<BlockServerConfig>& servers)
+    : runtime_(runtime) {
+  for (const BlockServerConfig& server : servers) {
+    servers_.push_back(
+        {server.name,
+         std::make_unique<Channel>(runtime, credentials, server.address)});
+  }
+}
+
+Task<Result<void>> ArrayWatermarkStore::raise_watermark(
+    raft::Watermark watermark, TimePoint deadline) {
+  const auto raise = std::make_shared<Raise>(runtime_);
+  proto::Watermark& message = *raise->request.mutable_raise_watermark();
+  message.set_term(watermark.position.term);
+  message.set_index(watermark.position.index);
+  message.set_claimed_term(watermark.claimed_term);
+  raise->deadline = deadline;
+  for (BlockServer& server : servers_) {
+    if (server.pending_raise_count == kMaxPendingRaiseCount) continue;
+    ++server.pending_raise_count;
+    ++raise->pending_count;
+    runtime_.spawn(raise_on_server(server, raise));
+  }
+  if (raise->pending_count > 0) co_await raise->finished.wait();
+  co_return raise->result;
+}
+
+Task<Result<raft::Watermark>> ArrayWatermarkStore::read_watermark(
+    TimePoint deadline) {
+  std::vector<Task<Result<raft::Watermark>>> reads;
+  reads.reserve(servers_.size());
+  for (BlockServer& server : servers_) {
+    reads.push_back(read_from_server(server, deadline));
+  }
+  const std::vector<Result<raft::Watermark>> answers =
+      co_await collect_all(runtime_, std::move(reads));
+  raft::Watermark watermark;
+  for (const Result<raft::Watermark>& answer : answers) {
+    if (answer.has_error()) co_return answer;
+    watermark = raft::merge_watermarks(watermark, answer.get_value());
+  }
+  co_return watermark;
+}
+
+Task<void> ArrayWatermarkStore::raise_on_server(BlockServer& server,
+                                                std::shared_ptr<Raise> raise) {
+  const auto reply = co_await server.channel->call<proto::BlockResponse>(
+      ServiceId::kBlock, raise->request, raise->deadline);
+  --server.pending_raise_count;
+  --raise->pending_count;
+  if (!reply.has_error()) {
+    raise->result = {};
+  } else if (raise->result.has_error()) {
+    COUNT_EVENT("metadata_server.watermark_raise_failed");
+    raise->result = add_server_name(server.name, reply.get_error());
+  }
+  if (!raise->result.has_error() || raise->pending_count == 0) {
+    raise->finished.notify_all();
+  }
+}
+
+Task<Result<raft::Watermark>> ArrayWatermarkStore::read_from_server(
+    BlockServer& server, TimePoint deadline) {
+  proto::BlockRequest request;
+  request.mutable_get_watermark();
+  const auto reply = co_await server.channel->call<proto::BlockResponse>(
+      ServiceId::kBlock, request, deadline);
+  if (reply.has_error()) {
+    co_return add_server_name(server.name, reply.get_error());
+  }
+  const proto::Watermark& watermark = reply.get_value().message.watermark();
+  co_return raft::Watermark{watermark.claimed_term(),
+                            {watermark.term(), watermark.index()}};
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "config/config.h"
+#include "net/channel.h"
+#include "raft/watermark_store.h"
+
+namespace arenafs::metadata_server {
+
+// Keeps the Raft watermark on the block servers. Must outlive the tasks of
+// `runtime`, because a raise continues on the slower servers after it returns.
+class ArrayWatermarkStore final : public raft::WatermarkStore {
+ public:
+  ArrayWatermarkStore(Runtime& runtime, const Credentials& credentials,
+                      const std::vector<BlockServerConfig>& servers);
+
+  Task<Result<void>> raise_watermark(raft::Watermark watermark,
+                                     TimePoint deadline) override;
+  Task<Result<raft::Watermark>> read_watermark(TimePoint deadline) override;
+
+ private:
+  struct BlockServer {
+    std::string name;
+    std::unique_ptr<Channel> channel;
+    size_t pending_raise_count = 0;
+  };
+  struct Raise;
+
+  static Task<void> raise_on_server(BlockServer& server,
+                                    std::shared_ptr<Raise> raise);
+  static Task<Result<raft::Watermark>> read_from_server(BlockServer& server,
+                                                        TimePoint deadline);
+
+  Runtime& runtime_;
+  std::vector<BlockServer> servers_;
+};
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,59 @@
+#include "metadata_server/array_watermark_store.h"
+
+#include <gtest/gtest.h>
+
+#include "metadata_server/testing/watermark_server.h"
+#include "simulation/simulation.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+class ArrayWatermarkStoreTest : public testing::Test {
+ protected:
+  ArrayWatermarkStoreTest() {
+    std::vector<BlockServerConfig> servers;
+    for (const std::string name : {"first", "second"}) {
+      servers.push_back({.name = name, .address = name + ":1"});
+      SimulatedProcess& block = simulation_.start_process(name);
+      block.create_object<WatermarkServer>(block, Key{}, "volume", name + ":1");
+    }
+    store_ = &process_.create_object<ArrayWatermarkStore>(
+        process_,
+        derive_credentials(Key{}, "volume", {Role::kMetadataServer, "meta"}),
+        servers);
+  }
+
+  Result<void> raise_watermark(raft::Watermark watermark) {
+    return simulation_.run_task(
+        process_, store_->raise_watermark(watermark, process_.get_time() + 1s));
+  }
+  Result<raft::Watermark> read_watermark() {
+    return simulation_.run_task(
+        process_, store_->read_watermark(process_.get_time() + 1s));
+  }
+
+  Simulation simulation_;
+  SimulatedProcess& process_ = simulation_.start_process("meta");
+  ArrayWatermarkStore* store_ = nullptr;
+};
+
+TEST_F(ArrayWatermarkStoreTest, RaiseNeedsOneServerAndReadMergesAll) {
+  SimulatedNetwork& network = simulation_.get_network();
+  network.isolate_machine("first");
+  ASSERT_FALSE(raise_watermark({5, {2, 10}}).has_error());
+  EXPECT_LT(simulation_.get_time(), 100ms);
+  EXPECT_TRUE(read_watermark().has_error());
+
+  network.isolate_machine("second");
+  EXPECT_TRUE(raise_watermark({1, {1, 1}}).has_error());
+  simulation_.advance_clock(10s);
+
+  network.reconnect_machine("first");
+  ASSERT_FALSE(raise_watermark({3, {3, 20}}).has_error());
+  simulation_.advance_clock(10s);
+  network.heal();
+  EXPECT_EQ(read_watermark().get_value(), (raft::Watermark{5, {3, 20}}));
+}
+
+}  // namespace
+}  // namespace arenafs::metadata_server

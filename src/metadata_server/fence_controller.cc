@@ -1,0 +1,127 @@
+#include "metadata_server/fence_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "metadata_server/clock_drift.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+constexpr size_t kMinBrakeMemberCount = 3;
+constexpr size_t kBrakeMemberPercent = 10;
+
+}  // namespace
+
+void FenceController::add_member(Generation generation, TimePoint now) {
+  members_.try_emplace(generation, Member{.renewal_time = now});
+}
+
+bool FenceController::renew_lease(Generation generation, TimePoint now) {
+  Member& member = members_.at(generation);
+  if (member.state != State::kLive) return false;
+  member.renewal_time = now;
+  member.brake_expiry.reset();
+  return true;
+}
+
+bool FenceController::is_expired(Generation generation, TimePoint now) const {
+  const Member& member = members_.at(generation);
+  return member.state != State::kLive ||
+         now - member.renewal_time >=
+             add_drift_margin(timers_.membership_lease);
+}
+
+void FenceController::record_lock_waiter(Generation holder, TimePoint now) {
+  // A waiter repeats its request after kMaxServerWait.
+  members_.at(holder).lock_waiter_expiry = now + 2 * kMaxServerWait;
+}
+
+void FenceController::record_fence_proposal(Generation generation) {
+  members_.at(generation).state = State::kFenceProposed;
+}
+
+void FenceController::record_committed_fence(Generation generation) {
+  members_.at(generation).state = State::kFenced;
+}
+
+std::vector<FenceDecision> FenceController::collect_fences(TimePoint now) {
+  engage_brake(now);
+  std::vector<FenceDecision> decisions;
+  for (auto& [generation, member] : members_) {
+    if (member.state != State::kLive ||
+        health_.get_healthy_duration(member.renewal_time, now) <
+            add_drift_margin(timers_.membership_lease)) {
+      continue;
+    }
+    if (std::optional<std::string> cause = admit_fence(member, now)) {
+      member.state = State::kFenceProposed;
+      decisions.push_back({generation, std::move(*cause)});
+    }
+  }
+  return decisions;
+}
+
+std::vector<Generation> FenceController::collect_releases(TimePoint now) {
+  const Duration longest_lease =
+      add_drift_margin(std::max(timers_.membership_lease, timers_.cache_lease));
+  std::vector<Generation> generations;
+  for (auto& [generation, member] : members_) {
+    if (member.state == State::kFenced &&
+        now - member.renewal_time >= longest_lease) {
+      member.state = State::kReleaseProposed;
+      generations.push_back(generation);
+    }
+  }
+  return generations;
+}
+
+// Members that stop together expire up to one renewal interval apart. Half a
+// lease is longer than that interval and shorter than the rest of the lease, so
+// it includes all of them when the first expires, and no member that renews.
+bool FenceController::is_silent(const Member& member, TimePoint now) const {
+  return member.state == State::kLive &&
+         health_.get_healthy_duration(member.renewal_time, now) >=
+             timers_.membership_lease / 2;
+}
+
+void FenceController::engage_brake(TimePoint now) {
+  size_t live_count = 0;
+  size_t silent_count = 0;
+  for (const auto& [generation, member] : members_) {
+    if (member.state == State::kLive) ++live_count;
+    if (is_silent(member, now)) ++silent_count;
+  }
+  const bool was_mass_silence =
+      std::exchange(is_mass_silence_,
+                    silent_count >= kMinBrakeMemberCount &&
+                        silent_count * 100 >= live_count * kBrakeMemberPercent);
+  if (!is_mass_silence_) return;
+  if (!was_mass_silence) {
+    spdlog::warn("holding back fences: {} of {} members are silent",
+                 silent_count, live_count);
+  }
+  for (auto& [generation, member] : members_) {
+    if (!is_silent(member, now) || member.brake_expiry.has_value()) continue;
+    COUNT_EVENT("metadata_server.fence_braked");
+    member.brake_expiry = now + timers_.brake_hold;
+  }
+}
+
+std::optional<std::string> FenceController::admit_fence(const Member& member,
+                                                        TimePoint now) {
+  if (!member.brake_expiry.has_value()) return "lease expired";
+  if (now < member.lock_waiter_expiry) {
+    COUNT_EVENT("metadata_server.brake_overridden_by_lock");
+    return "lease expired while another member waited for its file lock";
+  }
+  if (now < *member.brake_expiry || now < next_braked_fence_time_) {
+    return std::nullopt;
+  }
+  COUNT_EVENT("metadata_server.brake_expired");
+  next_braked_fence_time_ = now + kBrakedFenceInterval;
+  return "lease expired in a mass expiry that outlasted the brake";
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "config/config.h"
+#include "metadata_server/leader_health.h"
+
+namespace arenafs::metadata_server {
+
+struct FenceDecision {
+  Generation generation{};
+  std::string cause;
+};
+
+// Tracks the membership leases of one term, and decides when to fence a member
+// and when to release a fenced member's write leases and locks.
+class FenceController {
+ public:
+  // The period between two fences of members that the brake held.
+  static constexpr Duration kBrakedFenceInterval = 100ms;
+
+  // `health` must outlive the controller.
+  FenceController(const TimerConfig& timers, const LeaderHealth& health)
+      : timers_(timers), health_(health) {}
+
+  // Assumes a renewal at `now`, which covers those of earlier leaders.
+  void add_member(Generation generation, TimePoint now);
+  void remove_member(Generation generation) { members_.erase(generation); }
+
+  // The following methods require a member that was added and not removed.
+
+  // Returns false, and renews nothing, once a fence is proposed.
+  bool renew_lease(Generation generation, TimePoint now);
+  // Whether the lease has ended on the real clock, or a fence is proposed.
+  bool is_expired(Generation generation, TimePoint now) const;
+  // Exempts `holder` from the brake for a short time.
+  void record_lock_waiter(Generation holder, TimePoint now);
+  void record_fence_proposal(Generation generation);
+  void record_committed_fence(Generation generation);
+
+  // Each returns a generation once. The caller must propose the command.
+  std::vector<FenceDecision> collect_fences(TimePoint now);
+  std::vector<Generation> collect_releases(TimePoint now);
+
+ private:
+  enum class State { kLive, kFenceProposed, kFenced, kReleaseProposed };
+
+  struct Member {
+    State state = State::kLive;
+    TimePoint renewal_time;
+    // Set from a mass silence until the member's next renewal.
+    std::optional<TimePoint> brake_expiry;
+    TimePoint lock_waiter_expiry = TimePoint::min();
+  };
+
+  bool is_silent(const Member& member, TimePoint now) const;
+  void engage_brake(TimePoint now);
+  // Returns the cause if an expired member may be fenced now.
+  std::optional<std::string> admit_fence(const Member& member, TimePoint now);
+
+  TimerConfig timers_;
+  const LeaderHealth& health_;
+  absl::btree_map<Generation, Member> members_;
+  bool is_mass_silence_ = false;
+  TimePoint next_braked_fence_time_ = TimePoint::min();
+};
+
+}  // namespace arenafs::metadata_server

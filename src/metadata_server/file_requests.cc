@@ -1,0 +1,194 @@
+#include "base/counter.h"
+#include "metadata_server/requests.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+Task<Result<void>> wait_for_lock(LeaderTerm& term, Generation generation,
+                                 const proto::FileLock& lock,
+                                 TimePoint deadline) {
+  while (term.runtime.get_time() < deadline) {
+    const std::vector<metadata::LockConflict> conflicts =
+        term.state.list_lock_conflicts(generation, lock);
+    if (conflicts.empty()) break;
+    for (const metadata::LockConflict& conflict : conflicts) {
+      term.fences.record_lock_waiter(conflict.generation,
+                                     term.runtime.get_time());
+    }
+    co_await term.lock_released.wait_for_key(InodeId{lock.inode_id()},
+                                             deadline);
+    CO_RETURN_IF_ERROR(check_lease(term, generation));
+  }
+  co_return {};
+}
+
+void lease_result(LeaderTerm& term, Generation generation,
+                  const metadata::CacheKeyList& read_keys,
+                  proto::QueryResult& result) {
+  const proto::Attributes& attributes = result.attributes();
+  result.set_notice_sequence(
+      term.sessions.get_notices(generation).get_last_sequence());
+  for (const metadata::CacheKey& key : read_keys) {
+    if (!key.name.empty()) {
+      result.set_is_entry_leased(term.coherence.lease_key(generation, key));
+    } else if (key.inode_id == InodeId{attributes.inode_id()} &&
+               attributes.link_count() > 0) {
+      result.set_is_inode_leased(term.coherence.lease_key(generation, key));
+    }
+  }
+}
+
+// Reads the state, and records what the member learns from the result.
+metadata::QueryOutcome run_query(LeaderTerm& term,
+                                 const proto::Query& request) {
+  const Generation generation{request.generation()};
+  const InodeId inode_id{request.get_inode().inode_id()};
+  if (request.get_inode().is_open() && term.reclaim.is_open_refused(inode_id)) {
+    COUNT_EVENT("metadata_server.open_refused");
+    return {.result = make_error(ErrorCode::kStaleInode,
+                                 "inode_id={} is being reclaimed", inode_id)};
+  }
+  metadata::QueryOutcome outcome = term.state.run_query(request);
+  if (outcome.result.has_error()) return outcome;
+  proto::QueryResult& result = outcome.result.get_value();
+  const bool is_session_current =
+      use_session(term, generation, request.session_id());
+  if (result.has_attributes()) {
+    term.sessions.reveal_inode(generation,
+                               InodeId{result.attributes().inode_id()});
+  }
+  if (is_session_current) {
+    lease_result(term, generation, outcome.read_keys, result);
+  }
+  return outcome;
+}
+
+// Returns the inode whose write lease another member would have to hand over.
+std::optional<InodeId> find_contended_inode(const LeaderTerm& term,
+                                            const proto::Mutation& request) {
+  InodeId inode_id{};
+  if (request.has_acquire_write_lease()) {
+    inode_id = InodeId{request.acquire_write_lease().inode_id()};
+  } else if (request.set_attributes().has_size()) {
+    inode_id = InodeId{request.set_attributes().inode_id()};
+  } else {
+    return std::nullopt;
+  }
+  const std::optional<metadata::WriteLease> lease =
+      term.state.find_write_lease(inode_id);
+  if (lease.has_value() &&
+      lease->generation == Generation{request.generation()}) {
+    return std::nullopt;
+  }
+  return inode_id;
+}
+
+Task<void> wait_for_write_lease(LeaderTerm& term, Generation generation,
+                                InodeId inode_id, TimePoint deadline) {
+  while (term.is_active() && term.runtime.get_time() < deadline) {
+    const std::optional<metadata::WriteLease> lease =
+        term.state.find_write_lease(inode_id);
+    if (lease.has_value() ? lease->generation == generation
+                          : term.lease_queue.is_first(inode_id, generation)) {
+      break;
+    }
+    term.advance_handover(inode_id);
+    co_await term.write_lease_changed.wait_for_key(inode_id, deadline);
+  }
+}
+
+Task<Result<AppliedCommand>> execute_mutation(
+    LeaderTerm& term, const AdmissionControl::Ticket& ticket,
+    proto::Mutation& request) {
+  const AdmissionControl::ProposalPermit permit =
+      co_await term.admission.acquire_permit(ticket);
+  CO_RETURN_IF_ERROR(check_lease(term, Generation{request.generation()}));
+  proto::Command command;
+  *command.mutable_mutation() = std::move(request);
+  co_return co_await term.proposer.execute_command(std::move(command));
+}
+
+// Proposes the mutation even if the wait timed out: an earlier copy of its
+// sequence may have been applied, so only the state machine can refuse it.
+Task<Result<AppliedCommand>> execute_queued_mutation(
+    LeaderTerm& term, const AdmissionControl::Ticket& ticket,
+    proto::Mutation& request, InodeId inode_id, TimePoint deadline) {
+  const Generation generation{request.generation()};
+  term.lease_queue.add_request(inode_id, generation);
+  co_await wait_for_write_lease(term, generation, inode_id, deadline);
+  Result<AppliedCommand> applied =
+      co_await execute_mutation(term, ticket, request);
+  const bool will_retry =
+      !applied.has_error() &&
+      applied.get_value().result.has_error(ErrorCode::kWouldBlock);
+  term.lease_queue.remove_request(inode_id, generation, will_retry,
+                                  term.runtime.get_time());
+  term.write_lease_changed.notify_key(inode_id);
+  co_return applied;
+}
+
+// Delays a kWouldBlock until a new attempt is worthwhile, or replaces it with
+// kNoSpace. The state machine has recorded the refusal of the sequence, so
+// neither answer can contradict a retry.
+Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
+                                 AppliedCommand& applied, TimePoint deadline) {
+  if (!applied.result.has_error(ErrorCode::kWouldBlock)) {
+    term.space.end_shortage(generation);
+    co_return;
+  }
+  if (applied.is_retry) co_return;
+  const bool is_full = co_await term.space.wait_until_full(
+      generation, applied.log_index, deadline);
+  if (is_full) {
+    COUNT_EVENT("metadata_server.array_full");
+    applied.result = make_error(
+        ErrorCode::kNoSpace, "no arena has free space, and none can be freed");
+  }
+}
+
+}  // namespace
+
+Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
+  const Generation generation{request.generation()};
+  CO_RETURN_IF_ERROR(check_lease(term, generation));
+  CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
+                      term.admission.admit_request(generation));
+  CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  if (request.test_lock().wait()) {
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_lock(term, generation, request.test_lock().lock(),
+                               term.runtime.get_time() + kMaxServerWait));
+  }
+  metadata::QueryOutcome outcome = run_query(term, request);
+  if (BarrierPointer barrier = term.coherence.get_barrier(outcome.read_keys)) {
+    CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(std::move(barrier)));
+  }
+  proto::MetadataResponse response;
+  CO_ASSIGN_OR_RETURN(*response.mutable_query_result(),
+                      std::move(outcome.result));
+  co_return response;
+}
+
+Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
+  const Generation generation{request.generation()};
+  CO_RETURN_IF_ERROR(check_lease(term, generation));
+  CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
+                      term.admission.admit_request(generation));
+  const TimePoint deadline = term.runtime.get_time() + kMaxServerWait;
+  const bool needs_space =
+      request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
+  const std::optional<InodeId> inode_id = find_contended_inode(term, request);
+  Task<Result<AppliedCommand>> execution =
+      inode_id.has_value()
+          ? execute_queued_mutation(term, ticket, request, *inode_id, deadline)
+          : execute_mutation(term, ticket, request);
+  CO_ASSIGN_OR_RETURN(AppliedCommand applied, co_await execution);
+  if (needs_space) {
+    co_await resolve_grant_refusal(term, generation, applied, deadline);
+  }
+  CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
+  co_return std::move(applied.result);
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,303 @@
+#include "metadata_server/leader_term.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+// The resolution of every timer of the term.
+constexpr Duration kTimerInterval = 25ms;
+
+// A shorter interruption cannot use up the slack between two renewals and the
+// end of the lease.
+Duration get_max_health_gap(const TimerConfig& timers) {
+  return std::max((timers.membership_lease - timers.membership_renewal) / 4,
+                  kTimerInterval);
+}
+
+// Returns the generations to which an earlier leader can have granted a lease
+// that has not ended.
+std::vector<Generation> list_inherited_members(
+    const metadata::StateMachine& state) {
+  std::vector<Generation> generations = state.list_unreleased_members();
+  for (const metadata::MemberIdentity& member : state.list_live_members()) {
+    generations.push_back(member.generation);
+  }
+  return generations;
+}
+
+}  // namespace
+
+LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
+                       raft::Replica& replica,
+                       const metadata::StateMachine& state)
+    : runtime(runtime),
+      timers(timers),
+      replica(replica),
+      state(state),
+      proposer(runtime, replica, state),
+      admission(runtime),
+      health(get_max_health_gap(timers), runtime.get_time()),
+      fences(timers, health),
+      sessions(runtime, timers.cache_lease),
+      coherence(runtime, sessions, timers.cache_lease,
+                list_inherited_members(state)),
+      lease_queue(timers.membership_lease, health),
+      reclaim(sessions),
+      space(runtime, state, sessions, reclaim),
+      lun_feed(runtime, state),
+      write_lease_changed(runtime),
+      lock_released(runtime),
+      fence_confirmed(runtime),
+      timers_advanced_(runtime) {
+  for (const Generation generation : list_inherited_members(state)) {
+    add_member(generation);
+  }
+  for (const Generation generation : state.list_unreleased_members()) {
+    handle_fence(generation);
+  }
+  for (const metadata::MemberIdentity& member : state.list_live_members()) {
+    member_roles[member.generation] = Role{member.role};
+  }
+  add_unlinked_inodes();
+}
+
+void LeaderTerm::start_tasks() {
+  runtime.spawn(run_timers(shared_from_this()));
+  runtime.spawn(run_health_probe(shared_from_this()));
+  runtime.spawn(run_reclaim(shared_from_this()));
+}
+
+void LeaderTerm::abandon_term() {
+  is_active_ = false;
+  proposer.abandon_commands();
+  coherence.abandon_barriers();
+  space.abandon_waits();
+  lun_feed.wake_all_watchers();
+  write_lease_changed.notify_all();
+  lock_released.notify_all();
+  fence_confirmed.notify_all();
+  timers_advanced_.notify_all();
+}
+
+void LeaderTerm::handle_applied_command(uint64_t log_index,
+                                        const proto::Command& command,
+                                        metadata::CommandOutcome outcome) {
+  const metadata::Effects& effects = outcome.effects;
+  apply_membership_effects(command, effects);
+  BarrierPointer barrier =
+      coherence.apply_changes(effects.changed_keys, effects.read_keys);
+  if (!outcome.result.has_error()) {
+    reveal_result(command, outcome.result.get_value());
+  }
+  apply_inode_effects(effects, barrier);
+  lun_feed.record_effects(log_index, effects);
+  if (effects.closed_grant_count > 0 || effects.freed_bytes > 0 ||
+      command.has_register_lun()) {
+    space.record_free_space(log_index);
+  }
+  proposer.complete_command({.log_index = log_index,
+                             .result = std::move(outcome.result),
+                             .barrier = std::move(barrier),
+                             .is_retry = effects.is_retry});
+}
+
+Task<Result<void>> LeaderTerm::confirm_leadership() {
+  Result<void> result = co_await replica.confirm_leadership();
+  if (!is_active_) co_return make_not_leader_error();
+  co_return result;
+}
+
+Task<Result<void>> LeaderTerm::wait_for_read_index() {
+  Result<void> result = co_await replica.wait_for_read_index();
+  if (!is_active_) co_return make_not_leader_error();
+  co_return result;
+}
+
+Task<Result<void>> LeaderTerm::wait_for_barrier(BarrierPointer barrier) {
+  if (!is_settled(barrier)) {
+    COUNT_EVENT("metadata_server.reply_held");
+    co_await barrier->wait_until_settled();
+  }
+  if (!is_active_) co_return make_not_leader_error();
+  co_return {};
+}
+
+void LeaderTerm::start_fence(Generation generation, std::string cause) {
+  COUNT_EVENT("metadata_server.fence_proposed");
+  spdlog::warn("fencing member={} generation={}: {}",
+               *state.find_live_member_name(generation), to_integer(generation),
+               cause);
+  fences.record_fence_proposal(generation);
+  proto::Command command;
+  command.mutable_fence()->set_generation(to_integer(generation));
+  command.mutable_fence()->set_cause(std::move(cause));
+  commit_in_background(std::move(command));
+}
+
+void LeaderTerm::advance_handover(InodeId inode_id) {
+  const std::optional<metadata::WriteLease> lease =
+      state.find_write_lease(inode_id);
+  if (!lease.has_value()) return;
+  const WriteLeaseQueue::Action action =
+      lease_queue.get_next_action(inode_id, *lease, runtime.get_time());
+  if (action == WriteLeaseQueue::Action::kSendHandover) {
+    COUNT_EVENT("metadata_server.handover_sent");
+    proto::Notice notice;
+    notice.mutable_handover()->set_inode_id(to_integer(inode_id));
+    notice.mutable_handover()->set_lease_epoch(to_integer(lease->epoch));
+    sessions.send_notice(lease->generation, std::move(notice));
+  } else if (action == WriteLeaseQueue::Action::kRevoke) {
+    COUNT_EVENT("metadata_server.write_lease_revoked");
+    spdlog::warn("revoking the write lease of generation={} on inode_id={}",
+                 to_integer(lease->generation), to_integer(inode_id));
+    proto::Command command;
+    proto::RevokeWriteLease& revoke = *command.mutable_revoke_write_lease();
+    revoke.set_inode_id(to_integer(inode_id));
+    revoke.set_lease_epoch(to_integer(lease->epoch));
+    commit_in_background(std::move(command));
+  }
+}
+
+Task<void> LeaderTerm::run_timers(Pointer term) {
+  while (term->is_active_) {
+    term->advance_timers();
+    co_await term->runtime.sleep_for(kTimerInterval);
+  }
+}
+
+Task<void> LeaderTerm::run_health_probe(Pointer term) {
+  while (term->is_active_) {
+    const Result<void> confirmation = co_await term->confirm_leadership();
+    if (!confirmation.has_error() && term->replica.is_leader_healthy()) {
+      term->health.record_confirmation(term->runtime.get_time());
+    }
+    co_await term->runtime.sleep_for(term->health.get_probe_interval());
+  }
+}
+
+Task<void> LeaderTerm::run_reclaim(Pointer term) {
+  while (term->is_active_) {
+    const std::vector<InodeId> inode_ids =
+        term->reclaim.list_reclaimable(metadata::kMaxReclaimInodeCount);
+    if (inode_ids.empty()) {
+      co_await term->timers_advanced_.wait();
+      continue;
+    }
+    proto::Command command;
+    for (const InodeId inode_id : inode_ids) {
+      command.mutable_reclaim()->add_inode_ids(to_integer(inode_id));
+    }
+    co_await commit_command(term, std::move(command));
+  }
+}
+
+Task<void> LeaderTerm::commit_command(Pointer term, proto::Command command) {
+  while (term->is_active_) {
+    const Result<AppliedCommand> applied =
+        co_await term->proposer.execute_command(command);
+    if (!applied.has_error()) break;
+    co_await term->runtime.sleep_for(kTimerInterval);
+  }
+}
+
+void LeaderTerm::add_member(Generation generation) {
+  fences.add_member(generation, runtime.get_time());
+  sessions.add_member(generation);
+}
+
+void LeaderTerm::handle_fence(Generation generation) {
+  fences.record_committed_fence(generation);
+  sessions.fence_member(generation);
+  reclaim.remove_member(generation);
+  admission.remove_member(generation);
+  member_roles.erase(generation);
+}
+
+// The state does not record which of them a rename replaced.
+void LeaderTerm::add_unlinked_inodes() {
+  constexpr size_t kPageSize = 4096;
+  const BarrierPointer barrier = coherence.get_barrier({});
+  const TimePoint now = runtime.get_time();
+  std::vector<InodeId> page = state.list_unlinked_inodes(InodeId{}, kPageSize);
+  while (!page.empty()) {
+    for (const InodeId inode_id : page) {
+      reclaim.add_inode({.inode_id = inode_id, .is_replaced = true}, barrier,
+                        now);
+    }
+    page = state.list_unlinked_inodes(page.back(), kPageSize);
+  }
+}
+
+void LeaderTerm::apply_membership_effects(const proto::Command& command,
+                                          const metadata::Effects& effects) {
+  for (const Generation generation : effects.joined_generations) {
+    add_member(generation);
+    member_roles[generation] = Role{command.join().role()};
+  }
+  for (const Generation generation : effects.fenced_generations) {
+    handle_fence(generation);
+  }
+  for (const Generation generation : effects.released_generations) {
+    fences.remove_member(generation);
+    sessions.remove_member(generation);
+    coherence.mark_synchronized(generation);
+    space.end_shortage(generation);
+  }
+  for (const Generation generation : effects.confirmed_generations) {
+    fence_confirmed.notify_key(generation);
+  }
+}
+
+void LeaderTerm::reveal_result(const proto::Command& command,
+                               const proto::MetadataResponse& response) {
+  const proto::MutationResult& result = response.mutation_result();
+  if (!result.has_attributes()) return;
+  sessions.reveal_inode(Generation{command.mutation().generation()},
+                        InodeId{result.attributes().inode_id()});
+}
+
+void LeaderTerm::apply_inode_effects(const metadata::Effects& effects,
+                                     const BarrierPointer& barrier) {
+  for (const metadata::UnlinkedInode& inode : effects.unlinked_inodes) {
+    reclaim.add_inode(inode, barrier, runtime.get_time());
+  }
+  for (const InodeId inode_id : effects.reclaimed_inode_ids) {
+    reclaim.remove_inode(inode_id);
+  }
+  for (const InodeId inode_id : effects.released_lease_inode_ids) {
+    write_lease_changed.notify_key(inode_id);
+  }
+  for (const InodeId inode_id : effects.released_lock_inode_ids) {
+    lock_released.notify_key(inode_id);
+  }
+}
+
+void LeaderTerm::advance_timers() {
+  const TimePoint now = runtime.get_time();
+  coherence.expire_leases();
+  for (FenceDecision& decision : fences.collect_fences(now)) {
+    start_fence(decision.generation, std::move(decision.cause));
+  }
+  for (const Generation generation : fences.collect_releases(now)) {
+    proto::Command command;
+    command.mutable_release_member()->set_generation(to_integer(generation));
+    commit_in_background(std::move(command));
+  }
+  for (const InodeId inode_id : lease_queue.remove_expired(now)) {
+    write_lease_changed.notify_key(inode_id);
+  }
+  for (const InodeId inode_id : lease_queue.list_inodes()) {
+    advance_handover(inode_id);
+  }
+  reclaim.advance_time(now);
+  timers_advanced_.notify_all();
+}
+
+void LeaderTerm::commit_in_background(proto::Command command) {
+  runtime.spawn(commit_command(shared_from_this(), std::move(command)));
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <memory>
+
+#include "config/config.h"
+#include "metadata/state_machine.h"
+#include "metadata_server/admission_control.h"
+#include "metadata_server/cache_coherence.h"
+#include "metadata_server/fence_controller.h"
+#include "metadata_server/lun_feed.h"
+#include "metadata_server/proposer.h"
+#include "metadata_server/reclaim_tracker.h"
+#include "metadata_server/space_arbiter.h"
+#include "metadata_server/write_lease_queue.h"
+#include "net/credentials.h"
+#include "raft/replica.h"
+
+namespace arenafs::metadata_server {
+
+// All that a leader keeps in memory for one term. Each task that uses it holds
+// a shared pointer, and must stop with kNotLeader if is_active() is false after
+// a suspension: `state` then changes without notice.
+class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
+ public:
+  // `state` must include every command of earlier terms. The references must
+  // outlive the term.
+  LeaderTerm(Runtime& runtime, const TimerConfig& timers,
+             raft::Replica& replica, const metadata::StateMachine& state);
+
+  // Spawns the tasks that run the timers until the term is abandoned.
+  void start_tasks();
+  // Ends the term. Every waiting request fails with kNotLeader.
+  void abandon_term();
+  bool is_active() const { return is_active_; }
+
+  // Must receive every command that is applied in the term.
+  void handle_applied_command(uint64_t log_index, const proto::Command& command,
+                              metadata::CommandOutcome outcome);
+
+  // As the methods of raft::Replica, but success implies is_active().
+  Task<Result<void>> confirm_leadership();
+  Task<Result<void>> wait_for_read_index();
+  // Success implies is_active().
+  Task<Result<void>> wait_for_barrier(BarrierPointer barrier);
+
+  // Refuses the live member's renewals from now on, and commits its fence in
+  // the background.
+  void start_fence(Generation generation, std::string cause);
+  // Sends the handover notice or the revocation that is due for the inode.
+  void advance_handover(InodeId inode_id);
+
+  Runtime& runtime;
+  const TimerConfig timers;
+  raft::Replica& replica;
+  const metadata::StateMachine& state;
+
+  Proposer proposer;
+  AdmissionControl admission;
+  LeaderHealth health;
+  FenceController fences;
+  SessionTable sessions;
+  CacheCoherence coherence;
+  WriteLeaseQueue lease_queue;
+  ReclaimTracker reclaim;
+  SpaceArbiter space;
+  LunFeed lun_feed;
+
+  // The role of each live generation.
+  absl::flat_hash_map<Generation, Role> member_roles;
+
+  // The inode's write lease was released, or its queue has advanced.
+  KeyedCondition<InodeId> write_lease_changed;
+  KeyedCondition<InodeId> lock_released;
+  KeyedCondition<Generation> fence_confirmed;
+
+ private:
+  using Pointer = std::shared_ptr<LeaderTerm>;
+
+  static Task<void> run_timers(Pointer term);
+  static Task<void> run_health_probe(Pointer term);
+  static Task<void> run_reclaim(Pointer term);
+  // Repeats the proposal until it is applied or the term ends.
+  static Task<void> commit_command(Pointer term, proto::Command command);
+
+  void add_member(Generation generation);
+  void handle_fence(Generation generation);
+  void add_unlinked_inodes();
+  void apply_membership_effects(const proto::Command& command,
+                                const metadata::Effects& effects);
+  void reveal_result(const proto::Command& command,
+                     const proto::MetadataResponse& response);
+  void apply_inode_effects(const metadata::Effects& effects,
+                           const BarrierPointer& barrier);
+  void advance_timers();
+  void commit_in_background(proto::Command command);
+
+  bool is_active_ = true;
+  Condition timers_advanced_;
+};
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,207 @@
+#include "metadata_server/metadata_server.h"
+
+#include <google/protobuf/arena.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <functional>
+
+#include "base/counter.h"
+#include "metadata_server/array_watermark_store.h"
+#include "metadata_server/requests.h"
+#include "metadata_server/snapshot_adapters.h"
+#include "net/server.h"
+#include "raft/replica.h"
+
+namespace arenafs {
+namespace {
+
+using metadata_server::LeaderTerm;
+
+Result<MetadataServerConfig> find_server_config(const Config& config,
+                                                const std::string& name) {
+  for (const MetadataServerConfig& server : config.metadata_servers) {
+    if (server.name == name) return server;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the configuration has no metadata server with name={}",
+                    name);
+}
+
+raft::ReplicaOptions make_replica_options(const Config& config,
+                                          const MetadataServerConfig& server) {
+  raft::ReplicaOptions options{.volume_id = config.volume_id,
+                               .name = server.name,
+                               .directory = server.directory};
+  for (const MetadataServerConfig& member : config.metadata_servers) {
+    options.members.push_back({member.name, member.address});
+  }
+  return options;
+}
+
+}  // namespace
+
+class MetadataServer::Implementation final : public raft::Application {
+ public:
+  Implementation(Runtime& runtime, const Config& config, std::string name,
+                 const Key& cluster_key, MetadataServerOptions options)
+      : runtime_(runtime),
+        config_(config),
+        name_(std::move(name)),
+        cluster_key_(cluster_key),
+        options_(std::move(options)),
+        server_(runtime, cluster_key, config.volume_id),
+        watermark_store_(runtime,
+                         derive_credentials(cluster_key, config.volume_id,
+                                            {Role::kMetadataServer, name_}),
+                         config.block_servers) {}
+
+  Task<Result<void>> start() {
+    CO_ASSIGN_OR_RETURN(const MetadataServerConfig server_config,
+                        find_server_config(config_, name_));
+    raft::ReplicaOptions replica_options =
+        make_replica_options(config_, server_config);
+    replica_options.min_snapshot_log_size = options_.min_snapshot_log_size;
+    replica_options.segment_size = options_.segment_size;
+    replica_options.log_cache_size = options_.log_cache_size;
+    replica_ = std::make_unique<raft::Replica>(
+        runtime_, std::move(replica_options), cluster_key_, server_,
+        watermark_store_, *this);
+    server_.add_service<proto::MetadataRequest, proto::MetadataResponse>(
+        ServiceId::kMetadata,
+        std::bind_front(&Implementation::handle_request, this));
+    CO_RETURN_IF_ERROR(co_await replica_->start());
+    co_return server_.listen(server_config.address);
+  }
+
+  raft::ReplicaStatus get_replica_status() const {
+    return replica_->get_status();
+  }
+
+  void apply_command(raft::LogPosition position,
+                     std::string_view serialized) override {
+    google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
+    proto::Command& command =
+        *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
+    const Result<void> parsed = parse_message(to_bytes(serialized), command);
+    if (parsed.has_error()) {
+      // Every replica applies the empty command, which the state rejects.
+      COUNT_EVENT("metadata_server.malformed_command");
+      spdlog::error("log_index={} holds a malformed command", position.index);
+      command.Clear();
+    }
+    metadata::CommandOutcome outcome =
+        state_.apply_command(position.index, command);
+    if (options_.on_command_applied) {
+      options_.on_command_applied(position.index, command, outcome, state_);
+    }
+    if (term_ != nullptr) {
+      term_->handle_applied_command(position.index, command,
+                                    std::move(outcome));
+    }
+  }
+
+  std::unique_ptr<raft::SnapshotSource> begin_snapshot() override {
+    return std::make_unique<metadata_server::StateSnapshotSource>(state_);
+  }
+
+  std::unique_ptr<raft::SnapshotSink> begin_restore(
+      uint64_t /*applied_index*/) override {
+    return std::make_unique<metadata_server::StateSnapshotSink>(state_);
+  }
+
+  void on_leadership_gained(uint64_t /*term*/) override {
+    COUNT_EVENT("metadata_server.term_started");
+    term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
+                                         state_);
+    term_->start_tasks();
+  }
+
+  void on_leadership_lost() override {
+    COUNT_EVENT("metadata_server.term_abandoned");
+    std::exchange(term_, nullptr)->abandon_term();
+  }
+
+ private:
+  Task<Result<Reply<proto::MetadataResponse>>> handle_request(
+      const Principal& principal, proto::MetadataRequest request,
+      Buffer /*payload*/) {
+    Reply<proto::MetadataResponse> reply;
+    if (request.has_get_replica_status()) {
+      *reply.message.mutable_replica_status() = describe_replica();
+      co_return std::move(reply);
+    }
+    const std::shared_ptr<LeaderTerm> term = term_;
+    if (term == nullptr || !replica_->is_leader()) {
+      co_return metadata_server::make_not_leader_error();
+    }
+    CO_ASSIGN_OR_RETURN(
+        reply.message,
+        co_await metadata_server::dispatch_request(*term, principal, request));
+    co_return std::move(reply);
+  }
+
+  proto::ReplicaStatus describe_replica() const {
+    const raft::ReplicaStatus replica_status = get_replica_status();
+    proto::ReplicaStatus status;
+    status.set_name(name_);
+    status.set_term(replica_status.term);
+    status.set_is_leader(replica_status.role == raft::ReplicaRole::kLeader);
+    status.set_recovery_reason(replica_status.recovery_reason);
+    status.set_applied_index(replica_status.applied_index);
+    for (const auto& [name, value] : get_counter_values()) {
+      (*status.mutable_counters())[name] = value;
+    }
+    return status;
+  }
+
+  Runtime& runtime_;
+  const Config config_;
+  const std::string name_;
+  const Key cluster_key_;
+  const MetadataServerOptions options_;
+  metadata::StateMachine state_;
+  Server server_;
+  metadata_server::ArrayWatermarkStore watermark_store_;
+  std::unique_ptr<raft::Replica> replica_;
+  // Null unless the replica leads.
+  std::shared_ptr<LeaderTerm> term_;
+  // Lets a typical command be parsed without an allocation.
+  alignas(std::max_align_t) std::array<char, 8 * kKiB> arena_block_{};
+};
+
+Task<Result<void>> check_metadata_server_formattable(Runtime& runtime,
+                                                     const Config& config,
+                                                     std::string name,
+                                                     bool force) {
+  CO_ASSIGN_OR_RETURN(const MetadataServerConfig server,
+                      find_server_config(config, name));
+  raft::ReplicaOptions options = make_replica_options(config, server);
+  co_return co_await raft::check_replica_formattable(runtime,
+                                                     std::move(options), force);
+}
+
+Task<Result<void>> format_metadata_server(Runtime& runtime,
+                                          const Config& config,
+                                          std::string name, bool force) {
+  CO_ASSIGN_OR_RETURN(const MetadataServerConfig server,
+                      find_server_config(config, name));
+  raft::ReplicaOptions options = make_replica_options(config, server);
+  co_return co_await raft::format_replica(runtime, std::move(options), force);
+}
+
+MetadataServer::MetadataServer(Runtime& runtime, const Config& config,
+                               std::string name, const Key& cluster_key,
+                               MetadataServerOptions options)
+    : implementation_(std::make_unique<Implementation>(
+          runtime, config, std::move(name), cluster_key, std::move(options))) {}
+
+MetadataServer::~MetadataServer() = default;
+
+Task<Result<void>> MetadataServer::start() { return implementation_->start(); }
+
+raft::ReplicaStatus MetadataServer::get_replica_status() const {
+  return implementation_->get_replica_status();
+}
+
+}  // namespace arenafs

@@ -1,0 +1,53 @@
+#include "metadata_server/proposer.h"
+
+#include "base/counter.h"
+
+namespace arenafs::metadata_server {
+
+Error make_not_leader_error() {
+  return make_error(ErrorCode::kNotLeader, "this replica is not the leader");
+}
+
+Task<Result<AppliedCommand>> Proposer::execute_command(proto::Command command) {
+  Proposal proposal(runtime_);
+  CO_ASSIGN_OR_RETURN(proposal.log_index, propose_command(std::move(command)));
+  proposals_.push_back(&proposal);
+  co_await proposal.finished.wait();
+  if (!proposal.applied.has_value()) co_return make_not_leader_error();
+  co_return std::move(*proposal.applied);
+}
+
+void Proposer::complete_command(AppliedCommand applied) {
+  CHECK(
+      !proposals_.empty() && proposals_.front()->log_index == applied.log_index,
+      "log_index={} was not the next proposal", applied.log_index);
+  proposals_.front()->applied = std::move(applied);
+  proposals_.front()->finished.notify_all();
+  proposals_.pop_front();
+}
+
+void Proposer::abandon_commands() {
+  is_abandoned_ = true;
+  for (Proposal* proposal : proposals_) proposal->finished.notify_all();
+  proposals_.clear();
+}
+
+Result<uint64_t> Proposer::propose_command(proto::Command command) {
+  if (is_abandoned_) return make_not_leader_error();
+  command.set_wall_time_ns(runtime_.get_wall_time_ns());
+  if (!state_.is_initialized()) {
+    std::string& entropy = *command.mutable_entropy();
+    entropy.resize(metadata::kEntropySize);
+    runtime_.fill_random(std::as_writable_bytes(std::span(entropy)));
+  }
+  const Result<raft::LogPosition> position =
+      replica_.propose(command.SerializeAsString());
+  if (position.has_error(ErrorCode::kBusy)) {
+    COUNT_EVENT("metadata_server.backlog_full");
+    return Error{ErrorCode::kUnavailable, position.get_error().message};
+  }
+  if (position.has_error()) return position.get_error();
+  return position.get_value().index;
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "metadata/state_machine.h"
+#include "metadata_server/barrier.h"
+#include "raft/replica.h"
+#include "runtime/runtime.h"
+
+namespace arenafs::metadata_server {
+
+struct AppliedCommand {
+  uint64_t log_index = 0;
+  Result<proto::MetadataResponse> result;
+  // A reply that reveals `result` must wait for this.
+  BarrierPointer barrier;
+  bool is_retry = false;
+};
+
+// The error of every request that a replica cannot finish as the leader.
+Error make_not_leader_error();
+
+// Proposes the commands of one term and hands each its outcome.
+class Proposer {
+ public:
+  // The references must outlive the proposer.
+  Proposer(Runtime& runtime, raft::Replica& replica,
+           const metadata::StateMachine& state)
+      : runtime_(runtime), replica_(replica), state_(state) {}
+
+  // Adds the wall time to `command`, proposes it without suspending, and waits
+  // until it is applied.
+  //
+  // Errors:
+  //   kNotLeader:       the outcome is unknown.
+  //   kUnavailable:     the log's backlog is full.
+  //   kInvalidArgument: the command is too large.
+  Task<Result<AppliedCommand>> execute_command(proto::Command command);
+
+  // Must receive every command that is applied in the term.
+  void complete_command(AppliedCommand applied);
+  // Fails current and later calls with kNotLeader.
+  void abandon_commands();
+
+ private:
+  struct Proposal {
+    explicit Proposal(Scheduler& scheduler) : finished(scheduler) {}
+
+    uint64_t log_index = 0;
+    std::optional<AppliedCommand> applied;
+    Condition finished;
+  };
+
+  Result<uint64_t> propose_command(proto::Command command);
+
+  Runtime& runtime_;
+  raft::Replica& replica_;
+  const metadata::StateMachine& state_;
+  // In log order. Each lives in the frame of its execute_command().
+  std::deque<Proposal*> proposals_;
+  bool is_abandoned_ = false;
+};
+
+}  // namespace arenafs::metadata_server

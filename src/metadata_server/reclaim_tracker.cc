@@ -1,0 +1,182 @@
+#include "metadata_server/reclaim_tracker.h"
+
+#include <algorithm>
+
+namespace arenafs::metadata_server {
+namespace {
+
+// Bounds the duration of one advance_time().
+constexpr size_t kMaxRequestInodeCount = 16 * 1024;
+
+}  // namespace
+
+void ReclaimTracker::add_inode(const metadata::UnlinkedInode& inode,
+                               BarrierPointer barrier, TimePoint now) {
+  inodes_.try_emplace(inode.inode_id, Inode{.unlink_time = now});
+  pending_inodes_.emplace(now, inode.inode_id);
+  settling_inodes_.push_back({inode, std::move(barrier)});
+}
+
+void ReclaimTracker::remove_inode(InodeId inode_id) {
+  const auto node = inodes_.extract(inode_id);
+  CHECK(!node.empty() && node.mapped().is_requested,
+        "inode_id={} was reclaimed before its grace period ended", inode_id);
+  pending_inodes_.erase({node.mapped().unlink_time, inode_id});
+  reclaimable_inodes_.erase({node.mapped().unlink_time, inode_id});
+  sessions_.take_inode_holders(inode_id);
+}
+
+bool ReclaimTracker::is_open_refused(InodeId inode_id) const {
+  const auto entry = inodes_.find(inode_id);
+  return entry != inodes_.end() && entry->second.is_requested;
+}
+
+void ReclaimTracker::record_closed(Generation generation, InodeId inode_id) {
+  const auto entry = holders_.find(generation);
+  if (entry == holders_.end()) return;
+  if (entry->second.inode_ids.erase(inode_id) > 0) release_inode(inode_id);
+  if (entry->second.inode_ids.empty()) holders_.erase(entry);
+}
+
+void ReclaimTracker::resume_member(Generation generation, TimePoint now) {
+  const auto entry = holders_.find(generation);
+  if (entry == holders_.end()) return;
+  Holder& holder = entry->second;
+  absl::erase_if(holder.inode_ids, [&](InodeId inode_id) {
+    if (sessions_.is_revealed(generation, inode_id)) return false;
+    release_inode(inode_id);
+    return true;
+  });
+  holder.recent_requests.clear();
+  if (holder.inode_ids.empty()) {
+    holders_.erase(entry);
+  } else {
+    repeat_requests(generation, holder, now);
+  }
+}
+
+void ReclaimTracker::remove_member(Generation generation) {
+  const auto node = holders_.extract(generation);
+  if (node.empty()) return;
+  for (const InodeId inode_id : node.mapped().inode_ids) {
+    release_inode(inode_id);
+  }
+}
+
+void ReclaimTracker::advance_time(TimePoint now) {
+  start_grace_periods(now);
+  request_reports(now);
+  for (auto& [generation, holder] : holders_) {
+    update_holder(generation, holder, now);
+  }
+}
+
+std::vector<InodeId> ReclaimTracker::list_reclaimable(size_t max_count) const {
+  std::vector<InodeId> inode_ids;
+  for (const auto& [unlink_time, inode_id] : reclaimable_inodes_) {
+    if (inode_ids.size() == max_count) break;
+    inode_ids.push_back(inode_id);
+  }
+  return inode_ids;
+}
+
+bool ReclaimTracker::has_pending_inode(TimePoint time) const {
+  if (!pending_inodes_.empty() && pending_inodes_.begin()->first <= time) {
+    return true;
+  }
+  for (const auto& [generation, holder] : holders_) {
+    for (const Request& request : holder.recent_requests) {
+      if (request.unlink_time <= time) return true;
+    }
+  }
+  return false;
+}
+
+void ReclaimTracker::start_grace_periods(TimePoint now) {
+  std::erase_if(settling_inodes_, [&](const SettlingInode& settling) {
+    if (!is_settled(settling.barrier)) return false;
+    const Duration grace_period =
+        settling.inode.is_replaced ? kReplacedGracePeriod : kGracePeriod;
+    grace_inodes_.emplace(now + grace_period, settling.inode.inode_id);
+    return true;
+  });
+}
+
+void ReclaimTracker::request_reports(TimePoint now) {
+  if (sessions_.has_member_without_session()) return;
+  std::map<Generation, std::vector<InodeId>> requests;
+  for (size_t count = 0; count < kMaxRequestInodeCount; ++count) {
+    if (grace_inodes_.empty() || grace_inodes_.begin()->first > now) break;
+    const InodeId inode_id = grace_inodes_.begin()->second;
+    grace_inodes_.erase(grace_inodes_.begin());
+    const HolderList holders = sessions_.take_inode_holders(inode_id);
+    Inode& inode = inodes_.at(inode_id);
+    inode.is_requested = true;
+    inode.holder_count = holders.size();
+    if (holders.empty()) {
+      reclaimable_inodes_.emplace(inode.unlink_time, inode_id);
+    } else {
+      pending_inodes_.erase({inode.unlink_time, inode_id});
+    }
+    for (const Generation generation : holders) {
+      requests[generation].push_back(inode_id);
+    }
+  }
+  for (const auto& [generation, inode_ids] : requests) {
+    send_request(generation, inode_ids);
+    Holder& holder = holders_[generation];
+    if (holder.inode_ids.empty()) holder.repeat_time = now + kRepeatInterval;
+    holder.inode_ids.insert(inode_ids.begin(), inode_ids.end());
+    Request request{.notice_sequence =
+                        sessions_.get_notices(generation).get_last_sequence(),
+                    .unlink_time = now};
+    for (const InodeId inode_id : inode_ids) {
+      request.unlink_time =
+          std::min(request.unlink_time, inodes_.at(inode_id).unlink_time);
+    }
+    holder.recent_requests.push_back(request);
+  }
+}
+
+void ReclaimTracker::send_request(Generation generation,
+                                  std::span<const InodeId> inode_ids) {
+  proto::Notice notice;
+  for (const InodeId inode_id : inode_ids) {
+    notice.mutable_report_when_closed()->add_inode_ids(to_integer(inode_id));
+  }
+  sessions_.send_notice(generation, std::move(notice));
+}
+
+void ReclaimTracker::repeat_requests(Generation generation, Holder& holder,
+                                     TimePoint now) {
+  holder.repeat_time = now + kRepeatInterval;
+  send_request(generation,
+               std::vector(holder.inode_ids.begin(), holder.inode_ids.end()));
+}
+
+void ReclaimTracker::update_holder(Generation generation, Holder& holder,
+                                   TimePoint now) {
+  if (!sessions_.has_active_session(generation)) return;
+  const NoticeQueue& notices = sessions_.get_notices(generation);
+  for (Request& request : holder.recent_requests) {
+    if (request.notice_sequence <= notices.get_acknowledged_sequence()) {
+      request.report_deadline =
+          std::min(request.report_deadline, now + kReportTimeout);
+    }
+  }
+  std::erase_if(holder.recent_requests, [now](const Request& request) {
+    return request.report_deadline <= now;
+  });
+  if (now >= holder.repeat_time && notices.is_empty()) {
+    repeat_requests(generation, holder, now);
+  }
+}
+
+void ReclaimTracker::release_inode(InodeId inode_id) {
+  Inode& inode = inodes_.at(inode_id);
+  if (--inode.holder_count > 0) return;
+  pending_inodes_.emplace(inode.unlink_time, inode_id);
+  reclaimable_inodes_.emplace(inode.unlink_time, inode_id);
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "metadata/effects.h"
+#include "metadata_server/barrier.h"
+#include "metadata_server/session_table.h"
+
+namespace arenafs::metadata_server {
+
+// Decides when an inode without links can be reclaimed. The inode waits for its
+// barrier, then for a grace period, then for a report from each member that may
+// have it open.
+class ReclaimTracker {
+ public:
+  static constexpr Duration kGracePeriod = 100ms;
+  // Covers a lookup that precedes a replacement and an open that follows it.
+  static constexpr Duration kReplacedGracePeriod = 2s;
+  // A member that has acknowledged a request and reports nothing for this long
+  // has the inode open.
+  static constexpr Duration kReportTimeout = 250ms;
+  static constexpr Duration kRepeatInterval = 5s;
+
+  // `sessions` must outlive the tracker.
+  explicit ReclaimTracker(SessionTable& sessions) : sessions_(sessions) {}
+
+  void add_inode(const metadata::UnlinkedInode& inode, BarrierPointer barrier,
+                 TimePoint now);
+  // Records that the inode was reclaimed.
+  void remove_inode(InodeId inode_id);
+  // Whether the members have been asked, so that a new open must be refused.
+  bool is_open_refused(InodeId inode_id) const;
+
+  void record_closed(Generation generation, InodeId inode_id);
+  // Asks a member's new session about the inodes that it still has open.
+  void resume_member(Generation generation, TimePoint now);
+  void remove_member(Generation generation);
+
+  // Advances the timers and sends the requests that are due.
+  void advance_time(TimePoint now);
+  // Returns up to `max_count` inodes that no member has open.
+  std::vector<InodeId> list_reclaimable(size_t max_count) const;
+  // Whether an inode that lost its last link at or before `time` can still be
+  // reclaimed without a close by an application.
+  bool has_pending_inode(TimePoint time) const;
+
+ private:
+  using TimedInodeSet = absl::btree_set<std::pair<TimePoint, InodeId>>;
+
+  struct Inode {
+    TimePoint unlink_time;
+    bool is_requested = false;
+    size_t holder_count = 0;
+  };
+
+  struct SettlingInode {
+    metadata::UnlinkedInode inode;
+    BarrierPointer barrier;
+  };
+
+  struct Request {
+    uint64_t notice_sequence = 0;
+    // The earliest among the request's inodes.
+    TimePoint unlink_time;
+    // kReportTimeout after the acknowledgement.
+    TimePoint report_deadline = kNoDeadline;
+  };
+
+  // A member with unanswered requests.
+  struct Holder {
+    absl::btree_set<InodeId> inode_ids;
+    TimePoint repeat_time;
+    // The requests whose `report_deadline` has not passed.
+    std::vector<Request> recent_requests;
+  };
+
+  void start_grace_periods(TimePoint now);
+  void request_reports(TimePoint now);
+  void send_request(Generation generation, std::span<const InodeId> inode_ids);
+  void repeat_requests(Generation generation, Holder& holder, TimePoint now);
+  void update_holder(Generation generation, Holder& holder, TimePoint now);
+  void release_inode(InodeId inode_id);
+
+  SessionTable& sessions_;
+  absl::flat_hash_map<InodeId, Inode> inodes_;
+  std::vector<SettlingInode> settling_inodes_;
+  // By the end of the grace period.
+  TimedInodeSet grace_inodes_;
+  // By unlink time: every inode except those that wait for reports.
+  TimedInodeSet pending_inodes_;
+  // By unlink time.
+  TimedInodeSet reclaimable_inodes_;
+  std::map<Generation, Holder> holders_;
+};
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,61 @@
+// The leader's handlers, one per request of protocol/metadata.proto. The caller
+// has checked the principal's role, calls them only while `term` is active, and
+// keeps the arguments alive until the task completes.
+#pragma once
+
+#include "metadata_server/leader_term.h"
+#include "net/credentials.h"
+
+namespace arenafs::metadata_server {
+
+using Response = Result<proto::MetadataResponse>;
+
+// Members: membership_requests.cc.
+
+// Returns kFenced unless `generation` is live, and kAccessDenied unless it
+// belongs to `principal`. Suspends only if it is not live. The other handlers
+// of a member's requests, except serve_join(), require its success.
+Task<Result<void>> authorize_member(LeaderTerm& term,
+                                    const Principal& principal,
+                                    Generation generation);
+// Returns kFenced or kSuspended unless the member holds a membership lease.
+Result<void> check_lease(const LeaderTerm& term, Generation generation);
+// Returns whether `session_id` is the member's current session. Its first use
+// activates it.
+bool use_session(LeaderTerm& term, Generation generation, uint64_t session_id);
+
+Task<Response> serve_join(LeaderTerm& term, const Principal& principal,
+                          const proto::Join& request);
+Response serve_start_session(LeaderTerm& term,
+                             const proto::StartSession& request);
+Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request);
+Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request);
+
+// Members: file_requests.cc.
+
+Task<Response> serve_query(LeaderTerm& term, const proto::Query& request);
+// Moves from `request`.
+Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request);
+
+// Block servers: lun_requests.cc.
+
+Task<Response> serve_register_lun(LeaderTerm& term, const Principal& principal,
+                                  const proto::RegisterLun& request);
+Task<Response> serve_watch_lun(LeaderTerm& term, const Principal& principal,
+                               const proto::WatchLun& request);
+Task<Response> serve_confirm_lun(LeaderTerm& term, const Principal& principal,
+                                 const proto::ConfirmLun& request);
+
+// Administrators: admin_requests.cc.
+
+Task<Response> serve_get_status(LeaderTerm& term);
+Task<Response> serve_fence_member(LeaderTerm& term,
+                                  const proto::FenceMember& request);
+Task<Response> serve_list_events(LeaderTerm& term);
+
+// Authorizes `request` and calls its handler, or returns kAccessDenied. Does
+// not serve get_replica_status.
+Task<Response> dispatch_request(LeaderTerm& term, const Principal& principal,
+                                proto::MetadataRequest& request);
+
+}  // namespace arenafs::metadata_server

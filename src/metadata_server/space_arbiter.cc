@@ -1,0 +1,89 @@
+#include "metadata_server/space_arbiter.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+// The period at which a waiter evaluates the conditions that depend on time.
+constexpr Duration kCheckInterval = 50ms;
+
+}  // namespace
+
+void SpaceArbiter::record_free_space(uint64_t log_index) {
+  free_space_index_ = log_index;
+  changed_.notify_all();
+}
+
+Task<bool> SpaceArbiter::wait_until_full(Generation generation,
+                                         uint64_t log_index,
+                                         TimePoint deadline) {
+  COUNT_EVENT("metadata_server.space_shortage");
+  while (!is_abandoned_) {
+    const TimePoint start_time = continue_shortage(generation);
+    if (free_space_index_ > log_index) break;
+    if (is_full(start_time)) {
+      end_shortage(generation);
+      co_return true;
+    }
+    const TimePoint now = scheduler_.get_time();
+    if (now >= deadline) break;
+    recall_grants();
+    co_await changed_.wait(std::min(deadline, now + kCheckInterval));
+  }
+  co_return false;
+}
+
+void SpaceArbiter::abandon_waits() {
+  is_abandoned_ = true;
+  changed_.notify_all();
+}
+
+TimePoint SpaceArbiter::continue_shortage(Generation generation) {
+  const TimePoint now = scheduler_.get_time();
+  Shortage& shortage = shortages_[generation];
+  if (shortage.expiry <= now) shortage.start_time = now;
+  shortage.expiry = now + kRetryTimeout;
+  return shortage.start_time;
+}
+
+// Inodes that were unlinked during the shortage do not count: a stream of
+// deletions that free nothing would otherwise postpone the answer forever.
+bool SpaceArbiter::is_full(TimePoint shortage_start_time) const {
+  proto::Query query;
+  query.mutable_get_usage();
+  const proto::Usage usage = state_.run_query(query).result.get_value().usage();
+  return usage.capacity_bytes() > 0 && usage.free_bytes() == 0 &&
+         scheduler_.get_time() - shortage_start_time >= kCloseReportDelay &&
+         !reclaim_.has_pending_inode(shortage_start_time);
+}
+
+void SpaceArbiter::recall_grants() {
+  const TimePoint now = scheduler_.get_time();
+  if (now < next_recall_time_ ||
+      state_.get_pending_space().granted_free_bytes == 0) {
+    return;
+  }
+  next_recall_time_ = now + kRecallInterval;
+  const uint64_t previous_index =
+      std::exchange(recall_index_, state_.get_applied_index());
+  const auto is_new = [previous_index](const metadata::GrantId& grant) {
+    return to_integer(grant.epoch) > previous_index;
+  };
+  for (const metadata::MemberIdentity& member : state_.list_live_members()) {
+    const std::vector<metadata::GrantId> grants =
+        state_.list_open_grants(member.generation);
+    if (std::all_of(grants.begin(), grants.end(), is_new) ||
+        sessions_.get_notices(member.generation).has_grant_recall()) {
+      continue;
+    }
+    COUNT_EVENT("metadata_server.grants_recalled");
+    proto::Notice notice;
+    notice.mutable_release_grants();
+    sessions_.send_notice(member.generation, std::move(notice));
+  }
+}
+
+}  // namespace arenafs::metadata_server

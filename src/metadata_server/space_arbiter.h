@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "metadata/state_machine.h"
+#include "metadata_server/reclaim_tracker.h"
+#include "metadata_server/session_table.h"
+
+namespace arenafs::metadata_server {
+
+// Handles the members whose AcquireGrant the state machine refused although
+// space may become free: recalls grants for them, and decides when the array is
+// really full.
+class SpaceArbiter {
+ public:
+  // Also the shortest time for which a member keeps a new grant.
+  static constexpr Duration kRecallInterval = 100ms;
+  // Lets the report of a close that preceded the request arrive.
+  static constexpr Duration kCloseReportDelay = 100ms;
+  // A request within this time of the previous one continues its shortage.
+  static constexpr Duration kRetryTimeout = 1s;
+
+  // The references must outlive the arbiter.
+  SpaceArbiter(Scheduler& scheduler, const metadata::StateMachine& state,
+               SessionTable& sessions, const ReclaimTracker& reclaim)
+      : scheduler_(scheduler),
+        state_(state),
+        sessions_(sessions),
+        reclaim_(reclaim),
+        changed_(scheduler) {}
+
+  // Records that the command at `log_index` made space available.
+  void record_free_space(uint64_t log_index);
+  // Records that the member received a grant, or was fenced.
+  void end_shortage(Generation generation) { shortages_.erase(generation); }
+
+  // Follows the refusal at `log_index`. Returns true once every byte is in use
+  // and no reclaim is pending. Returns false if a new attempt may succeed, or
+  // at `deadline`.
+  Task<bool> wait_until_full(Generation generation, uint64_t log_index,
+                             TimePoint deadline);
+  // Makes current and later waits return false.
+  void abandon_waits();
+
+ private:
+  struct Shortage {
+    TimePoint start_time;
+    TimePoint expiry = TimePoint::min();
+  };
+
+  TimePoint continue_shortage(Generation generation);
+  bool is_full(TimePoint shortage_start_time) const;
+  void recall_grants();
+
+  Scheduler& scheduler_;
+  const metadata::StateMachine& state_;
+  SessionTable& sessions_;
+  const ReclaimTracker& reclaim_;
+  Condition changed_;
+  absl::flat_hash_map<Generation, Shortage> shortages_;
+  uint64_t free_space_index_ = 0;
+  TimePoint next_recall_time_ = TimePoint::min();
+  // The applied index at the previous recall.
+  uint64_t recall_index_ = 0;
+  bool is_abandoned_ = false;
+};
+
+}  // namespace arenafs::metadata_server

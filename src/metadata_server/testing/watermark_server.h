@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "net/server.h"
+#include "protocol/block.pb.h"
+#include "raft/watermark.h"
+
+namespace arenafs::metadata_server {
+
+// The watermark requests of a block server, served from memory.
+class WatermarkServer {
+ public:
+  WatermarkServer(Runtime& runtime, const Key& cluster_key,
+                  std::string volume_id, const std::string& address)
+      : server_(runtime, cluster_key, std::move(volume_id)) {
+    server_.add_service<proto::BlockRequest, proto::BlockResponse>(
+        ServiceId::kBlock,
+        std::bind_front(&WatermarkServer::handle_request, this));
+    server_.listen(address).get_value();
+  }
+
+ private:
+  Task<Result<Reply<proto::BlockResponse>>> handle_request(
+      const Principal& /*principal*/, proto::BlockRequest request,
+      Buffer /*payload*/) {
+    const proto::Watermark& raised = request.raise_watermark();
+    watermark_ = raft::merge_watermarks(
+        watermark_, {raised.claimed_term(), {raised.term(), raised.index()}});
+    Reply<proto::BlockResponse> reply;
+    proto::Watermark& stored = *reply.message.mutable_watermark();
+    stored.set_claimed_term(watermark_.claimed_term);
+    stored.set_term(watermark_.position.term);
+    stored.set_index(watermark_.position.index);
+    co_return reply;
+  }
+
+  Server server_;
+  raft::Watermark watermark_;
+};
+
+}  // namespace arenafs::metadata_server

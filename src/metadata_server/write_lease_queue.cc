@@ -1,0 +1,91 @@
+#include "metadata_server/write_lease_queue.h"
+
+#include <algorithm>
+
+#include "metadata_server/clock_drift.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+auto find_position(auto& positions, Generation generation) {
+  return std::find_if(positions.begin(), positions.end(),
+                      [generation](const auto& position) {
+                        return position.generation == generation;
+                      });
+}
+
+}  // namespace
+
+void WriteLeaseQueue::add_request(InodeId inode_id, Generation generation) {
+  std::vector<Position>& positions = queues_[inode_id].positions;
+  const auto position = find_position(positions, generation);
+  if (position == positions.end()) {
+    positions.push_back({.generation = generation, .request_count = 1});
+  } else {
+    ++position->request_count;
+  }
+}
+
+void WriteLeaseQueue::remove_request(InodeId inode_id, Generation generation,
+                                     bool will_retry, TimePoint now) {
+  std::vector<Position>& positions = queues_.at(inode_id).positions;
+  const auto position = find_position(positions, generation);
+  position->expiry = now + kRetryTimeout;
+  if (--position->request_count > 0 || will_retry) return;
+  positions.erase(position);
+  if (positions.empty()) queues_.erase(inode_id);
+}
+
+bool WriteLeaseQueue::is_first(InodeId inode_id, Generation generation) const {
+  return queues_.at(inode_id).positions.front().generation == generation;
+}
+
+WriteLeaseQueue::Action WriteLeaseQueue::get_next_action(
+    InodeId inode_id, const metadata::WriteLease& lease, TimePoint now) {
+  const auto entry = queues_.find(inode_id);
+  if (entry == queues_.end()) return Action::kNone;
+  auto& [positions, handover] = entry->second;
+  if (positions.size() == 1 && positions[0].generation == lease.generation) {
+    handover.reset();
+    return Action::kNone;
+  }
+  if (!handover.has_value() || handover->epoch != lease.epoch) {
+    handover = {
+        .epoch = lease.epoch, .start_time = now, .next_notice_time = now};
+  }
+  if (handover->is_revoked) return Action::kNone;
+  if (health_.get_healthy_duration(handover->start_time, now) >=
+      add_drift_margin(handover_timeout_)) {
+    handover->is_revoked = true;
+    return Action::kRevoke;
+  }
+  if (now < handover->next_notice_time) return Action::kNone;
+  handover->next_notice_time =
+      now + std::clamp(now - handover->start_time, kMinRepeatInterval,
+                       kMaxRepeatInterval);
+  return Action::kSendHandover;
+}
+
+std::vector<InodeId> WriteLeaseQueue::remove_expired(TimePoint now) {
+  const auto is_expired = [now](const Position& position) {
+    return position.request_count == 0 && position.expiry <= now;
+  };
+  std::vector<InodeId> inode_ids;
+  for (auto entry = queues_.begin(); entry != queues_.end();) {
+    std::vector<Position>& positions = entry->second.positions;
+    if (std::erase_if(positions, is_expired) > 0) {
+      inode_ids.push_back(entry->first);
+    }
+    entry = positions.empty() ? queues_.erase(entry) : std::next(entry);
+  }
+  return inode_ids;
+}
+
+std::vector<InodeId> WriteLeaseQueue::list_inodes() const {
+  std::vector<InodeId> inode_ids;
+  inode_ids.reserve(queues_.size());
+  for (const auto& [inode_id, queue] : queues_) inode_ids.push_back(inode_id);
+  return inode_ids;
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "metadata/state_machine.h"
+#include "metadata_server/leader_health.h"
+
+namespace arenafs::metadata_server {
+
+// Orders the members that wait for each inode's write lease, and times the
+// handovers. A member has one position per inode, whatever its request count.
+class WriteLeaseQueue {
+ public:
+  enum class Action { kNone, kSendHandover, kRevoke };
+
+  // How long a position outlasts a request that timed out.
+  static constexpr Duration kRetryTimeout = 250ms;
+  static constexpr Duration kMinRepeatInterval = 20ms;
+  static constexpr Duration kMaxRepeatInterval = 200ms;
+
+  // `health` must outlive the queue.
+  WriteLeaseQueue(Duration handover_timeout, const LeaderHealth& health)
+      : handover_timeout_(handover_timeout), health_(health) {}
+
+  void add_request(InodeId inode_id, Generation generation);
+  // Balances add_request(). With `will_retry`, keeps the member's position.
+  void remove_request(InodeId inode_id, Generation generation, bool will_retry,
+                      TimePoint now);
+  // Requires a request of the member for the inode.
+  bool is_first(InodeId inode_id, Generation generation) const;
+
+  // Returns what must be done now about `lease`, the inode's current one.
+  Action get_next_action(InodeId inode_id, const metadata::WriteLease& lease,
+                         TimePoint now);
+
+  // Drops the positions whose retry is overdue, and returns their inodes.
+  std::vector<InodeId> remove_expired(TimePoint now);
+  std::vector<InodeId> list_inodes() const;
+
+ private:
+  struct Position {
+    Generation generation{};
+    size_t request_count = 0;
+    // Applies while `request_count` is zero.
+    TimePoint expiry;
+  };
+
+  struct Handover {
+    LeaseEpoch epoch{};
+    TimePoint start_time;
+    TimePoint next_notice_time;
+    bool is_revoked = false;
+  };
+
+  struct Queue {
+    std::vector<Position> positions;
+    std::optional<Handover> handover;
+  };
+
+  Duration handover_timeout_;
+  const LeaderHealth& health_;
+  absl::btree_map<InodeId, Queue> queues_;
+};
+
+}  // namespace arenafs::metadata_server
