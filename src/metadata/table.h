@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -9,6 +11,15 @@
 #include "base/check.h"
 
 namespace arenafs::metadata {
+
+// absl::btree_map with larger nodes. Its default of 256 bytes holds only four
+// inodes or entries, which makes the tree deep (journal/state-store.md).
+inline constexpr int kTableNodeSize = 2048;
+template <typename Key, typename Row>
+using WideMap = absl::container_internal::btree_map_container<
+    absl::container_internal::btree<absl::container_internal::map_params<
+        Key, Row, std::less<Key>, std::allocator<std::pair<const Key, Row>>,
+        kTableNodeSize, /*IsMulti=*/false>>>;
 
 template <typename Iterator>
 struct IteratorRange {
@@ -37,7 +48,7 @@ class Table {
  public:
   using Key = KeyType;
   using Row = RowType;
-  using Map = absl::btree_map<Key, Row>;
+  using Map = WideMap<Key, Row>;
 
   // Visits the rows as they were at its construction, in key order, while the
   // table changes. The table must outlive it.

@@ -1,0 +1,102 @@
+#include <functional>
+
+#include "metadata/acl.h"
+#include "metadata/directories.h"
+#include "metadata/tests/fixture.h"
+
+namespace arenafs::metadata {
+namespace {
+
+using InvariantsTest = StateTest;
+
+TEST_F(InvariantsTest, EachKindOfDamageIsReported) {
+  const LeasedFile leased_file = create_leased_file("f");
+  const uint64_t address = acquire_grant().arena_address();
+  ASSERT_EQ(write_extent(leased_file, 0, 100, address), kSuccess);
+  const InodeId file{leased_file.inode_id};
+  const InodeId directory{create_directory(kRoot, "d")};
+  const InodeId unknown{kUnknownId};
+  const Generation member{first_member};
+  const EntryKey directory_key = *find_first_link(get_state(), directory);
+  SnapshotReader reader(machine);
+  const std::vector<std::string> chunks = read_chunks(reader);
+
+  const std::vector<std::pair<std::string, std::function<void(State&)>>> cases =
+      {
+          {"indexes differ", [](State& state) { state.indexes.links.clear(); }},
+          {"link_count=2, expected 1",
+           [&](State& state) { ++state.inodes.edit_row(file).link_count; }},
+          {"link_count=3, expected 2",
+           [&](State& state) {
+             ++state.inodes.edit_row(directory).link_count;
+           }},
+          {"is missing",
+           [&](State& state) { state.inodes.erase_row(directory); }},
+          {"slices have no inode",
+           [&](State& state) { state.inodes.erase_row(file); }},
+          {"unreachable",
+           [&](State& state) { state.entries.erase_row(directory_key); }},
+          {"does not find",
+           [&](State& state) {
+             state.entries.edit_row(directory_key).name = "x";
+           }},
+          {"access ACL",
+           [&](State& state) {
+             state.extended_attributes.put_row({file, kAccessAclName}, "");
+           }},
+          {"no symbolic link",
+           [&](State& state) { state.symlink_targets.put_row(file, "t"); }},
+          {"outside the file",
+           [&](State& state) { state.inodes.edit_row(file).size = 1; }},
+          {"mapped_bytes",
+           [&](State& state) { ++state.inodes.edit_row(file).mapped_bytes; }},
+          {"reference_count=2",
+           [&](State& state) {
+             ++state.extents.edit_row(address).reference_count;
+           }},
+          {"outside any extent",
+           [&](State& state) { state.extents.erase_row(address); }},
+          {"leaked", [&](State& state) { state.extents.erase_row(address); }},
+          {"overlap",
+           [&](State& state) {
+             state.free_ranges.put_row(address, kBlockSize);
+           }},
+          {"overlap",
+           [&](State& state) {
+             state.extents.edit_row(address).data_length = 5000;
+           }},
+          {"outside the touched arenas",
+           [](State& state) { state.free_ranges.put_row(0, kBlockSize); }},
+          {"has no grant",
+           [&](State& state) { state.grants.erase_row(address); }},
+          {"free_bytes",
+           [&](State& state) { ++state.arenas.edit_row(address).free_bytes; }},
+          {"used_bytes", [](State& state) { ++state.globals.used_bytes; }},
+          {"has no extent",
+           [](State& state) { state.findings.put_row({}, {}); }},
+          {"no live member",
+           [&](State& state) {
+             state.members.edit_row(member).fence_index = 1;
+           }},
+          {"write lease",
+           [&](State& state) {
+             state.write_leases.put_row(unknown, {member});
+           }},
+          {"retry records",
+           [](State& state) { state.retry_records.put_row({}, ""); }},
+          {"conflicts",
+           [&](State& state) {
+             state.locks.put_row({file, member, 1}, {.is_exclusive = true});
+             state.locks.put_row({file, member, 2}, {});
+           }},
+      };
+  for (const auto& [expected_message, damage_state] : cases) {
+    damage_state(get_state());
+    EXPECT_THAT(machine.check_invariants(),
+                testing::Contains(testing::HasSubstr(expected_message)));
+    machine = load_chunks(chunks).get_value();
+  }
+}
+
+}  // namespace
+}  // namespace arenafs::metadata

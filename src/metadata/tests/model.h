@@ -1,0 +1,123 @@
+// A reference file system that stores every byte and shares no code with the
+// state machine.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace arenafs::metadata {
+
+// The nonce of an extent and an offset in it. Zeros denote a hole.
+using ByteOrigin = std::pair<uint64_t, uint64_t>;
+
+struct ModelInode {
+  bool is_directory = false;
+  std::map<std::string, uint64_t> entries;
+  std::vector<ByteOrigin> bytes;
+
+  void write_bytes(uint64_t offset, const std::vector<ByteOrigin>& data) {
+    if (data.empty()) return;
+    bytes.resize(std::max(bytes.size(), offset + data.size()));
+    std::copy(data.begin(), data.end(), &bytes[offset]);
+  }
+};
+
+// The operations return whether they succeed.
+class Model {
+ public:
+  std::map<uint64_t, ModelInode>& get_inodes() { return inodes_; }
+
+  // Returns zero for an absent name.
+  uint64_t find_entry(uint64_t parent_id, const std::string& name) {
+    const auto& entries = inodes_.at(parent_id).entries;
+    return entries.contains(name) ? entries.at(name) : 0;
+  }
+
+  uint32_t count_links(uint64_t inode_id) {
+    uint32_t count = inode_id == 1 ? 1 : 0;
+    for (const auto& [parent_id, parent] : inodes_) {
+      for (const auto& [name, id] : parent.entries) count += id == inode_id;
+    }
+    const ModelInode& inode = inodes_.at(inode_id);
+    if (count == 0 || !inode.is_directory) return count;
+    for (const auto& [name, id] : inode.entries) count += is_directory(id);
+    return count + 1;
+  }
+
+  bool create_inode(uint64_t parent_id, const std::string& name,
+                    bool is_directory) {
+    if (!is_insertable(parent_id, name)) return false;
+    inodes_[++last_inode_id_].is_directory = is_directory;
+    inodes_.at(parent_id).entries[name] = last_inode_id_;
+    return true;
+  }
+
+  bool link_inode(uint64_t inode_id, uint64_t parent_id,
+                  const std::string& name) {
+    if (!is_insertable(parent_id, name) || is_directory(inode_id) ||
+        count_links(inode_id) == 0) {
+      return false;
+    }
+    inodes_.at(parent_id).entries[name] = inode_id;
+    return true;
+  }
+
+  bool remove_name(uint64_t parent_id, const std::string& name,
+                   bool expects_directory) {
+    const uint64_t inode_id = find_entry(parent_id, name);
+    if (inode_id == 0 || !is_deletable(inode_id, expects_directory))
+      return false;
+    inodes_.at(parent_id).entries.erase(name);
+    return true;
+  }
+
+  bool rename_entry(uint64_t source_parent_id, const std::string& source_name,
+                    uint64_t target_parent_id, const std::string& target_name,
+                    bool is_exchange) {
+    const uint64_t source = find_entry(source_parent_id, source_name);
+    const uint64_t target = find_entry(target_parent_id, target_name);
+    if (source == 0 || contains_inode(source, target_parent_id)) return false;
+    if (source == target) return true;
+    const bool is_allowed =
+        is_exchange   ? target != 0 && !contains_inode(target, source_parent_id)
+        : target == 0 ? is_insertable(target_parent_id, target_name)
+                      : is_deletable(target, is_directory(source));
+    if (!is_allowed) return false;
+    inodes_.at(source_parent_id).entries.erase(source_name);
+    if (is_exchange) inodes_.at(source_parent_id).entries[source_name] = target;
+    inodes_.at(target_parent_id).entries[target_name] = source;
+    return true;
+  }
+
+ private:
+  bool is_directory(uint64_t inode_id) {
+    return inodes_.at(inode_id).is_directory;
+  }
+
+  bool is_insertable(uint64_t parent_id, const std::string& name) {
+    return is_directory(parent_id) && count_links(parent_id) > 0 &&
+           find_entry(parent_id, name) == 0;
+  }
+
+  bool is_deletable(uint64_t inode_id, bool expects_directory) {
+    return is_directory(inode_id) == expects_directory &&
+           inodes_.at(inode_id).entries.empty();
+  }
+
+  bool contains_inode(uint64_t outer_id, uint64_t inner_id) {
+    const auto& entries = inodes_.at(outer_id).entries;
+    return outer_id == inner_id ||
+           std::any_of(entries.begin(), entries.end(), [&](const auto& entry) {
+             return contains_inode(entry.second, inner_id);
+           });
+  }
+
+  std::map<uint64_t, ModelInode> inodes_{{1, {.is_directory = true}}};
+  uint64_t last_inode_id_ = 1;
+};
+
+}  // namespace arenafs::metadata
