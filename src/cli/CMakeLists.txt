@@ -1,0 +1,8 @@
+arenafs_add_library(
+  cli arenafs_block_server arenafs_config arenafs_fuse arenafs_metadata_server
+  arenafs_net arenafs_system CLI11::CLI11 nlohmann_json::nlohmann_json
+  PkgConfig::sodium)
+
+add_executable(arenafs main.cc)
+target_link_libraries(arenafs PRIVATE arenafs_cli)
+target_compile_definitions(arenafs PRIVATE ARENAFS_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "net/leader_channel.h"
+#include "protocol/block.pb.h"
+#include "system/system_runtime.h"
+
+namespace arenafs {
+
+// The status of every configured server, or why it did not answer, in the order
+// of the configuration.
+struct ServerStatuses {
+  std::vector<Result<proto::ReplicaStatus>> replicas;
+  std::vector<Result<proto::BlockServerStatus>> block_servers;
+};
+
+// Blocking calls to the cluster with an administrator's credentials. Each ends
+// within a few seconds.
+class AdminClient {
+ public:
+  // `config` must outlive the client.
+  AdminClient(const Config& config, const Key& cluster_key);
+
+  // Sends the idempotent `request` to the leader. If none answers, the error
+  // describes the state of each replica.
+  Result<proto::MetadataResponse> call_leader(
+      const proto::MetadataRequest& request);
+
+  ServerStatuses probe_servers();
+
+  const Config& get_config() const { return config_; }
+
+ private:
+  Task<ServerStatuses> collect_statuses();
+
+  const Config& config_;
+  Credentials credentials_;
+  SystemRuntime runtime_;
+};
+
+// As set_config_action(). Also loads the cluster key and creates a client.
+void set_admin_action(CLI::App& command,
+                      std::function<Result<void>(AdminClient&)> action);
+
+// Returns "leader", "follower", "recovering" or "unreachable".
+std::string get_replica_state(const Result<proto::ReplicaStatus>& status);
+
+// Returns why a replica is unreachable or recovering, or an empty string.
+std::string get_replica_problem(const Result<proto::ReplicaStatus>& status);
+
+}  // namespace arenafs

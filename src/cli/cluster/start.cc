@@ -1,0 +1,191 @@
+#include "cli/cluster/start.h"
+
+#include <cstring>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/cluster/create.h"
+#include "cli/cluster/mount_table.h"
+#include "cli/cluster/ports.h"
+#include "cli/cluster/process.h"
+#include "cli/key_file.h"
+#include "config/local_file.h"
+
+namespace arenafs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Applies to the servers and to the members separately.
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kPollInterval = 10ms;
+
+// One process and what is known about it.
+struct Slot {
+  ProcessSpec spec;
+  // Absent if it is not running or has no pid file.
+  std::optional<Process> process;
+  // Whether this command started it. If so, its exit is an error.
+  bool is_child = false;
+  // Why it does not work yet. Empty once it does.
+  std::string pending_reason = "it was not checked";
+  std::future<int> mount_probe;
+};
+
+// Brings a group of processes up. It polls, because a process that was killed
+// just before the command can appear to run at first.
+class Launcher {
+ public:
+  Launcher(const ClusterLayout& layout, std::vector<ProcessSpec> specs)
+      : layout_(layout) {
+    for (ProcessSpec& spec : specs) {
+      std::optional<Process> process = find_process(layout, spec.name);
+      slots_.push_back({std::move(spec), std::move(process)});
+    }
+  }
+
+  Result<void> start_servers() {
+    return run_until_ready(&Launcher::poll_servers);
+  }
+  Result<void> start_members() {
+    return run_until_ready(&Launcher::poll_members);
+  }
+
+ private:
+  Result<void> run_until_ready(Result<void> (Launcher::*poll)()) {
+    const Clock::time_point deadline = Clock::now() + kStartTimeout;
+    while (true) {
+      RETURN_IF_ERROR(collect_exits());
+      RETURN_IF_ERROR((this->*poll)());
+      const auto pending =
+          std::find_if(slots_.begin(), slots_.end(), [](const Slot& slot) {
+            return !slot.pending_reason.empty() && !is_paused(slot);
+          });
+      if (pending == slots_.end()) break;
+      if (Clock::now() >= deadline) {
+        return make_failure(
+            *pending, fmt::format("is not ready after {} s: {}",
+                                  kStartTimeout / 1s, pending->pending_reason));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    for (const Slot& slot : slots_) {
+      if (!is_paused(slot)) continue;
+      fmt::print(stderr,
+                 "arenafs: {} is paused: resume it with kill -CONT {}\n",
+                 slot.spec.name, slot.process->get_pid());
+    }
+    return {};
+  }
+
+  static bool is_paused(const Slot& slot) {
+    return slot.process.has_value() && slot.process->is_paused();
+  }
+
+  Result<void> collect_exits() {
+    for (Slot& slot : slots_) {
+      if (!slot.process.has_value() || !slot.process->has_exited()) continue;
+      if (slot.is_child) return make_failure(slot, "exited while starting");
+      slot = {.spec = slot.spec};
+    }
+    return {};
+  }
+
+  Result<void> launch(Slot& slot) {
+    ASSIGN_OR_RETURN(slot.process, start_process(layout_, slot.spec));
+    slot.is_child = true;
+    return {};
+  }
+
+  Result<void> poll_servers() {
+    for (Slot& slot : slots_) {
+      if (!slot.process.has_value() && !is_address_in_use(slot.spec.address)) {
+        RETURN_IF_ERROR(launch(slot));
+      }
+    }
+    const Result<std::string> output = run_subcommand(
+        layout_, {"status", "--config", layout_.get_config_path(), "--json"});
+    if (output.has_error()) {
+      for (Slot& slot : slots_)
+        slot.pending_reason = output.get_error().message;
+      return {};
+    }
+    const auto status = nlohmann::json::parse(output.get_value());
+    std::map<std::string, nlohmann::json> servers;
+    for (const char* list_name : {"metadata_servers", "block_servers"}) {
+      for (const auto& server : status.at(list_name)) {
+        servers[server.at("name")] = server;
+      }
+    }
+    for (Slot& slot : slots_) {
+      const nlohmann::json& server = servers.at(slot.spec.name);
+      slot.pending_reason = server.at("problem");
+      if (!slot.process.has_value() && server.at("state") == "unreachable" &&
+          is_address_in_use(slot.spec.address)) {
+        return make_error(
+            ErrorCode::kBusy,
+            "cannot start {}: another process uses its address {}",
+            slot.spec.name, slot.spec.address);
+      }
+    }
+    return {};
+  }
+
+  Result<void> poll_members() {
+    ASSIGN_OR_RETURN(const std::multiset<fs::path> mount_points,
+                     list_fuse_mounts(layout_.get_mount_directory()));
+    for (Slot& slot : slots_) {
+      if (slot.pending_reason.empty()) continue;
+      if (mount_points.contains(slot.spec.mount_point)) {
+        RETURN_IF_ERROR(poll_mount(slot));
+        continue;
+      }
+      slot.pending_reason = "it has not mounted the file system";
+      if (slot.process.has_value()) continue;
+      RETURN_IF_ERROR(create_local_directory(slot.spec.mount_point));
+      RETURN_IF_ERROR(launch(slot));
+    }
+    return {};
+  }
+
+  // Advances the probe of a mounted file system, and detaches a dead one.
+  static Result<void> poll_mount(Slot& slot) {
+    if (is_paused(slot)) return {};
+    if (!slot.mount_probe.valid()) {
+      slot.mount_probe = probe_mount(slot.spec.mount_point);
+      slot.pending_reason = "it does not answer statfs";
+    }
+    if (slot.mount_probe.wait_for(0s) != std::future_status::ready) return {};
+    const int error_number = slot.mount_probe.get();
+    slot.pending_reason = error_number == 0 ? "" : std::strerror(error_number);
+    if (error_number == ENOTCONN && !slot.process.has_value()) {
+      return detach_mount(slot.spec.mount_point);
+    }
+    return {};
+  }
+
+  Error make_failure(const Slot& slot, const std::string& description) const {
+    return make_error(ErrorCode::kUnavailable, "{} {}\n{}", slot.spec.name,
+                      description, format_log_tail(layout_, slot.spec.name));
+  }
+
+  const ClusterLayout& layout_;
+  std::vector<Slot> slots_;
+};
+
+}  // namespace
+
+Result<void> start_cluster(const ClusterLayout& layout, const Config& config,
+                           uint32_t mount_count) {
+  std::vector<ProcessSpec> members = layout.list_members(mount_count);
+  RETURN_IF_ERROR(load_cluster_key(config));
+  RETURN_IF_ERROR(
+      create_member_keys(layout, layout.get_config_path(), config, members));
+  RETURN_IF_ERROR(create_local_directory(layout.get_run_directory()));
+  RETURN_IF_ERROR(create_local_directory(layout.get_log_directory()));
+  RETURN_IF_ERROR(Launcher(layout, list_servers(config)).start_servers());
+  return Launcher(layout, std::move(members)).start_members();
+}
+
+}  // namespace arenafs

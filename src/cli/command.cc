@@ -1,0 +1,75 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "config/config_file.h"
+#include "config/values.h"
+
+namespace arenafs {
+
+void set_action(CLI::App& command, std::function<Result<void>()> action) {
+  command.callback([action = std::move(action)] {
+    const Result<void> result = action();
+    if (!result.has_error()) return;
+    std::fflush(stdout);
+    fmt::print(stderr, "arenafs: {}\n", result.get_error().message);
+    throw CLI::RuntimeError(kFailureExitCode);
+  });
+}
+
+void set_config_action(CLI::App& command,
+                       std::function<Result<void>(const Config&)> action) {
+  const auto path = std::make_shared<std::string>();
+  command.add_option("--config", *path, "The cluster's arenafs.toml")
+      ->type_name("FILE")
+      ->required();
+  set_action(command, [path, action = std::move(action)]() -> Result<void> {
+    ASSIGN_OR_RETURN(const Config config, load_config(*path));
+    return action(config);
+  });
+}
+
+void require_one_subcommand(CLI::App& command) {
+  command.require_subcommand(/*min=*/0, /*max=*/1);
+  command.callback([&command] {
+    if (command.get_subcommands().empty()) {
+      throw CLI::RequiredError::Subcommand(1);
+    }
+  });
+}
+
+CLI::Validator make_validator(
+    std::function<Result<void>(std::string&)> check_text) {
+  return {[check_text = std::move(check_text)](std::string& text) {
+            const Result<void> result = check_text(text);
+            return result.has_error() ? result.get_error().message : "";
+          },
+          ""};
+}
+
+CLI::Option* add_name_option(CLI::App& command, const std::string& flag,
+                             std::string& name,
+                             const std::string& description) {
+  return command.add_option(flag, name, description)
+      ->type_name("NAME")
+      ->check(make_name_validator())
+      ->required();
+}
+
+CLI::Validator make_name_validator() { return make_validator(validate_name); }
+
+CLI::Validator make_size_transformer() {
+  return make_validator([](std::string& text) -> Result<void> {
+    ASSIGN_OR_RETURN(const uint64_t size, parse_size(text));
+    text = std::to_string(size);
+    return {};
+  });
+}
+
+std::string format_json(const Json& value) {
+  return value.dump(/*indent=*/2, ' ', /*ensure_ascii=*/false,
+                    Json::error_handler_t::replace);
+}
+
+}  // namespace arenafs

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "base/result.h"
+#include "config/config.h"
+
+// What the subcommands share. Each add_*_command() function of commands.h
+// declares its flags and calls set_action() or set_config_action().
+namespace arenafs {
+
+inline constexpr int kFailureExitCode = 1;
+inline constexpr int kUsageExitCode = 2;
+
+// Keeps the members of an object in insertion order.
+using Json = nlohmann::ordered_json;
+
+// Runs `action` when `command` is selected. Its error is printed on standard
+// error, and the process exits with kFailureExitCode.
+void set_action(CLI::App& command, std::function<Result<void>()> action);
+
+// As set_action(). Also adds the flag --config and loads that file.
+void set_config_action(CLI::App& command,
+                       std::function<Result<void>(const Config&)> action);
+
+// Makes `command` a group. Unlike CLI11's own requirement, it reports a
+// misspelled subcommand as such.
+void require_one_subcommand(CLI::App& command);
+
+// Adapts a check of the text of a flag to CLI11.
+CLI::Validator make_validator(
+    std::function<Result<void>(std::string&)> check_text);
+
+// Adds the required flag or positional argument `flag`, which takes the name of
+// a server or a member.
+CLI::Option* add_name_option(CLI::App& command, const std::string& flag,
+                             std::string& name, const std::string& description);
+
+// Accepts the name of a server or a member.
+CLI::Validator make_name_validator();
+
+// Converts a size such as "8G" to a byte count. Pass it to transform().
+CLI::Validator make_size_transformer();
+
+// Returns valid UTF-8: bytes of strings that are not become U+FFFD.
+std::string format_json(const Json& value);
+
+}  // namespace arenafs

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <CLI/App.hpp>
+
+// Each function adds subcommands to `app`, and has its own file.
+namespace arenafs {
+
+// `cluster up` and `cluster down`.
+void add_cluster_commands(CLI::App& app);
+void add_keygen_command(CLI::App& app);
+void add_format_command(CLI::App& app);
+// `metadata-server`, `block-server` and `mount`.
+void add_role_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_fence_command(CLI::App& app);
+void add_events_command(CLI::App& app);
+
+}  // namespace arenafs

@@ -1,0 +1,122 @@
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "block_server/block_server.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "metadata_server/metadata_server.h"
+#include "system/system_runtime.h"
+
+namespace arenafs {
+namespace {
+
+struct FormatArguments {
+  // Empty selects every server.
+  std::vector<std::string> names;
+  bool force = false;
+};
+
+// The storage that one call formats.
+struct Targets {
+  std::vector<MetadataServerConfig> replicas;
+  std::vector<LunConfig> luns;
+};
+
+Result<Targets> select_targets(const Config& config,
+                               const std::vector<std::string>& names) {
+  std::set<std::string> unknown_names(names.begin(), names.end());
+  const auto select = [&](const std::string& name) {
+    return names.empty() || unknown_names.erase(name) == 1;
+  };
+  Targets targets;
+  for (const MetadataServerConfig& server : config.metadata_servers) {
+    if (select(server.name)) targets.replicas.push_back(server);
+  }
+  for (const BlockServerConfig& server : config.block_servers) {
+    if (!select(server.name)) continue;
+    targets.luns.insert(targets.luns.end(), server.luns.begin(),
+                        server.luns.end());
+  }
+  if (!unknown_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the configuration has no server named {}",
+                      fmt::join(unknown_names, ", "));
+  }
+  return targets;
+}
+
+// The configuration allows one path on several hosts, and cannot see links.
+Result<void> check_distinct_paths(const Targets& targets) {
+  std::vector<std::string> paths;
+  for (const auto& replica : targets.replicas)
+    paths.push_back(replica.directory);
+  for (const LunConfig& lun : targets.luns) paths.push_back(lun.path);
+  std::set<std::filesystem::path> resolved_paths;
+  for (const std::string& path : paths) {
+    if (!resolved_paths.insert(std::filesystem::weakly_canonical(path))
+             .second) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} would be formatted twice: select this machine's "
+                        "servers with --name",
+                        path);
+    }
+  }
+  return {};
+}
+
+Task<Result<void>> check_targets(Runtime& runtime, const Config& config,
+                                 const Targets& targets, bool force) {
+  for (const LunConfig& lun : targets.luns) {
+    CO_RETURN_IF_ERROR(
+        co_await check_lun_formattable(runtime, config, lun, force));
+  }
+  for (const MetadataServerConfig& replica : targets.replicas) {
+    CO_RETURN_IF_ERROR(co_await check_metadata_server_formattable(
+        runtime, config, replica.name, force));
+  }
+  co_return {};
+}
+
+Task<Result<void>> format_targets(Runtime& runtime, const Config& config,
+                                  const Targets& targets, bool force) {
+  for (const LunConfig& lun : targets.luns) {
+    CO_RETURN_IF_ERROR(co_await format_lun(runtime, config, lun, force));
+    fmt::print("Formatted LUN {} at {}\n", lun.id, lun.path);
+  }
+  for (const MetadataServerConfig& replica : targets.replicas) {
+    CO_RETURN_IF_ERROR(
+        co_await format_metadata_server(runtime, config, replica.name, force));
+    fmt::print("Formatted {} at {}\n", replica.name, replica.directory);
+  }
+  co_return {};
+}
+
+Result<void> run_format(const Config& config,
+                        const FormatArguments& arguments) {
+  ASSIGN_OR_RETURN(const Targets targets,
+                   select_targets(config, arguments.names));
+  RETURN_IF_ERROR(check_distinct_paths(targets));
+  SystemRuntime runtime;
+  RETURN_IF_ERROR(
+      runtime.run(check_targets(runtime, config, targets, arguments.force)));
+  return runtime.run(format_targets(runtime, config, targets, arguments.force));
+}
+
+}  // namespace
+
+void add_format_command(CLI::App& app) {
+  const auto arguments = std::make_shared<FormatArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "format", "Initialize the LUNs and metadata directories of servers");
+  set_config_action(command, [arguments](const Config& config) {
+    return run_format(config, *arguments);
+  });
+  command
+      .add_option("--name", arguments->names,
+                  "A server on this machine. Default: every server")
+      ->type_name("NAME");
+  command.add_flag("--force", arguments->force, "Destroy existing data");
+}
+
+}  // namespace arenafs

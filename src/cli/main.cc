@@ -1,0 +1,65 @@
+#include <sodium.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/command.h"
+#include "cli/commands.h"
+
+namespace arenafs {
+namespace {
+
+void initialize_process() {
+  CHECK(sodium_init() >= 0);
+  // Standard output carries only the results of commands.
+  spdlog::set_default_logger(spdlog::stderr_color_mt(""));
+  spdlog::cfg::load_env_levels();
+  // An inherited SIG_IGN would discard the exit status of each child.
+  std::signal(SIGCHLD, SIG_DFL);
+  // A server has several connections per member.
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("A clustered file system for shared disks", "arenafs");
+  app.set_version_flag("--version", "arenafs " ARENAFS_VERSION);
+  app.failure_message([](const CLI::App*, const CLI::Error& error) {
+    return fmt::format("arenafs: {}\nRun with --help for the usage.\n",
+                       error.what());
+  });
+  add_cluster_commands(app);
+  add_keygen_command(app);
+  add_format_command(app);
+  add_role_commands(app);
+  add_status_command(app);
+  add_fence_command(app);
+  add_events_command(app);
+  require_one_subcommand(app);
+
+  try {
+    app.parse(argument_count, arguments);
+    return 0;
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "arenafs: {}\n", error.what());
+    return kFailureExitCode;
+  }
+}
+
+}  // namespace
+}  // namespace arenafs
+
+int main(int argument_count, char** arguments) {
+  arenafs::initialize_process();
+  return arenafs::run_command_line(argument_count, arguments);
+}

@@ -1,0 +1,78 @@
+#include <spdlog/spdlog.h>
+
+#include <memory>
+
+#include "block_server/block_server.h"
+#include "cli/command.h"
+#include "cli/commands.h"
+#include "cli/key_file.h"
+#include "fuse/mount.h"
+#include "metadata_server/metadata_server.h"
+#include "system/system_runtime.h"
+
+namespace arenafs {
+namespace {
+
+template <typename RoleServer>
+Task<Result<void>> serve_until_stop_signal(SystemRuntime& runtime,
+                                           RoleServer& server,
+                                           std::string name) {
+  CO_RETURN_IF_ERROR(co_await server.start());
+  spdlog::info("{} started", name);
+  co_await runtime.wait_for_stop_signal();
+  spdlog::info("{} is stopping", name);
+  co_return {};
+}
+
+template <typename RoleServer>
+Result<void> run_server(const Config& config, const std::string& name) {
+  ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
+  SystemRuntime runtime;
+  RoleServer server(runtime, config, name, cluster_key);
+  return runtime.run(serve_until_stop_signal(runtime, server, name));
+}
+
+template <typename RoleServer>
+void add_server_command(CLI::App& app, const std::string& command_name,
+                        const std::string& description) {
+  const auto name = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand(command_name, description);
+  set_config_action(command, [name](const Config& config) {
+    return run_server<RoleServer>(config, *name);
+  });
+  add_name_option(command, "--name", *name, "Its name in the configuration");
+}
+
+void add_mount_command(CLI::App& app) {
+  struct Arguments {
+    Principal principal{.role = Role::kMount};
+    MountOptions options;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *app.add_subcommand("mount", "Mount the file system and serve it");
+  set_config_action(command, [arguments](const Config& config) -> Result<void> {
+    ASSIGN_OR_RETURN(const Credentials credentials,
+                     load_member_credentials(config, arguments->principal));
+    return run_mount(config, credentials, arguments->options);
+  });
+  add_name_option(command, "--name", arguments->principal.name,
+                  "This member's name. Its key is NAME.key");
+  command
+      .add_option("MOUNTPOINT", arguments->options.mount_point,
+                  "An existing directory")
+      ->type_name("")
+      ->required();
+}
+
+}  // namespace
+
+void add_role_commands(CLI::App& app) {
+  add_server_command<MetadataServer>(app, "metadata-server",
+                                     "Run one replica of the metadata store");
+  add_server_command<BlockServer>(app, "block-server",
+                                  "Serve the LUNs of one block server");
+  add_mount_command(app);
+}
+
+}  // namespace arenafs
