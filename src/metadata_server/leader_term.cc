@@ -254,7 +254,8 @@ void LeaderTerm::apply_membership_effects(const proto::Command& command,
 void LeaderTerm::reveal_result(const proto::Command& command,
                                const proto::MetadataResponse& response) {
   const proto::MutationResult& result = response.mutation_result();
-  if (!result.has_attributes()) return;
+  // The attributes of a removed name give the sender no way to open the inode.
+  if (!result.has_attributes() || command.mutation().has_remove()) return;
   sessions.reveal_inode(Generation{command.mutation().generation()},
                         InodeId{result.attributes().inode_id()});
 }

@@ -21,9 +21,8 @@ Task<bool> SpaceArbiter::wait_until_full(Generation generation,
                                          uint64_t log_index,
                                          TimePoint deadline) {
   COUNT_EVENT("metadata_server.space_shortage");
-  while (!is_abandoned_) {
-    const TimePoint start_time = continue_shortage(generation);
-    if (free_space_index_ > log_index) break;
+  const TimePoint start_time = continue_shortage(generation, deadline);
+  while (!is_abandoned_ && free_space_index_ <= log_index) {
     if (is_full(start_time)) {
       end_shortage(generation);
       co_return true;
@@ -41,11 +40,12 @@ void SpaceArbiter::abandon_waits() {
   changed_.notify_all();
 }
 
-TimePoint SpaceArbiter::continue_shortage(Generation generation) {
+TimePoint SpaceArbiter::continue_shortage(Generation generation,
+                                          TimePoint deadline) {
   const TimePoint now = scheduler_.get_time();
   Shortage& shortage = shortages_[generation];
   if (shortage.expiry <= now) shortage.start_time = now;
-  shortage.expiry = now + kRetryTimeout;
+  shortage.expiry = deadline + kRetryTimeout;
   return shortage.start_time;
 }
 

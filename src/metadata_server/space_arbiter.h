@@ -17,7 +17,8 @@ class SpaceArbiter {
   static constexpr Duration kRecallInterval = 100ms;
   // Lets the report of a close that preceded the request arrive.
   static constexpr Duration kCloseReportDelay = 100ms;
-  // A request within this time of the previous one continues its shortage.
+  // A request within this time of the previous one's deadline continues its
+  // shortage.
   static constexpr Duration kRetryTimeout = 1s;
 
   // The references must outlive the arbiter.
@@ -48,7 +49,8 @@ class SpaceArbiter {
     TimePoint expiry = TimePoint::min();
   };
 
-  TimePoint continue_shortage(Generation generation);
+  // Returns the time at which the member's shortage started.
+  TimePoint continue_shortage(Generation generation, TimePoint deadline);
   bool is_full(TimePoint shortage_start_time) const;
   void recall_grants();
 
