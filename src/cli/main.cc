@@ -16,6 +16,7 @@ namespace {
 void initialize_process() {
   CHECK(sodium_init() >= 0);
   // Standard output carries only the results of commands.
+  spdlog::drop_all();
   spdlog::set_default_logger(spdlog::stderr_color_mt(""));
   spdlog::cfg::load_env_levels();
   // An inherited SIG_IGN would discard the exit status of each child.
