@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+REPOSITORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = Path(
     os.environ.get("ARENAFS_BUILD_DIRECTORY", REPOSITORY / "build/release")).resolve()
 ARENAFS = BUILD_DIRECTORY / "arenafs"
