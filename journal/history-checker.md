@@ -1,0 +1,32 @@
+# History checker
+
+## Problem
+
+A path walk is several reads, so an operation is a small program and not one step. Paused and failed calls stay
+pending across thousands of others.
+
+## Search
+
+| Option | Assessment |
+|---|---|
+| Every read as a step of an ordinary linearizability search | Not built: about 5 positions for each concurrent call multiply |
+| Breadth first, with the set of all states | Not built: each ambiguous order during a pause can double the set |
+| Depth first on mutations, with a set of cursors per call for reads | Built |
+
+On a local ext4 directory with 12 threads, 216,386 operations needed 303,090 states and 2.7 s of CPU time. On
+tmpfs, 434,773 operations needed 276,750 states and 3.0 s.
+
+## A wrong guess
+
+The first version reduced a call's cursors to "done" as soon as a read could finish it. That is right for
+read-only calls. But a `chmod` of a replaced inode and a `rename` between two links of one inode also finish
+without an effect, and lost the option to change the tree. Validation on local file systems showed false
+violations in 1 of 9 groups on tmpfs and 6 of 9 on ext4, and none after the fix.
+
+## What the Spin model found
+
+With every defence and two simultaneous rollbacks, `recovery.pml` loses an entry that was acknowledged because
+all replicas held it. The watermark is behind such an entry by up to one refresh interval, so two rolled-back
+replicas pass the watermark check. Raising the watermark before every acknowledgement would close this, at one
+more round trip and disk write per commit. The model states the assumption instead, and a test keeps the
+counterexample.

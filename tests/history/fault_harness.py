@@ -1,0 +1,202 @@
+"""Records a history on real mounts under `farm` load and a seeded schedule of faults."""
+
+import random
+import shutil
+import signal
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from itertools import count
+from typing import Any
+
+from harness import SMALL_FARM, Cluster, wait_until
+from history_run import HistoryRun
+
+MOUNT_COUNT = 4
+# `farm` runs on the first mounts, which are never killed: it would take the empty mount point
+# for a file system that has lost its files.
+FARM_MOUNT_COUNT = 2
+LEASE_SECONDS = 6
+# Each fault lasts less than a cache lease, less than a membership lease, or long enough to expire
+# a membership lease with a margin.
+DURATION_RANGES_SECONDS = ((0.1, 0.8), (1.5, 4.0), (LEASE_SECONDS + 2, LEASE_SECONDS + 5))
+
+Fault = Callable[[], AbstractContextManager[None]]
+
+
+class FaultHarness:
+    """Each round combines faults of the mounts, the store and the array, and then repairs them.
+
+    A fault is a context manager. Its exit resumes what it paused, and `cluster up` then restarts
+    what it killed.
+    """
+
+    def __init__(self, cluster: Cluster, run: HistoryRun, seed: int) -> None:
+        self.fault_counts: Counter[str] = Counter()
+        self._cluster = cluster
+        self._run = run
+        self._random = random.Random(seed)
+        self._mounts = cluster.get_names("mount-")
+        self._replicas = cluster.get_names("metadata-")
+        self._test_directories = {name: cluster.get_mount_path(index) / "history"
+                                  for index, name in enumerate(self._mounts)}
+        self._test_directories[self._mounts[0]].mkdir()
+        self._recorders = {name: run.start_recorder(name, directory, "--seed", seed)
+                           for name, directory in self._test_directories.items()}
+        self._manifest_path = cluster.directory / "manifest.jsonl"
+        self._farm = cluster.start_bench(
+            "farm", *SMALL_FARM, "--rate", 20, "--duration", 86400,
+            "--manifest", self._manifest_path,
+            mount_paths=cluster.get_mount_paths()[:FARM_MOUNT_COUNT])
+        wait_until(lambda: self._manifest_path.exists() and self._manifest_path.stat().st_size,
+                   "farm published a frame")
+
+    def generate_rounds(self) -> Iterator[tuple[list[Fault], float]]:
+        """Yields the faults and the duration of each round. Seven rounds include every fault."""
+        # The faults of the mounts come first, because they query the store.
+        categories: list[list[Fault]] = [
+            [self.kill_mount, self.pause_mount, self.pause_node, self.fence_mount],
+            [self.kill_leader, self.pause_leader, self.kill_replica, self.pause_replica,
+             self.erase_replica, self.kill_store, self.pause_store],
+            [self.kill_block_server, self.pause_block_server],
+        ]
+        for cycle_index in count():
+            # In every second cycle, each fault has a round to itself.
+            if cycle_index % 2 == 1:
+                rounds = [[fault] for faults in categories for fault in faults]
+            else:
+                rounds = [[] for _ in range(max(map(len, categories)))]
+                for faults in categories:
+                    for fault, selected_round in zip(faults,
+                                                     self._random.sample(rounds, len(faults))):
+                        selected_round.append(fault)
+            self._random.shuffle(rounds)
+            for faults in rounds:
+                yield faults, self._random.uniform(*self._random.choice(DURATION_RANGES_SECONDS))
+
+    def run_round(self, faults: list[Fault], duration_seconds: float) -> None:
+        names = [fault.__name__ for fault in faults]
+        print(f"time_ns={time.monotonic_ns()} {names} for {duration_seconds:.1f} s", flush=True)
+        self.fault_counts.update(names)
+        with ExitStack() as stack:
+            for fault in faults:
+                stack.enter_context(fault())
+            time.sleep(duration_seconds)
+        self._cluster.start()
+        wait_until(self._has_recovered, "every replica and member recovered")
+        expected_size = self._run.get_recorded_size() + 200_000
+        wait_until(lambda: self._run.get_recorded_size() > expected_size, "the history grew")
+
+    def stop_and_check(self) -> Any:
+        """Reads everything on every mount, asserts no violation and returns the report."""
+        farm_report = self._farm.stop(check=False)
+        self._run.stop_recorders()
+        for name, directory in self._test_directories.items():
+            self._run.record_final_reads(name, directory)
+        report = self._run.check_history()
+        print(report, dict(self.fault_counts), sep="\n")
+        assert not report["violations"], "\n".join(report["violations"])
+        assert report["final_read_nodes"] == self._mounts
+        assert farm_report["wrong_byte_count"] == 0, farm_report["error_messages"]
+        assert farm_report["stale_result_count"] == 0, farm_report["error_messages"]
+        self._cluster.run_bench("verify", "--manifest", self._manifest_path)
+        return report
+
+    def _has_recovered(self) -> bool:
+        status = self._cluster.get_status()
+        return bool(status["leader"]
+                    and all(replica["state"] in ("leader", "follower")
+                            for replica in status["metadata_servers"])
+                    and all(member["state"] == "live" for member in status["members"]))
+
+    @contextmanager
+    def _kill_processes(self, *names: str) -> Iterator[None]:
+        self._cluster.kill(*names)
+        yield
+
+    @contextmanager
+    def _pause_processes(self, *names: str) -> Iterator[None]:
+        self._cluster.pause(*names)
+        try:
+            yield
+        finally:
+            self._cluster.resume(*names)
+
+    @contextmanager
+    def _pause_member(self, name: str) -> Iterator[None]:
+        with self._pause_processes(name):
+            start_ns = time.monotonic_ns()
+            yield
+            # A paused mount cannot have rejoined, so this is the state of the same generation.
+            if any(member["name"] == name and member["state"] == "fenced"
+                   for member in self._cluster.get_status().get("members", [])):
+                self._run.add_fence(name, start_ns)
+                self.fault_counts["expired_lease"] += 1
+
+    def kill_mount(self) -> AbstractContextManager[None]:
+        return self._kill_processes(self._random.choice(self._mounts[FARM_MOUNT_COUNT:]))
+
+    def pause_mount(self) -> AbstractContextManager[None]:
+        return self._pause_member(self._random.choice(self._mounts))
+
+    @contextmanager
+    def pause_node(self) -> Iterator[None]:
+        """Pauses a mount together with its application."""
+        name = self._random.choice(self._mounts)
+        self._recorders[name].send_signal(signal.SIGSTOP)
+        with self._pause_member(name):
+            yield
+        self._recorders[name].send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def fence_mount(self) -> Iterator[None]:
+        """The application is stopped meanwhile, so that it keeps its handles across the fence."""
+        name = self._random.choice(self._mounts)
+        self._recorders[name].send_signal(signal.SIGSTOP)
+        start_ns = time.monotonic_ns()
+        self._cluster.run_command("fence", name)
+        self._run.add_fence(name, start_ns)
+        self._recorders[name].send_signal(signal.SIGCONT)
+        yield
+
+    def kill_leader(self) -> AbstractContextManager[None]:
+        return self._kill_processes(self._cluster.get_leader())
+
+    def pause_leader(self) -> AbstractContextManager[None]:
+        return self._pause_processes(self._cluster.get_leader())
+
+    def kill_replica(self) -> AbstractContextManager[None]:
+        return self._kill_processes(self._random.choice(self._replicas))
+
+    def pause_replica(self) -> AbstractContextManager[None]:
+        return self._pause_processes(self._random.choice(self._replicas))
+
+    @contextmanager
+    def erase_replica(self) -> Iterator[None]:
+        name = self._random.choice(self._replicas)
+        self._cluster.kill(name)
+        shutil.rmtree(self._cluster.directory / name)
+        yield
+
+    def kill_store(self) -> AbstractContextManager[None]:
+        return self._record_outage(self._kill_processes(*self._replicas))
+
+    def pause_store(self) -> AbstractContextManager[None]:
+        return self._record_outage(self._pause_processes(*self._replicas))
+
+    @contextmanager
+    def _record_outage(self, fault: AbstractContextManager[None]) -> Iterator[None]:
+        with fault:
+            # A member counts its lease from a renewal that it sent before now.
+            expiry_ns = time.monotonic_ns() + LEASE_SECONDS * 10**9
+            yield
+            if time.monotonic_ns() > expiry_ns:
+                self._run.add_outage(expiry_ns)
+                self.fault_counts["outage"] += 1
+
+    def kill_block_server(self) -> AbstractContextManager[None]:
+        return self._kill_processes(self._random.choice(self._cluster.get_names("block-")))
+
+    def pause_block_server(self) -> AbstractContextManager[None]:
+        return self._pause_processes(self._random.choice(self._cluster.get_names("block-")))
