@@ -1,0 +1,155 @@
+"""A Cluster whose network paths and disks can fail."""
+
+import contextlib
+import dataclasses
+import os
+import signal
+import time
+
+from harness import BUILD_DIRECTORY, Cluster, wait_until
+from tcp_proxy import Proxy, ProxyGroup, ProxyLoop
+
+KIB = 1 << 10
+MIB = 1 << 20
+# The default timers.
+MEMBERSHIP_LEASE_SECONDS = 6
+CACHE_LEASE_SECONDS = 1
+OPERATION_TIMEOUT_SECONDS = 60
+# Precedes the arenas of a LUN, and holds its label and the watermark.
+RESERVED_AREA_SIZE = 2 * MIB
+
+
+def get_mount_names(indexes):
+    return [f"mount-{index}" for index in indexes]
+
+
+def sleep_until(end_time):
+    time.sleep(max(0, end_time - time.monotonic()))
+
+
+@dataclasses.dataclass
+class NetworkPaths:
+    """The proxies between some mounts and the servers."""
+
+    store: ProxyGroup
+    array: ProxyGroup
+
+
+class FaultCluster(Cluster):
+    def __init__(self, directory):
+        super().__init__(directory)
+        self._proxy_loop = ProxyLoop()
+        self._stall_directory = directory / "stalled-disks"
+
+    def destroy(self):
+        try:
+            for flag_path in self._stall_directory.glob("*"):
+                flag_path.unlink()
+            super().destroy()
+        finally:
+            self._proxy_loop.close()
+
+    def set_timers(self, **timers):
+        """Restarts the cluster with durations such as brake_hold="3s"."""
+        self.stop()
+        with open(self.config_path, "a") as config:
+            config.write("\n[timers]\n")
+            config.writelines(f'{name} = "{value}"\n' for name, value in timers.items())
+        self.start()
+
+    def restart_mounts(self, mount_indexes, config_path=None):
+        """Replaces the daemons without a fence, which empties their caches."""
+        names = get_mount_names(mount_indexes)
+        self.kill(*names, signal_number=signal.SIGTERM)
+        for name in names:
+            self.start_process(name, config_path)
+        self.start()
+
+    def insert_proxies(self, mount_indexes):
+        """Restarts the mounts behind one new proxy for each server."""
+        config = self.load_config()
+        replacements = {}
+
+        def create_proxies(servers):
+            proxies = ProxyGroup(Proxy(self._proxy_loop, server["address"]) for server in servers)
+            replacements.update({f'"{server["address"]}"': f'"{proxy.address}"'
+                                 for server, proxy in zip(servers, proxies)})
+            return proxies
+
+        paths = NetworkPaths(store=create_proxies(config["metadata_servers"]),
+                             array=create_proxies(config["block_servers"]))
+        self.restart_mounts(mount_indexes, self.write_config_variant(
+            f"proxies-{mount_indexes[0]}.toml", replacements))
+        return paths
+
+    def enable_disk_stalls(self, *names):
+        """Restarts the servers with the library that stall_disks() requires."""
+        library_path = BUILD_DIRECTORY / "libdisk_stall.so"
+        assert library_path.exists(), f"{library_path} is missing: run scripts/build.sh all"
+        self._stall_directory.mkdir(exist_ok=True)
+        self.kill(*names, signal_number=signal.SIGTERM)
+        for name in names:
+            self.start_process(name, environment={
+                "LD_PRELOAD": str(library_path),
+                "ARENAFS_STALL_DIRECTORY": str(self._stall_directory),
+                "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
+        self.start()
+
+    @contextlib.contextmanager
+    def stall_disks(self, *names):
+        """Blocks every write and sync of the servers, and asserts that each attempted one."""
+        for name in names:
+            self._get_stall_path(name).touch()
+        yield
+        for name in names:
+            self.wait_for_stalled_call(name)
+        for name in names:
+            self._get_stall_path(name).unlink()
+
+    def wait_for_stalled_call(self, name, min_byte_count=0):
+        path = self._get_stall_path(name)
+        wait_until(lambda: any(int(line) >= min_byte_count for line in path.read_text().split()),
+                   f"a disk call of {name} blocked")
+
+    def _get_stall_path(self, name):
+        return self._stall_directory / str(self.get_pid(name))
+
+    @contextlib.contextmanager
+    def pause_processes(self, *names):
+        self.pause(*names)
+        yield
+        self.resume(*names)
+
+    def get_server(self, name):
+        status = self.get_status()
+        return next(server for server in status["metadata_servers"] + status["block_servers"]
+                    if server["name"] == name)
+
+    def get_counter(self, counter_name):
+        """Returns the sum of the counter over the reachable servers."""
+        status = self.get_status()
+        return sum(server.get("counters", {}).get(counter_name, 0)
+                   for server in status["metadata_servers"] + status["block_servers"])
+
+    def get_members(self):
+        """Waits for a leader and returns the mounts by name."""
+        members = wait_until(lambda: self.get_status().get("members"), "a leader was elected")
+        return {member["name"]: member for member in members if member["name"].startswith("mount")}
+
+    def get_fences(self):
+        return [event for event in self.get_events() if event["kind"] == "fence"]
+
+    def wait_for_confirmed_fences(self, names):
+        def get_confirmed_names():
+            return {event["member"] for event in self.get_fences() if event["confirmation_time"]}
+
+        wait_until(lambda: set(names) <= get_confirmed_names(), f"{names} were fenced")
+
+    def wait_until_writable(self, mount_index):
+        """Waits until a mutation through the mount succeeds."""
+        def try_mutation():
+            with contextlib.suppress(OSError):
+                os.utime(self.get_mount_path(mount_index))
+                return True
+
+        wait_until(try_mutation, f"mount-{mount_index} recovered")

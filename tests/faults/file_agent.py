@@ -1,0 +1,92 @@
+"""Makes system calls in a separate process.
+
+A test cannot hold a descriptor of a faulty mount itself: each of its subprocesses would close
+an inherited copy, which flushes the file and blocks while the mount is paused.
+"""
+
+import dataclasses
+import json
+import os
+import random
+import select
+import subprocess
+import sys
+import time
+
+from harness import TIMEOUT_SECONDS
+
+
+def generate_data(seed, size):
+    return random.Random(seed).randbytes(size)
+
+
+def write_data(descriptor, seed, size):
+    return os.write(descriptor, generate_data(seed, size))
+
+
+def read_data(descriptor, size):
+    return os.pread(descriptor, size, 0).hex()
+
+
+def serve_calls():
+    functions = vars(os) | {"write_data": write_data, "read_data": read_data}
+    print(flush=True)
+    for line in sys.stdin:
+        name, *arguments = json.loads(line)
+        try:
+            outcome = [functions[name](*arguments), 0]
+        except OSError as error:
+            outcome = [None, error.errno]
+        print(json.dumps([*outcome, time.monotonic()]), flush=True)
+
+
+@dataclasses.dataclass
+class Outcome:
+    value: object
+    # Zero after a success.
+    error_number: int
+    # On the clock of time.monotonic(), which all processes share.
+    end_time: float
+
+
+class FileAgent:
+    """Runs one function of `os`, write_data or read_data at a time."""
+
+    def __init__(self, cluster):
+        self._process = cluster.start_child(
+            sys.executable, __file__, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+        self._read_line()
+
+    def start_call(self, name, *arguments):
+        print(json.dumps([name, *arguments], default=str), file=self._process.stdin, flush=True)
+
+    def wait_for_outcome(self):
+        return Outcome(*json.loads(self._read_line()))
+
+    def try_call(self, name, *arguments):
+        self.start_call(name, *arguments)
+        return self.wait_for_outcome()
+
+    def run_call(self, name, *arguments):
+        """Asserts that the call succeeds and returns its value."""
+        outcome = self.try_call(name, *arguments)
+        assert outcome.error_number == 0, f"{name}{arguments}: {os.strerror(outcome.error_number)}"
+        return outcome.value
+
+    def create_file(self, path, seed, size):
+        """Returns the descriptor of a new file that holds generate_data(seed, size), synced."""
+        descriptor = self.run_call("open", path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+        assert self.run_call("write_data", descriptor, seed, size) == size
+        self.run_call("fsync", descriptor)
+        return descriptor
+
+    def _read_line(self):
+        poller = select.poll()
+        poller.register(self._process.stdout, select.POLLIN)
+        assert poller.poll(TIMEOUT_SECONDS * 1000), f"a call blocked for {TIMEOUT_SECONDS} s"
+        return self._process.stdout.readline()
+
+
+if __name__ == "__main__":
+    serve_calls()
