@@ -34,7 +34,7 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
       fuse_req_interrupted(request.get()) == 0) {
     co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
   }
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
 }

@@ -49,7 +49,7 @@ class Mount {
     co_await runtime_.yield();
     const Result<void> served = co_await serve_requests(mount_point);
     const Result<void> left = co_await client_.leave();
-    CO_RETURN_IF_ERROR(served);
+    if (served.has_error()) co_return served.get_error();
     co_return left;
   }
 
@@ -58,7 +58,7 @@ class Mount {
     Result<void> mounted;
     const auto mount = [&] { mounted = mount_and_start_readers(mount_point); };
     co_await runtime_.run_blocking(mount);
-    CO_RETURN_IF_ERROR(mounted);
+    if (mounted.has_error()) co_return mounted.get_error();
     spdlog::info("mounted {} with generation={}", mount_point,
                  client_.get_generation());
 

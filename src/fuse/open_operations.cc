@@ -44,7 +44,9 @@ Task<Result<void>> check_access(Request request,
   const Result<std::string> acl = co_await read_extended_attribute(
       request.get_client(), static_cast<InodeId>(attributes.inode_id()),
       kAccessAclName);
-  if (!acl.has_error(ErrorCode::kNoAttribute)) CO_RETURN_IF_ERROR(acl);
+  if (acl.has_error() && !acl.has_error(ErrorCode::kNoAttribute)) {
+    co_return acl.get_error();
+  }
   uint32_t access = 0;
   if ((flags & O_ACCMODE) != O_WRONLY) access |= R_OK;
   if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) access |= W_OK;
@@ -85,7 +87,7 @@ Task<Result<OpenedFile>> create_or_open_file(Request request,
     const Result<proto::Attributes> existing = co_await client.look_up(
         static_cast<InodeId>(create.parent_id()), create.name());
     if (existing.has_error(ErrorCode::kNotFound)) continue;
-    CO_RETURN_IF_ERROR(existing);
+    if (existing.has_error()) co_return existing.get_error();
     const uint32_t existing_mode = existing.get_value().mode();
     if (!S_ISREG(existing_mode)) {
       // Only the kernel can follow a symbolic link or open a FIFO.
@@ -124,7 +126,7 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
   // The client continues a failed unlock in the background.
   std::ignore = co_await client.set_lock(
       handle.file, convert_to_file_lock(whole_file, info.lock_owner), nullptr);
-  CO_RETURN_IF_ERROR(flushed);
+  if (flushed.has_error()) co_return flushed.get_error();
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
 }

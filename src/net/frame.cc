@@ -44,9 +44,10 @@ EncodedFrame encode_frame(FrameHeader header, ByteSpan message,
 }
 
 EncodedFrame encode_error_frame(uint64_t request_id, const Error& error) {
+  const std::string_view text = error.message;
   return encode_frame(
       {.error_code = to_integer(error.code), .request_id = request_id},
-      to_bytes(std::string_view(error.message).substr(0, kMaxErrorTextSize)));
+      to_bytes(text.substr(0, kMaxErrorTextSize)));
 }
 
 Result<Reply<Buffer>> decode_reply(ReceivedFrame frame) {

@@ -107,7 +107,7 @@ Task<Result<void>> authenticate_server(Runtime& runtime, Stream& stream,
         compute_proof(credentials.key, kCallerLabel, hello, challenge));
   }
   const Result<void> sent = co_await send_message(stream, response);
-  CO_RETURN_IF_ERROR(verification);
+  if (verification.has_error()) co_return verification.get_error();
   co_return sent;
 }
 
@@ -122,7 +122,7 @@ Task<Result<Principal>> authenticate_caller(Runtime& runtime, Stream& stream,
     CO_RETURN_IF_ERROR(co_await send_frame(
         stream, encode_error_frame(/*request_id=*/0, validity.get_error())));
   }
-  CO_RETURN_IF_ERROR(validity);
+  if (validity.has_error()) co_return validity.get_error();
 
   Principal principal{static_cast<Role>(hello.role()), hello.name()};
   const Key key = derive_credentials(cluster_key, volume_id, principal).key;
