@@ -1,2 +1,3 @@
 arenafs_add_library(raft arenafs_net arenafs_runtime)
 arenafs_add_protobuf(arenafs_raft raft.proto)
+target_link_libraries(raft_test PRIVATE arenafs_simulation)

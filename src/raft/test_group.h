@@ -1,0 +1,207 @@
+// Real replicas on simulated machines, for tests.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "raft/replica.h"
+#include "raft/test_history.h"
+#include "simulation/simulation.h"
+
+namespace arenafs::raft {
+
+// Stands for all block servers.
+struct TestArray {
+  Watermark watermark;
+  bool can_raise = true;
+  bool can_read = true;
+  // A delayed call can take effect after its deadline and its caller's crash.
+  double delay_probability = 0;
+};
+
+class TestWatermarkStore final : public WatermarkStore {
+ public:
+  TestWatermarkStore(Simulation& simulation, Runtime& runtime, TestArray& array)
+      : simulation_(simulation), runtime_(runtime), array_(array) {}
+
+  Task<Result<void>> raise_watermark(Watermark watermark,
+                                     TimePoint deadline) override {
+    const bool is_available = array_.can_raise;
+    const Duration latency = draw_latency();
+    if (is_available) {
+      simulation_.schedule_after(latency, [&array = array_, watermark] {
+        array.watermark = merge_watermarks(array.watermark, watermark);
+      });
+    }
+    // The margin covers the drift of the caller's clock.
+    return wait_for_reply(is_available, latency * 11 / 10, deadline);
+  }
+
+  Task<Result<Watermark>> read_watermark(TimePoint deadline) override {
+    const Watermark watermark = array_.watermark;
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_reply(array_.can_read, draw_latency(), deadline));
+    co_return watermark;
+  }
+
+ private:
+  Duration draw_latency() {
+    Random& random = simulation_.get_random();
+    return random.get_between(100us, random.get_bool(array_.delay_probability)
+                                         ? Duration(1500ms)
+                                         : Duration(500us));
+  }
+
+  Task<Result<void>> wait_for_reply(bool is_available, Duration latency,
+                                    TimePoint deadline) {
+    const TimePoint reply_time = runtime_.get_time() + latency;
+    co_await runtime_.sleep_until(std::min(reply_time, deadline));
+    if (is_available && reply_time <= deadline) co_return {};
+    co_return Error{ErrorCode::kUnavailable, "no block server answered"};
+  }
+
+  Simulation& simulation_;
+  Runtime& runtime_;
+  TestArray& array_;
+};
+
+class TestGroup {
+ public:
+  struct Node {
+    std::string name;
+    // The pointers are null while the node is down.
+    SimulatedProcess* process = nullptr;
+    TestApplication* application = nullptr;
+    Replica* replica = nullptr;
+  };
+
+  static constexpr Key kClusterKey{1};
+
+  // Formats the replicas and does not start them.
+  TestGroup(size_t member_count, SimulationOptions simulation_options,
+            ReplicaOptions options = {})
+      : simulation(simulation_options), options_(std::move(options)) {
+    options_.volume_id = "volume";
+    options_.directory = "/raft";
+    for (size_t index = 0; index < member_count; ++index) {
+      const std::string name = fmt::format("meta{}", index);
+      nodes.push_back({name});
+      options_.members.push_back({name, name + ":1"});
+    }
+    for (const Node& node : nodes) {
+      SimulatedProcess& process = simulation.start_process(node.name);
+      simulation.run_task(process, format_replica(process, get_options(node)))
+          .get_value();
+      process.crash();
+    }
+  }
+
+  ReplicaOptions get_options(const Node& node) const {
+    ReplicaOptions options = options_;
+    options.name = node.name;
+    return options;
+  }
+  SimulatedDisk& get_disk(const Node& node) {
+    return simulation.get_disk(node.name);
+  }
+
+  void start_node(Node& node) {
+    SimulatedProcess& process = simulation.start_process(node.name);
+    auto& server =
+        process.create_object<Server>(process, kClusterKey, options_.volume_id);
+    auto& watermark_store =
+        process.create_object<TestWatermarkStore>(simulation, process, array);
+    node.process = &process;
+    node.application = &process.create_object<TestApplication>(history);
+    node.replica = &process.create_object<Replica>(
+        process, get_options(node), kClusterKey, server, watermark_store,
+        *node.application);
+    process.spawn(run_node(node, server));
+  }
+  void start_stopped_nodes() {
+    for (Node& node : nodes) {
+      if (node.process == nullptr) start_node(node);
+    }
+  }
+  void kill_node(Node& node) {
+    if (node.process != nullptr) node.process->crash();
+    node = {node.name};
+  }
+  void cut_power(Node& node) {
+    simulation.lose_power(node.name);
+    node = {node.name};
+  }
+
+  // Returns the running leader with the highest term, or null.
+  Node* find_leader() {
+    Node* leader = nullptr;
+    for (Node& node : nodes) {
+      if (node.replica != nullptr && node.replica->is_leader() &&
+          !node.process->is_paused() &&
+          node.application->get_leader_term() == history.get_last_term()) {
+        leader = &node;
+      }
+    }
+    return leader;
+  }
+  // Whether the node has recovered and its storage works.
+  static bool is_recovered(const Node& node) {
+    return node.replica != nullptr &&
+           node.replica->get_status().role != ReplicaRole::kRecovering;
+  }
+
+  // Waits until a new command is applied. Returns false on a timeout.
+  [[nodiscard]] bool commit_command(Duration timeout = 5s) {
+    const uint64_t old_index = history.get_last_index();
+    const Duration deadline = simulation.get_time() + timeout;
+    while (simulation.get_time() < deadline) {
+      if (Node* leader = find_leader()) {
+        leader->process->spawn(propose_command(*leader->replica));
+      }
+      if (simulation.wait_until(
+              [&] { return history.get_last_index() > old_index; }, 10ms)) {
+        return true;
+      }
+    }
+    return false;
+  }
+  // Waits until every running node has recovered and applied every command.
+  [[nodiscard]] bool wait_until_converged(Duration timeout = 5s) {
+    const uint64_t index = history.get_last_index();
+    const auto is_converged = [index](const Node& node) {
+      return node.replica == nullptr ||
+             (node.application->get_state().index >= index &&
+              is_recovered(node));
+    };
+    return simulation.wait_until(
+        [&] { return std::ranges::all_of(nodes, is_converged); }, timeout);
+  }
+
+  TestHistory history;
+  TestArray array;
+  std::vector<Node> nodes;
+  Simulation simulation;
+
+ private:
+  // The lock of a killed predecessor lasts until its disk calls end.
+  static Task<void> run_node(Node node, Server& server) {
+    Result<void> result = co_await node.replica->start();
+    while (result.has_error(ErrorCode::kBusy)) {
+      co_await node.process->sleep_for(10ms);
+      result = co_await node.replica->start();
+    }
+    if (result.has_error(ErrorCode::kIoError)) co_return;
+    result.get_value();
+    server.listen(node.name + ":1").get_value();
+  }
+
+  static Task<void> propose_command(Replica& replica) {
+    std::ignore = replica.propose("command");
+    co_return;
+  }
+
+  ReplicaOptions options_;
+};
+
+}  // namespace arenafs::raft
