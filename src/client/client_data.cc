@@ -8,6 +8,26 @@
 namespace arenafs {
 namespace {
 
+// The kernel repeats a failed readahead once for each caller that waited for
+// it. With a full timeout for each, one read(2) would block for several.
+constexpr Duration kReadRetryPeriod = 500ms;
+constexpr Duration kReadRetryTimeout = 50ms;
+
+Task<Result<BufferList>> read_committed_data(Runtime& runtime,
+                                             FileHandle& handle,
+                                             Operation operation,
+                                             uint64_t offset, uint64_t length) {
+  const TimePoint start_time = runtime.get_time();
+  const bool is_retry = start_time < handle.inode->read_retry_end;
+  if (is_retry) operation.deadline = start_time + kReadRetryTimeout;
+  Result<BufferList> result =
+      co_await handle.reader.read(operation, offset, length);
+  if (!is_retry && result.has_error(ErrorCode::kTimeout)) {
+    handle.inode->read_retry_end = runtime.get_time() + kReadRetryPeriod;
+  }
+  co_return std::move(result);
+}
+
 // Returns `length` bytes at `offset`: `committed`, extended with zeros and
 // overwritten by `writes`.
 Buffer overlay_writes(const BufferList& committed,
@@ -49,15 +69,18 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
   const FileWriter* writer = handle->inode->writer.get();
   const std::optional<PendingAttributes> pending =
       writer == nullptr ? std::nullopt : writer->get_pending_attributes();
-  if (!pending)
-    co_return co_await handle->reader.read(operation, offset, length);
+  if (!pending) {
+    co_return co_await read_committed_data(components_->runtime, *handle,
+                                           operation, offset, length);
+  }
 
   length =
       offset >= pending->size ? 0 : std::min(length, pending->size - offset);
   const std::vector<PendingBytes> writes =
       writer->find_pending_writes(offset, length);
-  CO_ASSIGN_OR_RETURN(BufferList committed,
-                      co_await handle->reader.read(operation, offset, length));
+  CO_ASSIGN_OR_RETURN(BufferList committed, co_await read_committed_data(
+                                                components_->runtime, *handle,
+                                                operation, offset, length));
   if (writes.empty() && get_total_size(committed) == length) {
     co_return std::move(committed);
   }

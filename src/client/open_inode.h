@@ -37,6 +37,9 @@ struct OpenInode {
   uint64_t pending_unlock_count = 0;
   // Counts the open writable handles by their writer's failure count.
   std::map<uint64_t, uint64_t> writable_handle_counts;
+  // A read that starts before this time counts as the retry of one that timed
+  // out.
+  TimePoint read_retry_end = TimePoint::min();
 };
 
 struct FileHandle {
