@@ -26,20 +26,23 @@ def start_cluster(scratch_directory):
 
 
 @pytest.fixture
-def record_duration(request):
-    """Returns a function that prints a duration. Only `long` tests enforce its limit.
+def record_duration(request, capsys):
+    """Returns a function that prints a duration and enforces its limit, in `long` tests only.
 
     Limits are checked after the test, so that a missed one hides no safety violation.
     """
     exceeded_limits = []
 
     def record(description, seconds, limit_seconds=None):
+        if not request.node.get_closest_marker("long"):
+            return
         line = f"{description}: {seconds:.2f} s"
         if limit_seconds is not None:
             line += f" (limit {limit_seconds:g} s)"
-            if seconds > limit_seconds and request.node.get_closest_marker("long"):
+            if seconds > limit_seconds:
                 exceeded_limits.append(line)
-        print(f"\nmeasured {request.node.name}: {line}", end="")
+        with capsys.disabled():
+            print(f"\n{request.node.name}: {line}", end=" ")
 
     yield record
     assert not exceeded_limits

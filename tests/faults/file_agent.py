@@ -6,6 +6,7 @@ an inherited copy, which flushes the file and blocks while the mount is paused.
 
 import dataclasses
 import json
+import mmap
 import os
 import random
 import select
@@ -14,6 +15,8 @@ import sys
 import time
 
 from harness import TIMEOUT_SECONDS
+
+MAPPINGS = []
 
 
 def generate_data(seed, size):
@@ -28,8 +31,20 @@ def read_data(descriptor, size):
     return os.pread(descriptor, size, 0).hex()
 
 
+def write_mapping(descriptor, seed, size):
+    """Leaves dirty pages in a shared mapping."""
+    MAPPINGS.append(mmap.mmap(descriptor, size))
+    MAPPINGS[-1].write(generate_data(seed, size))
+
+
+def sync_mapping():
+    with MAPPINGS.pop() as mapping:
+        mapping.flush()
+
+
 def serve_calls():
-    functions = vars(os) | {"write_data": write_data, "read_data": read_data}
+    functions = vars(os) | {function.__name__: function for function in
+                            [write_data, read_data, write_mapping, sync_mapping]}
     print(flush=True)
     for line in sys.stdin:
         name, *arguments = json.loads(line)
@@ -50,7 +65,7 @@ class Outcome:
 
 
 class FileAgent:
-    """Runs one function of `os`, write_data or read_data at a time."""
+    """Runs one function of `os` or of this module at a time."""
 
     def __init__(self, cluster):
         self._process = cluster.start_child(

@@ -169,3 +169,48 @@ def test_fence_command_waits_until_admitted_writes_are_drained(start_cluster):
     load.stop()
     load.verify_frames()
     assert (cluster.get_mount_path(1) / "frame").read_bytes() == generate_data("synced", 4 * MIB)
+
+
+def test_next_leader_finishes_a_fence_that_waits_for_a_block_server(start_cluster):
+    cluster = start_cluster()
+    load = FarmLoad(cluster, faulty_indexes=[0])
+    cluster.kill("block-0")
+    cluster.pause("mount-0")
+    wait_until(cluster.get_fences, "the fence was committed")
+    cluster.kill(cluster.get_leader())
+    assert cluster.get_members()["mount-0"]["state"] == "fencing"
+    assert cluster.get_status()["fence_count"] == 0
+
+    cluster.start_process("block-0")
+    cluster.wait_for_confirmed_fences(["mount-0"])
+    assert cluster.get_member("mount-0")["arena_count"] == 0
+    cluster.resume("mount-0")
+    load.wait_for_frames()
+    load.stop()
+    load.verify_frames()
+    assert cluster.get_status()["fence_count"] == 1
+
+
+def test_dirty_pages_of_a_fenced_mount_are_never_written_back(start_cluster):
+    cluster = start_cluster()
+    paused_path, other_path = cluster.get_mount_path(0), cluster.get_mount_path(1)
+    load = FarmLoad(cluster, faulty_indexes=[0])
+    agent = FileAgent(cluster)
+    descriptor = agent.create_file(paused_path / "frame", "synced", 64 * KIB)
+    agent.run_call("write_mapping", descriptor, "stale", 64 * KIB)
+    expected_data = generate_data("rendered again", 64 * KIB)
+    with cluster.pause_processes("mount-0"):
+        cluster.run_command("fence", "mount-0")
+        (other_path / "frame").write_bytes(expected_data)
+    cluster.wait_until_writable(0)
+
+    # The kernel writes dirty pages back through any writable handle, also a new one.
+    opened = agent.try_call("open", paused_path / "frame", os.O_RDWR)
+    assert agent.try_call("sync_mapping").error_number == errno.EIO
+    agent.try_call("close", descriptor)
+    if opened.error_number == 0:
+        agent.try_call("close", opened.value)
+    load.wait_for_frames()
+    load.stop()
+    for path in cluster.get_mount_paths():
+        assert (path / "frame").read_bytes() == expected_data

@@ -1,6 +1,7 @@
 """F1: a slow store or network fences no live member, and a mass death harms no survivor."""
 
 import errno
+import os
 import time
 
 import pytest
@@ -106,6 +107,8 @@ def test_stalled_store_fences_nobody(start_cluster, record_duration, inject_faul
         assert_members_unchanged(cluster, old_members)
         if inject_fault in (pause_leader, pause_replicas):
             assert count_interruptions(cluster) > old_interruption_count
+        elif duration > 1:
+            assert cluster.get_counter("raft.leader_disk_stalled") > 0
 
 
 @pytest.mark.parametrize("mount_count, durations", [
@@ -172,3 +175,22 @@ def test_mounts_that_die_together_are_fenced(start_cluster, record_duration, mou
     assert cluster.get_counter("metadata_server.brake_expired") == dead_count
     members = cluster.get_members()
     assert [members[name]["arena_count"] for name in dead_names] == [0] * dead_count
+
+
+def test_lock_waiter_overrides_the_brake(start_cluster):
+    cluster = start_cluster(mounts=5)
+    cluster.set_timers(brake_hold="1h")
+    load = FarmLoad(cluster, faulty_indexes=[0, 1, 2])
+    holder, waiter = FileAgent(cluster), FileAgent(cluster)
+    holder_descriptor = holder.create_file(cluster.get_mount_path(0) / "lock", "synced", KIB)
+    holder.run_call("lockf", holder_descriptor, os.F_LOCK, 0)
+    waiter_descriptor = waiter.run_call("open", cluster.get_mount_path(3) / "lock", os.O_RDWR)
+    assert waiter.try_call("lockf", waiter_descriptor, os.F_TLOCK, 0).error_number == errno.EAGAIN
+
+    with cluster.pause_processes(*get_mount_names(range(3))):
+        waiter.run_call("lockf", waiter_descriptor, os.F_LOCK, 0)
+    load.wait_for_frames()
+    assert holder.try_call("write_data", holder_descriptor, "late", KIB).error_number == errno.EIO
+    load.stop()
+    assert [fence["member"] for fence in cluster.get_fences()] == ["mount-0"]
+    assert cluster.get_counter("metadata_server.brake_overridden_by_lock") == 1

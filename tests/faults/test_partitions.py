@@ -7,7 +7,7 @@ import time
 import pytest
 
 from farm_load import FarmLoad
-from fault_cluster import KIB, MEMBERSHIP_LEASE_SECONDS, OPERATION_TIMEOUT_SECONDS
+from fault_cluster import KIB, MEMBERSHIP_LEASE_SECONDS, OPERATION_TIMEOUT_SECONDS, sleep_until
 from file_agent import FileAgent, generate_data
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE, FORWARD, HOLD, Direction
@@ -140,6 +140,8 @@ def test_mount_without_the_array_fails_data_calls(start_cluster, record_duration
     heal_time = time.monotonic()
     (mount_path / "next-frame").write_bytes(b"frame")
     record_duration("first file written after the partition", time.monotonic() - heal_time)
+    # Reads of a file have a short timeout for half a second after one has timed out.
+    sleep_until(heal_time + 0.5)
     assert reader.run_call("read_data", read_descriptor, FILE_SIZE) == generate_data(
         "plate", FILE_SIZE).hex()
     load.wait_for_frames()

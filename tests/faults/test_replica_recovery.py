@@ -75,7 +75,7 @@ with_each_damage = pytest.mark.parametrize("damage_directory", [
 
 
 @with_each_damage
-def test_damaged_leader_catches_up(start_cluster, record_duration, damage_directory):
+def test_damaged_leader_catches_up(start_cluster, is_timed, record_duration, damage_directory):
     cluster = start_cluster()
     load = FarmLoad(cluster)
     name = cluster.get_leader()
@@ -95,6 +95,7 @@ def test_damaged_leader_catches_up(start_cluster, record_duration, damage_direct
     wait_until(lambda: cluster.get_server(name)["applied_index"] >= applied_index,
                f"{name} applied the log")
     assert contains_marker(cluster.directory / name)
+    assert cluster.get_server(name)["counters"]["raft.recovery_finished"] > 0
 
     # From here on, every majority includes the repaired replica.
     cluster.kill(next(other for other in list_replicas_from_leader(cluster) if other != name))
@@ -104,7 +105,7 @@ def test_damaged_leader_catches_up(start_cluster, record_duration, damage_direct
 
 
 @with_each_damage
-def test_damaged_replica_waits_for_the_only_other_copy(start_cluster, record_duration,
+def test_damaged_replica_waits_for_the_only_other_copy(start_cluster, is_timed, record_duration,
                                                        damage_directory):
     cluster = start_cluster()
     load = FarmLoad(cluster)
@@ -119,8 +120,8 @@ def test_damaged_replica_waits_for_the_only_other_copy(start_cluster, record_dur
 
     cluster.start_process(damaged)
     cluster.start_process(stale)
-    wait_until(lambda: {cluster.get_server(name)["state"] for name in (damaged, stale)}
-               == {"recovering"}, "both replicas started")
+    wait_until(lambda: cluster.get_counter("raft.election_behind_watermark")
+               or cluster.get_status()["leader"], "an election ended")
     time.sleep(OBSERVATION_SECONDS)
     status = cluster.get_status()
     assert status["leader"] is None
@@ -135,7 +136,7 @@ def test_damaged_replica_waits_for_the_only_other_copy(start_cluster, record_dur
     assert_nothing_lost(cluster, load)
 
 
-def test_restarted_majority_with_every_entry_does_not_wait(start_cluster, record_duration):
+def test_restarted_majority_with_every_entry_does_not_wait(start_cluster):
     """The control for the test above: it is the damage that makes the replicas wait."""
     cluster = start_cluster()
     load = FarmLoad(cluster)
@@ -145,10 +146,9 @@ def test_restarted_majority_with_every_entry_does_not_wait(start_cluster, record
     (cluster.get_mount_path(0) / MARKER_NAME).mkdir()
     cluster.kill(holder, intact)
 
-    start_time = time.monotonic()
     cluster.start_process(intact)
     cluster.start_process(stale)
     assert cluster.get_leader() != holder
-    record_duration("leader elected", time.monotonic() - start_time)
+    assert cluster.get_counter("raft.election_validated_by_watermark") > 0
     cluster.start()
     assert_nothing_lost(cluster, load)

@@ -54,14 +54,16 @@ def test_restarted_block_server_causes_no_error(start_cluster, is_timed, record_
     assert cluster.get_fences() == []
 
 
-def test_new_writes_avoid_a_dead_block_server(start_cluster, is_timed, record_duration):
+@pytest.mark.parametrize("is_paused", [False, True], ids=["killed", "paused"])
+def test_new_writes_avoid_a_failed_block_server(start_cluster, is_timed, record_duration,
+                                                is_paused):
     cluster = start_cluster()
     load = FarmLoad(cluster)
     agent = FileAgent(cluster)
     descriptor = agent.create_file(cluster.get_mount_path(0) / "open", "synced", 8 * MIB)
     agent.run_call("write_data", descriptor, "in flight", 8 * MIB)
-    cluster.kill("block-0")
-    kill_time = time.monotonic()
+    cluster.pause("block-0") if is_paused else cluster.kill("block-0")
+    failure_time = time.monotonic()
 
     agent.run_call("close", descriptor)
     for index in range(12):
@@ -69,10 +71,10 @@ def test_new_writes_avoid_a_dead_block_server(start_cluster, is_timed, record_du
         (cluster.get_mount_path(index % 3) / name).write_bytes(generate_data(name, 4 * MIB))
         assert (cluster.get_mount_path((index + 1) % 3) / name).read_bytes() == generate_data(
             name, 4 * MIB)
-    record_duration("13 files written", time.monotonic() - kill_time)
+    record_duration("13 files written", time.monotonic() - failure_time)
     assert cluster.get_server("block-0")["state"] == "unreachable"
 
-    cluster.start()
+    cluster.resume("block-0") if is_paused else cluster.start()
     assert (cluster.get_mount_path(1) / "open").read_bytes() == (
         generate_data("synced", 8 * MIB) + generate_data("in flight", 8 * MIB))
     load.wait_for_frames()
