@@ -64,8 +64,10 @@ class Mount {
 
     while (!stop_result_) co_await stop_requested_.wait();
     spdlog::info("unmounting {}", mount_point);
-    const auto stop_readers = [&] { readers_.clear(); };
-    co_await runtime_.run_blocking(stop_readers);
+    while (!readers_.empty()) {
+      readers_.remove_if(std::mem_fn(&fuse::RequestReader::try_stop));
+      co_await runtime_.sleep_for(1ms);
+    }
     co_await file_system_.drain_requests();
     co_return *stop_result_;
   }

@@ -49,14 +49,10 @@ RequestReader::RequestReader(fuse_session* session,
         is_finished_ = true;
       }) {}
 
-RequestReader::~RequestReader() {
+bool RequestReader::try_stop() {
   is_stopping_ = true;
-  // A signal has no effect if it arrives just before the read.
-  while (!is_finished_) {
-    interrupt_thread(thread_);
-    std::this_thread::sleep_for(1ms);
-  }
-  thread_.join();
+  if (!is_finished_) interrupt_thread(thread_);
+  return is_finished_;
 }
 
 int RequestReader::read_requests(fuse_session* session) {

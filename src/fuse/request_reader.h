@@ -40,8 +40,13 @@ class RequestReader {
   // Calls `on_disconnect` on the thread, with the errno, if the device fails.
   // ENODEV means that the file system was unmounted.
   RequestReader(fuse_session* session, std::function<void(int)> on_disconnect);
-  // Waits for the current callback, and ends the thread.
-  ~RequestReader();
+  // Requires that try_stop() has returned true.
+  ~RequestReader() { thread_.join(); }
+
+  // Tells the thread to end after its current callback, and returns whether it
+  // has. Never blocks, because the calling task can be running on that thread.
+  // Repeat it: the signal has no effect if it arrives just before a read.
+  bool try_stop();
 
  private:
   // Returns the errno of the device's failure, or 0 when it is told to stop.

@@ -39,8 +39,9 @@ class SystemRuntime final : public Runtime {
 
   // The only method that a thread may call outside a task while run() is in
   // progress. Spawns `task` and runs ready tasks on the calling thread, so
-  // `task` completes there unless it waits. Every call must have returned
-  // before the main task completes.
+  // `task` completes there unless it waits. Any task can therefore run on that
+  // thread, and none may wait for its exit inside a blocking call. Every call
+  // must have returned before the main task completes.
   void enter_from_foreign_thread(Task<void> task);
 
   TimePoint get_time() const override;
