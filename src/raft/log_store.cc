@@ -29,16 +29,19 @@ bool is_zero_sector(ByteSpan bytes, uint64_t offset) {
       [](std::byte value) { return value == std::byte{0}; });
 }
 
-// A write that was interrupted lacks a whole sector, and no record follows it.
+// A write that was interrupted lacks a whole sector or its last bytes, and no
+// record follows it.
 bool is_torn_tail(const Directory& directory, uint64_t segment_number,
                   ByteSpan bytes, uint64_t end_offset) {
   const uint64_t size = get_declared_size(bytes.subspan(end_offset));
-  bool lacks_sector =
-      is_zero_sector(bytes, end_offset) || end_offset + size > bytes.size();
+  const uint64_t last_offset =
+      end_offset + (size > 0 ? size - 1 : kRecordVersionOffset);
+  bool is_partial =
+      is_zero_sector(bytes, end_offset) || is_zero_sector(bytes, last_offset);
   wire::LogRecord record;
   for (uint64_t offset = end_offset + kSectorSize; offset < bytes.size();
        offset += kSectorSize) {
-    lacks_sector |= offset < end_offset + size && is_zero_sector(bytes, offset);
+    is_partial |= offset < end_offset + size && is_zero_sector(bytes, offset);
     if (get_declared_size(bytes.subspan(offset)) > 0 &&
         !decode_record(bytes.subspan(offset),
                        directory.get_salt(segment_number, offset), record)
@@ -46,7 +49,7 @@ bool is_torn_tail(const Directory& directory, uint64_t segment_number,
       return false;
     }
   }
-  return lacks_sector;
+  return is_partial;
 }
 
 void replay_record(const wire::LogRecord& record, StoredState& state) {
@@ -63,6 +66,10 @@ void replay_record(const wire::LogRecord& record, StoredState& state) {
 }
 
 }  // namespace
+
+LogStore::LogStore(Directory& directory, uint64_t segment_size)
+    : directory_(directory),
+      segment_size_(std::min(segment_size, kMaxSegmentSize / 2)) {}
 
 Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
   StoredState state{.term = snapshot_position.term,
@@ -173,34 +180,39 @@ Task<Result<void>> LogStore::trim_tail() {
 }
 
 Task<Result<void>> LogStore::create_segment() {
-  const uint64_t number = next_segment_number_++;
-  CO_ASSIGN_OR_RETURN(
-      tail_file_, co_await directory_.create_file(get_segment_name(number)));
-  segment_numbers_.push_back(number);
+  CO_ASSIGN_OR_RETURN(tail_file_, co_await directory_.create_file(
+                                      get_segment_name(next_segment_number_)));
+  segment_numbers_.push_back(next_segment_number_++);
   end_offset_ = tail_size_ = 0;
   co_return {};
 }
 
+Task<Result<void>> LogStore::write_tail(ByteSpan record) {
+  CO_RETURN_IF_ERROR(co_await tail_file_->write(end_offset_, record));
+  const uint64_t record_end = end_offset_ + record.size();
+  if (record_end <= tail_size_ || record_end >= segment_size_) co_return {};
+  const uint64_t growth_size =
+      std::clamp(log_offset_, kMinGrowthSize, kMaxGrowthSize);
+  tail_size_ =
+      round_up(std::min(record_end + growth_size, segment_size_), kBlockSize);
+  const Buffer zeros = Buffer::allocate_zeroed(tail_size_ - record_end);
+  co_return co_await tail_file_->write(record_end, zeros.get_span());
+}
+
 Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
+  can_retry_append_ = false;
   if (!is_trimmed_) CO_RETURN_IF_ERROR(co_await trim_tail());
-  const uint64_t size_limit = std::min(segment_size_, kMaxSegmentSize / 2);
-  if (tail_file_ == nullptr || end_offset_ >= size_limit) {
-    CO_RETURN_IF_ERROR(co_await create_segment());
+  if (tail_file_ == nullptr || end_offset_ >= segment_size_) {
+    const Result<void> creation = co_await create_segment();
+    can_retry_append_ = creation.has_error(ErrorCode::kNoSpace);
+    CO_RETURN_IF_ERROR(creation);
   }
   const Buffer bytes = encode_record(
       record, directory_.get_salt(segment_numbers_.back(), end_offset_),
       kSectorSize);
-  CO_RETURN_IF_ERROR(co_await tail_file_->write(end_offset_, bytes.get_span()));
-  const uint64_t record_end = end_offset_ + bytes.size();
-  if (record_end > tail_size_ && record_end < size_limit) {
-    const uint64_t growth_size =
-        std::clamp(log_offset_, kMinGrowthSize, kMaxGrowthSize);
-    tail_size_ =
-        round_up(std::min(record_end + growth_size, size_limit), kBlockSize);
-    const Buffer zeros = Buffer::allocate_zeroed(tail_size_ - record_end);
-    CO_RETURN_IF_ERROR(
-        co_await tail_file_->write(record_end, zeros.get_span()));
-  }
+  const Result<void> write = co_await write_tail(bytes.get_span());
+  can_retry_append_ = write.has_error();
+  CO_RETURN_IF_ERROR(write);
   CO_RETURN_IF_ERROR(co_await tail_file_->sync());
   index_record(record.batch(), bytes.size());
   co_return {};

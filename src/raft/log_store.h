@@ -16,16 +16,18 @@ namespace arenafs::raft {
 // Reads may overlap each other, one append and one compaction.
 class LogStore {
  public:
-  LogStore(Directory& directory, uint64_t segment_size)
-      : directory_(directory), segment_size_(segment_size) {}
+  LogStore(Directory& directory, uint64_t segment_size);
 
   // Replays the segments, and returns the log that continues the snapshot at
   // `snapshot_position`. After damage it returns the intact prefix and sets
   // `is_incomplete`. Nothing is discarded before the first append.
   Task<Result<StoredState>> open_log(LogPosition snapshot_position);
 
-  // Makes `record` durable. After an error, the store must not be used.
+  // Makes `record` durable. After an error, the only valid append is a retry
+  // with the same record, and only if can_retry_append().
   Task<Result<void>> append_record(const wire::LogRecord& record);
+  // True after a failed write or a full disk, and false after a failed sync.
+  bool can_retry_append() const { return can_retry_append_; }
 
   // Adds to `batch` at least one and a bounded number of the entries after
   // `batch.previous`, up to `last_index`. They must be durable. kNotFound if
@@ -54,6 +56,7 @@ class LogStore {
   Task<Result<bool>> replay_segment(uint64_t number, StoredState& state);
   Task<Result<void>> trim_tail();
   Task<Result<void>> create_segment();
+  Task<Result<void>> write_tail(ByteSpan record);
   void index_record(const wire::EntryBatch& batch, uint64_t size);
   // Returns the first record that starts after the entry that follows `index`.
   Locations::const_iterator find_next_location(uint64_t index) const;
@@ -72,6 +75,7 @@ class LogStore {
   uint64_t end_offset_ = 0;
   uint64_t tail_size_ = 0;
   bool is_trimmed_ = false;
+  bool can_retry_append_ = false;
 };
 
 }  // namespace arenafs::raft

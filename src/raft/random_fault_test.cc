@@ -195,7 +195,10 @@ class FaultRun {
   void degrade_disk(Node& node) {
     DiskOptions& options = group_.get_disk(node).get_options();
     options.delay_probability = random_.get_fraction() * 0.2;
-    if (random_.get_bool(0.2)) options.sync_error_probability = 0.05;
+    if (random_.get_bool(0.2)) {
+      options.sync_error_probability = 0.05;
+      options.write_error_probability = 0.05;
+    }
   }
   void degrade_array(Node& /*node*/) {
     group_.array.can_raise = random_.get_bool(0.8);
@@ -235,15 +238,15 @@ class FaultRun {
   // The group must recover, and then survive a restart without one member.
   void check_progress() {
     repair_everything(group_.nodes.front());
-    ASSERT_TRUE(group_.commit_command(15s));
-    ASSERT_TRUE(group_.wait_until_converged(15s));
+    ASSERT_TRUE(group_.commit_command(15s)) << group_.describe_nodes();
+    ASSERT_TRUE(group_.wait_until_converged(15s)) << group_.describe_nodes();
     const Node& absent_node = random_.pick_element(group_.nodes);
     for (Node& node : group_.nodes) {
       group_.cut_power(node);
       if (&node != &absent_node || group_.nodes.size() == 1) start_node(node);
     }
-    ASSERT_TRUE(group_.commit_command(5s));
-    ASSERT_TRUE(group_.wait_until_converged(5s));
+    ASSERT_TRUE(group_.commit_command(5s)) << group_.describe_nodes();
+    ASSERT_TRUE(group_.wait_until_converged(5s)) << group_.describe_nodes();
   }
 
   static constexpr std::array<Fault, 20> kFaults = {
@@ -283,6 +286,7 @@ TEST(RandomFaultTest, KeepsEveryAcknowledgedCommandAndRecovers) {
         "raft.election_validated_by_all_votes",
         "raft.election_validated_by_watermark", "raft.follower_admitted",
         "raft.log_corruption_found", "raft.log_gap_found", "raft.log_truncated",
+        "raft.log_write_retried", "raft.snapshot_write_failed",
         "raft.snapshot_corruption_found", "raft.snapshot_installed",
         "raft.stalled_leader_handed_over", "raft.storage_failed",
         "raft.stored_entries_sent", "raft.watermark_raised_for_commit"}) {

@@ -17,6 +17,7 @@ struct RecordHeader {
   uint32_t payload_size;
   uint32_t version;
 };
+static_assert(offsetof(RecordHeader, version) == kRecordVersionOffset);
 static_assert(std::endian::native == std::endian::little);
 
 uint64_t compute_record_checksum(ByteSpan record, uint64_t salt) {

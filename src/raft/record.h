@@ -13,6 +13,9 @@ namespace arenafs::raft {
 // Bounds the serialized message of a record.
 inline constexpr uint64_t kMaxRecordPayloadSize = 8 * kMiB;
 
+// The position of the header's last field, which is never zero.
+inline constexpr uint64_t kRecordVersionOffset = 12;
+
 // Returns a header and `message`, padded with zeros to a multiple of
 // `alignment`. The checksum covers `salt`, which ties the record to its volume
 // and location.

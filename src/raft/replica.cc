@@ -158,7 +158,15 @@ class Replica::Implementation {
 
   Task<Result<void>> write_record() {
     const wire::LogRecord record = context.core->begin_write();
-    CO_RETURN_IF_ERROR(co_await context.log_store.append_record(record));
+    Result<void> result = co_await context.log_store.append_record(record);
+    // To the core, a full disk is a stalled one.
+    while (result.has_error() && context.log_store.can_retry_append()) {
+      COUNT_EVENT("raft.log_write_retried");
+      spdlog::warn("retrying a log write: {}", result.get_error().message);
+      co_await context.runtime.sleep_for(context.options.timing.stall_timeout);
+      result = co_await context.log_store.append_record(record);
+    }
+    CO_RETURN_IF_ERROR(result);
     context.update_core().complete_write();
     write_completed_.notify_all();
     co_return {};

@@ -213,6 +213,24 @@ TEST_F(ReplicaTest, FailedSyncTakesReplicaOutUntilRestart) {
   EXPECT_TRUE(group_->wait_until_converged());
 }
 
+TEST_F(ReplicaTest, FailedWritesAreRetriedWithoutRestart) {
+  Node& node = start_group(1);
+  group_->get_disk(node).get_options().write_error_probability = 1;
+  EXPECT_FALSE(group_->commit_command(5s));
+  group_->get_disk(node).get_options() = {};
+  commit_commands(1);
+  // A partial write is a torn tail.
+  for (int count = 0; count < 50; ++count) {
+    group_->get_disk(node).get_options().write_error_probability = 1;
+    EXPECT_FALSE(group_->commit_command(10ms));
+    group_->get_disk(node).get_options() = {};
+    group_->kill_node(node);
+    group_->start_node(node);
+    commit_commands(1);
+    group_->simulation.advance_clock(10ms);
+  }
+}
+
 TEST_F(ReplicaTest, RefusesLockedAndForeignDirectories) {
   Node& node = start_group(3);
   const ReplicaOptions options = group_->get_options(node);

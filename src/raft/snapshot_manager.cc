@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kTakenName = "snapshot.taking";
 constexpr const char* kReceivedName = "snapshot.receiving";
+constexpr Duration kRetryInterval = 5s;
 
 }  // namespace
 
@@ -63,8 +64,19 @@ Task<void> SnapshotManager::run_snapshot_loop() {
     }
     if (!is_snapshot_due()) continue;
     const Result<void> result = co_await take_snapshot();
-    if (result.has_error()) context_.fail_storage(result.get_error());
+    if (result.has_error()) {
+      co_await abandon_file(kTakenName, result.get_error());
+      co_await context_.runtime.sleep_for(kRetryInterval);
+    }
   }
+}
+
+// The log is unaffected, so the replica continues without this snapshot.
+Task<void> SnapshotManager::abandon_file(std::string name, Error error) {
+  COUNT_EVENT("raft.snapshot_write_failed");
+  spdlog::warn("abandoning a snapshot: {}", error.message);
+  const Result<void> removal = co_await context_.directory.remove_file(name);
+  if (removal.has_error()) context_.fail_storage(removal.get_error());
 }
 
 Task<Result<void>> SnapshotManager::take_snapshot() {
@@ -89,7 +101,8 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
     chunk.set_chunk_index(chunk.chunk_index() + 1);
   }
   COUNT_EVENT("raft.snapshot_taken");
-  co_return co_await publish_snapshot(writer, position, nullptr);
+  co_await publish_snapshot(writer, position, nullptr);
+  co_return {};
 }
 
 Task<Result<void>> SnapshotManager::receive_chunk(
@@ -115,26 +128,32 @@ Task<Result<void>> SnapshotManager::receive_chunk(
     CO_RETURN_IF_ERROR(transfer_->sink->add_chunk(chunk.data()));
   }
   is_receiving_ = true;
-  const Result<void> result = co_await store_chunk(chunk);
+  ++transfer_->chunk_count;
+  Result<void> result = co_await transfer_->writer.write_chunk(chunk);
+  if (result.has_error()) {
+    co_await abandon_file(kReceivedName, result.get_error());
+  } else if (!chunk.has_data()) {
+    co_await publish_snapshot(transfer_->writer, position,
+                              transfer_->sink.get());
+  }
   is_receiving_ = false;
-  if (result.has_error()) context_.fail_storage(result.get_error());
-  if (!chunk.has_data()) transfer_.reset();
+  if (result.has_error() || !chunk.has_data()) transfer_.reset();
+  if (context_.storage_error) co_return *context_.storage_error;
   co_return result;
 }
 
-Task<Result<void>> SnapshotManager::store_chunk(
-    const wire::SnapshotChunk& chunk) {
-  ++transfer_->chunk_count;
-  CO_RETURN_IF_ERROR(co_await transfer_->writer.write_chunk(chunk));
-  if (chunk.has_data()) co_return {};
-  co_return co_await publish_snapshot(transfer_->writer, transfer_->position,
-                                      transfer_->sink.get());
+Task<void> SnapshotManager::publish_snapshot(SnapshotFileWriter& writer,
+                                             LogPosition position,
+                                             SnapshotSink* sink) {
+  const Semaphore::Permit permit = co_await publish_mutex_.acquire();
+  if (context_.storage_error) co_return;
+  const Result<void> result = co_await replace_snapshot(writer, position, sink);
+  if (result.has_error()) context_.fail_storage(result.get_error());
 }
 
-Task<Result<void>> SnapshotManager::publish_snapshot(SnapshotFileWriter& writer,
+Task<Result<void>> SnapshotManager::replace_snapshot(SnapshotFileWriter& writer,
                                                      LogPosition position,
                                                      SnapshotSink* sink) {
-  const Semaphore::Permit permit = co_await publish_mutex_.acquire();
   if (position.index <= position_.index) {
     co_return co_await writer.remove_file();
   }

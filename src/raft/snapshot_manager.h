@@ -38,9 +38,11 @@ class SnapshotManager {
   Task<Result<void>> restore_from_file();
   bool is_snapshot_due() const;
   Task<Result<void>> take_snapshot();
-  Task<Result<void>> store_chunk(const wire::SnapshotChunk& chunk);
+  Task<void> abandon_file(std::string name, Error error);
   // `sink` is null for a snapshot of this replica's own state.
-  Task<Result<void>> publish_snapshot(SnapshotFileWriter& writer,
+  Task<void> publish_snapshot(SnapshotFileWriter& writer, LogPosition position,
+                              SnapshotSink* sink);
+  Task<Result<void>> replace_snapshot(SnapshotFileWriter& writer,
                                       LogPosition position, SnapshotSink* sink);
 
   ReplicaContext& context_;

@@ -178,6 +178,19 @@ class TestGroup {
         [&] { return std::ranges::all_of(nodes, is_converged); }, timeout);
   }
 
+  std::string describe_nodes() const {
+    std::string text;
+    for (const Node& node : nodes) {
+      if (node.replica == nullptr) continue;
+      const ReplicaStatus status = node.replica->get_status();
+      text += fmt::format("{}: term={} leader={} last={} applied={} {}\n",
+                          node.name, status.term, status.leader_name,
+                          status.last_index, status.applied_index,
+                          status.recovery_reason);
+    }
+    return text;
+  }
+
   TestHistory history;
   TestArray array;
   std::vector<Node> nodes;

@@ -8,17 +8,10 @@
 namespace arenafs::raft {
 namespace {
 
-// In stall timeouts. The last chunk includes the installation of the state.
-constexpr int kAppendTimeoutFactor = 2;
-constexpr int kChunkTimeoutFactor = 5;
-constexpr int kLastChunkTimeoutFactor = 30;
-
 Duration get_call_timeout(const wire::Request& request, const Timing& timing) {
-  if (request.has_append()) return timing.stall_timeout * kAppendTimeoutFactor;
-  if (!request.has_snapshot()) return timing.election_timeout;
-  return timing.stall_timeout * (request.snapshot().has_data()
-                                     ? kChunkTimeoutFactor
-                                     : kLastChunkTimeoutFactor);
+  if (request.has_append()) return 2 * timing.stall_timeout;
+  if (request.has_snapshot()) return 5 * timing.stall_timeout;
+  return timing.election_timeout;
 }
 
 }  // namespace
@@ -53,10 +46,15 @@ Task<void> Transport::run_peer_request(PeerRequest request) {
       : request.load_limit != 0      ? send_stored_entries(request)
                                      : call_peer(request);
   const Result<wire::Response> response = co_await task;
-  // The other calls would wait for their own, longer timeouts.
-  if (request.message.has_heartbeat() &&
-      response.has_error(ErrorCode::kUnavailable)) {
-    peers_[request.member_index].data_channel->disconnect();
+  if (request.message.has_heartbeat() && !response.has_error()) {
+    // After the peer's power loss, calls on the old connection only time out.
+    Peer& peer = peers_[request.member_index];
+    const uint64_t incarnation = response.get_value().incarnation();
+    const uint64_t old_incarnation =
+        std::exchange(peer.incarnation, incarnation);
+    if (old_incarnation != 0 && old_incarnation != incarnation) {
+      peer.data_channel->disconnect();
+    }
   }
   context_.update_core().handle_response(
       request, response.has_error() ? nullptr : &response.get_value());

@@ -23,6 +23,8 @@ class Transport {
   struct Peer {
     std::unique_ptr<Channel> control_channel;
     std::unique_ptr<Channel> data_channel;
+    // From the last heartbeat.
+    uint64_t incarnation = 0;
   };
 
   Task<void> run_peer_request(PeerRequest request);
