@@ -48,7 +48,9 @@ members. Hashing names to 64 bits would save memory, but a collision would lose 
 has 128 shards, so that no rehash moves millions of entries at once.
 
 The same index records which inodes each session has seen, for reclaim. Directory listings are left
-out: an open needs attributes, and one listing of a large directory would overflow the session.
+out: an open needs attributes, and one listing of a large directory would overflow the session. The
+attributes in the result of a remove were counted at first. A simulation test showed that reclaim then
+waited for a report from the remover, which cannot have opened the inode through them.
 
 Members do not report evictions, so a long session eventually overflows (262,144 keys, or an equal
 share once all sessions hold 4 million) and its member drops its cache once. These limits are
