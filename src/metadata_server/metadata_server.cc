@@ -128,7 +128,7 @@ class MetadataServer::Implementation final : public raft::Application {
       Buffer /*payload*/) {
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
-      *reply.message.mutable_replica_status() = describe_replica();
+      *reply.message.mutable_replica_status() = describe_replica(principal);
       co_return std::move(reply);
     }
     const std::shared_ptr<LeaderTerm> term = term_;
@@ -141,7 +141,7 @@ class MetadataServer::Implementation final : public raft::Application {
     co_return std::move(reply);
   }
 
-  proto::ReplicaStatus describe_replica() const {
+  proto::ReplicaStatus describe_replica(const Principal& principal) const {
     const raft::ReplicaStatus replica_status = get_replica_status();
     proto::ReplicaStatus status;
     status.set_name(name_);
@@ -149,6 +149,8 @@ class MetadataServer::Implementation final : public raft::Application {
     status.set_is_leader(replica_status.role == raft::ReplicaRole::kLeader);
     status.set_recovery_reason(replica_status.recovery_reason);
     status.set_applied_index(replica_status.applied_index);
+    // Every search for the leader sends this request.
+    if (principal.role != Role::kAdministrator) return status;
     for (const auto& [name, value] : get_counter_values()) {
       (*status.mutable_counters())[name] = value;
     }
