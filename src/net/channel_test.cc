@@ -222,7 +222,8 @@ TEST_F(ChannelTest, ReceiverClosesOnAnOversizedFrame) {
 
 TEST_F(ChannelTest, ReceiverClosesOnACorruptFrame) {
   for (const size_t offset :
-       {offsetof(FrameHeader, request_id), sizeof(FrameHeader) + 3}) {
+       {offsetof(FrameHeader, message_size) + 1,
+        offsetof(FrameHeader, request_id), sizeof(FrameHeader) + 3}) {
     open_raw_stream(/*is_authenticated=*/true);
     const Buffer bytes = encode_request("echo").prefix;
     bytes.data()[offset] ^= std::byte{1};

@@ -26,17 +26,17 @@ Result<void> check_frame_sizes(uint64_t message_size, uint64_t payload_size,
   return {};
 }
 
-uint64_t compute_frame_checksum(const FrameHeader& header, ByteSpan message) {
-  const ByteSpan fields = std::as_bytes(std::span(&header, 1))
-                              .first(offsetof(FrameHeader, checksum));
-  return compute_checksum(message, compute_checksum(fields));
+uint64_t compute_header_checksum(const FrameHeader& header) {
+  return compute_checksum(std::as_bytes(std::span(&header, 1))
+                              .first(offsetof(FrameHeader, header_checksum)));
 }
 
 EncodedFrame encode_frame(FrameHeader header, ByteSpan message,
                           BufferList payload) {
   header.message_size = message.size();
   header.payload_size = get_total_size(payload);
-  header.checksum = compute_frame_checksum(header, message);
+  header.message_checksum = compute_checksum(message);
+  header.header_checksum = compute_header_checksum(header);
   Buffer prefix = Buffer::allocate(sizeof(header) + message.size());
   std::memcpy(prefix.data(), &header, sizeof(header));
   std::copy(message.begin(), message.end(), prefix.data() + sizeof(header));

@@ -19,10 +19,11 @@ struct FrameHeader {
   uint32_t message_size = 0;
   uint32_t payload_size = 0;
   uint64_t request_id = 0;
-  // Covers the preceding fields and the message.
-  uint64_t checksum = 0;
+  uint64_t message_checksum = 0;
+  // Covers the preceding fields, so that no reader waits for a damaged size.
+  uint64_t header_checksum = 0;
 };
-static_assert(sizeof(FrameHeader) == 32 &&
+static_assert(sizeof(FrameHeader) == 40 &&
               std::endian::native == std::endian::little);
 
 struct FrameLimits {
@@ -47,9 +48,9 @@ struct EncodedFrame {
 Result<void> check_frame_sizes(uint64_t message_size, uint64_t payload_size,
                                FrameLimits limits = {});
 
-uint64_t compute_frame_checksum(const FrameHeader& header, ByteSpan message);
+uint64_t compute_header_checksum(const FrameHeader& header);
 
-// Fills in the sizes and the checksum of `header`.
+// Fills in the sizes and the checksums of `header`.
 EncodedFrame encode_frame(FrameHeader header, ByteSpan message,
                           BufferList payload = {});
 EncodedFrame encode_error_frame(uint64_t request_id, const Error& error);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 
 namespace arenafs {
@@ -18,6 +19,10 @@ Result<void> check_header(const FrameHeader& header, FrameLimits limits) {
     return make_error(ErrorCode::kUnauthenticated,
                       "wire version mismatch: expected={} actual={}",
                       kWireVersion, header.version);
+  }
+  if (compute_header_checksum(header) != header.header_checksum) {
+    return make_error(ErrorCode::kChecksumMismatch,
+                      "frame header checksum mismatch");
   }
   return check_frame_sizes(header.message_size, header.payload_size, limits);
 }
@@ -45,8 +50,8 @@ Task<Result<ReceivedFrame>> FrameReader::read_frame(FrameLimits limits) {
   frame.message = Buffer::allocate(frame.header.message_size);
   missing = take_buffered_bytes(frame.message.get_span());
   if (!missing.empty()) CO_RETURN_IF_ERROR(co_await receive_exactly(missing));
-  if (compute_frame_checksum(frame.header, frame.message.get_span()) !=
-      frame.header.checksum) {
+  if (compute_checksum(frame.message.get_span()) !=
+      frame.header.message_checksum) {
     COUNT_EVENT("net.frame_checksum_mismatch");
     co_return make_error(ErrorCode::kChecksumMismatch,
                          "frame checksum mismatch: request_id={}",
