@@ -68,16 +68,19 @@ Allocator::Allocator(Runtime& runtime, Membership& membership,
 }
 
 Task<Result<void>> Allocator::wait_for_space(Operation operation) {
-  const uint64_t initial_no_space_count = no_space_count_;
-  while (!has_space()) {
-    if (no_space_count_ != initial_no_space_count) {
-      co_return make_error(ErrorCode::kNoSpace, "the array is full");
-    }
-    start_acquisition(/*is_prefetch=*/false);
-    CO_RETURN_IF_ERROR(
-        co_await membership_.wait_for_change(space_changed_, operation));
-  }
+  while (!has_space()) CO_RETURN_IF_ERROR(co_await request_space(operation));
   co_return membership_.check_operation(operation);
+}
+
+Task<Result<void>> Allocator::request_space(Operation operation) {
+  const uint64_t initial_no_space_count = no_space_count_;
+  start_acquisition(/*is_prefetch=*/false);
+  CO_RETURN_IF_ERROR(
+      co_await membership_.wait_for_change(space_changed_, operation));
+  if (no_space_count_ != initial_no_space_count && !has_space()) {
+    co_return make_error(ErrorCode::kNoSpace, "the array is full");
+  }
+  co_return {};
 }
 
 Task<Result<Allocator::Reservation>> Allocator::reserve(Operation operation,

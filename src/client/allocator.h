@@ -43,6 +43,10 @@ class Allocator {
   Allocator(Runtime& runtime, Membership& membership, MetadataClient& metadata,
             ArrayClient& array);
 
+  bool has_space() const;
+  // Waits for one attempt to acquire a grant, which need not bring space.
+  // kNoSpace if the array is full.
+  Task<Result<void>> request_space(Operation operation);
   // Waits until this member has free space. kNoSpace if the array is full.
   Task<Result<void>> wait_for_space(Operation operation);
   // Reserves `length` bytes, a multiple of kBlockSize, or else the longest free
@@ -66,7 +70,6 @@ class Allocator {
   };
 
   bool is_usable(const Grant& grant) const;
-  bool has_space() const;
   std::optional<Reservation> take_range(uint64_t length);
   bool should_prefetch() const;
   void start_acquisition(bool is_prefetch);

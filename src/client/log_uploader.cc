@@ -102,6 +102,12 @@ bool LogUploader::rewind() {
 }
 
 Task<Result<void>> LogUploader::start_extent(Operation operation) {
+  // One attempt at a time: the reservation of an upload that fails meanwhile
+  // can hold the last free space, and only rewind() or the end of run() drops
+  // it.
+  if (!allocator_.has_space()) {
+    co_return co_await allocator_.request_space(operation);
+  }
   const uint64_t expected_length =
       is_sealing() ? std::min(log_.get_end() - position_, kMaxExtentDataLength)
                    : kMaxExtentDataLength;
