@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "protocol/limits.h"
 
 namespace arenafs {
 namespace {
@@ -20,6 +21,7 @@ void Membership::start(Observer& observer, std::function<void()> on_fence) {
   on_fence_ = std::move(on_fence);
   process_id_ = runtime_.get_random();
   runtime_.spawn(run());
+  runtime_.spawn(cancel_requests_on_lapse());
 }
 
 Task<Result<void>> Membership::wait_until_live(TimePoint deadline) {
@@ -64,6 +66,12 @@ TimePoint Membership::get_wait_deadline(const Operation& operation) const {
   return operation.is_background()
              ? runtime_.get_time() + timers_.membership_lease
              : std::min(operation.deadline, lease_expiry_);
+}
+
+TimePoint Membership::get_request_deadline(const Operation& operation) const {
+  return std::min(operation.deadline,
+                  runtime_.get_time() +
+                      std::max(timers_.membership_lease, 2 * kMaxServerWait));
 }
 
 Task<Result<void>> Membership::wait_for_change(Condition& condition,
@@ -127,6 +135,15 @@ Task<void> Membership::run() {
     const Duration delay =
         is_transport_error(error) ? kRetryDelay : kRefusalDelay;
     co_await runtime_.sleep_for(delay);
+  }
+}
+
+Task<void> Membership::cancel_requests_on_lapse() {
+  while (true) {
+    while (!is_live()) co_await state_changed_.wait();
+    // A fence and a rejoin can move the expiry, but never to an earlier time.
+    while (is_live()) co_await runtime_.sleep_until(lease_expiry_);
+    leader_.cancel_calls(LeaderChannel::Lane::kRequests);
   }
 }
 

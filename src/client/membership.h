@@ -53,6 +53,9 @@ class Membership {
   Result<void> check_operation(const Operation& operation) const;
   // Returns the time by which a wait must end to check `operation` again.
   TimePoint get_wait_deadline(const Operation& operation) const;
+  // Returns the deadline of one request to the leader, which may hold it for
+  // longer than the rest of the lease. A lapse cancels the request.
+  TimePoint get_request_deadline(const Operation& operation) const;
   // Waits on `condition` once, then checks `operation`. Call it in a loop.
   Task<Result<void>> wait_for_change(Condition& condition, Operation operation);
   // Sleeps before a retry, then checks `operation`.
@@ -67,6 +70,8 @@ class Membership {
 
  private:
   Task<void> run();
+  // Ends the requests in flight whenever the lease lapses.
+  Task<void> cancel_requests_on_lapse();
   Task<Result<void>> join();
   // Returns the time of the next renewal.
   Task<Result<TimePoint>> renew();

@@ -11,7 +11,7 @@ Task<Result<proto::MetadataResponse>> MetadataClient::call(
   while (true) {
     CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
     Result<proto::MetadataResponse> response = co_await leader_.call_once(
-        request, membership_.get_wait_deadline(operation));
+        request, membership_.get_request_deadline(operation));
     if (!response.has_error()) co_return std::move(response);
     const Error& error = response.get_error();
     membership_.observe_error(operation.generation, error);
