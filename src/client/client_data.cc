@@ -1,6 +1,7 @@
 // The client's operations on file contents.
 #include <algorithm>
 
+#include "base/counter.h"
 #include "client/components.h"
 #include "protocol/limits.h"
 #include "protocol/timestamp.h"
@@ -66,25 +67,34 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       components_->begin_operation(*handle));
   // Taken first: a commit can complete while the read is in flight.
-  const FileWriter* writer = handle->inode->writer.get();
+  FileWriter* writer = handle->inode->writer.get();
   const std::optional<PendingAttributes> pending =
       writer == nullptr ? std::nullopt : writer->get_pending_attributes();
-  if (!pending) {
-    co_return co_await read_committed_data(components_->runtime, *handle,
-                                           operation, offset, length);
+  if (pending) {
+    const uint64_t visible_length =
+        offset >= pending->size ? 0 : std::min(length, pending->size - offset);
+    const std::vector<PendingBytes> writes =
+        writer->find_pending_writes(offset, visible_length);
+    Result<BufferList> committed = co_await read_committed_data(
+        components_->runtime, *handle, operation, offset, visible_length);
+    CO_RETURN_IF_ERROR(committed);
+    if (!writer->is_superseded(*pending)) {
+      if (writes.empty() &&
+          get_total_size(committed.get_value()) == visible_length) {
+        co_return std::move(committed);
+      }
+      co_return BufferList{overlay_writes(committed.get_value(), writes, offset,
+                                          visible_length)};
+    }
+    // Older writes over a newer file, such as a truncated one, would give bytes
+    // that the file never held. If the flush fails, either the writes are
+    // dropped or the operation has ended.
+    COUNT_EVENT("client.read_superseded");
+    std::ignore = co_await writer->flush(operation, /*release=*/false);
+    CO_RETURN_IF_ERROR(components_->membership.check_operation(operation));
   }
-
-  length =
-      offset >= pending->size ? 0 : std::min(length, pending->size - offset);
-  const std::vector<PendingBytes> writes =
-      writer->find_pending_writes(offset, length);
-  CO_ASSIGN_OR_RETURN(BufferList committed, co_await read_committed_data(
-                                                components_->runtime, *handle,
-                                                operation, offset, length));
-  if (writes.empty() && get_total_size(committed) == length) {
-    co_return std::move(committed);
-  }
-  co_return BufferList{overlay_writes(committed, writes, offset, length)};
+  co_return co_await read_committed_data(components_->runtime, *handle,
+                                         operation, offset, length);
 }
 
 Task<Result<uint64_t>> Client::write(FileHandle* handle,

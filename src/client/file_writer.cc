@@ -40,6 +40,9 @@ struct FileWriter::Lease {
   LogUploader uploader;
   // When the oldest write that no seal covers must start to commit.
   TimePoint seal_deadline = kNoDeadline;
+  // The log position up to which changes were sent to the store. A change that
+  // is not in the log counts as one more byte.
+  uint64_t sent_position = 0;
   bool is_release_requested = false;
   std::optional<Error> failure;
 };
@@ -113,6 +116,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
         : mutation.mutable_copy_range()->set_lease_epoch(epoch);
   }
 
+  if (lease_) lease_->sent_position = lease_->log.get_end() + 1;
   Result<proto::MutationResult> result =
       co_await context_.metadata.run_blocking_mutation(operation, mutation);
   if (result.has_error(ErrorCode::kStaleWriteLease)) {
@@ -156,9 +160,14 @@ void FileWriter::fail(const Error& error) {
 
 std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
   if (!lease_ || lease_->log.empty()) return std::nullopt;
-  return PendingAttributes{lease_->size,
-                           lease_->log.get_end() - lease_->log.get_start(),
-                           lease_->modification_time_ns};
+  return PendingAttributes{
+      lease_->size, lease_->log.get_end() - lease_->log.get_start(),
+      lease_->modification_time_ns, lease_->epoch, lease_->log.get_end()};
+}
+
+bool FileWriter::is_superseded(const PendingAttributes& pending) const {
+  return !lease_ || lease_->epoch != pending.epoch ||
+         lease_->sent_position > pending.log_end;
 }
 
 std::vector<PendingBytes> FileWriter::find_pending_writes(
@@ -273,6 +282,7 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       co_await changed_->wait(lease->seal_deadline);
       continue;
     }
+    lease->sent_position = release ? end + 1 : end;
     commit.set_inode_id(to_integer(inode_id_));
     commit.set_lease_epoch(to_integer(lease->epoch));
     commit.set_release_write_lease(release);

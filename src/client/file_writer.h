@@ -27,6 +27,9 @@ struct PendingAttributes {
   // The number of uncommitted bytes.
   uint64_t length;
   int64_t modification_time_ns;
+  // Identify the writes that it covers.
+  LeaseEpoch epoch;
+  uint64_t log_end;
 };
 
 // All writes of this member to one inode: the write lease, the uncommitted data
@@ -63,6 +66,8 @@ class FileWriter {
   bool has_lease() const { return lease_ != nullptr; }
   // Empty if every write is committed.
   std::optional<PendingAttributes> get_pending_attributes() const;
+  // Whether the committed file can hold a change that follows `pending`.
+  bool is_superseded(const PendingAttributes& pending) const;
   std::vector<PendingBytes> find_pending_writes(uint64_t offset,
                                                 uint64_t length) const;
 
