@@ -10,10 +10,11 @@
 namespace arenafs {
 namespace {
 
-bool covers(const proto::QueryResult& mapping, uint64_t offset) {
-  return offset >= mapping.attributes().size() ||
-         (mapping.extent_map().start_offset() <= offset &&
-          offset < mapping.extent_map().end_offset());
+bool covers(const proto::QueryResult& mapping, uint64_t start, uint64_t end) {
+  const uint64_t size = mapping.attributes().size();
+  return start >= size ||
+         (mapping.extent_map().start_offset() <= start &&
+          std::min(end, size) <= mapping.extent_map().end_offset());
 }
 
 // Appends the part of `source`, which starts at `position`, in [start, end).
@@ -38,9 +39,9 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
   // The extent of the previous attempt's failure.
   std::optional<uint64_t> suspect_nonce;
   while (offset < requested_end) {
-    CO_ASSIGN_OR_RETURN(
-        const SharedQueryResult mapping,
-        co_await get_mapping(operation, offset, suspect_nonce.has_value()));
+    CO_ASSIGN_OR_RETURN(const SharedQueryResult mapping,
+                        co_await get_mapping(operation, offset, requested_end,
+                                             suspect_nonce.has_value()));
     const uint64_t size = mapping->attributes().size();
     if (offset >= size) break;
     const uint64_t end =
@@ -74,9 +75,9 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
 Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t offset,
                                         bool is_hole) {
   for (bool is_first = true;; is_first = false) {
-    CO_ASSIGN_OR_RETURN(
-        const SharedQueryResult mapping,
-        co_await get_mapping(operation, offset, /*bypass_cache=*/false));
+    CO_ASSIGN_OR_RETURN(const SharedQueryResult mapping,
+                        co_await get_mapping(operation, offset, offset + 1,
+                                             /*bypass_cache=*/false));
     const uint64_t size = mapping->attributes().size();
     if (offset >= size) {
       if (is_hole && !is_first) co_return size;
@@ -96,13 +97,14 @@ Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t offset,
 
 Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
                                                         uint64_t offset,
+                                                        uint64_t end,
                                                         bool bypass_cache) {
   proto::Query query = make_inode_query(inode_id_);
   if (!bypass_cache) {
     CO_ASSIGN_OR_RETURN(SharedQueryResult inode,
                         co_await context_.session.read(operation, query));
-    if (covers(*inode, offset)) co_return std::move(inode);
-    if (map_page_ && covers(*map_page_, offset) &&
+    if (covers(*inode, offset, end)) co_return std::move(inode);
+    if (map_page_ && covers(*map_page_, offset, end) &&
         map_page_->attributes().data_version() ==
             inode->attributes().data_version()) {
       co_return map_page_;

@@ -35,9 +35,10 @@ class FileReader {
                               bool is_hole);
 
  private:
-  // Returns current attributes with an extent map that covers `offset`.
+  // Returns current attributes with an extent map that covers [offset, end), so
+  // that a read sees one version, or else a full page of it from `offset`.
   Task<Result<SharedQueryResult>> get_mapping(Operation operation,
-                                              uint64_t offset,
+                                              uint64_t offset, uint64_t end,
                                               bool bypass_cache);
   // Appends [start, end) to `buffers`, or returns the piece that failed.
   Task<Result<std::shared_ptr<ReadWindow::Piece>>> read_pieces(
