@@ -176,6 +176,8 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
   const TimePoint deadline = term.runtime.get_time() + kMaxServerWait;
+  if (request.has_acquire_grant())
+    co_await term.space.wait_for_turn(generation);
   const bool needs_space =
       request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
   const std::optional<InodeId> inode_id = find_contended_inode(term, request);

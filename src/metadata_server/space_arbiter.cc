@@ -17,6 +17,32 @@ void SpaceArbiter::record_free_space(uint64_t log_index) {
   changed_.notify_all();
 }
 
+void SpaceArbiter::end_shortage(Generation generation) {
+  if (shortages_.erase(generation) > 0) changed_.notify_all();
+}
+
+Task<void> SpaceArbiter::wait_for_turn(Generation generation) {
+  const TimePoint deadline = scheduler_.get_time() + kCheckInterval;
+  while (!is_abandoned_ && scheduler_.get_time() < deadline &&
+         has_older_shortage(generation)) {
+    co_await changed_.wait(deadline);
+  }
+}
+
+bool SpaceArbiter::has_older_shortage(Generation generation) const {
+  const TimePoint now = scheduler_.get_time();
+  const auto own = shortages_.find(generation);
+  const TimePoint start_time =
+      own != shortages_.end() && own->second.expiry > now
+          ? own->second.start_time
+          : kNoDeadline;
+  return std::any_of(shortages_.begin(), shortages_.end(),
+                     [&](const auto& entry) {
+                       return entry.second.expiry > now &&
+                              entry.second.start_time < start_time;
+                     });
+}
+
 Task<bool> SpaceArbiter::wait_until_full(Generation generation,
                                          uint64_t log_index,
                                          TimePoint deadline) {

@@ -33,7 +33,11 @@ class SpaceArbiter {
   // Records that the command at `log_index` made space available.
   void record_free_space(uint64_t log_index);
   // Records that the member received a grant, or was fenced.
-  void end_shortage(Generation generation) { shortages_.erase(generation); }
+  void end_shortage(Generation generation);
+
+  // Precedes an AcquireGrant. Waits briefly while another member has been short
+  // of space for longer, so that no member loses every race for freed space.
+  Task<void> wait_for_turn(Generation generation);
 
   // Follows the refusal at `log_index`. Returns true once every byte is in use
   // and no reclaim is pending. Returns false if a new attempt may succeed, or
@@ -51,6 +55,7 @@ class SpaceArbiter {
 
   // Returns the time at which the member's shortage started.
   TimePoint continue_shortage(Generation generation, TimePoint deadline);
+  bool has_older_shortage(Generation generation) const;
   bool is_full(TimePoint shortage_start_time) const;
   void recall_grants();
 
