@@ -62,13 +62,14 @@ void SimulatedFile::Image::apply_change(const Change& change) {
   }
 }
 
-void SimulatedFile::read(uint64_t offset, MutableByteSpan destination) const {
+void SimulatedFile::Image::read(uint64_t offset,
+                                MutableByteSpan destination) const {
   while (!destination.empty()) {
     const uint64_t page_offset = offset % kBlockSize;
     const uint64_t length =
         std::min(kBlockSize - page_offset, destination.size());
-    const auto iterator = current_.pages.find(offset / kBlockSize);
-    if (iterator == current_.pages.end()) {
+    const auto iterator = pages.find(offset / kBlockSize);
+    if (iterator == pages.end()) {
       std::memset(destination.data(), 0, length);
     } else {
       std::memcpy(destination.data(), iterator->second->data() + page_offset,

@@ -21,7 +21,13 @@ class SimulatedFile {
 
   uint64_t get_size() const { return current_.size; }
   // Holes and bytes past the end read as zeros.
-  void read(uint64_t offset, MutableByteSpan destination) const;
+  void read(uint64_t offset, MutableByteSpan destination) const {
+    current_.read(offset, destination);
+  }
+  // Reads what remains if a power loss drops every unsynced change.
+  void read_durable(uint64_t offset, MutableByteSpan destination) const {
+    durable_.read(offset, destination);
+  }
   // Returns whether every change to the range has been synced.
   bool is_durable(uint64_t offset, uint64_t length) const;
 
@@ -59,6 +65,7 @@ class SimulatedFile {
   };
 
   struct Image {
+    void read(uint64_t offset, MutableByteSpan destination) const;
     void apply_change(const Change& change);
     void write(uint64_t offset, ByteSpan source);
     void zero_range(uint64_t start, uint64_t end);

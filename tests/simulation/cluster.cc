@@ -1,0 +1,224 @@
+#include "tests/simulation/cluster.h"
+
+#include "base/counter.h"
+#include "block_server/block_server.h"
+#include "block_server/records.h"
+#include "net/channel.h"
+#include "tests/simulation/recorded_client.h"
+
+namespace arenafs {
+namespace {
+
+constexpr const char* kMetadataPort = ":7000";
+constexpr Duration kRestartDelay = 200ms;
+
+Task<void> run_start(Node& node, Task<Result<void>> start,
+                     std::function<void(const Error&)> on_failure) {
+  const Result<void> result = co_await start;
+  node.has_started = !result.has_error();
+  if (result.has_error()) on_failure(result.get_error());
+}
+
+Task<void> send_fence_request(Runtime& runtime, Channel& channel,
+                              std::string member_name,
+                              std::function<void()> on_completion) {
+  proto::MetadataRequest request;
+  request.mutable_fence_member()->set_name(member_name);
+  std::ignore = co_await channel.call<proto::MetadataResponse>(
+      ServiceId::kMetadata, request, runtime.get_time() + 3s);
+  on_completion();
+}
+
+}  // namespace
+
+Cluster::Cluster(ClusterOptions options)
+    : options_(std::move(options)),
+      checkers_([this](LunId lun_id) { return find_lun_file(lun_id); }),
+      simulation_(options_.simulation) {
+  simulation_.get_random().fill_bytes(
+      std::as_writable_bytes(std::span(cluster_key_)));
+  options_.metadata_server.on_command_applied =
+      [this](uint64_t log_index, const proto::Command& command,
+             const metadata::CommandOutcome& outcome,
+             const metadata::StateMachine& state) {
+        checkers_.log.observe_command(simulation_.get_time(), log_index,
+                                      command, outcome.result, state);
+      };
+  create_config();
+  format_volume();
+  for (Node& node : nodes_) start_node(node);
+}
+
+void Cluster::create_config() {
+  config_ = {.volume_id = "simulation",
+             .arena_size = options_.arena_size,
+             .timers = options_.timers,
+             .mount = options_.mount};
+  for (uint64_t index = 0; index < options_.replica_count; ++index) {
+    const std::string name = fmt::format("meta{}", index);
+    config_.metadata_servers.push_back(
+        {name, name + kMetadataPort, "/data/replica"});
+    nodes_.push_back({name, Role::kMetadataServer});
+  }
+  const uint64_t lun_size =
+      block::kReservedAreaSize + options_.arenas_per_lun * options_.arena_size;
+  uint32_t lun_count = 0;
+  for (uint64_t index = 0; index < options_.block_server_count; ++index) {
+    const std::string name = fmt::format("block{}", index);
+    BlockServerConfig server{name, name + ":7100"};
+    while (server.luns.size() < options_.luns_per_block_server) {
+      server.luns.push_back({LunId{lun_count}, fmt::format("/lun{}", lun_count),
+                             lun_size, options_.direct_io});
+      ++lun_count;
+    }
+    config_.block_servers.push_back(server);
+    nodes_.push_back({name, Role::kBlockServer});
+  }
+  for (uint64_t index = 0; index < options_.client_count; ++index) {
+    nodes_.push_back({fmt::format("client{}", index), Role::kMount});
+  }
+}
+
+void Cluster::format_volume() {
+  const auto run_format = [this](SimulatedProcess& process,
+                                 Task<Result<void>> task) {
+    const Result<void> result = simulation_.run_task(process, std::move(task));
+    CHECK(!result.has_error(), "{}", result.get_error().message);
+    process.crash();
+  };
+  for (const MetadataServerConfig& server : config_.metadata_servers) {
+    SimulatedProcess& process = simulation_.start_process(server.name);
+    run_format(process, format_metadata_server(process, config_, server.name));
+  }
+  for (const BlockServerConfig& server : config_.block_servers) {
+    for (const LunConfig& lun : server.luns) {
+      SimulatedProcess& process = simulation_.start_process(server.name);
+      run_format(process, format_lun(process, config_, lun, /*force=*/false));
+    }
+    observe_luns(server);
+  }
+}
+
+void Cluster::observe_luns(const BlockServerConfig& server) {
+  simulation_.get_disk(server.name).get_observer().on_write =
+      [this, &server](const std::string& path, uint64_t offset, uint64_t length,
+                      ByteSpan data) {
+        const auto lun = std::ranges::find(server.luns, path, &LunConfig::path);
+        CHECK(lun != server.luns.end(), "path={} is not a LUN", path);
+        checkers_.array.observe_write(make_address(lun->id, offset), length,
+                                      data);
+      };
+}
+
+SimulatedFile* Cluster::find_lun_file(LunId lun_id) {
+  for (const BlockServerConfig& server : config_.block_servers) {
+    const auto lun = std::ranges::find(server.luns, lun_id, &LunConfig::id);
+    if (lun == server.luns.end()) continue;
+    return simulation_.get_disk(server.name).find_file(lun->path);
+  }
+  return nullptr;
+}
+
+std::vector<Node*> Cluster::get_nodes(std::optional<Role> role) {
+  std::vector<Node*> nodes;
+  for (Node& node : nodes_) {
+    if (!role || node.role == role) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+Node* Cluster::find_leader() {
+  Node* leader = nullptr;
+  uint64_t highest_term = 0;
+  for (Node* node : get_nodes(Role::kMetadataServer)) {
+    const raft::ReplicaStatus status = node->get_replica_status();
+    if (status.role == raft::ReplicaRole::kLeader &&
+        status.term > highest_term) {
+      leader = node;
+      highest_term = status.term;
+    }
+  }
+  return leader;
+}
+
+Credentials Cluster::get_credentials(Role role, const std::string& name) const {
+  return derive_credentials(cluster_key_, config_.volume_id, {role, name});
+}
+
+void Cluster::start_node(Node& node) {
+  if (node.is_running()) return;
+  SimulatedProcess& process = simulation_.start_process(node.name);
+  node.process = &process;
+  node.has_started = false;
+  if (node.role == Role::kMetadataServer) {
+    node.replica = &process.create_object<MetadataServer>(
+        process, config_, node.name, cluster_key_, options_.metadata_server);
+    supervise_start(node, node.replica->start());
+  } else if (node.role == Role::kBlockServer) {
+    auto& server = process.create_object<BlockServer>(process, config_,
+                                                      node.name, cluster_key_);
+    supervise_start(node, server.start());
+  } else {
+    node.client = &process.create_object<RecordedClient>(
+        simulation_, process, config_, get_credentials(node.role, node.name),
+        checkers_);
+    if (on_client_started_) on_client_started_(node);
+  }
+}
+
+void Cluster::supervise_start(Node& node, Task<Result<void>> start) {
+  SimulatedProcess* process = node.process;
+  const auto restart = [this, &node, process](const Error& error) {
+    COUNT_EVENT("simulation.start_failed");
+    spdlog::warn("start failed: {}", error.message);
+    simulation_.schedule_after(kRestartDelay, [this, &node, process] {
+      if (!process->is_alive()) return;
+      process->crash();
+      start_node(node);
+    });
+  };
+  process->spawn(run_start(node, std::move(start), restart));
+}
+
+void Cluster::request_fence(const std::string& member_name) {
+  // A search for the leader would return the counters, which depend on the
+  // earlier runs of this operating system process.
+  const Node* leader = find_leader();
+  if (leader == nullptr) return;
+  SimulatedProcess& process = simulation_.start_process("admin");
+  auto& channel = process.create_object<Channel>(
+      process, get_credentials(Role::kAdministrator, "admin"),
+      leader->name + kMetadataPort);
+  process.spawn(send_fence_request(process, channel, member_name, [&] {
+    simulation_.schedule_after(0s, [&process] { process.crash(); });
+  }));
+}
+
+bool Cluster::wait_until(absl::FunctionRef<bool()> predicate,
+                         Duration timeout) {
+  const ViolationLog& violations = checkers_.violations;
+  return simulation_.wait_until(
+             [&] { return !violations.empty() || predicate(); }, timeout) &&
+         violations.empty();
+}
+
+bool Cluster::poll_until(absl::FunctionRef<bool()> predicate) {
+  constexpr Duration kPollInterval = 50ms;
+  for (Duration elapsed{0}; !predicate(); elapsed += kPollInterval) {
+    if (elapsed > kProgressTimeout) return false;
+    simulation_.advance_clock(kPollInterval);
+  }
+  return true;
+}
+
+bool Cluster::wait_until_clients_live(Duration timeout) {
+  return std::ranges::all_of(get_nodes(Role::kMount), [&](Node* node) {
+    if (!node->is_running()) return true;
+    const TimePoint deadline = node->process->get_time() + timeout;
+    return !run_task(*node,
+                     node->client->get_client().wait_until_live(deadline))
+                .has_error();
+  });
+}
+
+}  // namespace arenafs

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <deque>
+
+#include "client/client.h"
+#include "metadata_server/metadata_server.h"
+#include "simulation/simulation.h"
+#include "tests/simulation/checkers.h"
+
+namespace arenafs {
+
+class RecordedClient;
+
+struct ClusterOptions {
+  SimulationOptions simulation;
+  uint64_t replica_count = 3;
+  uint64_t block_server_count = 2;
+  uint64_t luns_per_block_server = 1;
+  uint64_t client_count = 3;
+  uint64_t arena_size = kMiB;
+  uint64_t arenas_per_lun = 8;
+  bool direct_io = false;
+  TimerConfig timers;
+  MountConfig mount;
+  MetadataServerOptions metadata_server;
+};
+
+// One machine, which runs at most one process.
+struct Node {
+  bool is_running() const { return process != nullptr && process->is_alive(); }
+  // The default status unless the replica is running and has started.
+  raft::ReplicaStatus get_replica_status() const {
+    return is_running() && has_started ? replica->get_replica_status()
+                                       : raft::ReplicaStatus();
+  }
+
+  std::string name;
+  Role role;
+  // These belong to the latest process. The roles end with it.
+  SimulatedProcess* process = nullptr;
+  MetadataServer* replica = nullptr;
+  bool has_started = false;
+  RecordedClient* client = nullptr;
+};
+
+// The production code of every role in one simulation, observed by the
+// checkers. The constructor formats the volume and starts every node.
+class Cluster {
+ public:
+  explicit Cluster(ClusterOptions options);
+
+  Simulation& get_simulation() { return simulation_; }
+  Checkers& get_checkers() { return checkers_; }
+  const Config& get_config() const { return config_; }
+  std::vector<Node*> get_nodes(std::optional<Role> role = std::nullopt);
+  // Returns the running replica that leads in the highest term, or null.
+  Node* find_leader();
+  SimulatedFile* find_lun_file(LunId lun_id);
+
+  // Does nothing if the node is running. Like a service manager, it starts a
+  // server again if start() fails.
+  void start_node(Node& node);
+  // Called for each client that start_node() creates from now on.
+  void set_client_callback(std::function<void(Node&)> callback) {
+    on_client_started_ = std::move(callback);
+  }
+  // Acts as `arenafs fence`, without waiting for the result.
+  void request_fence(const std::string& member_name);
+
+  // Also returns false as soon as a checker has reported a violation.
+  [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> predicate,
+                                Duration timeout);
+  // Waits until every running client holds a membership lease.
+  [[nodiscard]] bool wait_until_clients_live(Duration timeout);
+  // Evaluates `predicate` only every 50 ms, for at most kProgressTimeout.
+  [[nodiscard]] bool poll_until(absl::FunctionRef<bool()> predicate);
+  // Runs `task` on the node's process. Reports a violation if it takes longer
+  // than kProgressTimeout.
+  template <typename T>
+  Result<T> run_task(Node& node, Task<Result<T>> task) {
+    const auto slot = simulation_.start_task(*node.process, std::move(task));
+    if (wait_until([&] { return slot->has_value(); }, kProgressTimeout)) {
+      return std::move(**slot);
+    }
+    checkers_.violations.report("progress: a call on {} is blocked", node.name);
+    return make_error(ErrorCode::kTimeout, "the call is blocked");
+  }
+
+  static constexpr Duration kProgressTimeout = 180s;
+
+ private:
+  void create_config();
+  void format_volume();
+  void observe_luns(const BlockServerConfig& server);
+  void supervise_start(Node& node, Task<Result<void>> start);
+  Credentials get_credentials(Role role, const std::string& name) const;
+
+  ClusterOptions options_;
+  Config config_;
+  Key cluster_key_{};
+  Checkers checkers_;
+  std::deque<Node> nodes_;
+  std::function<void(Node&)> on_client_started_;
+  // Last, because its processes refer to the other members.
+  Simulation simulation_;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,98 @@
+#include "tests/simulation/random_run.h"
+
+#include "tests/simulation/fault_injector.h"
+#include "tests/simulation/final_checks.h"
+#include "tests/simulation/workload.h"
+
+namespace arenafs {
+namespace {
+
+template <typename T>
+T pick_value(Random& random, std::initializer_list<T> values) {
+  return random.pick_element(values);
+}
+
+TimerConfig draw_timers(Random& random) {
+  const auto lease = pick_value<Duration>(random, {1500ms, 3s, 3s, 6s});
+  return {.membership_renewal = lease / 3,
+          .membership_lease = lease,
+          .cache_lease = pick_value<Duration>(random, {300ms, 1s}),
+          .brake_hold = pick_value<Duration>(random, {5s, 60s}),
+          .operation_timeout = pick_value<Duration>(random, {8s, 60s}),
+          .commit_interval = pick_value<Duration>(random, {20ms, 1s})};
+}
+
+ClusterOptions draw_cluster_options(Random& random, uint64_t seed) {
+  ClusterOptions options{.simulation = {.seed = seed}};
+  SimulationOptions& simulation = options.simulation;
+  simulation.process.max_scheduling_delay =
+      pick_value<Duration>(random, {5us, 100us, 1ms});
+  simulation.network.max_latency =
+      pick_value<Duration>(random, {100us, 1ms, 8ms});
+  simulation.network.buffer_size = pick_value(random, {32 * kKiB, kMiB});
+  simulation.network.max_delay = pick_value<Duration>(random, {50ms, 2s});
+  simulation.disk.max_latency = pick_value<Duration>(random, {50us, 2ms});
+  options.replica_count = pick_value(random, {3, 3, 3, 5});
+  options.block_server_count = random.get_between(1, 3);
+  options.luns_per_block_server = random.get_between(1, 2);
+  options.client_count = random.get_between(2, 4);
+  options.arena_size = pick_value(random, {128 * kKiB, 256 * kKiB, kMiB});
+  options.arenas_per_lun = random.get_between(2, 6);
+  options.direct_io = random.get_bool();
+  options.timers = draw_timers(random);
+  options.mount.memory_limit = pick_value(random, {kMiB, 64 * kMiB});
+  MetadataServerOptions& server = options.metadata_server;
+  server.min_snapshot_log_size =
+      pick_value(random, {4 * kKiB, 32 * kKiB, kMiB});
+  server.segment_size = pick_value(random, {4 * kKiB, 64 * kKiB});
+  server.log_cache_size = pick_value(random, {kKiB, kMiB});
+  return options;
+}
+
+WorkloadOptions draw_workload_options(Random& random) {
+  return {.workers_per_client = random.get_between(1, 3),
+          .directory_count = random.get_between(1, 2),
+          .names_per_directory = random.get_between(1, 4),
+          .max_write_length = pick_value(random, {kKiB, 32 * kKiB, 200 * kKiB}),
+          .max_file_offset = pick_value(random, {8 * kKiB, 200 * kKiB}),
+          .max_burst_length = pick_value<uint64_t>(random, {8, 30}),
+          .max_sleep_duration = pick_value<Duration>(random, {700ms, 3s})};
+}
+
+FaultOptions draw_fault_options(Random& random, const TimerConfig& timers) {
+  return {.kind_probability =
+              pick_value(random, {0.0, 0.1, 0.2, 0.2, 0.4, 0.4, 0.8}),
+          .mean_interval = pick_value<Duration>(random, {300ms, 1s, 2s}),
+          .max_duration = timers.membership_lease * 2};
+}
+
+void run_workload(Cluster& cluster, Random& random) {
+  ViolationLog& violations = cluster.get_checkers().violations;
+  if (!cluster.wait_until_clients_live(30s)) {
+    return violations.report("progress: the cluster does not start");
+  }
+  Workload workload(cluster, draw_workload_options(random));
+  FaultInjector faults(cluster,
+                       draw_fault_options(random, cluster.get_config().timers));
+  workload.set_call_observer([&](Node& node) { faults.observe_call(node); });
+  std::ignore = cluster.wait_until([] { return false; }, 15s);
+  faults.stop();
+  workload.stop();
+  if (!cluster.wait_until([&] { return !workload.has_running_worker(); },
+                          Cluster::kProgressTimeout)) {
+    return violations.report("progress: a call is blocked after the faults");
+  }
+  run_final_checks(cluster);
+}
+
+}  // namespace
+
+RunResult run_random_cluster(uint64_t seed) {
+  Random random(seed);
+  Cluster cluster(draw_cluster_options(random, seed));
+  run_workload(cluster, random);
+  return {cluster.get_checkers().violations.get_first_message(),
+          cluster.get_simulation().get_trace_hash()};
+}
+
+}  // namespace arenafs

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace arenafs {
+
+struct RunResult {
+  // Empty if the run passed.
+  std::string violation;
+  uint64_t trace_hash = 0;
+};
+
+// Derives a cluster, a workload and a fault schedule from `seed`, runs them and
+// applies the final checks.
+RunResult run_random_cluster(uint64_t seed);
+
+}  // namespace arenafs
