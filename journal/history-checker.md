@@ -23,6 +23,12 @@ read-only calls. But a `chmod` of a replaced inode and a `rename` between two li
 without an effect, and lost the option to change the tree. Validation on local file systems showed false
 violations in 1 of 9 groups on tmpfs and 6 of 9 on ext4, and none after the fix.
 
+## A workload that missed the cache
+
+The first workload changed every name many times per second, and the leader stops leasing such names. A client
+that ignored one recall in 500 passed a 5 s run. Every second group is now mostly read, and a client
+that ignored one recall in 200 then failed two 5 s runs out of two.
+
 ## What the Spin model found
 
 With every defence and two simultaneous rollbacks, `recovery.pml` loses an entry that was acknowledged because

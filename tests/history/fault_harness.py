@@ -45,11 +45,12 @@ class FaultHarness:
         self._recorders = {name: run.start_recorder(name, directory, "--seed", seed)
                            for name, directory in self._test_directories.items()}
         self._manifest_path = cluster.directory / "manifest.jsonl"
+        self._manifest_path.touch()
         self._farm = cluster.start_bench(
             "farm", *SMALL_FARM, "--rate", 20, "--duration", 86400,
             "--manifest", self._manifest_path,
             mount_paths=cluster.get_mount_paths()[:FARM_MOUNT_COUNT])
-        wait_until(lambda: self._manifest_path.exists() and self._manifest_path.stat().st_size,
+        wait_until(lambda: self._manifest_path.stat().st_size or not self._is_farm_running(),
                    "farm published a frame")
 
     def generate_rounds(self) -> Iterator[tuple[list[Fault], float]]:
@@ -90,6 +91,7 @@ class FaultHarness:
 
     def stop_and_check(self) -> Any:
         """Reads everything on every mount, asserts no violation and returns the report."""
+        was_farm_running = self._is_farm_running()
         farm_report = self._farm.stop(check=False)
         self._run.stop_recorders()
         for name, directory in self._test_directories.items():
@@ -98,10 +100,14 @@ class FaultHarness:
         print(report, dict(self.fault_counts), sep="\n")
         assert not report["violations"], "\n".join(report["violations"])
         assert report["final_read_nodes"] == self._mounts
+        assert was_farm_running, farm_report["error_messages"]
         assert farm_report["wrong_byte_count"] == 0, farm_report["error_messages"]
         assert farm_report["stale_result_count"] == 0, farm_report["error_messages"]
         self._cluster.run_bench("verify", "--manifest", self._manifest_path)
         return report
+
+    def _is_farm_running(self) -> bool:
+        return self._farm.process.poll() is None
 
     def _has_recovered(self) -> bool:
         status = self._cluster.get_status()

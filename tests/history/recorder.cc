@@ -38,7 +38,7 @@ class RecorderThread {
   void run_workload(const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       const uint64_t group_id = choose_group();
-      Record record = choose_operation();
+      Record record = choose_operation(group_id);
       if (!prepare_group(group_id) || !run_operation(group_id, record)) {
         // A dead mount stays dead for the descriptors that were opened on it.
         close_directory();
@@ -106,9 +106,19 @@ class RecorderThread {
     if (draw_below(3) == 0) record.mutable_fsync();
   }
 
-  Record choose_operation() {
+  // Every second group is mostly read, because a file system need not cache
+  // names that change all the time.
+  Record::Kind choose_kind(uint64_t group_id) {
+    const bool is_read_only = group_id % 2 == 1 && draw_below(25) > 0;
+    while (true) {
+      const auto kind = static_cast<Record::Kind>(kind_distribution_(random_));
+      if (!is_read_only || kind < Record::WRITE) return kind;
+    }
+  }
+
+  Record choose_operation(uint64_t group_id) {
     Record record;
-    const auto kind = static_cast<Record::Kind>(kind_distribution_(random_));
+    const Record::Kind kind = choose_kind(group_id);
     record.set_kind(kind);
     const bool is_directory =
         kind == Record::MKDIR || kind == Record::RMDIR ||
