@@ -5,6 +5,7 @@ ARENAFS_TEST_DIRECTORY the parent of the clusters (default: /var/tmp, which is o
 """
 
 import os
+import signal
 import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
@@ -16,6 +17,11 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Argument, Cluster  # noqa: E402
+
+
+def pytest_configure() -> None:
+    # The clusters are detached, so SIGTERM must run the teardown of fixtures, as Ctrl-C does.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
 @pytest.fixture

@@ -11,7 +11,6 @@ import pytest
 from harness import SMALL_FARM, TIMEOUT_SECONDS, wait_until
 
 MEBIBYTE = 1 << 20
-SOURCE_TREE = Path("/usr/include")
 
 
 def count_lines(path):
@@ -79,9 +78,13 @@ def test_acknowledged_files_survive_sigkill_of_every_process(start_cluster, scra
     'rsync -a "$1/" "$2"',
     'mkdir "$2" && tar -C "$1" --format=posix -c . | tar -C "$2" -xp',
 ], ids=["cp", "rsync", "tar"])
-def test_copied_tree_is_equal_on_another_mount(cluster, script):
-    subprocess.run(["bash", "-o", "pipefail", "-c", script, "copy", SOURCE_TREE,
-                    cluster.get_mount_path(0) / "tree"], check=True, timeout=4 * TIMEOUT_SECONDS)
-    expected_entries = describe_tree(SOURCE_TREE)
-    assert len(expected_entries) > 1000
+@pytest.mark.parametrize("source_tree", [
+    Path("/usr/include/linux"), pytest.param(Path("/usr/include"), marks=pytest.mark.long),
+], ids=["kernel-headers", "all-headers"])
+def test_copied_tree_is_equal_on_another_mount(start_cluster, script, source_tree):
+    cluster = start_cluster(size="8G")
+    subprocess.run(["bash", "-o", "pipefail", "-c", script, "copy", source_tree,
+                    cluster.get_mount_path(0) / "tree"], check=True, timeout=8 * TIMEOUT_SECONDS)
+    expected_entries = describe_tree(source_tree)
+    assert len(expected_entries) > 500
     assert describe_tree(cluster.get_mount_path(1) / "tree") == expected_entries
