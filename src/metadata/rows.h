@@ -11,6 +11,9 @@
 
 namespace arenafs::metadata {
 
+// clang-tidy 14 mistakes the 0 in a defaulted <=> for a null pointer.
+// NOLINTBEGIN(modernize-use-nullptr)
+
 struct Time {
   int64_t seconds = 0;
   uint32_t nanoseconds = 0;
@@ -271,5 +274,7 @@ struct Globals {
                       &Globals::used_bytes);
   }
 };
+
+// NOLINTEND(modernize-use-nullptr)
 
 }  // namespace arenafs::metadata

@@ -21,6 +21,9 @@ inline constexpr uint64_t kMaxUint64 = std::numeric_limits<uint64_t>::max();
 // none crosses the boundary of an arena.
 using RangeTable = Table<uint64_t, uint64_t>;
 
+// clang-tidy 14 mistakes the 0 in a defaulted <=> for a null pointer.
+// NOLINTBEGIN(modernize-use-nullptr)
+
 struct InodeLink {
   InodeId inode_id{};
   EntryKey entry;
@@ -42,6 +45,8 @@ struct GrantableArena {
 
   auto operator<=>(const GrantableArena&) const = default;
 };
+
+// NOLINTEND(modernize-use-nullptr)
 
 // A function of the tables. Snapshots omit it.
 struct Indexes {

@@ -12,6 +12,9 @@ namespace {
 
 enum class Usage { kFree, kGranted, kExtent };
 
+// clang-tidy 14 mistakes the 0 in a defaulted <=> for a null pointer.
+// NOLINTBEGIN(modernize-use-nullptr)
+
 struct Segment {
   uint64_t address = 0;
   uint64_t length = 0;
@@ -19,6 +22,8 @@ struct Segment {
 
   auto operator<=>(const Segment&) const = default;
 };
+
+// NOLINTEND(modernize-use-nullptr)
 
 std::vector<Segment> list_segments(const State& state, ArenaBounds arena) {
   const uint64_t first = arena.address;
