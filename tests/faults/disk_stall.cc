@@ -1,12 +1,13 @@
-// An LD_PRELOAD library that stalls the disks of a process. Writes and syncs
-// block while the file $ARENAFS_STALL_DIRECTORY/PID exists. Each call that
-// blocks appends a line with its byte count, or 0 for a sync, to that file.
+// An LD_PRELOAD library that stalls the disks of a process. While the file
+// $ARENAFS_STALL_DIRECTORY/PID exists, a call blocks if its byte count (0 for a
+// sync) is at least the number in that file. It then appends a line to the
+// file.
 
-#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstdlib>
+#include <fstream>
 #include <string>
 
 namespace {
@@ -18,11 +19,11 @@ void wait_while_stalled(size_t byte_count) {
   if (directory == nullptr) return;
   const std::string path =
       std::string(directory) + "/" + std::to_string(getpid());
-  const int descriptor = open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
-  if (descriptor < 0) return;
-  const std::string line = std::to_string(byte_count) + "\n";
-  if (write(descriptor, line.data(), line.size()) < 0) std::abort();
-  close(descriptor);
+  // This mode does not create the file.
+  std::fstream file(path, std::ios::in | std::ios::out);
+  size_t min_byte_count = 0;
+  if (!(file >> min_byte_count) || byte_count < min_byte_count) return;
+  file.seekp(0, std::ios::end) << "blocked\n" << std::flush;
   while (access(path.c_str(), F_OK) == 0) usleep(kPollIntervalMicroseconds);
 }
 

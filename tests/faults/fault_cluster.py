@@ -96,19 +96,21 @@ class FaultCluster(Cluster):
         self.start()
 
     @contextlib.contextmanager
-    def stall_disks(self, *names):
-        """Blocks every write and sync of the servers, and asserts that each attempted one."""
+    def stall_disks(self, *names, min_byte_count=0):
+        """Blocks the servers' writes and syncs, and asserts that each attempted one.
+
+        A positive `min_byte_count` exempts syncs and shorter writes.
+        """
         for name in names:
-            self._get_stall_path(name).touch()
+            self._get_stall_path(name).write_text(f"{min_byte_count}\n")
         yield
         for name in names:
             self.wait_for_stalled_call(name)
         for name in names:
             self._get_stall_path(name).unlink()
 
-    def wait_for_stalled_call(self, name, min_byte_count=0):
-        path = self._get_stall_path(name)
-        wait_until(lambda: any(int(line) >= min_byte_count for line in path.read_text().split()),
+    def wait_for_stalled_call(self, name):
+        wait_until(lambda: "blocked" in self._get_stall_path(name).read_text(),
                    f"a disk call of {name} blocked")
 
     def _get_stall_path(self, name):

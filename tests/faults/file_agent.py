@@ -16,7 +16,8 @@ import time
 
 from harness import TIMEOUT_SECONDS
 
-MAPPINGS = []
+# Shared mappings, by descriptor.
+MAPPINGS = {}
 
 
 def generate_data(seed, size):
@@ -31,20 +32,22 @@ def read_data(descriptor, size):
     return os.pread(descriptor, size, 0).hex()
 
 
-def write_mapping(descriptor, seed, size):
-    """Leaves dirty pages in a shared mapping."""
-    MAPPINGS.append(mmap.mmap(descriptor, size))
-    MAPPINGS[-1].write(generate_data(seed, size))
+def map_file(descriptor, size):
+    MAPPINGS[descriptor] = mmap.mmap(descriptor, size)
 
 
-def sync_mapping():
-    with MAPPINGS.pop() as mapping:
+def write_mapping(descriptor, seed):
+    MAPPINGS[descriptor][:] = generate_data(seed, len(MAPPINGS[descriptor]))
+
+
+def sync_and_unmap_file(descriptor):
+    with MAPPINGS.pop(descriptor) as mapping:
         mapping.flush()
 
 
 def serve_calls():
     functions = vars(os) | {function.__name__: function for function in
-                            [write_data, read_data, write_mapping, sync_mapping]}
+                            [write_data, read_data, map_file, write_mapping, sync_and_unmap_file]}
     print(flush=True)
     for line in sys.stdin:
         name, *arguments = json.loads(line)

@@ -144,10 +144,10 @@ def test_fence_command_waits_until_admitted_writes_are_drained(start_cluster):
     descriptor = agent.create_file(cluster.get_mount_path(0) / "frame", "synced", 4 * MIB)
     old_generation = cluster.get_member("mount-0")["generation"]
 
-    with cluster.stall_disks("block-0"):
+    # Flushes complete, and so do the writes of the load, whose frames are smaller.
+    with cluster.stall_disks("block-0", min_byte_count=256 * KIB):
         agent.run_call("write_data", descriptor, "admitted", 2 * MIB)
-        # The frames of the load are smaller.
-        cluster.wait_for_stalled_call("block-0", min_byte_count=256 * KIB)
+        cluster.wait_for_stalled_call("block-0")
         command = cluster.start_child(ARENAFS, "fence", "mount-0", "--config", cluster.config_path,
                                       stdout=subprocess.DEVNULL)
         wait_until(cluster.get_fences, "the fence was committed")
@@ -197,19 +197,22 @@ def test_dirty_pages_of_a_fenced_mount_are_never_written_back(start_cluster):
     load = FarmLoad(cluster, faulty_indexes=[0])
     agent = FileAgent(cluster)
     descriptor = agent.create_file(paused_path / "frame", "synced", 64 * KIB)
-    agent.run_call("write_mapping", descriptor, "stale", 64 * KIB)
+    agent.run_call("map_file", descriptor, 64 * KIB)
+    agent.run_call("write_mapping", descriptor, "dirty before the fence")
     expected_data = generate_data("rendered again", 64 * KIB)
     with cluster.pause_processes("mount-0"):
         cluster.run_command("fence", "mount-0")
         (other_path / "frame").write_bytes(expected_data)
     cluster.wait_until_writable(0)
 
-    # The kernel writes dirty pages back through any writable handle, also a new one.
-    opened = agent.try_call("open", paused_path / "frame", os.O_RDWR)
-    assert agent.try_call("sync_mapping").error_number == errno.EIO
+    # The kernel writes all dirty pages back through the handle that was mapped last.
+    new_descriptor = agent.run_call("open", paused_path / "frame", os.O_RDWR)
+    agent.run_call("map_file", new_descriptor, 64 * KIB)
+    agent.run_call("write_mapping", descriptor, "dirty after the fence")
+    assert agent.try_call("sync_and_unmap_file", descriptor).error_number == errno.EIO
+    agent.try_call("sync_and_unmap_file", new_descriptor)
+    agent.try_call("close", new_descriptor)
     agent.try_call("close", descriptor)
-    if opened.error_number == 0:
-        agent.try_call("close", opened.value)
     load.wait_for_frames()
     load.stop()
     for path in cluster.get_mount_paths():
