@@ -33,7 +33,9 @@ def read_data(descriptor, size):
 
 
 def map_file(descriptor, size):
+    """Also reads the pages, because a page fault through a failed handle raises SIGBUS."""
     MAPPINGS[descriptor] = mmap.mmap(descriptor, size)
+    MAPPINGS[descriptor].read()
 
 
 def write_mapping(descriptor, seed):
@@ -103,7 +105,9 @@ class FileAgent:
         poller = select.poll()
         poller.register(self._process.stdout, select.POLLIN)
         assert poller.poll(TIMEOUT_SECONDS * 1000), f"a call blocked for {TIMEOUT_SECONDS} s"
-        return self._process.stdout.readline()
+        line = self._process.stdout.readline()
+        assert line, f"the agent exited with code {self._process.wait()}"
+        return line
 
 
 if __name__ == "__main__":
