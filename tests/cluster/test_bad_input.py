@@ -123,8 +123,10 @@ def test_wrong_keys_are_refused(cluster):
     (key_directory / "cluster.key").write_text("ab" * 32)
     (key_directory / "new.key").write_text((cluster.directory / "keys/mount-0.key").read_text())
     config_path = cluster.write_config_variant("other.toml", {'"keys"': '"other-keys"'})
-    expect_failure("fence", "mount-0", "--config", config_path, message="key")
-    expect_failure("mount", "--name", "new", key_directory, "--config", config_path, message="key")
+    expect_failure("fence", "mount-0", "--config", config_path,
+                   message="authentication failed")
+    expect_failure("mount", "--name", "new", key_directory, "--config", config_path,
+                   message="authentication failed")
     assert list_mount_points(key_directory) == []
     status = cluster.get_status()
     assert status["fence_count"] == 0
