@@ -32,7 +32,8 @@ std::vector<Generation> list_inherited_members(
 
 LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
                        raft::Replica& replica,
-                       const metadata::StateMachine& state)
+                       const metadata::StateMachine& state,
+                       size_t max_keys_per_session)
     : runtime(runtime),
       timers(timers),
       replica(replica),
@@ -41,7 +42,8 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
       admission(runtime),
       health(get_max_health_gap(timers), runtime.get_time()),
       fences(timers, health),
-      sessions(runtime, timers.cache_lease),
+      sessions(runtime, timers.cache_lease,
+               {.max_keys_per_session = max_keys_per_session}),
       coherence(runtime, sessions, timers.cache_lease,
                 list_inherited_members(state)),
       lease_queue(timers.membership_lease, health),

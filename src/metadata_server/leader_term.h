@@ -25,7 +25,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   // `state` must include every command of earlier terms. The references must
   // outlive the term.
   LeaderTerm(Runtime& runtime, const TimerConfig& timers,
-             raft::Replica& replica, const metadata::StateMachine& state);
+             raft::Replica& replica, const metadata::StateMachine& state,
+             size_t max_keys_per_session);
 
   // Spawns the tasks that run the timers until the term is abandoned.
   void start_tasks();

@@ -113,7 +113,7 @@ class MetadataServer::Implementation final : public raft::Application {
   void on_leadership_gained(uint64_t /*term*/) override {
     COUNT_EVENT("metadata_server.term_started");
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
-                                         state_);
+                                         state_, options_.max_keys_per_session);
     term_->start_tasks();
   }
 

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "config/config.h"
 #include "metadata/state_machine.h"
+#include "metadata_server/session_table.h"
 #include "net/credentials.h"
 #include "raft/replica.h"
 #include "runtime/runtime.h"
@@ -35,6 +36,9 @@ struct MetadataServerOptions {
   uint64_t min_snapshot_log_size = raft::ReplicaOptions().min_snapshot_log_size;
   uint64_t segment_size = raft::ReplicaOptions().segment_size;
   uint64_t log_cache_size = raft::ReplicaOptions().log_cache_size;
+  // A cache session that tracks more keys ends, and its member starts another.
+  size_t max_keys_per_session =
+      metadata_server::SessionLimits().max_keys_per_session;
   // If set, every replica calls it after it applies a command.
   std::function<void(uint64_t log_index, const proto::Command&,
                      const metadata::CommandOutcome&,
