@@ -41,6 +41,12 @@ Cluster::Cluster(ClusterOptions options)
       [this](uint64_t log_index, const proto::Command& command,
              const metadata::CommandOutcome& outcome,
              const metadata::StateMachine& state) {
+        if (on_activity_ &&
+            log_index >
+                checkers_.log.get_reference_state().get_applied_index()) {
+          on_activity_(get_node(get_running_process()->get_machine_name()),
+                       &command);
+        }
         checkers_.log.observe_command(simulation_.get_time(), log_index,
                                       command, outcome.result, state);
       };
@@ -105,6 +111,9 @@ void Cluster::observe_luns(const BlockServerConfig& server) {
                       ByteSpan data) {
         const auto lun = std::ranges::find(server.luns, path, &LunConfig::path);
         CHECK(lun != server.luns.end(), "path={} is not a LUN", path);
+        if (on_activity_ && offset >= block::kReservedAreaSize) {
+          on_activity_(get_node(server.name), nullptr);
+        }
         checkers_.array.observe_write(make_address(lun->id, offset), length,
                                       data);
       };
@@ -125,6 +134,10 @@ std::vector<Node*> Cluster::get_nodes(std::optional<Role> role) {
     if (!role || node.role == role) nodes.push_back(&node);
   }
   return nodes;
+}
+
+Node& Cluster::get_node(const std::string& name) {
+  return *std::ranges::find(nodes_, name, &Node::name);
 }
 
 Node* Cluster::find_leader() {

@@ -64,6 +64,12 @@ class Cluster {
   void set_client_callback(std::function<void(Node&)> callback) {
     on_client_started_ = std::move(callback);
   }
+  // Called when a block server writes to a LUN, and when a replica is the first
+  // to apply a command. It must not crash a process synchronously.
+  void set_activity_callback(
+      std::function<void(Node&, const proto::Command*)> callback) {
+    on_activity_ = std::move(callback);
+  }
   // Acts as `arenafs fence`, without waiting for the result.
   void request_fence(const std::string& member_name);
 
@@ -89,6 +95,7 @@ class Cluster {
   static constexpr Duration kProgressTimeout = 180s;
 
  private:
+  Node& get_node(const std::string& name);
   void create_config();
   void format_volume();
   void observe_luns(const BlockServerConfig& server);
@@ -101,6 +108,7 @@ class Cluster {
   Checkers checkers_;
   std::deque<Node> nodes_;
   std::function<void(Node&)> on_client_started_;
+  std::function<void(Node&, const proto::Command*)> on_activity_;
   // Last, because its processes refer to the other members.
   Simulation simulation_;
 };

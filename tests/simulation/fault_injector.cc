@@ -26,16 +26,24 @@ const std::vector<FaultInjector::FaultKind> FaultInjector::kKinds = {
     {"roll_back_replica", &FaultInjector::roll_back_replica},
     {"corrupt_replica", &FaultInjector::corrupt_replica},
     {"corrupt_extent", &FaultInjector::corrupt_extent},
-    {"fence_client", &FaultInjector::fence_client}};
+    {"fence_client", &FaultInjector::fence_client},
+    {"fence_behind_partition", &FaultInjector::fence_behind_partition}};
 
 FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
     : cluster_(cluster),
       simulation_(cluster.get_simulation()),
       options_(options),
-      random_(simulation_.get_random().get_next()),
-      damaged_replica_(pick_node(Role::kMetadataServer)),
-      old_replica_image_(
-          simulation_.get_disk(damaged_replica_.name).copy_image()) {
+      random_(simulation_.get_random().get_next()) {
+  for (const Node* node : cluster_.get_nodes()) {
+    old_images_[node->name] = simulation_.get_disk(node->name).copy_image();
+  }
+  cluster_.set_activity_callback(
+      [this](Node& node, const proto::Command* command) {
+        observe_trigger(command == nullptr        ? Trigger::kLunWrite
+                        : command->has_mutation() ? Trigger::kMutation
+                                                  : Trigger::kControlCommand,
+                        node);
+      });
   for (const FaultKind& kind : kKinds) {
     if (random_.get_bool(options_.kind_probability)) {
       enabled_kinds_.push_back(&kind);
@@ -48,17 +56,24 @@ void FaultInjector::schedule_fault() {
   const Duration delay = random_.get_between(0s, 2 * options_.mean_interval);
   simulation_.schedule_after(delay, [this] {
     if (is_stopped_) return;
-    if (std::exchange(is_fault_due_, true)) inject_fault(nullptr);
+    if (awaited_trigger_ != Trigger::kNone) inject_fault(nullptr);
+    awaited_trigger_ =
+        static_cast<Trigger>(random_.get_below(to_integer(Trigger::kNone)));
     schedule_fault();
   });
 }
 
-void FaultInjector::observe_call(Node& client) {
-  if (!is_fault_due_ || random_.get_bool(0.8)) return;
-  is_fault_due_ = false;
+void FaultInjector::observe_trigger(Trigger trigger, Node& node) {
+  if (trigger == Trigger::kCall) last_calling_client_ = &node;
+  if (trigger != awaited_trigger_ ||
+      random_.get_bool(trigger == Trigger::kCall ? 0.8 : 0.4)) {
+    return;
+  }
+  awaited_trigger_ = Trigger::kNone;
   const Duration latency = simulation_.get_network().get_options().max_latency;
-  simulation_.schedule_after(random_.get_between(0s, 6 * latency),
-                             [this, &client] { inject_fault(&client); });
+  const Duration delay =
+      random_.get_between(0s, 2 * random_.get_below(3) * latency);
+  simulation_.schedule_after(delay, [this, &node] { inject_fault(&node); });
 }
 
 Node& FaultInjector::pick_node(std::optional<Role> role) {
@@ -66,18 +81,35 @@ Node& FaultInjector::pick_node(std::optional<Role> role) {
   return *random_.pick_element(nodes);
 }
 
-Node& FaultInjector::pick_target(Node* calling_client) {
-  const uint64_t choice = random_.get_below(3);
-  Node* target = choice == 0   ? calling_client
-                 : choice == 1 ? cluster_.find_leader()
-                               : nullptr;
+Node& FaultInjector::pick_target(Node* active_node) {
+  const std::array<Node*, 5> candidates = {active_node, active_node,
+                                           last_calling_client_,
+                                           cluster_.find_leader(), nullptr};
+  Node* target = random_.pick_element(candidates);
   return target != nullptr ? *target : pick_node(std::nullopt);
 }
 
-void FaultInjector::inject_fault(Node* calling_client) {
+Node& FaultInjector::pick_damaged_replica(Node& target) {
+  bool is_whole = damaged_replica_ == nullptr;
+  if (!is_whole && failing_disk_count_ == 0) {
+    const raft::ReplicaStatus status = damaged_replica_->get_replica_status();
+    is_whole = status.role != raft::ReplicaRole::kRecovering &&
+               status.applied_index > damage_index_;
+  }
+  if (is_whole) {
+    damaged_replica_ = target.role == Role::kMetadataServer
+                           ? &target
+                           : &pick_node(Role::kMetadataServer);
+  }
+  damage_index_ =
+      cluster_.get_checkers().log.get_reference_state().get_applied_index();
+  return *damaged_replica_;
+}
+
+void FaultInjector::inject_fault(Node* active_node) {
   if (is_stopped_) return;
   const FaultKind& kind = *random_.pick_element(enabled_kinds_);
-  Node& target = pick_target(calling_client);
+  Node& target = pick_target(active_node);
   const Duration duration = random_.get_between(
       0s, options_.max_duration / (1 << (2 * random_.get_below(3))));
   const uint64_t fault_id = ++fault_count_;
@@ -217,7 +249,7 @@ Repair FaultInjector::delay_disk(Node& target) {
 
 Repair FaultInjector::fail_disk_calls(Node& target) {
   Node& server = target.role == Role::kMetadataServer
-                     ? damaged_replica_
+                     ? pick_damaged_replica(target)
                      : pick_node(Role::kBlockServer);
   DiskOptions& options = simulation_.get_disk(server.name).get_options();
   const std::array probabilities = {&options.read_error_probability,
@@ -229,30 +261,36 @@ Repair FaultInjector::fail_disk_calls(Node& target) {
     cluster_.get_checkers().are_read_errors_expected = true;
   }
   *probability = 0.2;
+  ++failing_disk_count_;
   // The operator restarts a server after its disk has failed.
   return [this, probability, &server] {
     *probability = 0;
+    --failing_disk_count_;
     server.process->crash();
     cluster_.start_node(server);
   };
 }
 
-Repair FaultInjector::wipe_replica(Node& /*target*/) {
-  Repair repair = lose_power(damaged_replica_);
-  simulation_.get_disk(damaged_replica_.name).wipe();
+Repair FaultInjector::wipe_replica(Node& target) {
+  Node& replica = pick_damaged_replica(target);
+  Repair repair = lose_power(replica);
+  simulation_.get_disk(replica.name).wipe();
   return repair;
 }
 
-Repair FaultInjector::roll_back_replica(Node& /*target*/) {
-  Repair repair = lose_power(damaged_replica_);
-  SimulatedDisk& disk = simulation_.get_disk(damaged_replica_.name);
-  disk.restore_image(std::exchange(old_replica_image_, disk.copy_image()));
+Repair FaultInjector::roll_back_replica(Node& target) {
+  Node& replica = pick_damaged_replica(target);
+  Repair repair = lose_power(replica);
+  SimulatedDisk& disk = simulation_.get_disk(replica.name);
+  disk.restore_image(
+      std::exchange(old_images_[replica.name], disk.copy_image()));
   return repair;
 }
 
-Repair FaultInjector::corrupt_replica(Node& /*target*/) {
-  Repair repair = crash_process(damaged_replica_);
-  SimulatedDisk& disk = simulation_.get_disk(damaged_replica_.name);
+Repair FaultInjector::corrupt_replica(Node& target) {
+  Node& replica = pick_damaged_replica(target);
+  Repair repair = crash_process(replica);
+  SimulatedDisk& disk = simulation_.get_disk(replica.name);
   for (const std::string& path : disk.get_file_paths()) {
     SimulatedFile& file = *disk.find_file(path);
     if (file.get_size() == 0 || random_.get_bool()) continue;
@@ -280,6 +318,19 @@ Repair FaultInjector::fence_client(Node& target) {
   cluster_.request_fence(
       (target.role == Role::kMount ? target : pick_node(Role::kMount)).name);
   return nullptr;
+}
+
+// Holds the client's writes in the network, and fences it meanwhile.
+Repair FaultInjector::fence_behind_partition(Node& target) {
+  Node& client = target.role == Role::kMount ? target : pick_node(Role::kMount);
+  Repair unblock = block_links(
+      {&client}, cluster_.get_nodes(Role::kBlockServer), /*is_two_way=*/false);
+  simulation_.schedule_after(random_.get_between(0s, options_.max_duration / 4),
+                             [this, &client] {
+                               if (!is_stopped_)
+                                 cluster_.request_fence(client.name);
+                             });
+  return unblock;
 }
 
 }  // namespace arenafs

@@ -20,8 +20,9 @@ class FaultInjector {
   // Must outlive the cluster's events' execution.
   FaultInjector(Cluster& cluster, FaultOptions options);
 
-  // A fault that is due waits for this, so that it hits a call in progress.
-  void observe_call(Node& client);
+  // A fault that is due waits for a call, a write to a LUN or a command, so
+  // that it hits work in progress.
+  void observe_call(Node& client) { observe_trigger(Trigger::kCall, client); }
   // Ends every fault, and restarts every node that is down.
   void stop();
 
@@ -33,9 +34,13 @@ class FaultInjector {
   };
   static const std::vector<FaultKind> kKinds;
 
+  enum class Trigger { kCall, kLunWrite, kMutation, kControlCommand, kNone };
+
   void schedule_fault();
-  void inject_fault(Node* calling_client);
-  Node& pick_target(Node* calling_client);
+  void observe_trigger(Trigger trigger, Node& node);
+  void inject_fault(Node* active_node);
+  Node& pick_target(Node* active_node);
+  Node& pick_damaged_replica(Node& target);
   Node& pick_node(std::optional<Role> role);
   void end_fault(uint64_t fault_id);
   Repair block_links(const std::vector<Node*>& sources,
@@ -63,17 +68,21 @@ class FaultInjector {
   Repair corrupt_replica(Node& target);
   Repair corrupt_extent(Node& target);
   Repair fence_client(Node& target);
+  Repair fence_behind_partition(Node& target);
 
   Cluster& cluster_;
   Simulation& simulation_;
   FaultOptions options_;
   Random random_;
   std::vector<const FaultKind*> enabled_kinds_;
-  // The only replica that loses synced data, so that a copy of each entry
-  // always remains.
-  Node& damaged_replica_;
-  SimulatedDisk::Image old_replica_image_;
-  bool is_fault_due_ = false;
+  // The only replica that may have lost synced data, so that a copy of each
+  // entry always remains. It is whole again once it has applied this index.
+  Node* damaged_replica_ = nullptr;
+  uint64_t damage_index_ = 0;
+  int failing_disk_count_ = 0;
+  std::map<std::string, SimulatedDisk::Image> old_images_;
+  Node* last_calling_client_ = nullptr;
+  Trigger awaited_trigger_ = Trigger::kNone;
   bool is_stopped_ = false;
   uint64_t fault_count_ = 0;
   std::map<uint64_t, Repair> repairs_;

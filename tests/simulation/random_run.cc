@@ -27,6 +27,8 @@ ClusterOptions draw_cluster_options(Random& random, uint64_t seed) {
   SimulationOptions& simulation = options.simulation;
   simulation.process.max_scheduling_delay =
       pick_value<Duration>(random, {5us, 100us, 1ms});
+  // Cache leases assume that two rates differ by less than 3%.
+  simulation.process.max_clock_drift = pick_value(random, {0.001, 0.014});
   simulation.network.max_latency =
       pick_value<Duration>(random, {100us, 1ms, 8ms});
   simulation.network.buffer_size = pick_value(random, {32 * kKiB, kMiB});
@@ -45,6 +47,7 @@ ClusterOptions draw_cluster_options(Random& random, uint64_t seed) {
   server.min_snapshot_log_size =
       pick_value(random, {4 * kKiB, 32 * kKiB, kMiB});
   server.segment_size = pick_value(random, {4 * kKiB, 64 * kKiB});
+  server.max_keys_per_session = pick_value(random, {8, 1000, 1000});
   server.log_cache_size = pick_value(random, {kKiB, kMiB});
   return options;
 }

@@ -182,7 +182,7 @@ Task<Result<void>> RecordedClient::write(OpenFile& file,
   const std::optional<Duration> fence_time =
       checkers_.log.find_fence_time(file.generation);
   if (fence_time &&
-      start_time > *fence_time + timers_.membership_lease * 1.01) {
+      start_time > *fence_time + timers_.membership_lease * 1.02) {
     checkers_.violations.report(
         "P3: generation={} accepted write_id={} a lease period after its fence",
         file.generation, write.id);
