@@ -87,11 +87,9 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
                                           visible_length)};
     }
     // Older writes over a newer file, such as a truncated one, would give bytes
-    // that the file never held. If the flush fails, either the writes are
-    // dropped or the operation has ended.
+    // that the file never held.
     COUNT_EVENT("client.read_superseded");
-    std::ignore = co_await writer->flush(operation, /*release=*/false);
-    CO_RETURN_IF_ERROR(components_->membership.check_operation(operation));
+    CO_RETURN_IF_ERROR(co_await writer->settle_writes(operation));
   }
   co_return co_await read_committed_data(components_->runtime, *handle,
                                          operation, offset, length);

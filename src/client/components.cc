@@ -72,18 +72,17 @@ Task<Result<void>> ClientComponents::commit_pending_writes(Operation operation,
   co_return co_await inode->writer->flush(operation, /*release=*/false);
 }
 
-std::optional<PendingAttributes> ClientComponents::get_pending_attributes(
-    InodeId inode_id) const {
-  const std::shared_ptr<OpenInode> inode = inodes.find(inode_id);
-  if (!inode || !inode->writer) return std::nullopt;
-  return inode->writer->get_pending_attributes();
-}
-
 Task<Result<proto::Attributes>> ClientComponents::read_attributes(
     Operation operation, InodeId inode_id) {
   // Taken first: a commit can complete while the query is in flight.
-  const std::optional<PendingAttributes> pending =
-      get_pending_attributes(inode_id);
+  const std::shared_ptr<OpenInode> inode = inodes.find(inode_id);
+  std::optional<PendingAttributes> pending;
+  if (inode && inode->writer) pending = inode->writer->get_pending_attributes();
+  if (pending && inode->writer->is_superseded(*pending)) {
+    // The lease's release is in flight, so another member may be writing.
+    CO_RETURN_IF_ERROR(co_await inode->writer->settle_writes(operation));
+    pending.reset();
+  }
   CO_ASSIGN_OR_RETURN(
       const SharedQueryResult result,
       co_await session.read(operation, make_inode_query(inode_id)));

@@ -21,8 +21,6 @@ struct ClientComponents {
   // Commits this client's pending writes to `inode_id`, if any.
   Task<Result<void>> commit_pending_writes(Operation operation,
                                            InodeId inode_id);
-  std::optional<PendingAttributes> get_pending_attributes(
-      InodeId inode_id) const;
   // Returns current attributes that include this client's uncommitted writes.
   Task<Result<proto::Attributes>> read_attributes(Operation operation,
                                                   InodeId inode_id);

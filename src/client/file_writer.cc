@@ -92,6 +92,13 @@ Task<Result<void>> FileWriter::flush(Operation operation, bool release) {
   co_return {};
 }
 
+Task<Result<void>> FileWriter::settle_writes(Operation operation) {
+  const uint64_t initial_failure_count = failure_count_;
+  Result<void> result = co_await flush(operation, /*release=*/false);
+  if (failure_count_ != initial_failure_count) co_return {};
+  co_return std::move(result);
+}
+
 void FileWriter::request_commit(bool release) {
   if (!lease_) return;
   lease_->seal_deadline = kNoDeadline;

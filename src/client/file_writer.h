@@ -50,6 +50,8 @@ class FileWriter {
   Task<Result<void>> flush(Operation operation, bool release);
   // Starts the same without waiting.
   void request_commit(bool release);
+  // Waits until every accepted write is either committed or dropped.
+  Task<Result<void>> settle_writes(Operation operation);
   // Commits every accepted write, then applies `mutation` before any later one.
   // A Commit or a CopyRange gets the write lease and its epoch first.
   Task<Result<proto::MutationResult>> run_exclusive_mutation(
