@@ -143,6 +143,10 @@ void LeaderTerm::advance_handover(InodeId inode_id) {
   const std::optional<metadata::WriteLease> lease =
       state.find_write_lease(inode_id);
   if (!lease.has_value()) return;
+  // The holder cannot commit before the leader has found space for its data.
+  if (space.is_waiting_for_reclaim(lease->generation)) {
+    lease_queue.restart_handover(inode_id, runtime.get_time());
+  }
   const WriteLeaseQueue::Action action =
       lease_queue.get_next_action(inode_id, *lease, runtime.get_time());
   if (action == WriteLeaseQueue::Action::kSendHandover) {

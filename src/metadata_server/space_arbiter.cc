@@ -75,13 +75,23 @@ TimePoint SpaceArbiter::continue_shortage(Generation generation,
   return shortage.start_time;
 }
 
-// Inodes that were unlinked during the shortage do not count: a stream of
-// deletions that free nothing would otherwise postpone the answer forever.
-bool SpaceArbiter::is_full(TimePoint shortage_start_time) const {
+bool SpaceArbiter::is_waiting_for_reclaim(Generation generation) const {
+  const auto shortage = shortages_.find(generation);
+  return shortage != shortages_.end() &&
+         shortage->second.expiry > scheduler_.get_time() && has_no_free_bytes();
+}
+
+bool SpaceArbiter::has_no_free_bytes() const {
   proto::Query query;
   query.mutable_get_usage();
   const proto::Usage usage = state_.run_query(query).result.get_value().usage();
-  return usage.capacity_bytes() > 0 && usage.free_bytes() == 0 &&
+  return usage.capacity_bytes() > 0 && usage.free_bytes() == 0;
+}
+
+// Inodes that were unlinked during the shortage do not count: a stream of
+// deletions that free nothing would otherwise postpone the answer forever.
+bool SpaceArbiter::is_full(TimePoint shortage_start_time) const {
+  return has_no_free_bytes() &&
          scheduler_.get_time() - shortage_start_time >= kCloseReportDelay &&
          !reclaim_.has_pending_inode(shortage_start_time);
 }

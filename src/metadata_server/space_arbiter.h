@@ -39,6 +39,9 @@ class SpaceArbiter {
   // of space for longer, so that no member loses every race for freed space.
   Task<void> wait_for_turn(Generation generation);
 
+  // Whether the member is short of space, and only a reclaim can bring some.
+  bool is_waiting_for_reclaim(Generation generation) const;
+
   // Follows the refusal at `log_index`. Returns true once every byte is in use
   // and no reclaim is pending. Returns false if a new attempt may succeed, or
   // at `deadline`.
@@ -56,6 +59,7 @@ class SpaceArbiter {
   // Returns the time at which the member's shortage started.
   TimePoint continue_shortage(Generation generation, TimePoint deadline);
   bool has_older_shortage(Generation generation) const;
+  bool has_no_free_bytes() const;
   bool is_full(TimePoint shortage_start_time) const;
   void recall_grants();
 

@@ -66,6 +66,13 @@ WriteLeaseQueue::Action WriteLeaseQueue::get_next_action(
   return Action::kSendHandover;
 }
 
+void WriteLeaseQueue::restart_handover(InodeId inode_id, TimePoint now) {
+  const auto entry = queues_.find(inode_id);
+  if (entry != queues_.end() && entry->second.handover.has_value()) {
+    entry->second.handover->start_time = now;
+  }
+}
+
 std::vector<InodeId> WriteLeaseQueue::remove_expired(TimePoint now) {
   const auto is_expired = [now](const Position& position) {
     return position.request_count == 0 && position.expiry <= now;

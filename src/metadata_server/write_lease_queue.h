@@ -37,6 +37,9 @@ class WriteLeaseQueue {
   Action get_next_action(InodeId inode_id, const metadata::WriteLease& lease,
                          TimePoint now);
 
+  // Counts the timeout of the inode's handover, if it has one, from `now`.
+  void restart_handover(InodeId inode_id, TimePoint now);
+
   // Drops the positions whose retry is overdue, and returns their inodes.
   std::vector<InodeId> remove_expired(TimePoint now);
   std::vector<InodeId> list_inodes() const;
