@@ -69,12 +69,25 @@ FaultOptions draw_fault_options(Random& random, const TimerConfig& timers) {
           .max_duration = timers.membership_lease * 2};
 }
 
-void run_workload(Cluster& cluster, Random& random) {
+// Only an extent of more than 1 MiB, or one that streams before its flush,
+// takes several write requests.
+void use_large_files(ClusterOptions& cluster, WorkloadOptions& workload) {
+  cluster.arena_size = 4 * kMiB;
+  cluster.mount.memory_limit *= 8;
+  cluster.simulation.network.buffer_size = kMiB;
+  workload.max_write_length = 1536 * kKiB;
+  workload.max_file_offset = kMiB;
+  workload.max_burst_length = 8;
+  workload.max_sleep_duration = 3s;
+}
+
+void run_workload(Cluster& cluster, const WorkloadOptions& options,
+                  Random& random) {
   ViolationLog& violations = cluster.get_checkers().violations;
   if (!cluster.wait_until_clients_live(30s)) {
     return violations.report("progress: the cluster does not start");
   }
-  Workload workload(cluster, draw_workload_options(random));
+  Workload workload(cluster, options);
   FaultInjector faults(cluster,
                        draw_fault_options(random, cluster.get_config().timers));
   workload.set_call_observer([&](Node& node) { faults.observe_call(node); });
@@ -92,8 +105,11 @@ void run_workload(Cluster& cluster, Random& random) {
 
 RunResult run_random_cluster(uint64_t seed) {
   Random random(seed);
-  Cluster cluster(draw_cluster_options(random, seed));
-  run_workload(cluster, random);
+  ClusterOptions cluster_options = draw_cluster_options(random, seed);
+  WorkloadOptions workload_options = draw_workload_options(random);
+  if (random.get_bool(0.15)) use_large_files(cluster_options, workload_options);
+  Cluster cluster(cluster_options);
+  run_workload(cluster, workload_options, random);
   return {cluster.get_checkers().violations.get_first_message(),
           cluster.get_simulation().get_trace_hash()};
 }
