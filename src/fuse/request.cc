@@ -58,7 +58,7 @@ Task<void> Request::reply_open(const OpenedFile& opened, fuse_file_info info,
 }
 
 void Request::start_handler(Task<Result<void>> handler) const {
-  file_system_.runtime.enter_from_foreign_thread(
+  file_system_.runtime.spawn(
       file_system_.serve_request(request_, std::move(handler)));
 }
 

@@ -51,8 +51,7 @@ class Request {
   Task<void> reply_open(const OpenedFile& opened, fuse_file_info info,
                         bool is_create) const;
 
-  // Queues `handler` and runs it on the calling thread, which must be outside
-  // the runtime. See FileSystem::serve_request().
+  // Spawns `handler`. See FileSystem::serve_request().
   void start_handler(Task<Result<void>> handler) const;
 
  private:

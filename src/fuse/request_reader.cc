@@ -1,9 +1,8 @@
 #include "fuse/request_reader.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <unistd.h>
-
-#include <csignal>
 
 namespace arenafs::fuse {
 
@@ -14,67 +13,63 @@ struct ReceiveBuffer {
 
   const Buffer storage = Buffer::allocate(kBlockSize + kMaxTransferSize);
   const MutableByteSpan bytes = storage.get_span().subspan(kOffset);
-  std::atomic<bool> is_borrowed = false;
 };
 
 namespace {
 
+// Set during a callback.
 thread_local std::shared_ptr<ReceiveBuffer> current_buffer;
-
-// Closing the device does not wake its readers, so a signal interrupts them.
-void interrupt_thread(std::thread& thread) {
-  struct sigaction action {};
-  action.sa_handler = [](int /*signal_number*/) {};
-  sigaction(SIGRTMIN, &action, nullptr);
-  pthread_kill(thread.native_handle(), SIGRTMIN);
-}
 
 }  // namespace
 
-BorrowedRequest::BorrowedRequest() : buffer_(current_buffer) {
-  buffer_->is_borrowed = true;
-}
-
-BorrowedRequest::~BorrowedRequest() {
-  if (buffer_) buffer_->is_borrowed = false;
-}
+BorrowedRequest::BorrowedRequest() : buffer_(current_buffer) {}
 
 ByteSpan BorrowedRequest::get_bytes() const { return buffer_->bytes; }
 
-RequestReader::RequestReader(fuse_session* session,
-                             std::function<void(int)> on_disconnect)
-    : thread_([this, session, on_disconnect = std::move(on_disconnect)] {
-        const int error_number = read_requests(session);
-        if (error_number != 0) on_disconnect(error_number);
-        is_finished_ = true;
-      }) {}
-
-bool RequestReader::try_stop() {
-  is_stopping_ = true;
-  if (!is_finished_) interrupt_thread(thread_);
-  return is_finished_;
-}
-
-int RequestReader::read_requests(fuse_session* session) {
-  while (!is_stopping_) {
-    if (!current_buffer || current_buffer->is_borrowed) {
-      current_buffer = std::make_shared<ReceiveBuffer>();
-    }
-    const MutableByteSpan bytes = current_buffer->bytes;
-    const ssize_t size =
-        read(fuse_session_fd(session), bytes.data(), bytes.size());
-    if (size >= 0) {
+Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
+  Descriptor descriptor(fcntl(fuse_session_fd(session), F_DUPFD_CLOEXEC, 0));
+  fcntl(descriptor.get(), F_SETFL, O_NONBLOCK);
+  // One read per event: a second would usually find no request.
+  CO_ASSIGN_OR_RETURN(device_,
+                      loop_.watch(std::move(descriptor), Trigger::kLevelInput));
+  int64_t size = 0;
+  // libfuse exits the session if it refuses the INIT request.
+  while (!is_stopping_ && fuse_session_exited(session) == 0) {
+    std::shared_ptr<ReceiveBuffer> buffer = get_free_buffer();
+    const MutableByteSpan bytes = buffer->bytes;
+    size = loop_.call_system(CallDuration::kShort, [&] {
+      return read(device_->descriptor.get(), bytes.data(), bytes.size());
+    });
+    // ENOENT is a request that was interrupted while it was read.
+    if (size == -EAGAIN || size == -ENOENT) size = 0;
+    if (size < 0) break;
+    if (size > 0) {
       const fuse_buf request{.size = static_cast<size_t>(size),
                              .mem = bytes.data()};
+      current_buffer = std::move(buffer);
       fuse_session_process_buf(session, &request);
-      // libfuse refused the INIT request.
-      if (fuse_session_exited(session) != 0) return EPROTO;
-    } else if (errno != EINTR && errno != ENOENT) {
-      // ENOENT is a request that was interrupted while it was read.
-      return errno;
+      current_buffer.reset();
     }
+    buffer.reset();
+    if (!is_stopping_) co_await device_->input.changed.wait();
   }
-  return 0;
+  device_.reset();
+  if (is_stopping_ || size == -ENODEV) co_return {};
+  co_return make_error(ErrorCode::kIoError, "cannot read /dev/fuse: {}",
+                       describe_errno(size < 0 ? -size : EPROTO));
+}
+
+void RequestReader::stop() {
+  is_stopping_ = true;
+  if (device_) device_->input.set_ready();
+}
+
+std::shared_ptr<ReceiveBuffer> RequestReader::get_free_buffer() {
+  for (std::shared_ptr<ReceiveBuffer>& buffer : buffers_) {
+    if (!buffer) buffer = std::make_shared<ReceiveBuffer>();
+    if (buffer.use_count() == 1) return buffer;
+  }
+  return buffers_.back() = std::make_shared<ReceiveBuffer>();
 }
 
 }  // namespace arenafs::fuse

@@ -2,13 +2,12 @@
 
 #include <fuse_lowlevel.h>
 
-#include <atomic>
-#include <functional>
+#include <array>
 #include <memory>
-#include <thread>
 
 #include "base/buffer.h"
 #include "base/units.h"
+#include "system/event_loop.h"
 
 namespace arenafs::fuse {
 
@@ -18,13 +17,11 @@ inline constexpr uint64_t kMaxTransferSize = kMiB;
 struct ReceiveBuffer;
 
 // Keeps the bytes of a request valid after its callback has returned. The
-// reader allocates a new buffer only if this object still exists by then.
+// reader uses another buffer while this object exists.
 class BorrowedRequest {
  public:
-  // Borrows the request whose callback is running on the calling thread.
+  // Borrows the request whose callback is running.
   BorrowedRequest();
-  BorrowedRequest(BorrowedRequest&&) noexcept = default;
-  ~BorrowedRequest();
 
   // Starts with the request's fuse_in_header.
   ByteSpan get_bytes() const;
@@ -33,28 +30,24 @@ class BorrowedRequest {
   std::shared_ptr<ReceiveBuffer> buffer_;
 };
 
-// A thread that blocks in read(2) on the session's device, and calls the
-// session's callback for each request.
+// Reads requests from the kernel, and calls the session's callback for each.
 class RequestReader {
  public:
-  // Calls `on_disconnect` on the thread, with the errno, if the device fails.
-  // ENODEV means that the file system was unmounted.
-  RequestReader(fuse_session* session, std::function<void(int)> on_disconnect);
-  // Requires that try_stop() has returned true.
-  ~RequestReader() { thread_.join(); }
+  explicit RequestReader(EventLoop& loop) : loop_(loop) {}
 
-  // Tells the thread to end after its current callback, and returns whether it
-  // has. Never blocks, because the calling task can be running on that thread.
-  // Repeat it: the signal has no effect if it arrives just before a read.
-  bool try_stop();
+  // Succeeds after stop(), or when the file system is unmounted.
+  Task<Result<void>> read_requests(fuse_session* session);
+  void stop();
 
  private:
-  // Returns the errno of the device's failure, or 0 when it is told to stop.
-  int read_requests(fuse_session* session);
+  // Returns the first buffer that is not borrowed, so that few are in use and
+  // those stay in the CPU cache.
+  std::shared_ptr<ReceiveBuffer> get_free_buffer();
 
-  std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> is_finished_ = false;
-  std::thread thread_;
+  EventLoop& loop_;
+  std::unique_ptr<WatchedDescriptor> device_;
+  std::array<std::shared_ptr<ReceiveBuffer>, 4> buffers_;
+  bool is_stopping_ = false;
 };
 
 }  // namespace arenafs::fuse

@@ -10,6 +10,12 @@
 #include "system/system_runtime.h"
 
 namespace arenafs {
+namespace {
+
+// About the cost of putting a core to sleep and waking it.
+constexpr Duration kSpinDuration = 50us;
+
+}  // namespace
 
 WatchedDescriptor::WatchedDescriptor(EventLoop& owner,
                                      Descriptor owned_descriptor)
@@ -22,18 +28,23 @@ WatchedDescriptor::WatchedDescriptor(EventLoop& owner,
 }
 
 WatchedDescriptor::~WatchedDescriptor() {
+  // Closing a duplicate would leave the watch in place.
+  epoll_ctl(loop.epoll_.get(), EPOLL_CTL_DEL, descriptor.get(), nullptr);
   loop.watched_descriptors_.erase(watch_id);
 }
 
 EventLoop::EventLoop(SystemRuntime& runtime)
     : runtime_(runtime),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      standby_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Neither descriptor is read: each write or expiry is a new edge.
-  const bool is_created = add_to_epoll(wake_event_, EPOLLIN, kWakeEventId) &&
-                          add_to_epoll(timer_, EPOLLIN, kTimerEventId);
+  const bool is_created =
+      add_to_epoll(wake_event_, EPOLLIN | EPOLLET, kWakeEventId) &&
+      add_to_epoll(timer_, EPOLLIN | EPOLLET, kTimerEventId);
   CHECK(is_created, "cannot create the event loop: {}", describe_errno(errno));
+  set_standby_events(EPOLL_CTL_ADD, EPOLLIN);
 }
 
 Scheduler& EventLoop::get_scheduler() { return runtime_; }
@@ -52,17 +63,6 @@ void EventLoop::run(Task<void> main_task) {
 Task<void> EventLoop::run_main_task(Task<void> main_task) {
   co_await main_task;
   is_stopping_ = true;
-}
-
-void EventLoop::enter_from_foreign_thread(Task<void> task) {
-  mutex_.lock();
-  runtime_.spawn(std::move(task));
-  run_ready_tasks();
-  if (runtime_.has_ready_task()) {
-    hand_off_and_release_lock();
-  } else {
-    release_lock();
-  }
 }
 
 void EventLoop::call_unlocked(CallDuration duration,
@@ -84,11 +84,13 @@ int64_t EventLoop::call_system(CallDuration duration,
 }
 
 Result<std::unique_ptr<WatchedDescriptor>> EventLoop::watch(
-    Descriptor descriptor) {
+    Descriptor descriptor, Trigger trigger) {
+  const uint32_t event_mask = trigger == Trigger::kEdge
+                                  ? EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET
+                                  : EPOLLIN;
   auto watched =
       std::make_unique<WatchedDescriptor>(*this, std::move(descriptor));
-  if (!add_to_epoll(watched->descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP,
-                    watched->watch_id)) {
+  if (!add_to_epoll(watched->descriptor, event_mask, watched->watch_id)) {
     return make_error(ErrorCode::kUnavailable, "epoll_ctl failed: {}",
                       describe_errno(errno));
   }
@@ -97,12 +99,58 @@ Result<std::unique_ptr<WatchedDescriptor>> EventLoop::watch(
 
 void EventLoop::run_worker() {
   while (!is_stopping_) {
-    poll_events(/*may_block=*/!runtime_.has_ready_task());
-    run_ready_tasks();
+    if (poller_ == std::thread::id()) become_poller();
+    const bool may_spin = should_spin_ && !runtime_.has_ready_task();
+    const bool has_events =
+        is_poller() && poll_events(may_spin ? kSpinDuration : Duration());
+    if (runtime_.has_ready_task()) {
+      run_ready_tasks();
+    } else if (!has_events && !is_stopping_) {
+      wait_idle();
+    }
   }
+  if (is_poller()) poller_ = {};
+  is_standby_armed_ = true;
   mutex_.unlock();
   // Each exiting thread wakes the next.
   wake_idle_thread();
+  set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
+}
+
+void EventLoop::become_poller() {
+  poller_ = std::this_thread::get_id();
+  if (std::exchange(is_standby_armed_, false)) {
+    set_standby_events(EPOLL_CTL_MOD, 0);
+  }
+}
+
+bool EventLoop::resign_as_poller() {
+  if (is_poller()) poller_ = {};
+  return poller_ == std::thread::id() &&
+         !std::exchange(is_standby_armed_, true);
+}
+
+void EventLoop::wait_idle() {
+  const bool was_poller = is_poller();
+  const bool should_arm = resign_as_poller();
+  const TimePoint start_time = runtime_.get_time();
+  ++idle_thread_count_;
+  release_lock();
+  if (should_arm) set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
+  epoll_event event{};
+  const int event_count = epoll_wait(standby_epoll_.get(), &event, 1, -1);
+  const Duration idle_duration = runtime_.get_time() - start_time;
+  mutex_.lock();
+  --idle_thread_count_;
+  if (event_count > 0) is_standby_armed_ = false;
+  if (was_poller) should_spin_ = idle_duration < 3 * kSpinDuration;
+}
+
+void EventLoop::set_standby_events(int operation, uint32_t event_mask) {
+  epoll_event event{.events = event_mask | EPOLLONESHOT};
+  const int status =
+      epoll_ctl(standby_epoll_.get(), operation, epoll_.get(), &event);
+  CHECK(status == 0, "epoll_ctl: {}", describe_errno(errno));
 }
 
 void EventLoop::run_ready_tasks() {
@@ -113,20 +161,23 @@ void EventLoop::run_ready_tasks() {
   }
 }
 
-void EventLoop::poll_events(bool may_block) {
+bool EventLoop::poll_events(Duration spin_duration) {
   std::array<epoll_event, 64> events;
-  if (may_block) ++idle_thread_count_;
   const int64_t event_count = call_system(CallDuration::kShort, [&] {
-    return epoll_wait(epoll_.get(), events.data(), events.size(),
-                      may_block ? -1 : 0);
+    const TimePoint deadline = runtime_.get_time() + spin_duration;
+    int count = 0;
+    do {
+      count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    } while (count == 0 && runtime_.get_time() < deadline);
+    return count;
   });
-  if (may_block) --idle_thread_count_;
   CHECK(event_count >= 0, "epoll_wait: {}", describe_errno(-event_count));
   for (const epoll_event& event : std::span(events).first(event_count)) {
     dispatch_event(event.data.u64, event.events);
   }
   // After the events, so that a reply wins over a simultaneous timeout.
   runtime_.fire_timers(runtime_.get_time());
+  return event_count > 0;
 }
 
 void EventLoop::dispatch_event(uint64_t event_id, uint32_t event_mask) {
@@ -176,22 +227,23 @@ void EventLoop::release_lock() {
 }
 
 void EventLoop::hand_off_and_release_lock() {
-  bool should_wake = false;
-  if (idle_thread_count_ > 0) {
-    should_wake =
-        runtime_.has_ready_task() && !std::exchange(is_wake_pending_, true);
-  } else if (!is_stopping_ && threads_.size() + 1 < kMaxThreadCount) {
+  const bool should_arm = resign_as_poller();
+  const bool should_wake =
+      runtime_.has_ready_task() && !std::exchange(is_wake_pending_, true);
+  if (idle_thread_count_ == 0 && poller_ == std::thread::id() &&
+      !is_stopping_ && threads_.size() + 1 < kMaxThreadCount) {
     start_thread();
   }
   release_lock();
   if (should_wake) wake_idle_thread();
+  if (should_arm) set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
 }
 
 void EventLoop::wake_idle_thread() { eventfd_write(wake_event_.get(), 1); }
 
 bool EventLoop::add_to_epoll(const Descriptor& descriptor, uint32_t event_mask,
                              uint64_t event_id) {
-  epoll_event event{.events = event_mask | EPOLLET, .data = {.u64 = event_id}};
+  epoll_event event{.events = event_mask, .data = {.u64 = event_id}};
   return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0;
 }
 

@@ -57,9 +57,15 @@ struct WatchedDescriptor {
   bool is_hung_up = false;
 };
 
+enum class Trigger { kEdge, kLevelInput };
+
 // The threads of a SystemRuntime, and the lock under which they run its tasks.
-// Idle threads wait on one epoll descriptor. Except for run() and
-// enter_from_foreign_thread(), call the methods only from tasks.
+// Except for run(), call the methods only from tasks.
+//
+// One thread at a time is the poller: it takes events and runs their tasks, and
+// spins briefly between events if they arrive closely. Events wake no other
+// thread meanwhile. The poller resigns before it sleeps or makes a long call,
+// and then the next event wakes an idle thread, which takes over.
 class EventLoop {
  public:
   // Calls that can block indefinitely must be limited to fewer than this.
@@ -69,7 +75,6 @@ class EventLoop {
 
   // See SystemRuntime.
   void run(Task<void> main_task);
-  void enter_from_foreign_thread(Task<void> task);
 
   // Calls `function` on the current thread without the lock.
   void call_unlocked(CallDuration duration, absl::FunctionRef<void()> function);
@@ -80,7 +85,8 @@ class EventLoop {
   // yield then, or it would starve the ready queue.
   bool should_yield() { return ++call_count_ % kTasksPerPoll == 0; }
 
-  Result<std::unique_ptr<WatchedDescriptor>> watch(Descriptor descriptor);
+  Result<std::unique_ptr<WatchedDescriptor>> watch(
+      Descriptor descriptor, Trigger trigger = Trigger::kEdge);
 
   Scheduler& get_scheduler();
 
@@ -96,7 +102,16 @@ class EventLoop {
   void run_worker();
   // Returns after kTasksPerPoll tasks at most.
   void run_ready_tasks();
-  void poll_events(bool may_block);
+  bool is_poller() const { return poller_ == std::this_thread::get_id(); }
+  void become_poller();
+  // Returns whether the caller must arm `standby_epoll_`, which it does without
+  // the lock, because that can wake a thread.
+  bool resign_as_poller();
+  // Returns false if no event arrived.
+  bool poll_events(Duration spin_duration);
+  // Resigns as the poller, and blocks until an event is pending.
+  void wait_idle();
+  void set_standby_events(int operation, uint32_t event_mask);
   void dispatch_event(uint64_t event_id, uint32_t event_mask);
   void start_thread();
   void release_lock();
@@ -108,6 +123,8 @@ class EventLoop {
 
   SystemRuntime& runtime_;
   const Descriptor epoll_;
+  // Idle threads wait here. It watches `epoll_` while there is no poller.
+  const Descriptor standby_epoll_;
   const Descriptor wake_event_;
   const Descriptor timer_;
 
@@ -119,6 +136,11 @@ class EventLoop {
   std::vector<std::thread> threads_;
   // Threads that are starting or waiting for events.
   size_t idle_thread_count_ = 0;
+  // The default value means that there is none.
+  std::thread::id poller_;
+  bool is_standby_armed_ = true;
+  // The latest wait for an event was short enough to be worth spinning.
+  bool should_spin_ = false;
   bool is_wake_pending_ = false;
   bool is_stopping_ = false;
   TimePoint armed_deadline_ = kNoDeadline;

@@ -76,10 +76,6 @@ Task<void> SystemRuntime::wait_for_stop_signal() {
   while (!is_stop_requested) co_await event->input.changed.wait();
 }
 
-void SystemRuntime::enter_from_foreign_thread(Task<void> task) {
-  event_loop_->enter_from_foreign_thread(std::move(task));
-}
-
 TimePoint SystemRuntime::get_time() const {
   return TimePoint(read_clock(CLOCK_BOOTTIME));
 }

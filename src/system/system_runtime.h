@@ -37,12 +37,8 @@ class SystemRuntime final : public Runtime {
   // their default action until the first call.
   Task<void> wait_for_stop_signal();
 
-  // The only method that a thread may call outside a task while run() is in
-  // progress. Spawns `task` and runs ready tasks on the calling thread, so
-  // `task` completes there unless it waits. Any task can therefore run on that
-  // thread, and none may wait for its exit inside a blocking call. Every call
-  // must have returned before the main task completes.
-  void enter_from_foreign_thread(Task<void> task);
+  // For tasks that serve descriptors of their own.
+  EventLoop& get_event_loop() { return *event_loop_; }
 
   TimePoint get_time() const override;
   int64_t get_wall_time_ns() const override;

@@ -93,29 +93,14 @@ Task<void> increment_twice(Runtime& runtime, uint64_t byte_count,
   ++counter;
 }
 
-Task<void> enter_from_threads(SystemRuntime& runtime, uint64_t& counter) {
-  const auto enter_repeatedly = [&] {
-    for (uint64_t index = 0; index < 1000; ++index) {
-      runtime.enter_from_foreign_thread(
-          increment_twice(runtime, index % 2 * kMiB, counter));
-    }
-  };
-  const auto run_threads = [&] {
-    std::array<std::jthread, 4> threads;
-    for (std::jthread& thread : threads)
-      thread = std::jthread(enter_repeatedly);
-  };
-  co_await runtime.run_blocking(run_threads);
-  const TimePoint deadline = runtime.get_time() + 60s;
-  while (counter < 8000 && runtime.get_time() < deadline) {
-    co_await runtime.sleep_for(1ms);
-  }
-}
-
-TEST(SystemRuntimeTest, ForeignThreadsRunTasksUnderTheLock) {
+TEST(SystemRuntimeTest, TasksRunUnderTheLockOnSeveralThreads) {
   SystemRuntime runtime;
   uint64_t counter = 0;
-  runtime.run(enter_from_threads(runtime, counter));
+  std::vector<Task<void>> tasks;
+  for (uint64_t index = 0; index < 4000; ++index) {
+    tasks.push_back(increment_twice(runtime, index % 2 * kMiB, counter));
+  }
+  runtime.run(run_all(runtime, std::move(tasks)));
   EXPECT_EQ(counter, 8000U);
 }
 
