@@ -274,7 +274,8 @@ TEST_F(CoreTest, VoteOfRestartedMemberIsNotConfirmed) {
   roll_back_member(1, old_disk);
   release_watermark_requests(members_[2]);
   run_until_idle();
-  EXPECT_FALSE(members_[2].is_leader());
+  const CoreState& candidate = members_[2].get_state();
+  EXPECT_LT(candidate.log.get_last().term, candidate.term);
 }
 
 TEST_F(CoreTest, LeaderForgetsMatchIndexOfRestartedFollower) {

@@ -79,7 +79,7 @@ Task<Result<void>> Directory::check_unlocked() {
 Task<Result<void>> Directory::check_empty() {
   const auto names = co_await list_files();
   if (names.has_error(ErrorCode::kNotFound)) co_return {};
-  CO_RETURN_IF_ERROR(names);
+  if (names.has_error()) co_return names.get_error();
   if (names.get_value().empty()) co_return {};
   co_return make_error(ErrorCode::kAlreadyExists,
                        "directory {} already holds a metadata replica", path_);
@@ -165,7 +165,7 @@ Task<Result<void>> Directory::rename_file(std::string source_name,
 Task<Result<void>> Directory::remove_file(std::string name) {
   const Result<void> removal = co_await storage_.remove_file(get_path(name));
   if (removal.has_error(ErrorCode::kNotFound)) co_return {};
-  CO_RETURN_IF_ERROR(removal);
+  if (removal.has_error()) co_return removal.get_error();
   co_return co_await storage_.sync_directory(path_);
 }
 

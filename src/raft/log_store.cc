@@ -131,7 +131,7 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
         decode_record(bytes.subspan(end_offset_),
                       directory_.get_salt(number, end_offset_), record);
     if (size.has_error(ErrorCode::kChecksumMismatch)) break;
-    CO_RETURN_IF_ERROR(size);
+    if (size.has_error()) co_return size.get_error();
     if (!has_ordered_terms(record.batch(), record.term())) break;
     replay_record(record, state);
     last_offset = end_offset_;
@@ -205,14 +205,14 @@ Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
   if (tail_file_ == nullptr || end_offset_ >= segment_size_) {
     const Result<void> creation = co_await create_segment();
     can_retry_append_ = creation.has_error(ErrorCode::kNoSpace);
-    CO_RETURN_IF_ERROR(creation);
+    if (creation.has_error()) co_return creation.get_error();
   }
   const Buffer bytes = encode_record(
       record, directory_.get_salt(segment_numbers_.back(), end_offset_),
       kSectorSize);
   const Result<void> write = co_await write_tail(bytes.get_span());
   can_retry_append_ = write.has_error();
-  CO_RETURN_IF_ERROR(write);
+  if (write.has_error()) co_return write.get_error();
   CO_RETURN_IF_ERROR(co_await tail_file_->sync());
   index_record(record.batch(), bytes.size());
   co_return {};

@@ -166,7 +166,7 @@ class Replica::Implementation {
       co_await context.runtime.sleep_for(context.options.timing.stall_timeout);
       result = co_await context.log_store.append_record(record);
     }
-    CO_RETURN_IF_ERROR(result);
+    if (result.has_error()) co_return result.get_error();
     context.update_core().complete_write();
     write_completed_.notify_all();
     co_return {};

@@ -97,7 +97,7 @@ Task<Result<wire::Response>> Transport::send_stored_entries(
       batch.previous().index() >= terms.get_base().index) {
     context_.fail_storage(result.get_error());
   }
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   co_return co_await call_peer(request);
 }
 
