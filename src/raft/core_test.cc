@@ -369,6 +369,20 @@ TEST_F(CoreTest, LeaderWithoutMajorityStepsDown) {
   EXPECT_FALSE(members_[0].is_leader());
 }
 
+TEST_F(CoreTest, LeaderStepsDownIfOnlyItsAppendsAreAnswered) {
+  create_led_group(3);
+  const uint64_t term = members_[0].get_state().term;
+  filter_ = [](size_t, const PeerRequest& request) {
+    return request.message.has_append();
+  };
+  for (int count = 0; count < 10 && members_[0].is_leader(); ++count) {
+    propose_command(0);
+    advance_time(100ms);
+  }
+  EXPECT_FALSE(members_[0].is_leader());
+  EXPECT_EQ(members_[0].get_state().term, term);
+}
+
 TEST_F(CoreTest, AppendsInFlightAreBounded) {
   create_led_group(3);
   Core& leader = *members_[0].core;

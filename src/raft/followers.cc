@@ -127,7 +127,10 @@ void Followers::handle_response(const PeerRequest& request,
   if (request.message.has_heartbeat()) {
     peer.is_heartbeat_in_flight = false;
     peer.progress.is_reachable = response != nullptr;
-    if (response != nullptr) peer.progress.answered_round = request.sequence;
+    if (response != nullptr) {
+      peer.progress.answered_round = request.sequence;
+      peer.progress.contact_time = state_.now;
+    }
     return;
   }
   --peer.append_count;
@@ -148,8 +151,6 @@ void Followers::record_contact(Peer& peer, const wire::Response& response) {
   }
   progress.is_recovering &= response.is_recovering();
   progress.is_admitted |= !progress.is_recovering;
-  progress.is_reachable = true;
-  progress.contact_time = state_.now;
   progress.match_index =
       std::max(progress.match_index,
                std::min(response.match_index(), state_.log.get_last().index));

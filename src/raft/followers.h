@@ -26,8 +26,8 @@ class Followers {
     uint64_t recovery_index = 0;
     uint64_t match_index = 0;
     uint64_t answered_round = 0;
+    // Only heartbeats count, since reads and commits wait for their rounds.
     TimePoint contact_time{};
-    // False from a failed heartbeat until the next response.
     bool is_reachable = true;
   };
 
