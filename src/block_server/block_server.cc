@@ -108,8 +108,8 @@ class BlockServer::Implementation {
       CO_ASSIGN_OR_RETURN(
           Lun* const lun,
           find_lun(get_lun_id(request.read().ranges(0).address())));
-      CO_ASSIGN_OR_RETURN(reply.payload, co_await lun->read_blocks(
-                                             principal.name, request.read()));
+      CO_ASSIGN_OR_RETURN(
+          reply, co_await lun->read_blocks(principal.name, request.read()));
     } else if (request.has_flush()) {
       CO_ASSIGN_OR_RETURN(Lun* const lun,
                           find_lun(LunId{request.flush().lun_id()}));

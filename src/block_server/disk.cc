@@ -57,6 +57,12 @@ Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
   co_return result;
 }
 
+Task<std::unique_ptr<PinnedBytes>> Disk::pin(uint64_t offset, uint64_t length) {
+  constexpr uint64_t kMinPinnedLength = 32 * kKiB;
+  if (config_.direct_io || length < kMinPinnedLength) co_return nullptr;
+  co_return co_await file_->pin(offset, length);
+}
+
 Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
   if (sync_error_) co_return *sync_error_;
   CO_RETURN_IF_ERROR(check_bounds(offset, source.size()));

@@ -27,6 +27,9 @@ class Disk {
   Task<Result<void>> read(uint64_t offset, MutableByteSpan destination);
   Task<Result<void>> write(uint64_t offset, ByteSpan source);
 
+  // As File::pin(). Returns null where a copy is cheaper or required.
+  Task<std::unique_ptr<PinnedBytes>> pin(uint64_t offset, uint64_t length);
+
   // Makes durable every write that completed before the call, those of earlier
   // processes included. Concurrent callers share one sync. Returns kUnavailable
   // if another caller's sync is still running at `deadline`. After one failed

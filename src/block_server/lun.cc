@@ -86,8 +86,8 @@ Task<Result<uint64_t>> Lun::write_blocks(std::string_view member_name,
   co_return incarnation;
 }
 
-Task<Result<Buffer>> Lun::read_blocks(std::string_view member_name,
-                                      const proto::ReadBlocks& request) {
+Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
+    std::string_view member_name, const proto::ReadBlocks& request) {
   uint64_t total_length = 0;
   for (const proto::Range& range : request.ranges()) {
     CO_RETURN_IF_ERROR(check_range(range.address(), range.length()));
@@ -102,14 +102,21 @@ Task<Result<Buffer>> Lun::read_blocks(std::string_view member_name,
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
   CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
-  Buffer data = Buffer::allocate(total_length);
-  MutableByteSpan remainder = data.get_span();
+  Reply<proto::BlockResponse> reply;
+  reply.pinned_payload = co_await disk_.pin(
+      get_lun_offset(request.ranges(0).address()), request.ranges(0).length());
+  uint64_t skipped_length =
+      reply.pinned_payload ? reply.pinned_payload->get_size() : 0;
+  reply.payload = Buffer::allocate(total_length - skipped_length);
+  MutableByteSpan remainder = reply.payload.get_span();
   for (const proto::Range& range : request.ranges()) {
-    CO_RETURN_IF_ERROR(co_await disk_.read(get_lun_offset(range.address()),
-                                           remainder.first(range.length())));
-    remainder = remainder.subspan(range.length());
+    const uint64_t length = range.length() - skipped_length;
+    const uint64_t offset =
+        get_lun_offset(range.address()) + std::exchange(skipped_length, 0);
+    CO_RETURN_IF_ERROR(co_await disk_.read(offset, remainder.first(length)));
+    remainder = remainder.subspan(length);
   }
-  co_return std::move(data);
+  co_return std::move(reply);
 }
 
 Task<Result<void>> Lun::flush_writes(std::string_view member_name,

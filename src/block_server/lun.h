@@ -3,6 +3,7 @@
 #include "block_server/disk.h"
 #include "block_server/reserved_area.h"
 #include "block_server/store_follower.h"
+#include "net/rpc.h"
 #include "protocol/block.pb.h"
 
 namespace arenafs::block {
@@ -34,8 +35,8 @@ class Lun {
   Task<Result<uint64_t>> write_blocks(std::string_view member_name,
                                       const proto::WriteBlocks& request,
                                       Buffer data);
-  Task<Result<Buffer>> read_blocks(std::string_view member_name,
-                                   const proto::ReadBlocks& request);
+  Task<Result<Reply<proto::BlockResponse>>> read_blocks(
+      std::string_view member_name, const proto::ReadBlocks& request);
   Task<Result<void>> flush_writes(std::string_view member_name,
                                   const proto::FlushLun& request);
 

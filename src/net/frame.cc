@@ -32,15 +32,19 @@ uint64_t compute_header_checksum(const FrameHeader& header) {
 }
 
 EncodedFrame encode_frame(FrameHeader header, ByteSpan message,
-                          BufferList payload) {
+                          BufferList payload,
+                          std::shared_ptr<PinnedBytes> pinned_payload) {
+  EncodedFrame frame{header.request_id,
+                     Buffer::allocate(sizeof(header) + message.size()),
+                     std::move(pinned_payload), std::move(payload)};
   header.message_size = message.size();
-  header.payload_size = get_total_size(payload);
+  header.payload_size = frame.get_payload_size();
   header.message_checksum = compute_checksum(message);
   header.header_checksum = compute_header_checksum(header);
-  Buffer prefix = Buffer::allocate(sizeof(header) + message.size());
-  std::memcpy(prefix.data(), &header, sizeof(header));
-  std::copy(message.begin(), message.end(), prefix.data() + sizeof(header));
-  return {header.request_id, std::move(prefix), std::move(payload)};
+  std::memcpy(frame.prefix.data(), &header, sizeof(header));
+  std::copy(message.begin(), message.end(),
+            frame.prefix.data() + sizeof(header));
+  return frame;
 }
 
 EncodedFrame encode_error_frame(uint64_t request_id, const Error& error) {

@@ -41,7 +41,14 @@ struct EncodedFrame {
   uint64_t request_id = 0;
   // The header and the message.
   Buffer prefix;
+  // Optional. Precedes `payload`.
+  std::shared_ptr<PinnedBytes> pinned_payload;
   BufferList payload;
+
+  uint64_t get_payload_size() const {
+    return (pinned_payload ? pinned_payload->get_size() : 0) +
+           get_total_size(payload);
+  }
 };
 
 // Returns kInvalidArgument if a size exceeds `limits`.
@@ -51,8 +58,9 @@ Result<void> check_frame_sizes(uint64_t message_size, uint64_t payload_size,
 uint64_t compute_header_checksum(const FrameHeader& header);
 
 // Fills in the sizes and the checksums of `header`.
-EncodedFrame encode_frame(FrameHeader header, ByteSpan message,
-                          BufferList payload = {});
+EncodedFrame encode_frame(
+    FrameHeader header, ByteSpan message, BufferList payload = {},
+    std::shared_ptr<PinnedBytes> pinned_payload = nullptr);
 EncodedFrame encode_error_frame(uint64_t request_id, const Error& error);
 
 // Returns the contents of `frame`, or the error that it carries.

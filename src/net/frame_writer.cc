@@ -5,10 +5,8 @@
 namespace arenafs {
 namespace {
 
-constexpr size_t kMaxIdleQueueCapacity = 64;
-
 uint64_t get_frame_size(const EncodedFrame& frame) {
-  return frame.prefix.size() + get_total_size(frame.payload);
+  return frame.prefix.size() + frame.get_payload_size();
 }
 
 }  // namespace
@@ -33,20 +31,25 @@ void FrameWriter::cancel_frame(uint64_t request_id) {
 Task<Result<void>> FrameWriter::write_frames(Stream& stream) {
   while (!is_stopped_) {
     if (frames_.empty()) {
-      if (frames_.capacity() > kMaxIdleQueueCapacity) frames_.shrink_to_fit();
       co_await frame_queued_.wait();
       continue;
     }
+    std::vector<EncodedFrame> frames = std::exchange(frames_, {});
+    uint64_t byte_count = 0;
     BufferList batch;
-    batch.reserve(2 * frames_.size());
-    for (EncodedFrame& frame : frames_) {
+    batch.reserve(2 * frames.size());
+    for (EncodedFrame& frame : frames) {
+      byte_count += get_frame_size(frame);
       batch.push_back(std::move(frame.prefix));
+      if (const auto pinned = std::move(frame.pinned_payload)) {
+        CO_RETURN_IF_ERROR(co_await stream.write_pinned(batch, *pinned));
+        batch.clear();
+      }
       std::move(frame.payload.begin(), frame.payload.end(),
                 std::back_inserter(batch));
     }
-    frames_.clear();
-    CO_RETURN_IF_ERROR(co_await stream.write_all(batch));
-    unsent_byte_count_ -= get_total_size(batch);
+    if (!batch.empty()) CO_RETURN_IF_ERROR(co_await stream.write_all(batch));
+    unsent_byte_count_ -= byte_count;
     batch_written_.notify_all();
   }
   co_return {};

@@ -2,9 +2,12 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <memory>
+
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "runtime/pinned_bytes.h"
 
 namespace arenafs {
 
@@ -26,6 +29,8 @@ template <typename Message>
 struct Reply {
   Message message;
   Buffer payload;
+  // Set only by handlers. The caller receives it at the start of `payload`.
+  std::shared_ptr<PinnedBytes> pinned_payload;
 };
 
 // Returns kInvalidArgument if `bytes` is not a serialized `message`.

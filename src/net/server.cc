@@ -68,7 +68,7 @@ EncodedFrame encode_reply(uint64_t request_id, Result<Reply<Buffer>> result) {
   BufferList payload;
   if (!reply.payload.empty()) payload.push_back(std::move(reply.payload));
   return encode_frame({.request_id = request_id}, reply.message.get_span(),
-                      std::move(payload));
+                      std::move(payload), std::move(reply.pinned_payload));
 }
 
 }  // namespace

@@ -47,7 +47,8 @@ class Server {
         Reply<Response> reply,
         co_await handler(principal, std::move(request), std::move(payload)));
     co_return Reply<Buffer>{serialize_message(reply.message),
-                            std::move(reply.payload)};
+                            std::move(reply.payload),
+                            std::move(reply.pinned_payload)};
   }
 
   void add_serialized_service(ServiceId service_id,

@@ -6,6 +6,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "runtime/pinned_bytes.h"
 #include "runtime/task.h"
 
 namespace arenafs {
@@ -19,6 +20,12 @@ class Stream {
   // Reads at least one byte. The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(MutableByteSpan destination) = 0;
   virtual Task<Result<void>> write_all(const BufferList& buffers) = 0;
+  // Writes `prefix`, then `bytes`. Needed only if the runtime's files pin.
+  virtual Task<Result<void>> write_pinned(const BufferList& /*prefix*/,
+                                          PinnedBytes& /*bytes*/) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the stream cannot send pinned bytes");
+  }
   // Fails current and later calls. Written bytes can still reach the peer.
   virtual void close() = 0;
 };

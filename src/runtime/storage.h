@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "runtime/pinned_bytes.h"
 #include "runtime/task.h"
 
 namespace arenafs {
@@ -19,6 +20,12 @@ class File {
   // Fills `destination`. A read past the end of the file is an error.
   virtual Task<Result<void>> read(uint64_t offset,
                                   MutableByteSpan destination) = 0;
+  // Pins a prefix of the range, of a multiple of kBlockSize. Returns null if it
+  // cannot, for any reason: read() then gets the bytes or names the error.
+  virtual Task<std::unique_ptr<PinnedBytes>> pin(uint64_t /*offset*/,
+                                                 uint64_t /*length*/) {
+    co_return nullptr;
+  }
   // A power loss before sync() keeps any subset of the written sectors.
   virtual Task<Result<void>> write(uint64_t offset, ByteSpan source) = 0;
   // Makes durable the size and every write that completed before the call.

@@ -1,11 +1,14 @@
 #include "system/socket_stream.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <climits>
+
+#include "system/pipe.h"
 
 namespace arenafs {
 namespace {
@@ -57,6 +60,32 @@ class SocketStream final : public Stream {
   }
 
   Task<Result<void>> write_all(const BufferList& buffers) override {
+    return send_buffers(buffers, /*flags=*/0);
+  }
+
+  Task<Result<void>> write_pinned(const BufferList& prefix,
+                                  PinnedBytes& bytes) override {
+    // MSG_MORE keeps the prefix from waking the peer on its own.
+    CO_RETURN_IF_ERROR(co_await send_buffers(prefix, MSG_MORE));
+    auto& pipe = static_cast<PipePool::Pipe&>(bytes);
+    while (pipe.size > 0) {
+      const auto call = [&] {
+        return splice(pipe.descriptors.read_end.get(), nullptr,
+                      socket_->descriptor.get(), nullptr, pipe.size,
+                      SPLICE_F_NONBLOCK);
+      };
+      CO_ASSIGN_OR_RETURN(
+          const uint64_t size,
+          co_await send_some(estimate_duration(pipe.size), call));
+      pipe.size -= size;
+    }
+    co_return {};
+  }
+
+  void close() override { fail("the stream is closed"); }
+
+ private:
+  Task<Result<void>> send_buffers(const BufferList& buffers, int flags) {
     std::vector<iovec> vectors;
     vectors.reserve(buffers.size());
     for (const Buffer& buffer : buffers) {
@@ -64,24 +93,40 @@ class SocketStream final : public Stream {
     }
     std::span<iovec> unsent = vectors;
     const CallDuration duration = estimate_duration(get_total_size(buffers));
-    Readiness& output = socket_->output;
-    while (!failure_ && !unsent.empty()) {
-      if (!output.is_ready) {
-        co_await output.changed.wait();
-        continue;
-      }
-      const int64_t size = send_bytes(unsent, duration);
-      if (size >= 0) consume_vectors(unsent, size);
-      if (size < 0 && size != -EAGAIN) fail(describe_errno(-size));
+    while (!unsent.empty()) {
+      const msghdr message{
+          .msg_iov = unsent.data(),
+          .msg_iovlen = std::min<size_t>(unsent.size(), IOV_MAX)};
+      const auto call = [&] {
+        return sendmsg(socket_->descriptor.get(), &message, flags);
+      };
+      CO_ASSIGN_OR_RETURN(const uint64_t size,
+                          co_await send_some(duration, call));
+      consume_vectors(unsent, size);
     }
     if (loop_.should_yield()) co_await loop_.get_scheduler().yield();
-    if (!unsent.empty()) co_return *failure_;
     co_return {};
   }
 
-  void close() override { fail("the stream is closed"); }
+  // Repeats `system_call` until the socket takes bytes. Returns their count.
+  Task<Result<uint64_t>> send_some(CallDuration duration,
+                                   absl::FunctionRef<int64_t()> system_call) {
+    Readiness& output = socket_->output;
+    while (!failure_) {
+      if (!std::exchange(output.is_ready, false)) {
+        co_await output.changed.wait();
+        continue;
+      }
+      const int64_t size = loop_.call_system(duration, system_call);
+      if (size >= 0) {
+        output.is_ready = true;
+        co_return static_cast<uint64_t>(size);
+      }
+      if (size != -EAGAIN) fail(describe_errno(-size));
+    }
+    co_return *failure_;
+  }
 
- private:
   void set_option(int level, int name, int value) {
     // Fails only for a connection that is already reset.
     setsockopt(socket_->descriptor.get(), level, name, &value, sizeof(value));
@@ -113,18 +158,6 @@ class SocketStream final : public Stream {
     if (size == std::ssize(destination) || (size > 0 && socket_->is_hung_up)) {
       socket_->input.is_ready = true;
     }
-    return size;
-  }
-
-  int64_t send_bytes(std::span<iovec> vectors, CallDuration duration) {
-    const msghdr message{
-        .msg_iov = vectors.data(),
-        .msg_iovlen = std::min<size_t>(vectors.size(), IOV_MAX)};
-    socket_->output.is_ready = false;
-    const int64_t size = loop_.call_system(duration, [&] {
-      return sendmsg(socket_->descriptor.get(), &message, MSG_NOSIGNAL);
-    });
-    if (size >= 0) socket_->output.is_ready = true;
     return size;
   }
 

@@ -61,6 +61,8 @@ SystemRuntime::SystemRuntime()
       network_(make_system_network(*event_loop_)),
       storage_(make_system_storage(*event_loop_)) {
   CHECK(sodium_init() >= 0, "sodium_init failed");
+  // splice(2) has no MSG_NOSIGNAL.
+  std::signal(SIGPIPE, SIG_IGN);
 }
 
 // Tasks that were spawned outside run() can own streams and files.

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/counter.h"
+#include "system/pipe.h"
 
 namespace arenafs {
 namespace {
@@ -52,10 +53,12 @@ class DiskExecutor {
   }
 
   Scheduler& get_scheduler() { return loop_.get_scheduler(); }
+  PipePool& get_pipes() { return pipes_; }
 
  private:
   EventLoop& loop_;
   Semaphore calls_;
+  PipePool pipes_;
 };
 
 class SystemFile final : public File {
@@ -86,6 +89,23 @@ class SystemFile final : public File {
       destination = destination.subspan(size);
     }
     co_return {};
+  }
+
+  Task<std::unique_ptr<PinnedBytes>> pin(uint64_t offset,
+                                         uint64_t length) override {
+    std::unique_ptr<PipePool::Pipe> pipe = executor_.get_pipes().acquire_pipe();
+    if (!pipe) co_return nullptr;
+    auto position = static_cast<loff_t>(offset);
+    const auto call = [&] {
+      return splice(descriptor_.get(), &position,
+                    pipe->descriptors.write_end.get(), nullptr, length,
+                    SPLICE_F_NONBLOCK);
+    };
+    const Result<uint64_t> size = co_await run_call("splice", call);
+    if (size.has_error()) co_return nullptr;
+    pipe->size = size.get_value();
+    if (pipe->size == 0 || pipe->size % kBlockSize != 0) co_return nullptr;
+    co_return std::move(pipe);
   }
 
   Task<Result<void>> write(uint64_t offset, ByteSpan source) override {

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/units.h"
+#include "runtime/pinned_bytes.h"
+#include "system/descriptor.h"
+
+namespace arenafs {
+
+// Keeps pipes for reuse, and bounds their number.
+class PipePool {
+ public:
+  // The default of fs.pipe-max-size.
+  static constexpr uint64_t kPipeCapacity = kMiB;
+
+  struct Descriptors {
+    Descriptor read_end;
+    Descriptor write_end;
+  };
+
+  // A non-blocking pipe that holds references to pages of a file.
+  struct Pipe final : PinnedBytes {
+    Pipe(PipePool& owner, Descriptors ends)
+        : pool(owner), descriptors(std::move(ends)) {}
+    ~Pipe() override;
+
+    uint64_t get_size() const override { return size; }
+
+    PipePool& pool;
+    Descriptors descriptors;
+    // The bytes in the pipe. Only an empty one is reused.
+    uint64_t size = 0;
+  };
+
+  // Returns null at the pool's or the kernel's limit.
+  std::unique_ptr<Pipe> acquire_pipe();
+
+ private:
+  std::vector<Descriptors> idle_pipes_;
+  size_t pipe_count_ = 0;
+};
+
+}  // namespace arenafs
