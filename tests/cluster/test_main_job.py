@@ -78,10 +78,13 @@ def test_acknowledged_files_survive_sigkill_of_every_process(start_cluster, scra
     'rsync -a "$1/" "$2"',
     'mkdir "$2" && tar -C "$1" --format=posix -c . | tar -C "$2" -xp',
 ], ids=["cp", "rsync", "tar"])
-@pytest.mark.parametrize("source_tree", [
+@pytest.mark.parametrize("headers", [
     Path("/usr/include/linux"), pytest.param(Path("/usr/include"), marks=pytest.mark.long),
 ], ids=["kernel-headers", "all-headers"])
-def test_copied_tree_is_equal_on_another_mount(start_cluster, script, source_tree):
+def test_copied_tree_is_equal_on_another_mount(start_cluster, scratch_directory, script, headers):
+    # A package installation can change the system's tree during the test.
+    source_tree = scratch_directory / "source"
+    subprocess.run(["cp", "-a", headers, source_tree], check=True)
     cluster = start_cluster(size="8G")
     subprocess.run(["bash", "-o", "pipefail", "-c", script, "copy", source_tree,
                     cluster.get_mount_path(0) / "tree"], check=True, timeout=8 * TIMEOUT_SECONDS)
