@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/counter.h"
+#include "protocol/extent_format.h"
 #include "tests/simulation/final_checks.h"
 #include "tests/simulation/recorded_client.h"
 
@@ -50,6 +51,21 @@ class Scenario {
   Result<void> publish(Node& node, const std::string& name,
                        uint64_t length = kFrameLength) {
     return cluster.run_task(node, publish_file(*node.client, name, length));
+  }
+  // Publishes a file of one extent, and returns the extent's address.
+  uint64_t publish_extent(const std::string& name) {
+    const auto old_extents = checkers.array.get_referenced_extents();
+    EXPECT_FALSE(publish(*clients[0], name).has_error());
+    auto extents = checkers.array.get_referenced_extents();
+    for (const auto& [address, length] : old_extents) extents.erase(address);
+    CHECK(extents.size() == 1, "extent_count={}", extents.size());
+    return extents.begin()->first;
+  }
+  Result<Content> read(Node& node, const std::string& name) {
+    return cluster.run_task(node, read_file(*node.client, name));
+  }
+  Result<proto::Attributes> look_up(Node& node, const std::string& name) {
+    return cluster.run_task(node, node.client->look_up({.name = name}));
   }
   // Leaves accepted, uncommitted data in a new file.
   OpenFile start_frame(Node& node, uint64_t length = kFrameLength) {
@@ -222,6 +238,124 @@ TEST_P(ScenarioTest, RolledBackLunServesNoWrongByte) {
   EXPECT_TRUE(
       scenario.cluster.run_task(reader, read_file(*reader.client, "lost"))
           .has_error(ErrorCode::kChecksumMismatch));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(ScenarioTest, FenceIsConfirmedOnlyAfterAdmittedWrite) {
+  options_.block_server_count = 1;
+  Scenario scenario(options_);
+  Node& paused = *scenario.clients[0];
+  ASSERT_FALSE(scenario.publish(paused, "first").has_error());
+  OpenFile file = scenario.start_frame(paused);
+  SimulatedDisk& disk =
+      scenario.simulation.get_disk(scenario.block_servers[0]->name);
+  disk.stall();
+  scenario.simulation.start_task(
+      *paused.process, paused.client->flush_file(file, /*is_closing=*/false));
+  scenario.simulation.advance_clock(10ms);
+  paused.process->pause();
+  scenario.simulation.advance_clock(10s);
+  EXPECT_EQ(scenario.checkers.log.get_fence_count(), 1U);
+  EXPECT_EQ(scenario.get_confirmed_fence_count(), 0U);
+
+  scenario.checkers.are_faults_expected = true;
+  disk.resume();
+  paused.process->resume();
+  scenario.simulation.advance_clock(1s);
+  EXPECT_EQ(scenario.get_confirmed_fence_count(), 1U);
+  EXPECT_TRUE(scenario.close_file(paused, file).has_error());
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(ScenarioTest, ClosedFileSurvivesPowerLossOfArray) {
+  Scenario scenario(options_);
+  ASSERT_FALSE(scenario.publish(*scenario.clients[0], "frame").has_error());
+  for (Node* server : scenario.block_servers) {
+    scenario.simulation.lose_power(server->name);
+    scenario.cluster.start_node(*server);
+  }
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(ScenarioTest, FlippedDataBitFailsRead) {
+  Scenario scenario(options_);
+  const uint64_t address = scenario.publish_extent("frame");
+  scenario.checkers.array.allow_damage();
+  scenario.cluster.find_lun_file(get_lun_id(address))
+      ->flip_bit(get_lun_offset(address));
+  EXPECT_TRUE(scenario.read(*scenario.clients[1], "frame")
+                  .has_error(ErrorCode::kChecksumMismatch));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+// The misdirected data matches the checksum table that is written with it.
+TEST_P(ScenarioTest, MisdirectedExtentFailsRead) {
+  Scenario scenario(options_);
+  const uint64_t source = scenario.publish_extent("source");
+  const uint64_t target = scenario.publish_extent("target");
+  scenario.checkers.array.allow_damage();
+  const Buffer contents = Buffer::allocate(get_footprint(kFrameLength));
+  scenario.cluster.find_lun_file(get_lun_id(source))
+      ->read(get_lun_offset(source), contents.get_span());
+  scenario.cluster.find_lun_file(get_lun_id(target))
+      ->write(get_lun_offset(target), contents);
+  EXPECT_TRUE(scenario.read(*scenario.clients[1], "target")
+                  .has_error(ErrorCode::kChecksumMismatch));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(ScenarioTest, RetryAfterLostReplyAppliesOnce) {
+  Scenario scenario(options_);
+  Node& client = *scenario.clients[0];
+  ASSERT_FALSE(scenario.publish(client, "first").has_error());
+  SimulatedNetwork& network = scenario.simulation.get_network();
+  network.block_link(scenario.cluster.find_leader()->name, client.name);
+  const auto created = scenario.simulation.start_task(
+      *client.process, client.client->create_node({.name = "new"}, S_IFDIR));
+  scenario.simulation.advance_clock(100ms);
+  network.reset_connections(client.name);
+  network.heal();
+  ASSERT_TRUE(
+      scenario.cluster.poll_until([&] { return created->has_value(); }));
+  EXPECT_FALSE((*created)->has_error());
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(ScenarioTest, CreateWaitsForUnreachableCacheHolder) {
+  Scenario scenario(options_);
+  Node& holder = *scenario.clients[1];
+  // The first lookup also makes the client renew its cache lease.
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(
+        scenario.look_up(holder, "frame").has_error(ErrorCode::kNotFound));
+    scenario.simulation.advance_clock(10ms);
+  }
+  scenario.simulation.get_network().isolate_machine(holder.name);
+  ASSERT_FALSE(scenario.publish(*scenario.clients[0], "frame").has_error());
+  scenario.simulation.schedule_after(
+      10ms, [&] { scenario.simulation.get_network().heal(); });
+  EXPECT_FALSE(scenario.look_up(holder, "frame").has_error());
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(ScenarioTest, FailedCreateTakesNoEffectAfterLaterLookup) {
+  Scenario scenario(options_);
+  Node& client = *scenario.clients[0];
+  ASSERT_FALSE(scenario.publish(client, "first").has_error());
+  scenario.checkers.are_faults_expected = true;
+  // The create stays in the leader's log, and reads need no disk.
+  for (const Node* node : scenario.replicas) {
+    scenario.simulation.get_disk(node->name).stall();
+  }
+  ASSERT_TRUE(scenario.publish(client, "late").has_error(ErrorCode::kTimeout));
+  scenario.simulation.schedule_after(1s, [&] {
+    for (const Node* node : scenario.replicas) {
+      scenario.simulation.get_disk(node->name).resume();
+    }
+  });
+  const bool was_absent = scenario.look_up(client, "late").has_error();
+  scenario.simulation.advance_clock(5s);
+  EXPECT_EQ(scenario.look_up(client, "late").has_error(), was_absent);
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
