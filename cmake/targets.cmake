@@ -11,6 +11,8 @@ add_compile_options(-foptimize-sibling-calls)
 if(ARENAFS_SANITIZER)
   add_compile_options(-fsanitize=${ARENAFS_SANITIZER} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # Clang 14 cannot assemble this check's prologue data for a coroutine.
+  add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>")
   add_link_options(-fsanitize=${ARENAFS_SANITIZER})
 endif()
 include_directories(${PROJECT_SOURCE_DIR}/src)
