@@ -36,3 +36,14 @@ all replicas held it. The watermark is behind such an entry by up to one refresh
 replicas pass the watermark check. Raising the watermark before every acknowledgement would close this, at one
 more round trip and disk write per commit. The model states the assumption instead, and a test keeps the
 counterexample.
+
+## What the harness found
+
+One of six 10-minute runs (3.1 million operations together) listed a directory with two files as empty. A
+`rename("d1", "d1")` had looked up its source before, and its target after, another node replaced `d1`. The store
+saw one name and did nothing, and the kernel marked the new, live directory as dead. `rmdir` and any `rename` over
+a directory have the same race, and a test with concurrent exchanges reproduced it within a second.
+
+FUSE does not say which inode the kernel is about to mark. The mount now remembers each thread's last lookup and
+sends that directory with the mutation, and the store answers ESTALE if it would remove another. The kernel then
+looks up again, once, so a call that loses the race twice returns ESTALE. This relies on zero entry timeouts.

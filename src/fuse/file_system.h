@@ -7,6 +7,7 @@
 #include <list>
 
 #include "client/client.h"
+#include "fuse/lookup_tracker.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
@@ -54,6 +55,7 @@ class FileSystem {
 
   SystemRuntime& runtime;
   Client& client;
+  LookupTracker lookups;
   // Whether all handles bypass the page cache. Set by the INIT request.
   std::atomic<bool> uses_direct_io = false;
 

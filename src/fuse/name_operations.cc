@@ -7,6 +7,26 @@
 namespace arenafs::fuse {
 namespace {
 
+Task<Result<proto::Attributes>> look_up_and_record(Request request,
+                                                   fuse_ino_t parent,
+                                                   std::string name) {
+  Result<proto::Attributes> result =
+      co_await request.get_client().look_up(static_cast<InodeId>(parent), name);
+  const bool is_directory =
+      !result.has_error() && S_ISDIR(result.get_value().mode());
+  request.get_file_system().lookups.record_lookup(
+      request.get_context().pid,
+      {parent, std::move(name),
+       is_directory ? result.get_value().inode_id() : 0});
+  co_return result;
+}
+
+uint64_t get_looked_up_directory(const Request& request, fuse_ino_t parent,
+                                 const std::string& name) {
+  return request.get_file_system().lookups.get_directory_id(
+      request.get_context().pid, parent, name);
+}
+
 Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                            std::string name) {
   // The kernel looks up every name before it uses it.
@@ -14,8 +34,8 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
     co_return make_error(ErrorCode::kNameTooLong, "name of {} bytes",
                          name.size());
   }
-  co_return co_await request.reply_entry(request.get_client().look_up(
-      static_cast<InodeId>(parent), std::move(name)));
+  co_return co_await request.reply_entry(
+      look_up_and_record(request, parent, std::move(name)));
 }
 
 Task<Result<void>> make_node(Request request, fuse_ino_t parent,
@@ -55,6 +75,8 @@ template <bool IsDirectory>
 Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
                                 std::string name) {
   proto::Remove remove;
+  remove.set_expected_directory_id(
+      get_looked_up_directory(request, parent, name));
   remove.set_parent_id(parent);
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
@@ -72,6 +94,8 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
                          "unsupported rename flags={}", flags);
   }
   proto::Rename rename;
+  rename.set_expected_directory_id(
+      get_looked_up_directory(request, target_parent, target_name));
   rename.set_source_parent_id(source_parent);
   rename.set_source_name(std::move(source_name));
   rename.set_target_parent_id(target_parent);

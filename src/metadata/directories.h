@@ -67,4 +67,7 @@ std::optional<EntryKey> find_first_link(const State& state, InodeId inode_id);
 // Returns the absolute path through find_first_link(), if the inode has links.
 std::optional<std::string> find_path(const State& state, InodeId inode_id);
 
+// Returns kStaleInode if `expected_id` is neither zero nor `removed_id`.
+Result<void> check_removed_directory(uint64_t expected_id, InodeId removed_id);
+
 }  // namespace arenafs::metadata

@@ -66,6 +66,11 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
                    read_entry(context, InodeId{request.target_parent_id()},
                               request.target_name()));
   RETURN_IF_ERROR(check_names(context, request, source, target));
+  if (!request.exchange()) {
+    RETURN_IF_ERROR(check_removed_directory(
+        request.expected_directory_id(),
+        source.inode_id == target.inode_id ? InodeId{} : target.inode_id));
+  }
   if (source.inode_id == target.inode_id) {
     context.effects.read_keys.push_back({source.inode_id});
     return make_inode_result(context.state, source.inode_id);

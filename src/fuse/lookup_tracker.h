@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <string>
+#include <utility>
+
+namespace arenafs::fuse {
+
+// Remembers the directory that each calling thread looked up last.
+//
+// After a successful rmdir or rename, the kernel marks the directory that it
+// looked up as dead, even if another node has moved it away and the call
+// removed a different one. The requests do not name that directory. With zero
+// entry timeouts, it is the result of the same thread's preceding lookup.
+class LookupTracker {
+ public:
+  struct Lookup {
+    uint64_t parent_id = 0;
+    std::string name;
+    // Zero unless the name referred to a directory.
+    uint64_t directory_id = 0;
+  };
+
+  void record_lookup(pid_t thread_id, Lookup lookup) {
+    // Nothing reports the exit of a thread, so old entries are dropped in bulk.
+    if (recent_lookups_.size() >= kMaxThreadCount) {
+      older_lookups_ = std::exchange(recent_lookups_, {});
+    }
+    recent_lookups_[thread_id] = std::move(lookup);
+  }
+
+  // Returns zero unless the thread's last lookup found a directory at this
+  // name.
+  uint64_t get_directory_id(pid_t thread_id, uint64_t parent_id,
+                            const std::string& name) const {
+    for (const auto* lookups : {&recent_lookups_, &older_lookups_}) {
+      const auto found = lookups->find(thread_id);
+      if (found == lookups->end()) continue;
+      const Lookup& lookup = found->second;
+      return lookup.parent_id == parent_id && lookup.name == name
+                 ? lookup.directory_id
+                 : 0;
+    }
+    return 0;
+  }
+
+ private:
+  static constexpr size_t kMaxThreadCount = 4096;
+
+  absl::flat_hash_map<pid_t, Lookup> recent_lookups_;
+  absl::flat_hash_map<pid_t, Lookup> older_lookups_;
+};
+
+}  // namespace arenafs::fuse
