@@ -77,7 +77,7 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
         writer->find_pending_writes(offset, visible_length);
     Result<BufferList> committed = co_await read_committed_data(
         components_->runtime, *handle, operation, offset, visible_length);
-    CO_RETURN_IF_ERROR(committed);
+    if (committed.has_error()) co_return committed.get_error();
     if (!writer->is_superseded(*pending)) {
       if (writes.empty() &&
           get_total_size(committed.get_value()) == visible_length) {

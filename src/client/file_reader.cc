@@ -10,6 +10,12 @@
 namespace arenafs {
 namespace {
 
+// The network can corrupt a reply too, so a checksum mismatch must repeat more
+// often than a disk error before it counts as damage.
+int get_max_attempt_count(const Error& error) {
+  return error.code == ErrorCode::kChecksumMismatch ? 4 : 2;
+}
+
 bool covers(const proto::QueryResult& mapping, uint64_t start, uint64_t end) {
   const uint64_t size = mapping.attributes().size();
   return start >= size ||
@@ -38,6 +44,7 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
   BufferList buffers;
   // The extent of the previous attempt's failure.
   std::optional<uint64_t> suspect_nonce;
+  int attempt_count = 0;
   while (offset < requested_end) {
     CO_ASSIGN_OR_RETURN(const SharedQueryResult mapping,
                         co_await get_mapping(operation, offset, requested_end,
@@ -63,9 +70,11 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
     CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
     window_.clear();
     const proto::Slice& slice = failed_piece->slice;
-    if (suspect_nonce == slice.extent().nonce()) {
-      report_damage(slice, failed_piece->result->get_error());
-      co_return failed_piece->result->get_error();
+    const Error& error = failed_piece->result->get_error();
+    if (suspect_nonce != slice.extent().nonce()) attempt_count = 0;
+    if (++attempt_count >= get_max_attempt_count(error)) {
+      report_damage(slice, error);
+      co_return error;
     }
     suspect_nonce = slice.extent().nonce();
   }
