@@ -39,7 +39,7 @@ Task<Result<void>> read_and_lock(RecordedClient& client, OpenFile& file) {
         co_await client.read(file, offset, kReadLength);
     // The recorded client accepts this only if the array is damaged.
     if (data.has_error(ErrorCode::kChecksumMismatch)) break;
-    CO_RETURN_IF_ERROR(data);
+    if (data.has_error()) co_return data.get_error();
     if (data.get_value().get_size() < kReadLength) break;
   }
   proto::FileLock lock;
@@ -60,7 +60,7 @@ Task<Result<void>> read_files(RecordedClient& client) {
                         co_await client.open_file(entry.inode_id, read_only));
     const Result<void> result = co_await read_and_lock(client, file);
     CO_RETURN_IF_ERROR(co_await client.close_file(file));
-    CO_RETURN_IF_ERROR(result);
+    if (result.has_error()) co_return result.get_error();
   }
   co_return {};
 }
@@ -80,7 +80,7 @@ Task<Result<void>> write_file(RecordedClient& client, std::string name) {
   CO_ASSIGN_OR_RETURN(OpenFile file, co_await client.create_file(entry));
   const Result<void> result = co_await client.write(file, 0, kBlockSize);
   CO_RETURN_IF_ERROR(co_await client.close_file(file));
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   co_return co_await client.remove_entry(entry, /*is_directory=*/false);
 }
 

@@ -217,7 +217,7 @@ Task<Result<void>> RecordedClient::create_link(InodeId inode_id,
   } else if (result.has_error(kNotFound) || result.has_error(kStaleInode)) {
     observe_number(mutation.call, {Kind::kLinkCount, inode_id}, 0);
   }
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   co_return {};
 }
 
@@ -274,7 +274,7 @@ Task<Result<void>> RecordedClient::set_attributes(InodeId inode_id,
   const Result<proto::Attributes> result =
       co_await client_.set_attributes(request, handle);
   end_mutation(mutation, "set_attributes", find_error(result), {kStaleInode});
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   co_return {};
 }
 

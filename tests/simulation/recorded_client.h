@@ -24,7 +24,8 @@ struct OpenFile {
 };
 
 // A Client whose every call is checked, or recorded in the history. Offsets and
-// lengths are multiples of kCellSize. Calls on one OpenFile must not overlap.
+// lengths are multiples of kCellSize. Only reads may overlap other calls on one
+// OpenFile.
 class RecordedClient {
  public:
   RecordedClient(Simulation& simulation, Runtime& runtime, const Config& config,

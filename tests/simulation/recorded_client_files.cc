@@ -83,7 +83,7 @@ Task<Result<OpenFile>> RecordedClient::create_file(EntryName entry) {
   const OpenMode mode{.is_writable = true};
   const Result<OpenedFile> result = co_await client_.create_file(request, mode);
   end_create(mutation, entry, find_error(result));
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   co_return OpenFile{result.get_value().handle,
                      InodeId{result.get_value().attributes.inode_id()}, true,
                      mutation.call.generation, mutation.call.start_tick};
@@ -100,7 +100,7 @@ Task<Result<OpenFile>> RecordedClient::open_file(InodeId inode_id,
   if (result.has_error(kStaleInode)) {
     observe_number(call, {Kind::kLinkCount, inode_id}, 0);
   }
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   observe_attributes(call, result.get_value().attributes);
   co_return OpenFile{result.get_value().handle, inode_id, mode.is_writable,
                      call.generation, call.start_tick};
@@ -196,7 +196,7 @@ Task<Result<void>> RecordedClient::extend_file(OpenFile& file, uint64_t size) {
   Call call = begin_call();
   Result<void> result = co_await client_.extend_file(file.handle, size);
   end_file_call(call, "extend", file, find_error(result));
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   observe_content(
       call, file.inode_id, fmt::format("size>={}", size),
       [size](const Content& content) { return content.get_size() >= size; });
@@ -209,7 +209,7 @@ Task<Result<void>> RecordedClient::punch_hole(OpenFile& file, uint64_t offset,
   Result<void> result =
       co_await client_.punch_hole(file.handle, offset, length);
   end_file_call(call, "punch_hole", file, find_error(result));
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   observe_content(call, file.inode_id,
                   fmt::format("a hole at offset={} length={}", offset, length),
                   [=](const Content& content) {
@@ -230,7 +230,7 @@ Task<Result<void>> RecordedClient::copy_range(OpenFile& source,
   end_file_call(call, "copy_range",
                 source.generation < target.generation ? source : target,
                 find_error(result), {kInvalidArgument});
-  CO_RETURN_IF_ERROR(result);
+  if (result.has_error()) co_return result.get_error();
   const uint64_t copied_length = result.get_value();
   observe_content(
       call, source.inode_id,

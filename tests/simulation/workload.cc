@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "runtime/synchronization.h"
+
 namespace arenafs {
 
 // One thread of an application.
@@ -86,7 +88,7 @@ class Workload::Worker {
       files_.push_back(file);
       co_return {};
     }
-    CO_RETURN_IF_ERROR(inode_id);
+    if (inode_id.has_error()) co_return inode_id.get_error();
     const OpenMode mode{is_writable, is_writable && random_.get_bool(0.2)};
     CO_ASSIGN_OR_RETURN(const OpenFile file,
                         co_await client_.open_file(inode_id.get_value(), mode));
@@ -115,6 +117,25 @@ class Workload::Worker {
 
   Task<Result<void>> read() {
     CO_ASSIGN_OR_RETURN(OpenFile* const file, co_await pick_file(false));
+    co_return co_await read_ranges(file);
+  }
+
+  // As several threads do with one descriptor.
+  Task<Result<void>> share_handle() {
+    CO_ASSIGN_OR_RETURN(OpenFile* const file, co_await pick_file(false));
+    std::vector<Task<Result<void>>> tasks;
+    tasks.push_back(read_ranges(file));
+    tasks.push_back(read_ranges(file));
+    if (file->is_writable) {
+      const uint64_t offset = draw_offset();
+      tasks.push_back(
+          client_.write(*file, offset, draw_length(options_.max_write_length)));
+    }
+    co_await collect_all(*node_.process, std::move(tasks));
+    co_return {};
+  }
+
+  Task<Result<void>> read_ranges(OpenFile* file) {
     uint64_t offset = draw_offset();
     const uint64_t length = draw_length(2 * options_.max_file_offset);
     // Sequential reads start readahead.
@@ -276,7 +297,8 @@ const std::vector<Workload::Worker::WeightedStep> Workload::Worker::kSteps = {
     {&Worker::create_node, 2},
     {&Worker::create_link, 2},
     {&Worker::remove_entry, 4},
-    {&Worker::rename_entry, 4}};
+    {&Worker::rename_entry, 4},
+    {&Worker::share_handle, 3}};
 
 Workload::Workload(Cluster& cluster, WorkloadOptions options)
     : cluster_(cluster),
