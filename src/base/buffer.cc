@@ -43,4 +43,11 @@ size_t get_total_size(const BufferList& buffers) {
   return total_size;
 }
 
+void copy_to_buffers(ByteSpan source, const BufferList& buffers) {
+  for (const Buffer& buffer : buffers) {
+    std::copy_n(source.data(), buffer.size(), buffer.data());
+    source = source.subspan(buffer.size());
+  }
+}
+
 }  // namespace arenafs

@@ -50,4 +50,7 @@ using BufferList = std::vector<Buffer>;
 
 size_t get_total_size(const BufferList& buffers);
 
+// Fills `buffers` from `source`, which must have their total size.
+void copy_to_buffers(ByteSpan source, const BufferList& buffers);
+
 }  // namespace arenafs

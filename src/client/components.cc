@@ -22,12 +22,13 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
       array(runtime, config, credentials, membership, metadata),
       allocator(runtime, membership, metadata, array),
       extents(runtime, array, config.mount.memory_limit / 4),
+      compactor(runtime, membership, metadata, allocator, array, extents),
       write_budget(runtime, config.mount.memory_limit / 8 * 3),
       readahead_budget(runtime, config.mount.memory_limit / 8),
-      writer_context{runtime,      timers,
-                     membership,   metadata,
-                     allocator,    array,
-                     write_budget, [this] {
+      writer_context{
+          runtime,   timers,       membership,
+          metadata,  allocator,    array,
+          compactor, write_budget, [this] {
                        inodes.request_commits(); }},
       reader_context{runtime, membership, metadata,
                      session, extents,    readahead_budget},

@@ -40,6 +40,7 @@ struct ClientComponents {
   ArrayClient array;
   Allocator allocator;
   ExtentReader extents;
+  Compactor compactor;
   MemoryBudget write_budget;
   MemoryBudget readahead_budget;
   WriterContext writer_context;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/compactor.h"
 #include "client/log_uploader.h"
 
 namespace arenafs {
@@ -16,6 +17,7 @@ struct WriterContext {
   MetadataClient& metadata;
   Allocator& allocator;
   ArrayClient& array;
+  Compactor& compactor;
   MemoryBudget& budget;
   // Seals the pending data of every file, so that its memory is freed.
   std::function<void()> seal_all;
@@ -92,6 +94,9 @@ class FileWriter {
                          std::shared_ptr<Lease> lease);
   Task<void> release_unknown_lease(std::shared_ptr<void> owner,
                                    LeaseEpoch epoch);
+  // Tells the compactor what an applied `mutation` has changed.
+  void record_change(const proto::Mutation& mutation,
+                     const proto::MutationResult& result);
   void end_lease();
 
   WriterContext& context_;

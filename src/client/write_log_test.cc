@@ -16,11 +16,7 @@ class StoppedScheduler : public Scheduler {
 class WriteLogTest : public testing::Test {
  protected:
   void write(uint64_t file_offset, std::string_view text) {
-    ByteSpan source = to_bytes(text);
-    for (const Buffer& part : log.prepare_append(text.size())) {
-      std::copy_n(source.data(), part.size(), part.data());
-      source = source.subspan(part.size());
-    }
+    copy_to_buffers(to_bytes(text), log.prepare_append(text.size()));
     log.append(file_offset, text.size());
   }
 

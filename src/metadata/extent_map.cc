@@ -63,6 +63,16 @@ void store_extent(uint64_t address, const ExtentRow& row,
   extent.set_root_checksum(row.root_checksum);
 }
 
+void store_slice(const State& state, const FileSlice& slice,
+                 proto::Slice& message) {
+  message.set_file_offset(slice.file_offset);
+  message.set_length(slice.row.length);
+  message.set_extent_offset(slice.row.extent_offset);
+  store_extent(slice.row.extent_address,
+               state.extents.get_row(slice.row.extent_address),
+               *message.mutable_extent());
+}
+
 void insert_extent(Context& context, const proto::Extent& extent) {
   consume_range(context, extent.address(), get_footprint(extent.data_length()));
   context.state.extents.put_row(extent.address(),
@@ -102,6 +112,8 @@ void FileEditor::erase_range(uint64_t start, uint64_t end) {
     state.slices.erase_row(key);
     state.indexes.extent_owners.erase({slice.row.extent_address, key});
     inode_.mapped_bytes -= slice.row.length;
+    state.extents.edit_row(slice.row.extent_address).referenced_length -=
+        slice.row.length;
     if (slice.file_offset < start) insert_slice(slice.clip_to(0, start));
     if (slice.get_end() > end) insert_slice(slice.clip_to(end, kMaxFileSize));
     release_extent(context_, slice.row.extent_address);
@@ -113,6 +125,8 @@ void FileEditor::insert_slice(const FileSlice& slice) {
   context_.state.slices.put_row(key, slice.row);
   context_.state.indexes.extent_owners.insert({slice.row.extent_address, key});
   inode_.mapped_bytes += slice.row.length;
+  context_.state.extents.edit_row(slice.row.extent_address).referenced_length +=
+      slice.row.length;
   acquire_extent(context_, slice.row.extent_address);
 }
 

@@ -35,6 +35,9 @@ IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
 void store_extent(uint64_t address, const ExtentRow& row,
                   proto::Extent& extent);
 
+void store_slice(const State& state, const FileSlice& slice,
+                 proto::Slice& message);
+
 // Adds an extent whose footprint passed check_granted(). The caller holds its
 // only reference.
 void insert_extent(Context& context, const proto::Extent& extent);

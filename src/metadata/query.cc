@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "metadata/compaction.h"
 #include "metadata/directories.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
@@ -29,13 +30,8 @@ void store_extent_map(const State& state, InodeId inode_id, uint64_t offset,
     extent_map.set_end_offset(slices.back().file_offset);
     slices.pop_back();
   }
-  for (const auto& [file_offset, row] : slices) {
-    proto::Slice& slice = *extent_map.add_slices();
-    slice.set_file_offset(file_offset);
-    slice.set_length(row.length);
-    slice.set_extent_offset(row.extent_offset);
-    store_extent(row.extent_address, state.extents.get_row(row.extent_address),
-                 *slice.mutable_extent());
+  for (const FileSlice& slice : slices) {
+    store_slice(state, slice, *extent_map.add_slices());
   }
 }
 
@@ -139,6 +135,12 @@ Result<proto::QueryResult> dispatch_query(const State& state,
     case proto::Query::kTestLock:
       return query_lock(state, Generation{query.generation()},
                         query.test_lock().lock(), read_keys);
+    case proto::Query::kPlanCompaction:
+      // The member shows the plan to nobody, so it depends on no cache key.
+      plan_compaction(state, InodeId{query.plan_compaction().inode_id()},
+                      query.plan_compaction().offset(),
+                      *result.mutable_extent_map());
+      return result;
     case proto::Query::kGetUsage:
       *result.mutable_usage() = get_usage(state);
       return result;

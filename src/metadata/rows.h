@@ -109,10 +109,13 @@ struct ExtentRow {
   // The number of slices.
   uint64_t reference_count = 0;
   uint32_t data_length = 0;
+  // The total length of those slices, modulo 2^32. It only guides compaction.
+  uint32_t referenced_length = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&ExtentRow::nonce, &ExtentRow::root_checksum,
-                      &ExtentRow::reference_count, &ExtentRow::data_length);
+                      &ExtentRow::reference_count, &ExtentRow::data_length,
+                      &ExtentRow::referenced_length);
   }
 };
 

@@ -191,7 +191,7 @@ const Write* FileSystemModel::commit_run(InodeId inode_id, uint64_t offset,
 
 void FileSystemModel::apply_commit(const proto::Commit& commit) {
   const InodeId inode_id{commit.inode_id()};
-  const bool is_compaction = commit.has_expected_data_version();
+  const bool is_compaction = !commit.replaced_slices().empty();
   const Content old_content = get_content(inode_id);
   Content content = old_content;
   std::map<uint64_t, Content> extents;

@@ -19,6 +19,7 @@ constexpr std::array kRequiredCounters = {
     "block.sync_failed",
     "block.write_failed",
     "client.close_failed",
+    "client.compaction_committed",
     "client.damage_found",
     "client.extent_resent",
     "client.fenced",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/compaction.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
@@ -16,22 +17,11 @@ namespace {
 using ExtentList = absl::InlinedVector<const proto::Extent*, 8>;
 
 Result<void> check_authority(const Context& context,
-                             const proto::Commit& request,
-                             const InodeRow& inode) {
-  const InodeId inode_id{request.inode_id()};
-  if (request.has_expected_data_version()) {
-    if (request.expected_data_version() != inode.data_version) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "inode_id={} has data_version={}, expected {}",
-                        inode_id, inode.data_version,
-                        request.expected_data_version());
-    }
-    const bool only_moves_data = request.minimum_size() <= inode.size &&
-                                 !request.has_modification_time() &&
-                                 !request.release_write_lease();
-    if (only_moves_data) return {};
-  }
-  return check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()});
+                             const proto::Commit& request) {
+  if (!request.replaced_slices().empty())
+    return check_compaction(context.state, request);
+  return check_lease_held(context, InodeId{request.inode_id()},
+                          LeaseEpoch{request.lease_epoch()});
 }
 
 Result<void> check_slice(const proto::Slice& slice, uint64_t file_size) {
@@ -120,7 +110,7 @@ void write_slices(Context& context, const proto::Commit& request,
 MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
   const InodeId inode_id{request.inode_id()};
   ASSIGN_OR_RETURN(const InodeRow* inode, read_regular_file(context, inode_id));
-  RETURN_IF_ERROR(check_authority(context, request, *inode));
+  RETURN_IF_ERROR(check_authority(context, request));
   RETURN_IF_ERROR(check_file_range(0, request.minimum_size()));
   ASSIGN_OR_RETURN(const Time modification_time,
                    parse_time(request.modification_time()));

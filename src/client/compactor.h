@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/extent_reader.h"
+#include "client/log_uploader.h"
+
+namespace arenafs {
+
+// Rewrites, in the background, the parts of files that this member's appends
+// and overwrites have fragmented. It holds no write lease and delays no writer:
+// the store refuses a rewrite of bytes that have changed meanwhile. A failure
+// only leaves the file as it is.
+class Compactor {
+ public:
+  Compactor(Runtime& runtime, Membership& membership, MetadataClient& metadata,
+            Allocator& allocator, ArrayClient& array, ExtentReader& extents);
+
+  // Schedules an examination of the file around [start, end).
+  void record_change(InodeId inode_id, uint64_t start, uint64_t end);
+
+ private:
+  struct ChangedRange {
+    uint64_t start;
+    uint64_t end;
+  };
+  struct Rewrite;
+
+  Task<void> run();
+  Task<Result<void>> compact_range(InodeId inode_id, ChangedRange range);
+  // Appends the verified bytes of `plan` to the log.
+  Task<Result<void>> read_plan(Operation operation,
+                               const proto::ExtentMap& plan, WriteLog& log);
+  Task<Result<void>> commit_plan(Operation operation, InodeId inode_id,
+                                 const proto::ExtentMap& plan,
+                                 Rewrite& rewrite);
+  static Task<void> upload(Operation operation,
+                           std::shared_ptr<Rewrite> rewrite);
+
+  Runtime& runtime_;
+  Membership& membership_;
+  MetadataClient& metadata_;
+  Allocator& allocator_;
+  ArrayClient& array_;
+  ExtentReader& extents_;
+
+  // One plan is in memory at a time, so this only satisfies WriteLog.
+  MemoryBudget budget_{runtime_, UINT64_MAX};
+  absl::btree_map<InodeId, ChangedRange> changes_;
+  Condition change_recorded_{runtime_};
+};
+
+}  // namespace arenafs
