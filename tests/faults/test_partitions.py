@@ -17,6 +17,16 @@ SCHEDULING_SECONDS = 0.1
 FILE_SIZE = 256 * KIB
 
 
+def start_lock_wait(cluster):
+    """Returns an agent that waits on mount-0 for a lock that mount-1 holds."""
+    holder, waiter = FileAgent(cluster), FileAgent(cluster)
+    descriptor = holder.create_file(cluster.get_mount_path(1) / "lock", "lock", KIB)
+    holder.run_call("lockf", descriptor, os.F_LOCK, 0)
+    descriptor = waiter.run_call("open", cluster.get_mount_path(0) / "lock", os.O_RDWR)
+    waiter.start_call("lockf", descriptor, os.F_LOCK, 0)
+    return waiter
+
+
 @pytest.mark.parametrize("directions, reaches_array", [
     pytest.param(Direction.BOTH, False, id="isolated"),
     pytest.param(Direction.BOTH, True, id="array_only"),
@@ -28,6 +38,7 @@ def test_mount_without_a_lease_fails_calls_and_recovers(start_cluster, is_timed,
     mount_path = cluster.get_mount_path(0)
     network = cluster.insert_proxies([0])
     load = FarmLoad(cluster, faulty_indexes=[0])
+    lock_waiter = start_lock_wait(cluster)
     writer, mutator = FileAgent(cluster), FileAgent(cluster)
     descriptor = writer.create_file(mount_path / "frame", "synced", FILE_SIZE)
     read_descriptor = mutator.run_call("open", mount_path / "frame", os.O_RDONLY)
@@ -39,9 +50,9 @@ def test_mount_without_a_lease_fails_calls_and_recovers(start_cluster, is_timed,
     mutator.start_call("mkdir", mount_path / "directory")
     if writer.try_call("write_data", descriptor, "accepted", KIB).error_number == 0:
         assert writer.try_call("fsync", descriptor).error_number == errno.EIO
-    outcome = mutator.wait_for_outcome()
-    assert outcome.error_number == errno.EIO
-    record_duration("waiting call failed", outcome.end_time - cut_time,
+    outcomes = [mutator.wait_for_outcome(), lock_waiter.wait_for_outcome()]
+    assert [outcome.error_number for outcome in outcomes] == [errno.EIO, errno.EIO]
+    record_duration("waiting calls failed", max(each.end_time for each in outcomes) - cut_time,
                     MEMBERSHIP_LEASE_SECONDS + SCHEDULING_SECONDS)
 
     start_time = time.monotonic()
