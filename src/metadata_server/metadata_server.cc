@@ -106,8 +106,9 @@ class MetadataServer::Implementation final : public raft::Application {
   }
 
   std::unique_ptr<raft::SnapshotSink> begin_restore(
-      uint64_t /*applied_index*/) override {
-    return std::make_unique<metadata_server::StateSnapshotSink>(state_);
+      uint64_t applied_index) override {
+    return std::make_unique<metadata_server::StateSnapshotSink>(state_,
+                                                                applied_index);
   }
 
   void on_leadership_gained(uint64_t /*term*/) override {

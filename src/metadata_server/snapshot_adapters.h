@@ -21,19 +21,28 @@ class StateSnapshotSource final : public raft::SnapshotSource {
 
 class StateSnapshotSink final : public raft::SnapshotSink {
  public:
-  // install_state() assigns to `state`, which must outlive the sink.
-  explicit StateSnapshotSink(metadata::StateMachine& state) : state_(state) {}
+  // install_state() assigns to `state`, which must outlive the sink. The log
+  // continues after `snapshot_index`.
+  StateSnapshotSink(metadata::StateMachine& state, uint64_t snapshot_index)
+      : state_(state), snapshot_index_(snapshot_index) {}
 
   Result<void> add_chunk(std::string_view chunk) override {
     return loader_.add_chunk(chunk);
   }
   Result<void> install_state() override {
-    ASSIGN_OR_RETURN(state_, loader_.finish_loading());
+    ASSIGN_OR_RETURN(metadata::StateMachine loaded, loader_.finish_loading());
+    if (loaded.get_applied_index() > snapshot_index_) {
+      return make_error(ErrorCode::kChecksumMismatch,
+                        "the snapshot at index={} holds applied_index={}",
+                        snapshot_index_, loaded.get_applied_index());
+    }
+    state_ = std::move(loaded);
     return {};
   }
 
  private:
   metadata::StateMachine& state_;
+  uint64_t snapshot_index_;
   metadata::SnapshotLoader loader_;
 };
 

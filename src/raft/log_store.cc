@@ -132,7 +132,7 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
                       directory_.get_salt(number, end_offset_), record);
     if (size.has_error(ErrorCode::kChecksumMismatch)) break;
     if (size.has_error()) co_return size.get_error();
-    if (!has_ordered_terms(record.batch(), record.term())) break;
+    if (!is_well_formed(record.batch(), record.term())) break;
     replay_record(record, state);
     last_offset = end_offset_;
     index_record(record.batch(), round_up(size.get_value(), kSectorSize));

@@ -100,6 +100,14 @@ TEST_F(LogStoreTest, LaterRecordSupersedesEntries) {
   EXPECT_THAT(read_commands(1, 2), ElementsAre("e"));
 }
 
+TEST_F(LogStoreTest, RecordWhoseIndexesOverflowIsCorruption) {
+  append_commands({}, 1, {"a"});
+  append_commands({1, UINT64_MAX}, 1, {"b", "c"});
+  const StoredState state = open_store();
+  EXPECT_TRUE(state.is_incomplete);
+  EXPECT_EQ(state.terms.get_last(), (LogPosition{1, 1}));
+}
+
 TEST_F(LogStoreTest, PowerLossDuringAppendIsNeverCorruption) {
   append_records(1);
   LogPosition last{1, 1};

@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "net/channel.h"
 #include "raft/raft.pb.h"
+#include "raft/record.h"
 #include "raft/test_group.h"
 
 namespace arenafs::raft {
@@ -268,9 +269,24 @@ TEST_F(ReplicaTest, RefusesOtherRolesAndMalformedRequests) {
   };
   const std::string follower_name = get_next_node(leader).name;
   request.set_term(100);
-  request.mutable_append()->add_entries()->set_term(101);
-  EXPECT_TRUE(call_leader({Role::kMetadataServer, follower_name})
-                  .has_error(ErrorCode::kInvalidArgument));
+  const auto is_malformed = [&] {
+    return call_leader({Role::kMetadataServer, follower_name})
+        .has_error(ErrorCode::kInvalidArgument);
+  };
+  wire::Entry& entry = *request.mutable_append()->add_entries();
+  entry.set_term(101);
+  EXPECT_TRUE(is_malformed());
+  entry.set_term(100);
+  entry.mutable_command()->resize(kMaxRecordSize + 1);
+  EXPECT_TRUE(is_malformed());
+  request.mutable_snapshot()->mutable_position()->set_index(UINT64_MAX);
+  EXPECT_TRUE(is_malformed());
+  request.mutable_snapshot()->Clear();
+  wire::SnapshotChunk::GetReflection()
+      ->MutableUnknownFields(request.mutable_snapshot())
+      ->AddLengthDelimited(/*number=*/1000)
+      ->resize(kMaxRecordPayloadSize);
+  EXPECT_TRUE(is_malformed());
   request.mutable_heartbeat();
   EXPECT_TRUE(call_leader({Role::kMount, follower_name})
                   .has_error(ErrorCode::kNotPermitted));

@@ -44,6 +44,9 @@ Task<Result<void>> SnapshotFileReader::read_chunk(wire::SnapshotChunk& chunk) {
   if (!size.has_error() && decode_position(chunk.position()) != position_) {
     size = Error{ErrorCode::kChecksumMismatch, "a record of another snapshot"};
   }
+  if (!size.has_error() && !is_well_formed(chunk)) {
+    size = Error{ErrorCode::kChecksumMismatch, "the position is out of range"};
+  }
   if (size.has_error()) {
     co_return make_error(size.get_error().code, "{} at offset={}: {}",
                          directory_.get_path(kSnapshotName), offset_,

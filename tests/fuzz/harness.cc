@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/rpc.h"
+
 namespace arenafs::fuzz {
 
 const std::vector<Harness>& get_harnesses() {
@@ -21,6 +23,15 @@ const Harness& get_harness(std::string_view name) {
   const auto harness = std::ranges::find(get_harnesses(), name, &Harness::name);
   CHECK(harness != get_harnesses().end(), "no harness has name={}", name);
   return *harness;
+}
+
+void add_padding(google::protobuf::Message& message, uint32_t size_mib) {
+  constexpr int kUnknownFieldNumber = 1000;
+  if (size_mib == 0 || size_mib * kMiB >= kMaxMessageSize) return;
+  message.GetReflection()
+      ->MutableUnknownFields(&message)
+      ->AddLengthDelimited(kUnknownFieldNumber)
+      ->resize(size_mib * kMiB);
 }
 
 }  // namespace arenafs::fuzz

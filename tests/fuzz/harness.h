@@ -35,6 +35,10 @@ const std::vector<Harness>& get_harnesses();
 // Aborts on an unknown `name`.
 const Harness& get_harness(std::string_view name);
 
+// Adds an unknown field of `size_mib` MiB, so that small inputs reach the size
+// limits. Does nothing if that exceeds a frame.
+void add_padding(google::protobuf::Message& message, uint32_t size_mib);
+
 // Aborts unless `text` is in the Protobuf text format.
 template <typename Message>
 Message parse_text(const std::string& text) {

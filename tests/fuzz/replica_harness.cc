@@ -16,6 +16,23 @@ namespace {
 // The seeds hold the commands of get_commands() in term 1, from index 2 on.
 constexpr uint64_t kFirstCommandIndex = 2;
 
+void inherit_position(raft::wire::SnapshotChunk& chunk,
+                      raft::wire::Position& latest_position) {
+  if (chunk.has_position()) latest_position = chunk.position();
+  *chunk.mutable_position() = latest_position;
+}
+
+raft::wire::Request make_raft_request(RaftRequestInput::Step step) {
+  if (!step.has_batch()) return step.request();
+  auto& entries = *step.mutable_batch()->mutable_entries();
+  if (!entries.empty()) {
+    add_padding(*entries.rbegin()->mutable_command(), step.padding_mib());
+  }
+  step.mutable_request()->mutable_append()->MergeFromString(
+      step.batch().SerializeAsString());
+  return step.request();
+}
+
 bool run_raft_requests(const RaftRequestInput& input) {
   Servers servers(/*replica_count=*/3);
   CHECK(servers.start_replica());
@@ -24,11 +41,11 @@ bool run_raft_requests(const RaftRequestInput& input) {
       &servers.open_channel({Role::kMetadataServer, "meta2"}, kReplicaAddress),
       &servers.open_channel({Role::kMetadataServer, "meta0"}, kReplicaAddress)};
   bool is_accepted = true;
+  raft::wire::Position position;
   for (const RaftRequestInput::Step& step : input.steps()) {
-    raft::wire::Request request = step.request();
-    if (step.has_batch()) {
-      request.mutable_append()->MergeFromString(
-          step.batch().SerializeAsString());
+    raft::wire::Request request = make_raft_request(step);
+    if (request.has_snapshot()) {
+      inherit_position(*request.mutable_snapshot(), position);
     }
     const auto reply = servers.send_request<raft::wire::Response>(
         *channels[step.sender_index() % channels.size()], ServiceId::kRaft,
@@ -92,7 +109,9 @@ class DirectoryWriter {
 bool run_directory(const DirectoryInput& input) {
   Servers servers;
   DirectoryWriter writer(servers);
-  for (const DirectoryInput::StoredChunk& stored : input.snapshot()) {
+  raft::wire::Position position;
+  for (DirectoryInput::StoredChunk stored : input.snapshot()) {
+    inherit_position(*stored.mutable_chunk(), position);
     writer.append_record(0, stored.chunk(), stored.damage());
   }
   uint64_t segment_number = 1;
@@ -190,8 +209,9 @@ struct SeedParts {
       const std::string data =
           index < chunks.size() ? "data: '" + absl::CEscape(chunks[index]) + "'"
                                 : "";
-      text += fmt::format("{} position {} chunk_index: {} {} {}", prefix,
-                          position, index, data, suffix);
+      text += fmt::format("{} {} chunk_index: {} {} {}", prefix,
+                          index == 0 ? "position " + position : "", index, data,
+                          suffix);
     }
     return text;
   }

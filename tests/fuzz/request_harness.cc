@@ -64,6 +64,10 @@ class Caller {
         value = latest_values_[source->second];
       }
     });
+    if (step.metadata().has_mutation()) {
+      add_padding(*step.mutable_metadata()->mutable_mutation(),
+                  step.padding_mib());
+    }
     if (!step.has_block()) {
       return record_reply(servers_.send_request<proto::MetadataResponse>(
           metadata_channel_, ServiceId::kMetadata, step.metadata()));
