@@ -25,4 +25,16 @@ before the caller's next system call. So every call needs one step that reaches 
 | Nothing cached (chosen) | 9 | Nothing |
 
 P2 rules out the first four as a default. The next two are safe and save less than half, at a high cost in
-mechanism. The work went into making a round trip cheap instead.
+mechanism. Making a round trip cheap was tried instead, and gained little (`threading.md`).
+
+## The most promising safe design
+
+Without `default_permissions`, passing through a directory needs no request, while `stat`, `access`, `chdir`,
+`open` and every mutation of it still send one. So directory entries can be cached, with attributes, files and
+absent names uncached, and each call ends in a request that checks the lease: one or two round trips at any depth.
+It needs:
+
+- The whole permission model in the daemon, and caching only under directories that everyone may search.
+- Entry invalidation before a recall is acknowledged, and ESTALE for the first request after a lapse, so that the
+  kernel repeats the walk. `fstat` is not repeated, and `open(O_PATH)` sends no request: both need an answer.
+- A replacement for `LookupTracker`, which assumes that a directory is looked up just before its removal.

@@ -54,3 +54,37 @@ to 10 ms. The probable causes are contention for the lock and smaller batches. T
 to expect on a metadata leader with many members.
 
 **Failed: a fixed 4 MiB receive buffer** showed no gain over the kernel's tuning.
+
+## One poller
+
+**Problem.** The first adapter had eight threads blocked in `read` on `/dev/fuse`. In `job-start`, 21% of all CPU
+time went to sending wake-ups and 9% to the queue's spin lock, against about 5% in the daemon's own code.
+
+**Change.** The event loop reads the device as a task. One thread is the poller, and spins for up to 50 µs while
+events arrive closely. Idle threads wait on a second epoll descriptor, which watches the first only while there is
+no poller, so a request wakes nobody. Before a long call the poller arms that descriptor, which wakes a thread only
+if an event is pending. Every role runs this loop.
+
+32-core EPYC virtual machine with nothing else running, 8 mounts of 4 threads, array on tmpfs, alternating runs.
+The first run of the old version lost a quarter of its CPU time to the host, and the third about 5%.
+
+| | Blocked readers | Poller | Poller, no spinning |
+|---|---|---|---|
+| `farm`, frames/s | 47.9, 83.0, 71.1 | 81.4, 83.2 | 81.0 |
+| `job-start`, jobs/s | 36.8, 34.9 | 47.9 | 39.9 |
+| `hot-directory`, creates/s | 893, 853 | 1,079 | 1,292 |
+| CPU seconds for the same sequence of runs | 466, 479 | 424 | 418 |
+
+It was kept for the lower CPU time and the simpler shutdown. These are too few runs to show a gain from spinning.
+
+**Wrong guess.** Polling was expected to cut a round trip from 80 to 20 µs. It removes only the daemon's wake-up.
+The caller's core still halts, and on these machines waking it costs the poller about 12 µs and the caller several
+times that. On an 8-core machine, `stat` of a path with six components took 1.1 to 1.6 ms under `farm`, and path
+walks were 65% of a frame's time. The number of round trips is the limit; see `kernel-cache.md`.
+
+## splice for reads
+
+The block server pins the pages of a read in a pipe and splices them to the socket, which removes two of a read's
+four copies. Unlike `sendfile`, this reads the disk before the reply's header is sent, so reads stay concurrent and
+an error is still an error reply. One run each on an 8-core machine with 2 mounts: `stream` reads rose from 4.68 to
+4.97 GB/s, and a single stream from 1.76 to 2.05 GB/s. That is within that machine's noise, and `farm` did not change.
