@@ -7,7 +7,6 @@
 #include <array>
 #include <fstream>
 
-#include "fuse/cache_experiment.h"
 #include "fuse/operations.h"
 #include "fuse/request_reader.h"
 
@@ -36,9 +35,6 @@ constexpr unsigned kDirectIoCapability = 0;
 void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->want =
       connection->capable & (kCapabilities | kDirectIoCapability);
-  if (!get_cache_experiment().checks_permissions) {
-    connection->want &= ~FUSE_CAP_POSIX_ACL;
-  }
   connection->max_write = kMaxTransferSize;
   connection->max_read = kMaxTransferSize;
   connection->max_background = kMaxBackgroundRequestCount;
@@ -82,9 +78,8 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                                     const std::string& mount_point) {
   std::string program_name = "arenafs";
   std::string options = fmt::format(
-      "-onosuid,nodev,{}fsname=arenafs,subtype=arenafs,"
+      "-onosuid,nodev,default_permissions,fsname=arenafs,subtype=arenafs,"
       "max_read={}{}",
-      get_cache_experiment().checks_permissions ? "default_permissions," : "",
       kMaxTransferSize, may_allow_other_users() ? ",allow_other" : "");
   std::array<char*, 2> argument_values{program_name.data(), options.data()};
   fuse_args arguments{.argc = argument_values.size(),

@@ -35,7 +35,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                          name.size());
   }
   co_return co_await request.reply_entry(
-      look_up_and_record(request, parent, std::move(name)), /*is_lookup=*/true);
+      look_up_and_record(request, parent, std::move(name)));
 }
 
 Task<Result<void>> make_node(Request request, fuse_ino_t parent,

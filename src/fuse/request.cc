@@ -3,7 +3,6 @@
 #include <climits>
 
 #include "base/counter.h"
-#include "fuse/cache_experiment.h"
 #include "fuse/conversion.h"
 
 namespace arenafs::fuse {
@@ -37,16 +36,8 @@ Task<Result<void>> Request::reply_attributes(
 }
 
 Task<Result<void>> Request::reply_entry(
-    Task<Result<proto::Attributes>> operation, bool is_lookup) const {
-  Result<proto::Attributes> result = co_await operation;
-  const double timeout_seconds = get_cache_experiment().other_timeout_seconds;
-  if (is_lookup && timeout_seconds > 0 && result.has_error() &&
-      result.get_error().code == ErrorCode::kNotFound) {
-    const fuse_entry_param absent_entry{.entry_timeout = timeout_seconds};
-    co_await reply(fuse_reply_entry, &absent_entry);
-    co_return {};
-  }
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, std::move(result));
+    Task<Result<proto::Attributes>> operation) const {
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
   const fuse_entry_param entry = make_entry(attributes);
   co_await reply(fuse_reply_entry, &entry);
   co_return {};
@@ -74,13 +65,7 @@ void Request::start_handler(Task<Result<void>> handler) const {
 fuse_entry_param Request::make_entry(
     const proto::Attributes& attributes) const {
   file_system_.record_mode(attributes);
-  const CacheExperiment& experiment = get_cache_experiment();
-  return {.ino = attributes.inode_id(),
-          .attr = convert_to_stat(attributes),
-          .attr_timeout = experiment.other_timeout_seconds,
-          .entry_timeout = S_ISDIR(attributes.mode())
-                               ? experiment.directory_entry_timeout_seconds
-                               : experiment.other_timeout_seconds};
+  return {.ino = attributes.inode_id(), .attr = convert_to_stat(attributes)};
 }
 
 }  // namespace arenafs::fuse

@@ -44,8 +44,8 @@ class Request {
   Task<Result<void>> reply_status(Task<Result<void>> operation) const;
   Task<Result<void>> reply_attributes(
       Task<Result<proto::Attributes>> operation) const;
-  Task<Result<void>> reply_entry(Task<Result<proto::Attributes>> operation,
-                                 bool is_lookup = false) const;
+  Task<Result<void>> reply_entry(
+      Task<Result<proto::Attributes>> operation) const;
 
   // Passes `opened` to the kernel, or closes it if the request was aborted.
   Task<void> reply_open(const OpenedFile& opened, fuse_file_info info,
