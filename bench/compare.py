@@ -15,51 +15,30 @@ import subprocess
 import sys
 from collections.abc import Iterator, Sequence
 from dataclasses import asdict
-from functools import partial
 from pathlib import Path
 
 from summary import Run, format_table, summarize_runs
-from systems import (Arenafs, CommandError, Layout, Peer, System, create_array,
-                     create_temporary_directory, run_cluster)
+from systems import Arenafs, CommandError, Layout, System, add_system_arguments, run_new_cluster
 
 DEFAULT_BENCH_PATH = Path(__file__).resolve().parent.parent / "build/release/arenafs-bench"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
-def parse_system(system_type: type[System], text: str) -> System:
-    words = shlex.split(text)
-    if len(words) < 2 or not all("=" in word for word in words[1:-1]):
-        raise argparse.ArgumentTypeError(
-            f"expected 'NAME [VARIABLE=VALUE...] EXECUTABLE', got {text!r}")
-    if not os.access(words[-1], os.X_OK):
-        raise argparse.ArgumentTypeError(f"{words[-1]} is not executable")
-    environment = dict(word.split("=", 1) for word in words[1:-1])
-    return system_type(words[0], Path(words[-1]).absolute(), environment)
-
-
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
+    add_system_arguments(parser)
     add_argument = parser.add_argument
-    add_argument("--arenafs", dest="systems", action="append", metavar="SYSTEM",
-                 type=partial(parse_system, Arenafs), help="an arenafs binary; repeatable")
-    add_argument("--peer", dest="systems", action="append", metavar="SYSTEM",
-                 type=partial(parse_system, Peer), help="a peer's launcher; repeatable")
     add_argument("--workload", dest="workloads", action="append", metavar="'NAME [OPTION...]'",
                  help="arguments of arenafs-bench; repeatable (default: farm)")
     add_argument("--repeats", type=int, default=3, help="default: %(default)s")
     add_argument("--duration", type=float, default=10, help="seconds (default: %(default)s)")
     add_argument("--mounts", type=int, default=8, help="default: %(default)s")
     add_argument("--threads", type=int, default=4, help="per mount (default: %(default)s)")
-    add_argument("--size", default="16G", help="of the arenafs volume (default: %(default)s)")
-    add_argument("--state-dir", type=Path, default=Path("/var/tmp"),
-                 help="directory on a disk, for the metadata (default: %(default)s)")
-    add_argument("--disk-dir", type=Path, help="put the array in this directory, not on a tmpfs")
-    add_argument("--tmpfs-size", default="50%", help="default: %(default)s")
     add_argument("--bench", type=Path, default=DEFAULT_BENCH_PATH, help="path of arenafs-bench")
     add_argument("--json", type=Path, help="also write the rows and every report to this file")
     arguments = parser.parse_args()
     arguments.workloads = arguments.workloads or ["farm"]
-    names = [system.name for system in arguments.systems or []]
+    names = [system.name for system in arguments.systems]
     if not names or len(set(names)) < len(names):
         parser.error("--arenafs and --peer must give at least one system, with distinct names")
     if min(arguments.repeats, arguments.mounts) < 1:
@@ -118,13 +97,9 @@ def measure_system(
     arguments: argparse.Namespace, system: System, repeat_index: int
 ) -> Iterator[Run]:
     """Runs every workload once, on one new cluster."""
-    tmpfs_size = None if arguments.disk_dir else arguments.tmpfs_size
-    with (create_temporary_directory(arguments.state_dir) as state_directory,
-          create_array(arguments.disk_dir or arguments.state_dir, tmpfs_size) as data_directory):
-        layout = Layout(state_directory, data_directory, arguments.mounts, arguments.size)
-        with run_cluster(system, layout):
-            for workload in arguments.workloads:
-                yield measure_workload(arguments, system, layout, workload, repeat_index)
+    with run_new_cluster(arguments, system, arguments.mounts) as layout:
+        for workload in arguments.workloads:
+            yield measure_workload(arguments, system, layout, workload, repeat_index)
 
 
 def print_results(arguments: argparse.Namespace, runs: list[Run], failures: list[str]) -> None:

@@ -1,5 +1,6 @@
-"""Starts and stops the file systems that compare.py measures."""
+"""Starts and stops the file systems that compare.py and compare_programs.py measure."""
 
+import argparse
 import os
 import shlex
 import subprocess
@@ -7,6 +8,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from tempfile import mkdtemp
 
@@ -123,3 +125,42 @@ def run_cluster(system: System, layout: Layout) -> Iterator[None]:
         yield
     finally:
         system.stop_cluster(layout)
+
+
+def parse_system(system_type: type[System], text: str) -> System:
+    words = shlex.split(text)
+    if len(words) < 2 or not all("=" in word for word in words[1:-1]):
+        raise argparse.ArgumentTypeError(
+            f"expected 'NAME [VARIABLE=VALUE...] EXECUTABLE', got {text!r}")
+    if not os.access(words[-1], os.X_OK):
+        raise argparse.ArgumentTypeError(f"{words[-1]} is not executable")
+    environment = dict(word.split("=", 1) for word in words[1:-1])
+    return system_type(words[0], Path(words[-1]).absolute(), environment)
+
+
+def add_system_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the options that select the systems, and those that run_new_cluster() reads."""
+    parser.set_defaults(systems=[])
+    add_argument = parser.add_argument
+    add_argument("--arenafs", dest="systems", action="append", metavar="SYSTEM",
+                 type=partial(parse_system, Arenafs), help="an arenafs binary; repeatable")
+    add_argument("--peer", dest="systems", action="append", metavar="SYSTEM",
+                 type=partial(parse_system, Peer), help="a peer's launcher; repeatable")
+    add_argument("--size", default="16G", help="of the arenafs volume (default: %(default)s)")
+    add_argument("--state-dir", type=Path, default=Path("/var/tmp"),
+                 help="directory on a disk, for the metadata (default: %(default)s)")
+    add_argument("--disk-dir", type=Path, help="put the array in this directory, not on a tmpfs")
+    add_argument("--tmpfs-size", default="50%", help="default: %(default)s")
+
+
+@contextmanager
+def run_new_cluster(
+    arguments: argparse.Namespace, system: System, mount_count: int
+) -> Iterator[Layout]:
+    """Runs `system` in new directories, which are removed afterwards."""
+    tmpfs_size = None if arguments.disk_dir else arguments.tmpfs_size
+    with (create_temporary_directory(arguments.state_dir) as state_directory,
+          create_array(arguments.disk_dir or arguments.state_dir, tmpfs_size) as data_directory):
+        layout = Layout(state_directory, data_directory, mount_count, arguments.size)
+        with run_cluster(system, layout):
+            yield layout
