@@ -38,6 +38,7 @@ constexpr std::underlying_type_t<Enum> format_as(Enum value) {
 // byte offset within it in the lower 52. An arena or an extent is identified by
 // the address of its first byte. No arena starts at offset 0.
 inline constexpr int kLunOffsetBits = 52;
+inline constexpr uint64_t kLunOffsetLimit = uint64_t{1} << kLunOffsetBits;
 inline constexpr uint32_t kMaxLunCount = 1U << (64 - kLunOffsetBits);
 
 constexpr uint64_t make_address(LunId lun_id, uint64_t offset) {
@@ -47,7 +48,7 @@ constexpr LunId get_lun_id(uint64_t address) {
   return static_cast<LunId>(address >> kLunOffsetBits);
 }
 constexpr uint64_t get_lun_offset(uint64_t address) {
-  return address & ((uint64_t{1} << kLunOffsetBits) - 1);
+  return address & (kLunOffsetLimit - 1);
 }
 
 }  // namespace arenafs

@@ -27,6 +27,8 @@ bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
     case proto::BlockRequest::kRead:
     case proto::BlockRequest::kFlush:
       return role == Role::kMount || role == Role::kScrubber;
+    case proto::BlockRequest::kScrub:
+      return role == Role::kAdministrator || role == Role::kScrubber;
     case proto::BlockRequest::kRaiseWatermark:
     case proto::BlockRequest::kGetWatermark:
       return role == Role::kMetadataServer;
@@ -115,6 +117,12 @@ class BlockServer::Implementation {
                           find_lun(LunId{request.flush().lun_id()}));
       CO_RETURN_IF_ERROR(
           co_await lun->flush_writes(principal.name, request.flush()));
+    } else if (request.has_scrub()) {
+      CO_ASSIGN_OR_RETURN(Lun* const lun,
+                          find_lun(LunId{request.scrub().lun_id()}));
+      CO_ASSIGN_OR_RETURN(
+          *reply.message.mutable_scrub(),
+          co_await lun->serve_scrub_request(principal, request.scrub()));
     } else if (request.has_raise_watermark()) {
       CO_RETURN_IF_ERROR(co_await raise_watermark(request.raise_watermark()));
     } else if (request.has_get_watermark()) {

@@ -18,6 +18,15 @@ Task<Result<void>> Disk::open() {
   CO_ASSIGN_OR_RETURN(
       file_, co_await runtime_.get_storage().open_file(config_.path, options));
   CO_ASSIGN_OR_RETURN(size_, co_await file_->get_size());
+  const OpenOptions direct_options{.direct = true};
+  Result<std::unique_ptr<File>> direct_file =
+      co_await runtime_.get_storage().open_file(config_.path, direct_options);
+  if (direct_file.has_error()) {
+    spdlog::warn("scrubbing of LUN {} cannot bypass the page cache: {}",
+                 config_.id, direct_file.get_error().message);
+  } else {
+    direct_file_ = std::move(direct_file).get_value();
+  }
   co_return {};
 }
 
@@ -71,6 +80,26 @@ Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
   ++completed_write_count_;
   if (result.has_error()) COUNT_EVENT("block.write_failed");
   co_return result;
+}
+
+Task<Result<void>> Disk::discard(uint64_t offset, uint64_t length) {
+  if (sync_error_) co_return *sync_error_;
+  const Result<void> result = co_await file_->discard(offset, length);
+  ++completed_write_count_;
+  co_return result;
+}
+
+Task<Result<void>> Disk::read_uncached(uint64_t offset,
+                                       MutableByteSpan destination) {
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_permit());
+  File& file = direct_file_ ? *direct_file_ : *file_;
+  co_return co_await file.read(offset, destination);
+}
+
+Task<Result<RangeSet>> Disk::list_written_ranges(uint64_t offset,
+                                                 size_t max_count) {
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_permit());
+  co_return co_await file_->list_written_ranges(offset, max_count);
 }
 
 Task<Result<void>> Disk::flush(TimePoint deadline) {

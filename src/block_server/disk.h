@@ -30,6 +30,15 @@ class Disk {
   // As File::pin(). Returns null where a copy is cheaper or required.
   Task<std::unique_ptr<PinnedBytes>> pin(uint64_t offset, uint64_t length);
 
+  // Counts as a write.
+  Task<Result<void>> discard(uint64_t offset, uint64_t length);
+  // Reads the medium, and neither uses nor fills the page cache. Acquires its
+  // own permit. `destination` must be aligned to kBlockSize.
+  Task<Result<void>> read_uncached(uint64_t offset,
+                                   MutableByteSpan destination);
+  // As the method of File. Acquires its own permit.
+  Task<Result<RangeSet>> list_written_ranges(uint64_t offset, size_t max_count);
+
   // Makes durable every write that completed before the call, those of earlier
   // processes included. Concurrent callers share one sync. Returns kUnavailable
   // if another caller's sync is still running at `deadline`. After one failed
@@ -43,6 +52,8 @@ class Disk {
   Runtime& runtime_;
   const LunConfig config_;
   std::unique_ptr<File> file_;
+  // Null on a file system without O_DIRECT, such as tmpfs before Linux 6.6.
+  std::unique_ptr<File> direct_file_;
   uint64_t size_ = 0;
 
   Semaphore permits_;

@@ -39,8 +39,16 @@ class Lun {
       std::string_view member_name, const proto::ReadBlocks& request);
   Task<Result<void>> flush_writes(std::string_view member_name,
                                   const proto::FlushLun& request);
+  // Defined in lun_scrub.cc, with the three private methods that it calls.
+  Task<Result<proto::LunScrubResponse>> serve_scrub_request(
+      const Principal& principal, const proto::LunScrubRequest& request);
 
  private:
+  Task<Result<proto::LunScrubResponse>> checksum_extent(
+      const proto::LunScrubRequest::ChecksumExtent& request);
+  Task<Result<proto::LunScrubResponse>> list_written_ranges(uint64_t address);
+  Task<Result<proto::LunScrubResponse>> discard_blocks(
+      Claim claim, const proto::LunScrubRequest::DiscardBlocks& request);
   // Returns kInvalidArgument unless the range is aligned and within the arenas.
   Result<void> check_range(uint64_t address, uint64_t length) const;
   Task<Result<void>> verify_checksums(const proto::WriteBlocks& request,

@@ -1,7 +1,7 @@
 arenafs_add_library(
   cli arenafs_block_server arenafs_config arenafs_fuse arenafs_metadata_server
-  arenafs_net arenafs_system CLI11::CLI11 nlohmann_json::nlohmann_json
-  PkgConfig::sodium)
+  arenafs_net arenafs_scrubber arenafs_system CLI11::CLI11
+  nlohmann_json::nlohmann_json PkgConfig::sodium)
 
 add_executable(arenafs main.cc)
 target_link_libraries(arenafs PRIVATE arenafs_cli)

@@ -33,6 +33,8 @@ class AdminClient {
   ServerStatuses probe_servers();
 
   const Config& get_config() const { return config_; }
+  const Credentials& get_credentials() const { return credentials_; }
+  SystemRuntime& get_runtime() { return runtime_; }
 
  private:
   Task<ServerStatuses> collect_statuses();

@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <absl/time/time.h>
+
 #include <CLI/CLI.hpp>
 #include <memory>
 
@@ -65,6 +67,13 @@ CLI::Validator make_size_transformer() {
     text = std::to_string(size);
     return {};
   });
+}
+
+std::string format_timestamp(const proto::Timestamp& timestamp) {
+  return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E3SZ",
+                          absl::FromUnixSeconds(timestamp.seconds()) +
+                              absl::Nanoseconds(timestamp.nanoseconds()),
+                          absl::UTCTimeZone());
 }
 
 std::string format_json(const Json& value) {

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "config/config.h"
+#include "protocol/types.pb.h"
 
 // What the subcommands share. Each add_*_command() function of commands.h
 // declares its flags and calls set_action() or set_config_action().
@@ -44,6 +45,9 @@ CLI::Validator make_name_validator();
 
 // Converts a size such as "8G" to a byte count. Pass it to transform().
 CLI::Validator make_size_transformer();
+
+// Returns the time in RFC 3339 format, in UTC.
+std::string format_timestamp(const proto::Timestamp& timestamp);
 
 // Returns valid UTF-8: bytes of strings that are not become U+FFFD.
 std::string format_json(const Json& value);

@@ -9,10 +9,12 @@ namespace arenafs {
 void add_cluster_commands(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 void add_format_command(CLI::App& app);
-// `metadata-server`, `block-server` and `mount`.
+// `metadata-server`, `block-server`, `mount` and `scrubber`.
 void add_role_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_fence_command(CLI::App& app);
 void add_events_command(CLI::App& app);
+void add_scrub_commands(CLI::App& app);
+void add_fsck_command(CLI::App& app);
 
 }  // namespace arenafs

@@ -1,5 +1,4 @@
 #include <absl/strings/ascii.h>
-#include <absl/time/time.h>
 
 #include <memory>
 
@@ -8,13 +7,6 @@
 
 namespace arenafs {
 namespace {
-
-std::string format_timestamp(const proto::Timestamp& timestamp) {
-  return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E3SZ",
-                          absl::FromUnixSeconds(timestamp.seconds()) +
-                              absl::Nanoseconds(timestamp.nanoseconds()),
-                          absl::UTCTimeZone());
-}
 
 std::string get_kind_name(const proto::Event& event) {
   return absl::AsciiStrToLower(proto::Event::Kind_Name(event.kind()));

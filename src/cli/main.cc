@@ -42,6 +42,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_status_command(app);
   add_fence_command(app);
   add_events_command(app);
+  add_scrub_commands(app);
+  add_fsck_command(app);
   require_one_subcommand(app);
 
   try {

@@ -8,10 +8,13 @@
 #include "cli/key_file.h"
 #include "fuse/mount.h"
 #include "metadata_server/metadata_server.h"
+#include "scrubber/scrubber.h"
 #include "system/system_runtime.h"
 
 namespace arenafs {
 namespace {
+
+constexpr Duration kLeaveTimeout = 2s;
 
 template <typename RoleServer>
 Task<Result<void>> serve_until_stop_signal(SystemRuntime& runtime,
@@ -65,6 +68,39 @@ void add_mount_command(CLI::App& app) {
       ->required();
 }
 
+Task<Result<void>> scrub_until_stop_signal(SystemRuntime& runtime,
+                                           Scrubber& scrubber,
+                                           std::string name) {
+  // Only a wrong key ends the wait.
+  CO_RETURN_IF_ERROR(co_await scrubber.wait_until_live(kNoDeadline));
+  spdlog::info("{} started", name);
+  co_await runtime.wait_for_stop_signal();
+  spdlog::info("{} is stopping", name);
+  const Result<void> result =
+      co_await scrubber.leave(runtime.get_time() + kLeaveTimeout);
+  if (result.has_error()) {
+    spdlog::warn("cannot leave the cluster: {}", result.get_error().message);
+  }
+  co_return {};
+}
+
+void add_scrubber_command(CLI::App& app) {
+  const auto principal =
+      std::make_shared<Principal>(Principal{Role::kScrubber});
+  CLI::App& command = *app.add_subcommand(
+      "scrubber", "Verify data and metadata in the background");
+  set_config_action(command, [principal](const Config& config) -> Result<void> {
+    ASSIGN_OR_RETURN(const Credentials credentials,
+                     load_member_credentials(config, *principal));
+    SystemRuntime runtime;
+    Scrubber scrubber(runtime, config, credentials);
+    return runtime.run(
+        scrub_until_stop_signal(runtime, scrubber, principal->name));
+  });
+  add_name_option(command, "--name", principal->name,
+                  "This member's name. Its key is NAME.key");
+}
+
 }  // namespace
 
 void add_role_commands(CLI::App& app) {
@@ -73,6 +109,7 @@ void add_role_commands(CLI::App& app) {
   add_server_command<BlockServer>(app, "block-server",
                                   "Serve the LUNs of one block server");
   add_mount_command(app);
+  add_scrubber_command(app);
 }
 
 }  // namespace arenafs

@@ -158,6 +158,7 @@ void FileReader::report_damage(const proto::Slice& slice, const Error& error) {
   *report.mutable_extent() = slice.extent();
   report.set_extent_offset(slice.extent_offset());
   report.set_length(static_cast<uint32_t>(slice.length()));
+  report.set_is_read_error(error.code == ErrorCode::kIoError);
   context_.metadata.spawn_mutation(std::move(mutation));
 }
 

@@ -79,7 +79,8 @@ void insert_extent(Context& context, const proto::Extent& extent) {
                                 {.nonce = extent.nonce(),
                                  .root_checksum = extent.root_checksum(),
                                  .reference_count = 1,
-                                 .data_length = extent.data_length()});
+                                 .data_length = extent.data_length(),
+                                 .commit_index = context.log_index});
 }
 
 void acquire_extent(Context& context, uint64_t address) {

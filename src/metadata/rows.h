@@ -111,11 +111,13 @@ struct ExtentRow {
   uint32_t data_length = 0;
   // The total length of those slices, modulo 2^32. It only guides compaction.
   uint32_t referenced_length = 0;
+  // The log index of the command that added it.
+  uint64_t commit_index = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&ExtentRow::nonce, &ExtentRow::root_checksum,
                       &ExtentRow::reference_count, &ExtentRow::data_length,
-                      &ExtentRow::referenced_length);
+                      &ExtentRow::referenced_length, &ExtentRow::commit_index);
   }
 };
 
@@ -132,9 +134,61 @@ struct FindingKey {
 struct FindingRow {
   uint32_t length = 0;
   Time time;
+  // A proto::DamageKind.
+  uint32_t kind = 0;
+  // The log index of the command that opened it.
+  uint64_t report_index = 0;
+  // From a scrubber. A reader's range can include undamaged blocks.
+  bool is_confirmed = false;
 
   static constexpr auto get_fields() {
-    return std::tuple(&FindingRow::length, &FindingRow::time);
+    return std::tuple(&FindingRow::length, &FindingRow::time, &FindingRow::kind,
+                      &FindingRow::report_index, &FindingRow::is_confirmed);
+  }
+};
+
+// The progress of the current pass on one LUN.
+struct ScrubCursorRow {
+  // The LUN offset at which the pass started and will end.
+  uint64_t origin_offset = 0;
+  // The distance from there, which wraps around at kLunOffsetLimit.
+  uint64_t position = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&ScrubCursorRow::origin_offset,
+                      &ScrubCursorRow::position);
+  }
+};
+
+// The fields without a comment are those of proto::ScrubStatus.
+struct ScrubRow {
+  uint64_t bytes_per_second = 1'500'000'000;
+  uint64_t interval_seconds = 600;
+  uint64_t pass_id = 0;
+  uint64_t completed_pass_id = 0;
+  uint64_t completed_pass_count = 0;
+  uint64_t total_bytes = 0;
+  uint64_t verified_bytes = 0;
+  uint64_t reclaimed_bytes = 0;
+  Time start_time;
+  Time end_time;
+  // The end of the latest metadata check.
+  Time check_time;
+  // The time and the verified bytes at the last start, resumption or new cap.
+  Time rate_start_time;
+  uint64_t rate_start_bytes = 0;
+  bool is_paused = false;
+  bool is_check_pending = false;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&ScrubRow::bytes_per_second, &ScrubRow::interval_seconds,
+                      &ScrubRow::pass_id, &ScrubRow::completed_pass_id,
+                      &ScrubRow::completed_pass_count, &ScrubRow::total_bytes,
+                      &ScrubRow::verified_bytes, &ScrubRow::reclaimed_bytes,
+                      &ScrubRow::start_time, &ScrubRow::end_time,
+                      &ScrubRow::check_time, &ScrubRow::rate_start_time,
+                      &ScrubRow::rate_start_bytes, &ScrubRow::is_paused,
+                      &ScrubRow::is_check_pending);
   }
 };
 
@@ -164,9 +218,10 @@ struct LunRow {
 struct ArenaRow {
   // The bytes outside extents: in the free map or unused in a grant.
   uint64_t free_bytes = 0;
+  GrantEpoch last_grant_epoch{};
 
   static constexpr auto get_fields() {
-    return std::tuple(&ArenaRow::free_bytes);
+    return std::tuple(&ArenaRow::free_bytes, &ArenaRow::last_grant_epoch);
   }
 };
 
@@ -268,13 +323,14 @@ struct Globals {
   uint64_t capacity_bytes = 0;
   // The footprints of all extents.
   uint64_t used_bytes = 0;
+  ScrubRow scrub;
 
   static constexpr auto get_fields() {
     return std::tuple(&Globals::applied_index, &Globals::name_hash_key,
                       &Globals::last_inode_id, &Globals::last_event_id,
                       &Globals::last_fence_index,
                       &Globals::confirmed_fence_count, &Globals::capacity_bytes,
-                      &Globals::used_bytes);
+                      &Globals::used_bytes, &Globals::scrub);
   }
 };
 

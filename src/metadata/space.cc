@@ -116,10 +116,17 @@ proto::Grant open_grant(Context& context, const GrantableArena& candidate) {
     state.free_ranges.erase_row(range.address);
     state.granted_ranges.put_row(range.address, range.length);
   }
-  state.grants.put_row(arena.address, {context.sender, epoch});
-  state.indexes.open_grants.emplace(context.sender, arena.address);
+  return insert_grant(context, arena.address);
+}
+
+proto::Grant insert_grant(Context& context, uint64_t arena_address) {
+  State& state = context.state;
+  const GrantEpoch epoch{context.log_index};
+  state.arenas.edit_row(arena_address).last_grant_epoch = epoch;
+  state.grants.put_row(arena_address, {context.sender, epoch});
+  state.indexes.open_grants.emplace(context.sender, arena_address);
   return context.effects.opened_grants.emplace_back(
-      describe_grant(state, arena.address));
+      describe_grant(state, arena_address));
 }
 
 void revoke_grant(Context& context, uint64_t arena_address) {

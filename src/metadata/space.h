@@ -30,6 +30,9 @@ std::optional<GrantableArena> find_best_arena(const State& state, LunId lun_id);
 // Grants the largest free ranges of a result of find_best_arena() to the
 // sender.
 proto::Grant open_grant(Context& context, const GrantableArena& candidate);
+// Opens a grant of the sender on the arena's entries in `granted_ranges`. The
+// arena must have no grant and no entry in `grantable_arenas`.
+proto::Grant insert_grant(Context& context, uint64_t arena_address);
 // Requires an open grant.
 void revoke_grant(Context& context, uint64_t arena_address);
 // Returns the unused ranges of a revoked grant to the free map.

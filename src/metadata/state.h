@@ -101,6 +101,11 @@ struct State {
   // Serialized proto::Event, by ascending event id.
   Table<uint64_t, std::string> events;
 
+  // One per LUN that the current pass has not finished.
+  Table<LunId, ScrubCursorRow> scrub_cursors;
+  // The messages of the latest metadata check, by index.
+  Table<uint64_t, std::string> scrub_violations;
+
   Indexes indexes;
 };
 
@@ -125,6 +130,8 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.write_leases);
   visit(state.locks);
   visit(state.events);
+  visit(state.scrub_cursors);
+  visit(state.scrub_violations);
 }
 
 // Computes the indexes from the tables, which need not be consistent.

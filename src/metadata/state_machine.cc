@@ -68,6 +68,11 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kConfirmLun:
       RETURN_IF_ERROR(apply_confirm_lun(context, command.confirm_lun()));
       break;
+    case proto::Command::kControlScrub:
+      apply_control_scrub(context, command.control_scrub());
+      break;
+    case proto::Command::kOpenCheckpoint:
+      break;
     case proto::Command::KIND_NOT_SET:
       return make_error(ErrorCode::kNotSupported, "unknown command");
   }

@@ -54,7 +54,15 @@ Task<Response> select_member_handler(LeaderTerm& term,
     case Request::kQuery:
       return serve_query(term, request.query());
     case Request::kMutation:
+      if (request.mutation().has_scrub() && principal.role != Role::kScrubber) {
+        return refuse_request(principal, request);
+      }
       return serve_mutation(term, *request.mutable_mutation());
+    case Request::kScrub:
+      if (request.scrub().has_control() || principal.role != Role::kScrubber) {
+        return refuse_request(principal, request);
+      }
+      return serve_scrub_request(term, request.scrub());
     default:
       return refuse_request(principal, request);
   }
@@ -92,6 +100,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_fence_member(term, request.fence_member());
     case Request::kListEvents:
       return serve_list_events(term);
+    case Request::kScrub:
+      return serve_scrub_request(term, request.scrub());
     default:
       return refuse_request(principal, request);
   }

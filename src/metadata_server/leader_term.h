@@ -8,6 +8,7 @@
 #include "metadata_server/cache_coherence.h"
 #include "metadata_server/fence_controller.h"
 #include "metadata_server/lun_feed.h"
+#include "metadata_server/new_extent_queue.h"
 #include "metadata_server/proposer.h"
 #include "metadata_server/reclaim_tracker.h"
 #include "metadata_server/space_arbiter.h"
@@ -65,6 +66,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   ReclaimTracker reclaim;
   SpaceArbiter space;
   LunFeed lun_feed;
+  NewExtentQueue new_extents;
 
   // The role of each live generation.
   absl::flat_hash_map<Generation, Role> member_roles;

@@ -8,6 +8,7 @@
 
 #include "base/counter.h"
 #include "metadata_server/array_watermark_store.h"
+#include "metadata_server/checkpoint_table.h"
 #include "metadata_server/requests.h"
 #include "metadata_server/snapshot_adapters.h"
 #include "net/server.h"
@@ -92,6 +93,7 @@ class MetadataServer::Implementation final : public raft::Application {
     }
     metadata::CommandOutcome outcome =
         state_.apply_command(position.index, command);
+    checkpoints_.record_command(command);
     if (options_.on_command_applied) {
       options_.on_command_applied(position.index, command, outcome, state_);
     }
@@ -132,6 +134,13 @@ class MetadataServer::Implementation final : public raft::Application {
       *reply.message.mutable_replica_status() = describe_replica(principal);
       co_return std::move(reply);
     }
+    if (request.has_read_checkpoint()) {
+      CO_ASSIGN_OR_RETURN(*reply.message.mutable_checkpoint_chunk(),
+                          co_await checkpoints_.read_checkpoint(
+                              principal.role, request.read_checkpoint()));
+      reply.message.mutable_checkpoint_chunk()->set_is_leader(term_ != nullptr);
+      co_return std::move(reply);
+    }
     const std::shared_ptr<LeaderTerm> term = term_;
     if (term == nullptr || !replica_->is_leader()) {
       co_return metadata_server::make_not_leader_error();
@@ -164,6 +173,7 @@ class MetadataServer::Implementation final : public raft::Application {
   const Key cluster_key_;
   const MetadataServerOptions options_;
   metadata::StateMachine state_;
+  metadata_server::CheckpointTable checkpoints_{runtime_, state_};
   Server server_;
   metadata_server::ArrayWatermarkStore watermark_store_;
   std::unique_ptr<raft::Replica> replica_;

@@ -53,8 +53,13 @@ Task<Response> serve_fence_member(LeaderTerm& term,
                                   const proto::FenceMember& request);
 Task<Response> serve_list_events(LeaderTerm& term);
 
+// Administrators and scrubbers: scrub_requests.cc.
+
+Task<Response> serve_scrub_request(LeaderTerm& term,
+                                   const proto::ScrubRequest& request);
+
 // Authorizes `request` and calls its handler, or returns kAccessDenied. Does
-// not serve get_replica_status.
+// not serve get_replica_status and read_checkpoint.
 Task<Response> dispatch_request(LeaderTerm& term, const Principal& principal,
                                 proto::MetadataRequest& request);
 

@@ -17,6 +17,11 @@ inline constexpr uint64_t kMaxLocksPerInode = 10000;
 
 inline constexpr int kMaxCommitSliceCount = 8192;
 inline constexpr int kMaxGrantRangeCount = 1024;
+// Further damage is refused with kNoSpace.
+inline constexpr uint64_t kMaxFindingCount = 65536;
+// Of one metadata check. Further and longer messages are truncated.
+inline constexpr int kMaxViolationCount = 64;
+inline constexpr uint64_t kMaxViolationLength = 512;
 
 // The longest time for which a server holds a request that waits for an event.
 inline constexpr Duration kMaxServerWait = 2s;

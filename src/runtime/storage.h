@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/range_set.h"
 #include "base/result.h"
 #include "runtime/pinned_bytes.h"
 #include "runtime/task.h"
@@ -36,6 +37,10 @@ class File {
   virtual Task<Result<void>> set_size(uint64_t size) = 0;
   // Deallocates the range. Its contents become unspecified.
   virtual Task<Result<void>> discard(uint64_t offset, uint64_t length) = 0;
+  // Returns the first `max_count` ranges from `offset` on that are not holes.
+  // kNotSupported for a block device.
+  virtual Task<Result<RangeSet>> list_written_ranges(uint64_t offset,
+                                                     size_t max_count) = 0;
 };
 
 struct OpenOptions {

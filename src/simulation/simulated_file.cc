@@ -93,6 +93,21 @@ bool SimulatedFile::is_durable(uint64_t offset, uint64_t length) const {
   });
 }
 
+RangeSet SimulatedFile::list_written_ranges(uint64_t offset,
+                                            size_t max_count) const {
+  RangeSet ranges;
+  for (auto page = current_.pages.lower_bound(offset / kBlockSize);
+       page != current_.pages.end(); ++page) {
+    const uint64_t start = page->first * kBlockSize;
+    if (ranges.get_ranges().size() == max_count && !ranges.contains(start, 0)) {
+      break;
+    }
+    ranges.insert(start, kBlockSize);
+  }
+  ranges.erase(0, offset);
+  return ranges;
+}
+
 void SimulatedFile::add_change(Change change) {
   current_.apply_change(change);
   unsynced_changes_.push_back(std::move(change));

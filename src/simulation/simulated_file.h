@@ -30,6 +30,8 @@ class SimulatedFile {
   }
   // Returns whether every change to the range has been synced.
   bool is_durable(uint64_t offset, uint64_t length) const;
+  // As File::list_written_ranges(). Holes are whole blocks.
+  RangeSet list_written_ranges(uint64_t offset, size_t max_count) const;
 
   void write(uint64_t offset, Buffer data);
   void set_size(uint64_t size);

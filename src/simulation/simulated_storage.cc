@@ -82,6 +82,12 @@ class SimulatedDisk::OpenFile final : public File {
     });
   }
 
+  Task<Result<RangeSet>> list_written_ranges(uint64_t offset,
+                                             size_t max_count) override {
+    CO_RETURN_IF_ERROR(co_await disk_.run_call(process_, nullptr));
+    co_return state_->file->list_written_ranges(offset, max_count);
+  }
+
  private:
   struct State {
     Error make_io_error(std::string_view cause) const {

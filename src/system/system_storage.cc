@@ -165,6 +165,29 @@ class SystemFile final : public File {
     co_return {};
   }
 
+  Task<Result<RangeSet>> list_written_ranges(uint64_t offset,
+                                             size_t max_count) override {
+    if (is_block_device_) {
+      co_return make_error(ErrorCode::kNotSupported, "{} is a block device",
+                           path_);
+    }
+    RangeSet ranges;
+    const auto call = [&] {
+      while (ranges.get_ranges().size() < max_count) {
+        const off_t start = lseek(descriptor_.get(), offset, SEEK_DATA);
+        const off_t end =
+            start < 0 ? start : lseek(descriptor_.get(), start, SEEK_HOLE);
+        // ENXIO: no data follows the offset.
+        if (end < 0) return errno == ENXIO ? 0 : -1;
+        ranges.insert(start, end - start);
+        offset = end;
+      }
+      return 0;
+    };
+    CO_RETURN_IF_ERROR(co_await run_call("find the holes of", call));
+    co_return std::move(ranges);
+  }
+
  private:
   Task<Result<uint64_t>> run_call(const char* operation,
                                   SystemCall system_call) {

@@ -24,6 +24,7 @@ std::vector<ProcessSpec> ClusterLayout::list_members(
          .name = get_mount_name(index),
          .mount_point = get_mount_directory() / std::to_string(index)});
   }
+  members.push_back({.command = "scrubber", .name = "scrubber-0"});
   return members;
 }
 

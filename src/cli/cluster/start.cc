@@ -31,6 +31,8 @@ struct Slot {
   // Why it does not work yet. Empty once it does.
   std::string pending_reason = "it was not checked";
   std::future<int> mount_probe;
+  // Scrubbers only: the generation that was live when the process started.
+  uint64_t replaced_generation = 0;
 };
 
 // Brings a group of processes up. It polls, because a process that was killed
@@ -98,14 +100,18 @@ class Launcher {
     return {};
   }
 
+  Result<std::string> fetch_status() const {
+    return run_subcommand(
+        layout_, {"status", "--config", layout_.get_config_path(), "--json"});
+  }
+
   Result<void> poll_servers() {
     for (Slot& slot : slots_) {
       if (!slot.process.has_value() && !is_address_in_use(slot.spec.address)) {
         RETURN_IF_ERROR(launch(slot));
       }
     }
-    const Result<std::string> output = run_subcommand(
-        layout_, {"status", "--config", layout_.get_config_path(), "--json"});
+    const Result<std::string> output = fetch_status();
     if (output.has_error()) {
       for (Slot& slot : slots_)
         slot.pending_reason = output.get_error().message;
@@ -137,6 +143,10 @@ class Launcher {
                      list_fuse_mounts(layout_.get_mount_directory()));
     for (Slot& slot : slots_) {
       if (slot.pending_reason.empty()) continue;
+      if (slot.spec.mount_point.empty()) {
+        RETURN_IF_ERROR(poll_scrubber(slot));
+        continue;
+      }
       if (mount_points.contains(slot.spec.mount_point)) {
         RETURN_IF_ERROR(poll_mount(slot));
         continue;
@@ -146,6 +156,29 @@ class Launcher {
       RETURN_IF_ERROR(create_local_directory(slot.spec.mount_point));
       RETURN_IF_ERROR(launch(slot));
     }
+    return {};
+  }
+
+  // A new process is ready once its generation has replaced the previous one.
+  Result<void> poll_scrubber(Slot& slot) {
+    const Result<std::string> output = fetch_status();
+    if (output.has_error()) {
+      slot.pending_reason = output.get_error().message;
+      return {};
+    }
+    const auto status = nlohmann::json::parse(output.get_value());
+    uint64_t live_generation = 0;
+    for (const auto& member : status.at("members")) {
+      if (member.at("name") == slot.spec.name && member.at("state") == "live") {
+        live_generation = member.at("generation");
+      }
+    }
+    slot.pending_reason = "it has not joined the cluster";
+    if (!slot.process.has_value()) {
+      slot.replaced_generation = live_generation;
+      return launch(slot);
+    }
+    if (live_generation > slot.replaced_generation) slot.pending_reason.clear();
     return {};
   }
 

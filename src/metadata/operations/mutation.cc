@@ -41,6 +41,8 @@ MutationOutcome apply_operation(Context& context,
       return apply_report_failed_close(context, mutation.report_failed_close());
     case proto::Mutation::kReportDamage:
       return apply_report_damage(context, mutation.report_damage());
+    case proto::Mutation::kScrub:
+      return apply_scrub_mutation(context, mutation.scrub());
     case proto::Mutation::kBarrier:
       context.state.members.edit_row(context.sender).barrier_sequence =
           mutation.sequence();

@@ -15,8 +15,6 @@ namespace arenafs::metadata {
 // one or a Leave.
 inline constexpr uint64_t kMaxRetryRecordsPerMember = 16384;
 inline constexpr size_t kMaxGrantsPerMember = 1024;
-// A further ReportDamage is kNoSpace.
-inline constexpr size_t kMaxFindingCount = 65536;
 // The number of rows after which a Reclaim stops.
 inline constexpr size_t kReclaimRowLimit = 4096;
 // For the names of members and servers, and the addresses of servers.
@@ -52,6 +50,12 @@ MutationOutcome apply_report_failed_close(
     Context& context, const proto::ReportFailedClose& request);
 MutationOutcome apply_report_damage(Context& context,
                                     const proto::ReportDamage& request);
+MutationOutcome apply_scrub_mutation(Context& context,
+                                     const proto::ScrubMutation& request);
+MutationOutcome apply_record_verification(
+    Context& context, const proto::ScrubMutation::RecordVerification& request);
+MutationOutcome apply_claim_orphans(
+    Context& context, const proto::ScrubMutation::ClaimOrphans& request);
 
 // The leader's commands.
 Result<Generation> apply_join(Context& context,
@@ -66,5 +70,6 @@ Result<proto::Lun> apply_register_lun(Context& context,
                                       const proto::RegisterLun& request);
 Result<void> apply_confirm_lun(Context& context,
                                const proto::ConfirmLun& request);
+void apply_control_scrub(Context& context, const proto::ControlScrub& request);
 
 }  // namespace arenafs::metadata

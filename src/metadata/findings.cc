@@ -1,0 +1,112 @@
+#include "metadata/findings.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+
+#include "metadata/directories.h"
+#include "metadata/inodes.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// A page ends with the finding that reaches this size.
+constexpr size_t kPageSize = 256 * 1024;
+
+// The intersection of a finding and a slice.
+struct FileDamage {
+  FindingKey key;
+  const FindingRow& finding;
+  SliceKey slice;
+  uint64_t file_offset = 0;
+  uint64_t extent_offset = 0;
+  uint64_t length = 0;
+};
+
+// Calls `visit` from `cursor` on, until it returns false.
+void visit_file_damages(const State& state, const proto::FindingCursor& cursor,
+                        absl::FunctionRef<bool(const FileDamage&)> visit) {
+  const FindingKey first_key{cursor.extent_address(), cursor.extent_offset()};
+  const SliceKey first_slice{InodeId{cursor.inode_id()}, cursor.file_offset()};
+  for (const auto& [key, finding] :
+       state.findings.get_range(first_key, {kMaxUint64, UINT32_MAX})) {
+    for (const ExtentOwner& owner : get_key_range(
+             state.indexes.extent_owners,
+             {key.extent_address, key == first_key ? first_slice : SliceKey{}},
+             {key.extent_address, {InodeId{kMaxUint64}, kMaxUint64}})) {
+      const SliceRow& slice = state.slices.get_row(owner.slice);
+      const uint32_t start = std::max(key.extent_offset, slice.extent_offset);
+      const uint32_t end = std::min(key.extent_offset + finding.length,
+                                    slice.extent_offset + slice.length);
+      if (start >= end ||
+          state.indexes.unlinked_inode_ids.contains(owner.slice.inode_id)) {
+        continue;
+      }
+      const uint64_t file_offset =
+          owner.slice.file_offset + start - slice.extent_offset;
+      if (!visit(
+              {key, finding, owner.slice, file_offset, start, end - start})) {
+        return;
+      }
+    }
+  }
+}
+
+proto::Finding describe_finding(const State& state, const FileDamage& damage) {
+  const InodeId inode_id = damage.slice.inode_id;
+  proto::Finding finding;
+  finding.set_path(
+      find_path(state, inode_id).value_or(fmt::format("(inode {})", inode_id)));
+  finding.set_offset(damage.file_offset);
+  finding.set_length(damage.length);
+  finding.set_kind(static_cast<proto::DamageKind>(damage.finding.kind));
+  store_time(damage.finding.time, *finding.mutable_time());
+  finding.set_address(damage.key.extent_address + damage.extent_offset);
+  return finding;
+}
+
+}  // namespace
+
+const ExtentRow* find_referenced_extent(const State& state,
+                                        const proto::Extent& extent) {
+  const ExtentRow* row = state.extents.find_row(extent.address());
+  const bool is_same_extent = row != nullptr && row->nonce == extent.nonce() &&
+                              row->root_checksum == extent.root_checksum();
+  return is_same_extent ? row : nullptr;
+}
+
+proto::FindingPage list_findings(const State& state,
+                                 const proto::FindingCursor& cursor) {
+  proto::FindingPage page;
+  size_t size = 0;
+  visit_file_damages(state, cursor, [&](const FileDamage& damage) {
+    if (size >= kPageSize) {
+      proto::FindingCursor& next = *page.mutable_next_cursor();
+      next.set_extent_address(damage.key.extent_address);
+      next.set_extent_offset(damage.key.extent_offset);
+      next.set_inode_id(to_integer(damage.slice.inode_id));
+      next.set_file_offset(damage.slice.file_offset);
+      return false;
+    }
+    size +=
+        (*page.add_findings() = describe_finding(state, damage)).ByteSizeLong();
+    return true;
+  });
+  if (page.has_next_cursor()) return page;
+  for (const auto& [index, message] : state.scrub_violations.get_rows()) {
+    page.add_violations(message);
+  }
+  store_time(state.globals.scrub.check_time, *page.mutable_check_time());
+  return page;
+}
+
+uint64_t count_findings(const State& state) {
+  uint64_t finding_count = state.scrub_violations.get_rows().size();
+  visit_file_damages(state, {}, [&](const FileDamage&) {
+    ++finding_count;
+    return true;
+  });
+  return finding_count;
+}
+
+}  // namespace arenafs::metadata

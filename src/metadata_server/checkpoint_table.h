@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "metadata/snapshot.h"
+#include "net/credentials.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs::metadata_server {
+
+// The snapshots that one replica keeps open for scrubbers and fsck. Every
+// replica opens them at the same log indexes, so their digests are comparable.
+// Each request encodes one chunk, so the replica keeps serving.
+class CheckpointTable {
+ public:
+  // The references must outlive the table.
+  CheckpointTable(Scheduler& scheduler, const metadata::StateMachine& state)
+      : scheduler_(scheduler), state_(state) {}
+
+  // Must follow the application of every command.
+  void record_command(const proto::Command& command);
+
+  // See ReadCheckpoint in protocol/scrub.proto. Leaves `is_leader` unset.
+  Task<Result<proto::CheckpointChunk>> read_checkpoint(
+      Role role, const proto::ReadCheckpoint& request);
+
+ private:
+  struct Checkpoint {
+    std::unique_ptr<metadata::SnapshotReader> reader;
+    TimePoint last_use_time;
+  };
+
+  Scheduler& scheduler_;
+  const metadata::StateMachine& state_;
+  // By log index.
+  std::map<uint64_t, Checkpoint> checkpoints_;
+  Condition checkpoint_opened_{scheduler_};
+};
+
+}  // namespace arenafs::metadata_server

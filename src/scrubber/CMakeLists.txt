@@ -1,0 +1,1 @@
+arenafs_add_library(scrubber arenafs_client arenafs_metadata)

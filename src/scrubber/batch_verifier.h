@@ -1,0 +1,34 @@
+#pragma once
+
+#include "scrubber/member.h"
+
+namespace arenafs::scrubber {
+
+// Verifies the extents of one batch, several at a time, and records the changes
+// to their findings. The references must outlive it.
+class BatchVerifier {
+ public:
+  // Waits for the right to read that many bytes. False abandons the batch.
+  using Throttle = std::function<Task<bool>(uint64_t byte_count)>;
+
+  BatchVerifier(Member& member, const proto::ExtentBatch& batch,
+                Throttle throttle)
+      : member_(member), batch_(batch), throttle_(std::move(throttle)) {}
+
+  // Returns the footprints of all extents, or the first error. kAborted if the
+  // throttle has abandoned the batch. Call it once.
+  Task<Result<uint64_t>> verify_batch();
+
+ private:
+  Task<void> run_worker();
+  Task<Result<void>> verify_entry(const proto::ExtentBatch::Entry& entry);
+
+  Member& member_;
+  const proto::ExtentBatch& batch_;
+  Throttle throttle_;
+  int next_index_ = 0;
+  uint64_t verified_bytes_ = 0;
+  std::optional<Error> error_;
+};
+
+}  // namespace arenafs::scrubber

@@ -1,0 +1,120 @@
+#include "scrubber/checkpoint.h"
+
+#include <deque>
+
+#include "net/channel.h"
+#include "protocol/limits.h"
+#include "protocol/metadata.pb.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs::scrubber {
+namespace {
+
+using Mode = proto::ReadCheckpoint::Mode;
+
+// Reads one checkpoint of one replica.
+class ReplicaReader {
+ public:
+  ReplicaReader(ClusterAccess& access, const std::string& address,
+                uint64_t log_index)
+      : runtime_(access.runtime),
+        channel_(access.runtime, access.credentials, address),
+        log_index_(log_index) {}
+
+  Task<Result<proto::CheckpointChunk>> send_request(Mode mode) {
+    proto::MetadataRequest request;
+    request.mutable_read_checkpoint()->set_log_index(log_index_);
+    request.mutable_read_checkpoint()->set_mode(mode);
+    CO_ASSIGN_OR_RETURN(auto reply,
+                        co_await channel_.call<proto::MetadataResponse>(
+                            ServiceId::kMetadata, request,
+                            runtime_.get_time() + 2 * kMaxServerWait));
+    co_return std::move(*reply.message.mutable_checkpoint_chunk());
+  }
+
+  // Reads to the end, unless `probe` has failed. `loader` may be null.
+  Task<Result<uint64_t>> read_digest(Result<proto::CheckpointChunk> probe,
+                                     metadata::SnapshotLoader* loader) {
+    if (probe.has_error()) co_return probe.get_error();
+    const Mode mode = loader == nullptr ? proto::ReadCheckpoint::SKIP
+                                        : proto::ReadCheckpoint::READ;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const proto::CheckpointChunk response,
+                          co_await send_request(mode));
+      if (response.has_digest()) co_return response.digest();
+      if (loader != nullptr) {
+        CO_RETURN_IF_ERROR(loader->add_chunk(response.chunk()));
+      }
+    }
+  }
+
+ private:
+  Runtime& runtime_;
+  Channel channel_;
+  uint64_t log_index_;
+};
+
+size_t choose_source(
+    const std::vector<Result<proto::CheckpointChunk>>& probes) {
+  size_t source_index = 0;
+  for (size_t index = 0; index < probes.size(); ++index) {
+    if (probes[index].has_error()) continue;
+    source_index = index;
+    if (!probes[index].get_value().is_leader()) break;
+  }
+  return source_index;
+}
+
+Result<void> check_replicas(const Checkpoint& checkpoint, size_t source_index) {
+  const auto& replicas = checkpoint.replicas;
+  size_t failure_count = 0;
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    if (!replicas[index].digest.has_error()) continue;
+    if (index == source_index || 2 * ++failure_count >= replicas.size()) {
+      return make_error(
+          ErrorCode::kUnavailable, "cannot read the metadata of {}: {}",
+          replicas[index].name, replicas[index].digest.get_error().message);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<Checkpoint>> fetch_checkpoint(ClusterAccess& access) {
+  proto::ScrubRequest request;
+  request.mutable_open_checkpoint();
+  CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
+                      co_await access.call_leader(request));
+  Checkpoint checkpoint;
+  checkpoint.log_index = response.checkpoint_index();
+  checkpoint.loader = std::make_unique<metadata::SnapshotLoader>();
+
+  const auto& servers = access.config.metadata_servers;
+  std::deque<ReplicaReader> readers;
+  std::vector<Task<Result<proto::CheckpointChunk>>> probe_tasks;
+  for (const MetadataServerConfig& server : servers) {
+    readers.emplace_back(access, server.address, checkpoint.log_index);
+    probe_tasks.push_back(
+        readers.back().send_request(proto::ReadCheckpoint::PROBE));
+  }
+  const auto probes =
+      co_await collect_all(access.runtime, std::move(probe_tasks));
+
+  const size_t source_index = choose_source(probes);
+  std::vector<Task<Result<uint64_t>>> read_tasks;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    read_tasks.push_back(readers[index].read_digest(
+        probes[index],
+        index == source_index ? checkpoint.loader.get() : nullptr));
+  }
+  const auto digests =
+      co_await collect_all(access.runtime, std::move(read_tasks));
+  for (size_t index = 0; index < servers.size(); ++index) {
+    checkpoint.replicas.push_back({servers[index].name, digests[index]});
+  }
+  CO_RETURN_IF_ERROR(check_replicas(checkpoint, source_index));
+  co_return std::move(checkpoint);
+}
+
+}  // namespace arenafs::scrubber

@@ -1,0 +1,111 @@
+#include "scrubber/extent_verifier.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/counter.h"
+#include "protocol/extent_format.h"
+
+namespace arenafs::scrubber {
+namespace {
+
+constexpr int kMaxRereadCount = 2;
+constexpr Duration kRereadDelay = 20ms;
+
+// By the index of the checksum block.
+using DamagedBlocks = std::map<uint32_t, proto::DamageKind>;
+
+// Without its table, no block of the extent can be verified.
+DamagedBlocks mark_all_blocks(const proto::LunScrubResponse& response,
+                              proto::DamageKind kind) {
+  DamagedBlocks blocks;
+  for (int index = 0; index < response.checksums_size(); ++index) {
+    blocks[index] = kind;
+  }
+  return blocks;
+}
+
+DamagedBlocks find_damaged_blocks(const proto::Extent& extent,
+                                  const proto::LunScrubResponse& response) {
+  if (response.table_range_contents().empty()) {
+    return mark_all_blocks(response, proto::READ_ERROR);
+  }
+  const ChecksumTable actual(response.checksums().begin(),
+                             response.checksums().end());
+  const Result<ChecksumTable> expected =
+      parse_checksum_table(extent, to_bytes(response.table_range_contents()));
+  if (expected.has_error()) {
+    const bool is_data_intact =
+        compute_root_checksum(extent, actual) == extent.root_checksum();
+    return mark_all_blocks(response, is_data_intact
+                                         ? proto::DAMAGED_CHECKSUM_TABLE
+                                         : proto::CHECKSUM_MISMATCH);
+  }
+  DamagedBlocks blocks;
+  for (uint32_t index = 0; index < actual.size(); ++index) {
+    if (actual[index] != expected.get_value()[index]) {
+      blocks[index] = proto::CHECKSUM_MISMATCH;
+    }
+  }
+  for (const uint32_t index : response.unreadable_block_indexes()) {
+    if (index < actual.size()) blocks[index] = proto::READ_ERROR;
+  }
+  return blocks;
+}
+
+Task<Result<DamagedBlocks>> read_extent(ClusterAccess& access,
+                                        const proto::Extent& extent) {
+  proto::LunScrubRequest request;
+  request.set_lun_id(to_integer(get_lun_id(extent.address())));
+  request.mutable_checksum_extent()->set_address(extent.address());
+  request.mutable_checksum_extent()->set_data_length(extent.data_length());
+  CO_ASSIGN_OR_RETURN(const proto::LunScrubResponse response,
+                      co_await access.call_lun(request));
+  const uint64_t table_range_size = response.table_range_contents().size();
+  if (response.checksums_size() * sizeof(uint64_t) !=
+          get_table_size(extent.data_length()) ||
+      (table_range_size != 0 &&
+       table_range_size != get_table_range(extent).length())) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "malformed checksums for the extent at address={:#x}",
+                         extent.address());
+  }
+  co_return find_damaged_blocks(extent, response);
+}
+
+std::vector<proto::Damage> merge_blocks(const DamagedBlocks& blocks,
+                                        uint64_t data_length) {
+  std::vector<proto::Damage> damages;
+  uint64_t end = 0;
+  for (const auto& [index, kind] : blocks) {
+    const uint64_t start = index * kChecksumBlockSize;
+    if (damages.empty() || start != end || damages.back().kind() != kind) {
+      damages.emplace_back().set_extent_offset(start);
+      damages.back().set_kind(kind);
+    }
+    end = std::min(start + kChecksumBlockSize, data_length);
+    damages.back().set_length(end - damages.back().extent_offset());
+  }
+  return damages;
+}
+
+}  // namespace
+
+Task<Result<std::vector<proto::Damage>>> verify_extent(ClusterAccess& access,
+                                                       proto::Extent extent) {
+  CO_ASSIGN_OR_RETURN(DamagedBlocks blocks,
+                      co_await read_extent(access, extent));
+  for (int count = 0; count < kMaxRereadCount && !blocks.empty(); ++count) {
+    COUNT_EVENT("scrubber.extent_reread");
+    co_await access.runtime.sleep_for(kRereadDelay);
+    CO_ASSIGN_OR_RETURN(DamagedBlocks reread_blocks,
+                        co_await read_extent(access, extent));
+    std::erase_if(reread_blocks, [&](const auto& block) {
+      return !blocks.contains(block.first);
+    });
+    blocks = std::move(reread_blocks);
+  }
+  co_return merge_blocks(blocks, extent.data_length());
+}
+
+}  // namespace arenafs::scrubber

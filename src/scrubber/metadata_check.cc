@@ -1,0 +1,150 @@
+#include "scrubber/metadata_check.h"
+
+#include <absl/strings/str_join.h>
+
+#include <set>
+
+#include "base/counter.h"
+#include "metadata/directories.h"
+#include "metadata/extent_map.h"
+#include "metadata/findings.h"
+#include "scrubber/checkpoint.h"
+#include "scrubber/extent_verifier.h"
+
+namespace arenafs::scrubber {
+namespace {
+
+// Tells run_unlocked() that the function can take many seconds.
+constexpr uint64_t kLongComputationSize = kGiB;
+constexpr size_t kMaxHoleCountPerLun = 64;
+
+void compare_digests(const Checkpoint& checkpoint, CheckReport& report) {
+  std::set<uint64_t> digests;
+  std::vector<std::string> descriptions;
+  for (const auto& [name, digest] : checkpoint.replicas) {
+    if (digest.has_error()) {
+      report.skipped_replicas.push_back(
+          fmt::format("{}: {}", name, digest.get_error().message));
+      continue;
+    }
+    digests.insert(digest.get_value());
+    descriptions.push_back(fmt::format("{}={:016x}", name, digest.get_value()));
+  }
+  if (digests.size() == 1) return;
+  COUNT_EVENT("scrubber.digests_differ");
+  report.are_digests_equal = false;
+  report.violations.push_back(
+      fmt::format("the digests of the replicas differ at log_index={}: {}",
+                  checkpoint.log_index, absl::StrJoin(descriptions, " ")));
+}
+
+// Adds the LUN's written ranges to `ranges`. Returns false if the LUN cannot
+// report them.
+Task<Result<bool>> fetch_written_ranges(ClusterAccess& access, uint64_t address,
+                                        RangeSet& ranges) {
+  proto::LunScrubRequest request;
+  request.set_lun_id(to_integer(get_lun_id(address)));
+  while (address > request.list_written_from_address()) {
+    request.set_list_written_from_address(address);
+    const Result<proto::LunScrubResponse> page =
+        co_await access.call_lun(request);
+    if (page.has_error(ErrorCode::kNotSupported)) co_return false;
+    if (page.has_error()) {
+      co_return make_error(page.get_error().code,
+                           "cannot list the written ranges of LUN {}: {}",
+                           request.lun_id(), page.get_error().message);
+    }
+    for (const proto::Range& range : page.get_value().written_ranges()) {
+      ranges.insert(range.address(), range.length());
+    }
+    address = page.get_value().next_address();
+  }
+  co_return true;
+}
+
+// The extent may also have been freed and discarded since the checkpoint.
+Task<Result<void>> verify_hole(ClusterAccess& access,
+                               const metadata::State& state,
+                               proto::Extent extent, CheckReport& report) {
+  CO_ASSIGN_OR_RETURN(const std::vector<proto::Damage> damages,
+                      co_await verify_extent(access, extent));
+  if (damages.empty()) co_return {};
+  proto::ScrubRequest request;
+  *request.mutable_find_extent() = extent;
+  CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
+                      co_await access.call_leader(request));
+  const auto owners = metadata::get_extent_owners(state, extent.address());
+  if (response.batch().entries().empty() || owners.empty()) co_return {};
+  const metadata::SliceKey slice = owners.begin()->slice;
+  report.violations.push_back(fmt::format(
+      "LUN {} has lost data of the extent at address={:#x}, which {} "
+      "references from offset={}",
+      get_lun_id(extent.address()), extent.address(),
+      metadata::find_path(state, slice.inode_id).value_or("a deleted file"),
+      slice.file_offset));
+  co_return {};
+}
+
+Task<Result<void>> compare_luns(ClusterAccess& access,
+                                const metadata::State& state,
+                                bool should_verify_holes, CheckReport& report) {
+  RangeSet written_ranges;
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    CO_ASSIGN_OR_RETURN(
+        const bool is_supported,
+        co_await fetch_written_ranges(
+            access, make_address(lun_id, lun.first_arena_offset),
+            written_ranges));
+    if (!is_supported || !should_verify_holes) continue;
+    const std::vector<proto::Extent> extents = find_unwritten_extents(
+        state, lun_id, written_ranges, kMaxHoleCountPerLun);
+    for (const proto::Extent& extent : extents) {
+      CO_RETURN_IF_ERROR(co_await verify_hole(access, state, extent, report));
+    }
+  }
+  const auto compare = [&] {
+    report.orphans = find_orphans(state, written_ranges);
+  };
+  co_await access.runtime.run_unlocked(kLongComputationSize, compare);
+  co_return {};
+}
+
+void inspect_state(const metadata::StateMachine& state_machine,
+                   CheckReport& report) {
+  const metadata::State& state = *state_machine.get_state();
+  report.inode_count = state.inodes.get_rows().size();
+  report.extent_count = state.extents.get_rows().size();
+  report.data_finding_count = metadata::count_findings(state) -
+                              state.scrub_violations.get_rows().size();
+  for (std::string& message : state_machine.check_invariants()) {
+    report.violations.push_back(std::move(message));
+  }
+}
+
+}  // namespace
+
+Task<Result<CheckReport>> check_metadata(ClusterAccess& access,
+                                         bool should_verify_holes) {
+  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await fetch_checkpoint(access));
+  CheckReport report{.log_index = checkpoint.log_index};
+  compare_digests(checkpoint, report);
+
+  // The long steps run unlocked, so that a scrubber keeps renewing its lease.
+  Result<metadata::StateMachine> loaded = metadata::StateMachine();
+  const auto inspect = [&] {
+    loaded = checkpoint.loader->finish_loading();
+    if (!loaded.has_error()) inspect_state(loaded.get_value(), report);
+  };
+  co_await access.runtime.run_unlocked(kLongComputationSize, inspect);
+  if (loaded.has_error()) co_return loaded.get_error();
+
+  const metadata::State& state = *loaded.get_value().get_state();
+  const Result<void> result =
+      co_await compare_luns(access, state, should_verify_holes, report);
+  const auto free_state = [&] { loaded = metadata::StateMachine(); };
+  co_await access.runtime.run_unlocked(kLongComputationSize, free_state);
+  if (result.has_error()) co_return result.get_error();
+  co_return std::move(report);
+}
+
+}  // namespace arenafs::scrubber

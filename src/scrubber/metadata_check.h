@@ -1,0 +1,34 @@
+// The read-only comparison that each pass and fsck run.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "scrubber/cluster_access.h"
+#include "scrubber/space_comparison.h"
+
+namespace arenafs::scrubber {
+
+// Describes the metadata at `log_index`.
+struct CheckReport {
+  uint64_t log_index = 0;
+  uint64_t inode_count = 0;
+  uint64_t extent_count = 0;
+  // The findings in file data that were open.
+  uint64_t data_finding_count = 0;
+  // Broken invariants, differing digests and data that a LUN has lost.
+  std::vector<std::string> violations;
+  // For each replica whose digest was not compared: its name and the reason.
+  std::vector<std::string> skipped_replicas;
+  bool are_digests_equal = true;
+  std::vector<ArenaOrphans> orphans;
+};
+
+// Loads a checkpoint into this process, which needs as much memory as a
+// replica. Fails, without a partial report, unless a majority of the replicas
+// and every LUN answer. `should_verify_holes` also reads the extents that a LUN
+// reports as unwritten, which is redundant in a pass.
+Task<Result<CheckReport>> check_metadata(ClusterAccess& access,
+                                         bool should_verify_holes);
+
+}  // namespace arenafs::scrubber
