@@ -11,7 +11,8 @@ namespace {
 Buffer make_random_data(size_t size) {
   std::mt19937 random(size);
   Buffer data = Buffer::allocate(size);
-  for (std::byte& value : data.get_span()) value = std::byte(random());
+  for (std::byte& value : data.get_span())
+    value = static_cast<std::byte>(random());
   return data;
 }
 
