@@ -1,6 +1,7 @@
 #include "client/compactor.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "base/counter.h"
 #include "protocol/limits.h"
@@ -11,23 +12,45 @@ namespace {
 // Changes accumulate for this long, so that one query covers many commits.
 constexpr Duration kExaminationDelay = 500ms;
 constexpr size_t kMaxPendingFileCount = 65536;
-constexpr int kConcurrentReadCount = 32;
+constexpr size_t kConcurrentReadCount = 32;
+// The unit that is read, and that is skipped if it is damaged or has changed.
+constexpr uint64_t kMaxPartLength = kMiB;
 
-// Adds the parts of `plan` that the log holds at positions [start, end).
-void add_replaced_slices(const proto::ExtentMap& plan, uint64_t start,
-                         uint64_t end, proto::Commit& commit) {
-  uint64_t position = 0;
-  for (const proto::Slice& slice : plan.slices()) {
-    const uint64_t first = std::max(start, position);
-    const uint64_t last = std::min(end, position + slice.length());
-    if (first < last) {
-      proto::Slice& part = *commit.add_replaced_slices() = slice;
-      part.set_file_offset(slice.file_offset() + first - position);
-      part.set_extent_offset(slice.extent_offset() + first - position);
-      part.set_length(last - first);
+// Removes the first `length` bytes from `slice` and returns them.
+proto::Slice take_prefix(proto::Slice& slice, uint64_t length) {
+  proto::Slice prefix = slice;
+  prefix.set_length(length);
+  slice.set_file_offset(slice.file_offset() + length);
+  slice.set_extent_offset(slice.extent_offset() + length);
+  slice.set_length(slice.length() - length);
+  return prefix;
+}
+
+std::vector<proto::Slice> split_plan(const proto::ExtentMap& plan) {
+  std::vector<proto::Slice> parts;
+  for (proto::Slice slice : plan.slices()) {
+    while (slice.length() > 0) {
+      parts.push_back(
+          take_prefix(slice, std::min(slice.length(), kMaxPartLength)));
     }
-    position += slice.length();
   }
+  return parts;
+}
+
+// Pairs the slices of `uploaded` with the start of `sources`, and removes that.
+proto::Commit pair_slices(const proto::Commit& uploaded,
+                          std::deque<proto::Slice>& sources) {
+  proto::Commit commit;
+  for (proto::Slice slice : uploaded.slices()) {
+    while (slice.length() > 0) {
+      const uint64_t length =
+          std::min(slice.length(), sources.front().length());
+      *commit.add_slices() = take_prefix(slice, length);
+      *commit.add_replaced_slices() = take_prefix(sources.front(), length);
+      if (sources.front().length() == 0) sources.pop_front();
+    }
+  }
+  return commit;
 }
 
 }  // namespace
@@ -41,6 +64,8 @@ struct Compactor::Rewrite {
 
   std::shared_ptr<Condition> changed;
   WriteLog log;
+  // The slices whose bytes the log holds, in its order.
+  std::deque<proto::Slice> sources;
   LogUploader uploader;
   Result<void> upload_result;
 };
@@ -57,11 +82,30 @@ Compactor::Compactor(Runtime& runtime, Membership& membership,
   runtime_.spawn(run());
 }
 
-void Compactor::record_change(InodeId inode_id, uint64_t start, uint64_t end) {
+void Compactor::record_mutation(InodeId inode_id,
+                                const proto::Mutation& mutation,
+                                const proto::MutationResult& result) {
+  if (result.has_sparse_range()) {
+    record_change(inode_id, result.sparse_range().address(),
+                  result.sparse_range().length());
+  }
+  // A rewrite into fragmented free space must not schedule itself again.
+  if (!mutation.commit().replaced_slices().empty()) return;
+  for (const proto::Slice& slice : mutation.commit().slices()) {
+    // A hole, or a slice that is the whole file, is in no run.
+    if (slice.has_extent() && slice.length() != result.attributes().size()) {
+      record_change(inode_id, slice.file_offset(), slice.length());
+    }
+  }
+}
+
+void Compactor::record_change(InodeId inode_id, uint64_t offset,
+                              uint64_t length) {
   if (changes_.size() >= kMaxPendingFileCount) return;
+  const uint64_t end = offset + length;
   ChangedRange& range =
-      changes_.try_emplace(inode_id, ChangedRange{start, end}).first->second;
-  range = {std::min(range.start, start), std::max(range.end, end)};
+      changes_.try_emplace(inode_id, ChangedRange{offset, end}).first->second;
+  range = {std::min(range.start, offset), std::max(range.end, end)};
   change_recorded_.notify_one();
 }
 
@@ -78,7 +122,7 @@ Task<void> Compactor::run() {
 
 Task<Result<void>> Compactor::compact_range(InodeId inode_id,
                                             ChangedRange range) {
-  // The margins include the rest of any extent that the change has cut.
+  // The margins include the rest of any run that the change has extended.
   uint64_t offset = range.start - std::min(range.start, kMaxExtentDataLength);
   const uint64_t end = std::min(range.end + kMaxExtentDataLength, kMaxFileSize);
   const Operation operation = membership_.begin_background_operation();
@@ -93,11 +137,11 @@ Task<Result<void>> Compactor::compact_range(InodeId inode_id,
     if (plan.slices().empty()) continue;
 
     const auto rewrite = std::make_shared<Rewrite>(*this);
-    Result<void> rewritten = co_await read_plan(operation, plan, rewrite->log);
+    Result<void> rewritten = co_await read_plan(operation, plan, *rewrite);
     if (!rewritten.has_error()) {
       rewrite->uploader.request_seal();
       runtime_.spawn(upload(operation, rewrite));
-      rewritten = co_await commit_plan(operation, inode_id, plan, *rewrite);
+      rewritten = co_await commit_rewrite(operation, inode_id, *rewrite);
       rewrite->uploader.cancel();
     }
     if (rewritten.has_error(ErrorCode::kNoSpace)) co_return rewritten;
@@ -108,59 +152,70 @@ Task<Result<void>> Compactor::compact_range(InodeId inode_id,
 
 Task<Result<void>> Compactor::read_plan(Operation operation,
                                         const proto::ExtentMap& plan,
-                                        WriteLog& log) {
-  for (int first = 0; first < plan.slices_size();
-       first += kConcurrentReadCount) {
-    const int end = std::min(plan.slices_size(), first + kConcurrentReadCount);
+                                        Rewrite& rewrite) {
+  const std::vector<proto::Slice> parts = split_plan(plan);
+  for (size_t first = 0; first < parts.size(); first += kConcurrentReadCount) {
+    const size_t count = std::min(parts.size() - first, kConcurrentReadCount);
     std::vector<Task<Result<BufferList>>> reads;
-    std::vector<uint64_t> file_offsets;
-    for (int index = first; index < end; ++index) {
-      const proto::Slice& slice = plan.slices(index);
-      for (uint64_t offset = 0; offset < slice.length(); offset += kMiB) {
-        reads.push_back(extents_.read(
-            operation, slice.extent(), slice.extent_offset() + offset,
-            std::min(kMiB, slice.length() - offset), /*should_cache=*/false));
-        file_offsets.push_back(slice.file_offset() + offset);
-      }
+    reads.reserve(count);
+    for (const proto::Slice& part : std::span(parts).subspan(first, count)) {
+      reads.push_back(extents_.read(operation, part.extent(),
+                                    part.extent_offset(), part.length(),
+                                    /*should_cache=*/false));
     }
     const std::vector<Result<BufferList>> results =
         co_await collect_all(runtime_, std::move(reads));
-    for (size_t index = 0; index < results.size(); ++index) {
-      if (results[index].has_error()) co_return results[index].get_error();
-      uint64_t file_offset = file_offsets[index];
-      for (const Buffer& data : results[index].get_value()) {
-        const BufferList storage = log.prepare_append(data.size());
-        const auto copy_data = [&] {
-          copy_to_buffers(data.get_span(), storage);
-        };
-        co_await runtime_.run_unlocked(data.size(), copy_data);
-        log.append(file_offset, data.size());
-        file_offset += data.size();
+    for (size_t index = 0; index < count; ++index) {
+      const Result<BufferList>& data = results[index];
+      if (!data.has_error()) {
+        co_await append_slice(parts[first + index], data.get_value(), rewrite);
+      } else if (data.has_error(ErrorCode::kChecksumMismatch) ||
+                 data.has_error(ErrorCode::kIoError)) {
+        // The extent is damaged, or was freed and reused after the query.
+        COUNT_EVENT("client.compaction_read_failed");
+      } else {
+        co_return data.get_error();
       }
     }
   }
   co_return {};
 }
 
-Task<Result<void>> Compactor::commit_plan(Operation operation, InodeId inode_id,
-                                          const proto::ExtentMap& plan,
-                                          Rewrite& rewrite) {
+Task<void> Compactor::append_slice(const proto::Slice& slice,
+                                   const BufferList& data, Rewrite& rewrite) {
+  uint64_t file_offset = slice.file_offset();
+  for (const Buffer& buffer : data) {
+    const BufferList storage = rewrite.log.prepare_append(buffer.size());
+    const auto copy_data = [&] { copy_to_buffers(buffer.get_span(), storage); };
+    co_await runtime_.run_unlocked(buffer.size(), copy_data);
+    rewrite.log.append(file_offset, buffer.size());
+    file_offset += buffer.size();
+  }
+  rewrite.sources.push_back(slice);
+}
+
+Task<Result<void>> Compactor::commit_rewrite(Operation operation,
+                                             InodeId inode_id,
+                                             Rewrite& rewrite) {
   while (!rewrite.log.empty()) {
     if (rewrite.upload_result.has_error()) co_return rewrite.upload_result;
-    proto::Mutation mutation;
-    proto::Commit& commit = *mutation.mutable_commit();
-    const uint64_t end = rewrite.uploader.add_durable_extents(commit);
-    if (commit.slices().empty()) {
+    proto::Commit uploaded;
+    const uint64_t end = rewrite.uploader.add_durable_extents(uploaded);
+    if (uploaded.slices().empty()) {
       CO_RETURN_IF_ERROR(
           co_await membership_.wait_for_change(*rewrite.changed, operation));
       continue;
     }
-    commit.set_inode_id(to_integer(inode_id));
-    commit.clear_minimum_size();
-    add_replaced_slices(plan, rewrite.log.get_start(), end, commit);
-    CO_RETURN_IF_ERROR(
-        co_await metadata_.run_mutation(operation, std::move(mutation)));
+    proto::Mutation mutation;
+    *mutation.mutable_commit() = pair_slices(uploaded, rewrite.sources);
+    mutation.mutable_commit()->set_inode_id(to_integer(inode_id));
+    CO_ASSIGN_OR_RETURN(const proto::MutationResult result,
+                        co_await metadata_.run_mutation(operation, mutation));
     COUNT_EVENT("client.compaction_committed");
+    if (!result.skipped_slice_indexes().empty()) {
+      COUNT_EVENT("client.compaction_superseded");
+    }
+    record_mutation(inode_id, mutation, result);
     rewrite.log.trim(end);
     rewrite.uploader.pop_extents(end);
     rewrite.changed->notify_all();

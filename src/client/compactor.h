@@ -9,15 +9,16 @@ namespace arenafs {
 
 // Rewrites, in the background, the parts of files that this member's appends
 // and overwrites have fragmented. It holds no write lease and delays no writer:
-// the store refuses a rewrite of bytes that have changed meanwhile. A failure
+// the store skips the slices that have changed meanwhile. A failure
 // only leaves the file as it is.
 class Compactor {
  public:
   Compactor(Runtime& runtime, Membership& membership, MetadataClient& metadata,
             Allocator& allocator, ArrayClient& array, ExtentReader& extents);
 
-  // Schedules an examination of the file around [start, end).
-  void record_change(InodeId inode_id, uint64_t start, uint64_t end);
+  // Schedules an examination of what the applied `mutation` has changed.
+  void record_mutation(InodeId inode_id, const proto::Mutation& mutation,
+                       const proto::MutationResult& result);
 
  private:
   struct ChangedRange {
@@ -26,14 +27,16 @@ class Compactor {
   };
   struct Rewrite;
 
+  void record_change(InodeId inode_id, uint64_t offset, uint64_t length);
   Task<void> run();
   Task<Result<void>> compact_range(InodeId inode_id, ChangedRange range);
-  // Appends the verified bytes of `plan` to the log.
+  // Appends the verified bytes of `plan` to the log. Omits damaged ones.
   Task<Result<void>> read_plan(Operation operation,
-                               const proto::ExtentMap& plan, WriteLog& log);
-  Task<Result<void>> commit_plan(Operation operation, InodeId inode_id,
-                                 const proto::ExtentMap& plan,
-                                 Rewrite& rewrite);
+                               const proto::ExtentMap& plan, Rewrite& rewrite);
+  Task<void> append_slice(const proto::Slice& slice, const BufferList& data,
+                          Rewrite& rewrite);
+  Task<Result<void>> commit_rewrite(Operation operation, InodeId inode_id,
+                                    Rewrite& rewrite);
   static Task<void> upload(Operation operation,
                            std::shared_ptr<Rewrite> rewrite);
 

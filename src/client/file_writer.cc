@@ -125,7 +125,9 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   if (lease_) lease_->sent_position = lease_->log.get_end() + 1;
   Result<proto::MutationResult> result =
       co_await context_.metadata.run_blocking_mutation(operation, mutation);
-  if (!result.has_error()) record_change(mutation, result.get_value());
+  if (!result.has_error()) {
+    context_.compactor.record_mutation(inode_id_, mutation, result.get_value());
+  }
   if (result.has_error(ErrorCode::kStaleWriteLease)) {
     fail(result.get_error());
   } else if (result.has_error()) {
@@ -296,7 +298,10 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     *mutation.mutable_commit() = std::move(commit);
     const Result<proto::MutationResult> result =
         co_await context_.metadata.run_mutation(lease->operation, mutation);
-    if (!result.has_error()) record_change(mutation, result.get_value());
+    if (!result.has_error()) {
+      context_.compactor.record_mutation(inode_id_, mutation,
+                                         result.get_value());
+    }
     if (lease_ != lease) break;
     if (result.has_error()) {
       fail(result.get_error());
@@ -317,26 +322,6 @@ Task<void> FileWriter::release_unknown_lease(
     context_.metadata.spawn_mutation(make_lease_release(inode_id_, epoch));
   } else if (lease_->epoch == epoch) {
     request_commit(/*release=*/true);
-  }
-}
-
-void FileWriter::record_change(const proto::Mutation& mutation,
-                               const proto::MutationResult& result) {
-  const uint64_t size = result.attributes().size();
-  const auto& slices = mutation.commit().slices();
-  // A file that is empty or one whole slice has nothing to compact.
-  if (size == 0 || (slices.size() == 1 && slices[0].length() == size)) return;
-  if (mutation.has_set_attributes()) {
-    context_.compactor.record_change(inode_id_, size, size);
-  }
-  if (mutation.has_copy_range()) {
-    const uint64_t start = mutation.copy_range().target_offset();
-    context_.compactor.record_change(inode_id_, start,
-                                     start + result.copied_length());
-  }
-  for (const proto::Slice& slice : slices) {
-    context_.compactor.record_change(inode_id_, slice.file_offset(),
-                                     slice.file_offset() + slice.length());
   }
 }
 

@@ -94,9 +94,6 @@ class FileWriter {
                          std::shared_ptr<Lease> lease);
   Task<void> release_unknown_lease(std::shared_ptr<void> owner,
                                    LeaseEpoch epoch);
-  // Tells the compactor what an applied `mutation` has changed.
-  void record_change(const proto::Mutation& mutation,
-                     const proto::MutationResult& result);
   void end_lease();
 
   WriterContext& context_;

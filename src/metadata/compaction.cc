@@ -1,10 +1,12 @@
 #include "metadata/compaction.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <iterator>
 #include <span>
 #include <vector>
 
-#include "base/range_set.h"
 #include "metadata/extent_map.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
@@ -18,13 +20,19 @@ constexpr size_t kMaxExaminedSliceCount = 4096;
 constexpr uint64_t kShortSliceLength = kMiB;
 constexpr size_t kMinRunSliceCount = 32;
 constexpr uint64_t kMaxBytesPerSlice = 64 * kKiB;
-// An extent is vacated if more than half of it, and at least this, is unused.
-constexpr uint64_t kMinUnusedLength = 256 * kKiB;
+// Shorter plans would take too many queries for the space that they free.
+constexpr uint64_t kMinPlanLimit = 128 * kKiB;
+// Below this fraction of the capacity, no rewrite may reduce the free space.
+constexpr uint64_t kReserveDivisor = 20;
 
-bool is_mostly_unused(const State& state, const FileSlice& slice) {
+// Whether a rewrite of one slice would duplicate data that has another owner.
+bool is_shared(const State& state, const FileSlice& slice) {
   const ExtentRow& extent = state.extents.get_row(slice.row.extent_address);
-  return extent.referenced_length < extent.data_length / 2 &&
-         extent.data_length - extent.referenced_length >= kMinUnusedLength;
+  if (extent.reference_count == 1) return false;
+  const auto owners = get_extent_owners(state, slice.row.extent_address);
+  return extent.referenced_length > extent.data_length ||
+         owners.begin()->slice.inode_id !=
+             std::prev(owners.end())->slice.inode_id;
 }
 
 // Returns the number of leading `slices` that form a run of adjacent short
@@ -59,68 +67,123 @@ bool is_mapped(const State& state, InodeId inode_id,
              expected.extent().nonce();
 }
 
-}  // namespace
-
-void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
-                     proto::ExtentMap& plan) {
-  const std::vector<FileSlice> slices = list_slices(
-      state, inode_id, offset, kMaxFileSize, kMaxExaminedSliceCount);
-  plan.set_start_offset(offset);
-  plan.set_end_offset(slices.size() < kMaxExaminedSliceCount
-                          ? kMaxFileSize
-                          : slices.back().get_end());
-  uint64_t planned_length = 0;
+// Returns those of `slices` that are in a worthwhile run or a mostly unused
+// extent.
+std::vector<FileSlice> select_slices(const State& state,
+                                     std::span<const FileSlice> slices) {
+  std::vector<FileSlice> selected;
   size_t selected_end = 0;
   size_t next_run_index = 0;
   for (size_t index = 0; index < slices.size(); ++index) {
-    if (planned_length >= kMaxExtentDataLength) {
-      plan.set_end_offset(slices[index].file_offset);
-      return;
-    }
     if (index >= next_run_index) {
-      const auto [count, worthwhile_count] =
-          measure_run(std::span(slices).subspan(index));
+      const auto [count, worthwhile_count] = measure_run(slices.subspan(index));
       selected_end = index + worthwhile_count;
       // The rest of a run can be worthwhile without its first slices.
       next_run_index = std::max(selected_end,
                                 index + std::min(count, kMinRunSliceCount / 2));
     }
-    if (index < selected_end || is_mostly_unused(state, slices[index])) {
-      store_slice(state, slices[index], *plan.add_slices());
-      planned_length += slices[index].row.length;
+    const uint64_t address = slices[index].row.extent_address;
+    if (index < selected_end ||
+        is_mostly_unused(state.extents.get_row(address))) {
+      selected.push_back(slices[index]);
     }
+  }
+  return selected;
+}
+
+// Erases the slices whose extent has references that are not in `slices`.
+void keep_vacated_extents(const State& state, std::vector<FileSlice>& slices) {
+  absl::flat_hash_map<uint64_t, uint64_t> slice_counts;
+  for (const FileSlice& slice : slices)
+    ++slice_counts[slice.row.extent_address];
+  std::erase_if(slices, [&](const FileSlice& slice) {
+    const uint64_t address = slice.row.extent_address;
+    return slice_counts[address] <
+           state.extents.get_row(address).reference_count;
+  });
+}
+
+// Appends `slice`, or extends the last slice if `slice` continues it.
+void append_slice(const proto::Slice& slice, proto::Commit& commit) {
+  if (!commit.slices().empty()) {
+    proto::Slice& last = *commit.mutable_slices()->rbegin();
+    if (last.file_offset() + last.length() == slice.file_offset() &&
+        last.extent_offset() + last.length() == slice.extent_offset() &&
+        is_same_extent(last.extent(), slice.extent())) {
+      last.set_length(last.length() + slice.length());
+      return;
+    }
+  }
+  *commit.add_slices() = slice;
+}
+
+}  // namespace
+
+void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
+                     proto::ExtentMap& plan) {
+  plan.set_start_offset(offset);
+  plan.set_end_offset(kMaxFileSize);
+  const uint64_t capacity = state.globals.capacity_bytes;
+  const uint64_t free_bytes = capacity - state.globals.used_bytes;
+  const uint64_t limit = std::min(kMaxExtentDataLength, free_bytes / 2);
+  if (limit < kMinPlanLimit) return;
+
+  std::vector<FileSlice> slices = list_slices(
+      state, inode_id, offset, kMaxFileSize, kMaxExaminedSliceCount);
+  if (slices.size() == kMaxExaminedSliceCount) {
+    plan.set_end_offset(slices.back().get_end());
+  }
+  std::erase_if(slices, [&](const FileSlice& slice) {
+    return slice.row.length > limit || is_shared(state, slice);
+  });
+  slices = select_slices(state, slices);
+  uint64_t length = 0;
+  for (size_t index = 0; index < slices.size(); ++index) {
+    if (length + slices[index].row.length > limit) {
+      plan.set_end_offset(slices[index].file_offset);
+      slices.resize(index);
+      break;
+    }
+    length += slices[index].row.length;
+  }
+  if (free_bytes - length < capacity / kReserveDivisor) {
+    keep_vacated_extents(state, slices);
+  }
+  for (const FileSlice& slice : slices) {
+    store_slice(state, slice, *plan.add_slices());
   }
 }
 
-Result<void> check_compaction(const State& state,
-                              const proto::Commit& request) {
-  if (request.replaced_slices_size() > kMaxCommitSliceCount ||
+Result<proto::Commit> resolve_compaction(const State& state,
+                                         const proto::Commit& request,
+                                         proto::MutationResult& result) {
+  if (request.slices_size() > kMaxCommitSliceCount ||
+      request.slices_size() != request.replaced_slices_size() ||
       request.minimum_size() != 0 || request.has_modification_time() ||
       request.release_write_lease()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a compaction may only replace up to {} slices",
                       kMaxCommitSliceCount);
   }
-  const InodeId inode_id{request.inode_id()};
-  RangeSet replaced_ranges;
-  for (const proto::Slice& slice : request.replaced_slices()) {
+  proto::Commit commit;
+  commit.set_inode_id(request.inode_id());
+  for (int index = 0; index < request.slices_size(); ++index) {
+    const proto::Slice& slice = request.slices(index);
+    const proto::Slice& replaced = request.replaced_slices(index);
     RETURN_IF_ERROR(check_file_range(slice.file_offset(), slice.length()));
-    if (!is_mapped(state, inode_id, slice)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "inode_id={} has changed at file_offset={}", inode_id,
-                        slice.file_offset());
-    }
-    replaced_ranges.insert(slice.file_offset(), slice.length());
-  }
-  for (const proto::Slice& slice : request.slices()) {
-    if (!slice.has_extent() ||
-        !replaced_ranges.contains(slice.file_offset(), slice.length())) {
+    if (!slice.has_extent() || slice.file_offset() != replaced.file_offset() ||
+        slice.length() != replaced.length()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "slice file_offset={} length={} replaces no slice",
                         slice.file_offset(), slice.length());
     }
+    if (is_mapped(state, InodeId{request.inode_id()}, replaced)) {
+      append_slice(slice, commit);
+    } else {
+      result.add_skipped_slice_indexes(index);
+    }
   }
-  return {};
+  return commit;
 }
 
 }  // namespace arenafs::metadata

@@ -8,13 +8,18 @@
 namespace arenafs::metadata {
 
 // Examines a bounded number of slices from `offset`, and stores in `plan` those
-// to rewrite, at most about one extent of data. `plan.end_offset` is where to
+// to rewrite: at most one extent of data, and half of the free space. It omits
+// shared extents. While less than 5% of the array is free, it also omits the
+// extents that the rewrite would not free. `plan.end_offset` is where to
 // continue.
 void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
                      proto::ExtentMap& plan);
 
-// Succeeds if the file still maps each of `request.replaced_slices`, and the
-// commit changes nothing but where those bytes are stored.
-Result<void> check_compaction(const State& state, const proto::Commit& request);
+// Returns the commit that applies the compaction `request` to the slices that
+// the file still maps, and adds the indexes of the others to `result`.
+// kInvalidArgument if `request` changes more than where bytes are stored.
+Result<proto::Commit> resolve_compaction(const State& state,
+                                         const proto::Commit& request,
+                                         proto::MutationResult& result);
 
 }  // namespace arenafs::metadata

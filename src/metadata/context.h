@@ -16,6 +16,9 @@ struct Context {
   Time time;
   // The live sender of a mutation.
   Generation sender{};
+  // MutationResult.sparse_range, as [start, end).
+  uint64_t sparse_start = UINT64_MAX;
+  uint64_t sparse_end = 0;
 };
 
 // Removes the duplicates in and between the two lists of keys.

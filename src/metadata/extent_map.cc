@@ -55,6 +55,19 @@ IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
                        {extent_address, {InodeId{kMaxUint64}, kMaxUint64}});
 }
 
+bool is_same_extent(const proto::Extent& left, const proto::Extent& right) {
+  return left.address() == right.address() &&
+         left.data_length() == right.data_length() &&
+         left.nonce() == right.nonce() &&
+         left.root_checksum() == right.root_checksum();
+}
+
+bool is_mostly_unused(const ExtentRow& extent) {
+  constexpr uint64_t kMinUnusedLength = 256 * kKiB;
+  return extent.referenced_length < extent.data_length / 2 &&
+         extent.data_length - extent.referenced_length >= kMinUnusedLength;
+}
+
 void store_extent(uint64_t address, const ExtentRow& row,
                   proto::Extent& extent) {
   extent.set_address(address);
@@ -117,8 +130,22 @@ void FileEditor::erase_range(uint64_t start, uint64_t end) {
         slice.row.length;
     if (slice.file_offset < start) insert_slice(slice.clip_to(0, start));
     if (slice.get_end() > end) insert_slice(slice.clip_to(end, kMaxFileSize));
+    if (is_mostly_unused(state.extents.get_row(slice.row.extent_address))) {
+      extend_sparse_range(slice.row.extent_address);
+    }
     release_extent(context_, slice.row.extent_address);
   }
+}
+
+void FileEditor::extend_sparse_range(uint64_t extent_address) {
+  const auto owners = get_key_range(context_.state.indexes.extent_owners,
+                                    {extent_address, {inode_id_, 0}},
+                                    {extent_address, {inode_id_, kMaxUint64}});
+  if (owners.empty()) return;
+  context_.sparse_start =
+      std::min(context_.sparse_start, owners.begin()->slice.file_offset);
+  context_.sparse_end = std::max(
+      context_.sparse_end, std::prev(owners.end())->slice.file_offset + 1);
 }
 
 void FileEditor::insert_slice(const FileSlice& slice) {

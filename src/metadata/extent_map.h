@@ -32,6 +32,11 @@ std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
 IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
     const State& state, uint64_t extent_address);
 
+bool is_same_extent(const proto::Extent& left, const proto::Extent& right);
+
+// Whether more than half of the extent's data, and at least 256 KiB, is unused.
+bool is_mostly_unused(const ExtentRow& extent);
+
 void store_extent(uint64_t address, const ExtentRow& row,
                   proto::Extent& extent);
 
@@ -59,6 +64,9 @@ class FileEditor {
   void insert_slice(const FileSlice& slice);
 
  private:
+  // Extends the context's sparse range over this file's slices of the extent.
+  void extend_sparse_range(uint64_t extent_address);
+
   Context& context_;
   InodeId inode_id_;
   InodeRow& inode_;

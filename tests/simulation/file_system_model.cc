@@ -189,13 +189,16 @@ const Write* FileSystemModel::commit_run(InodeId inode_id, uint64_t offset,
   return &write;
 }
 
-void FileSystemModel::apply_commit(const proto::Commit& commit) {
+void FileSystemModel::apply_commit(const proto::Commit& commit,
+                                   const proto::MutationResult& result) {
   const InodeId inode_id{commit.inode_id()};
   const bool is_compaction = !commit.replaced_slices().empty();
   const Content old_content = get_content(inode_id);
   Content content = old_content;
   std::map<uint64_t, Content> extents;
-  for (const proto::Slice& slice : commit.slices()) {
+  const auto& skipped = result.skipped_slice_indexes();
+  for (uint32_t index = 0; const proto::Slice& slice : commit.slices()) {
+    if (std::binary_search(skipped.begin(), skipped.end(), index++)) continue;
     uint64_t offset = slice.file_offset();
     if (!slice.has_extent()) {
       const uint64_t length =
@@ -264,7 +267,7 @@ void FileSystemModel::apply_mutation(uint64_t log_index,
     resolve_tag(tag);
     set_number({Kind::kExtendedAttribute, InodeId{request.inode_id()}}, tag);
   } else if (mutation.has_commit()) {
-    apply_commit(mutation.commit());
+    apply_commit(mutation.commit(), result);
   } else if (mutation.has_copy_range()) {
     apply_copy(mutation.copy_range(), result.copied_length());
   }

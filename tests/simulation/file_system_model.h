@@ -65,7 +65,8 @@ class FileSystemModel {
   void apply_remove(const proto::Remove& remove);
   void apply_rename(const proto::Rename& rename);
   void apply_set_attributes(const proto::SetAttributes& request);
-  void apply_commit(const proto::Commit& commit);
+  void apply_commit(const proto::Commit& commit,
+                    const proto::MutationResult& result);
   const Write* commit_run(InodeId inode_id, uint64_t offset, const Run& run,
                           uint64_t file_size);
   void apply_copy(const proto::CopyRange& copy, uint64_t length);

@@ -16,14 +16,6 @@ namespace {
 
 using ExtentList = absl::InlinedVector<const proto::Extent*, 8>;
 
-Result<void> check_authority(const Context& context,
-                             const proto::Commit& request) {
-  if (!request.replaced_slices().empty())
-    return check_compaction(context.state, request);
-  return check_lease_held(context, InodeId{request.inode_id()},
-                          LeaseEpoch{request.lease_epoch()});
-}
-
 Result<void> check_slice(const proto::Slice& slice, uint64_t file_size) {
   RETURN_IF_ERROR(check_file_range(slice.file_offset(), slice.length()));
   if (!slice.has_extent()) return {};
@@ -46,13 +38,6 @@ Result<void> check_slice(const proto::Slice& slice, uint64_t file_size) {
   return {};
 }
 
-bool is_same_extent(const proto::Extent* left, const proto::Extent* right) {
-  return left->address() == right->address() &&
-         left->data_length() == right->data_length() &&
-         left->nonce() == right->nonce() &&
-         left->root_checksum() == right->root_checksum();
-}
-
 // Validates the slices and returns their distinct extents.
 Result<ExtentList> collect_extents(const Context& context,
                                    const proto::Commit& request,
@@ -70,7 +55,11 @@ Result<ExtentList> collect_extents(const Context& context,
                    [](const proto::Extent* left, const proto::Extent* right) {
                      return left->address() < right->address();
                    });
-  extents.erase(std::unique(extents.begin(), extents.end(), is_same_extent),
+  const auto is_same = [](const proto::Extent* left,
+                          const proto::Extent* right) {
+    return is_same_extent(*left, *right);
+  };
+  extents.erase(std::unique(extents.begin(), extents.end(), is_same),
                 extents.end());
 
   uint64_t previous_end = 0;
@@ -105,12 +94,10 @@ void write_slices(Context& context, const proto::Commit& request,
   }
 }
 
-}  // namespace
-
-MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
+// Applies `request`, whose sender may change the file `inode`.
+Result<void> change_file(Context& context, const InodeRow* inode,
+                         const proto::Commit& request) {
   const InodeId inode_id{request.inode_id()};
-  ASSIGN_OR_RETURN(const InodeRow* inode, read_regular_file(context, inode_id));
-  RETURN_IF_ERROR(check_authority(context, request));
   RETURN_IF_ERROR(check_file_range(0, request.minimum_size()));
   ASSIGN_OR_RETURN(const Time modification_time,
                    parse_time(request.modification_time()));
@@ -125,7 +112,26 @@ MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
     touch_inode(context, inode_id).modification_time = modification_time;
   }
   if (request.release_write_lease()) release_write_lease(context, inode_id);
-  return make_inode_result(context.state, inode_id);
+  return {};
+}
+
+}  // namespace
+
+MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
+  const InodeId inode_id{request.inode_id()};
+  ASSIGN_OR_RETURN(const InodeRow* inode, read_regular_file(context, inode_id));
+  if (request.replaced_slices().empty()) {
+    RETURN_IF_ERROR(
+        check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()}));
+    RETURN_IF_ERROR(change_file(context, inode, request));
+    return make_inode_result(context.state, inode_id);
+  }
+  proto::MutationResult result;
+  ASSIGN_OR_RETURN(const proto::Commit commit,
+                   resolve_compaction(context.state, request, result));
+  RETURN_IF_ERROR(change_file(context, inode, commit));
+  result.MergeFrom(make_inode_result(context.state, inode_id));
+  return result;
 }
 
 }  // namespace arenafs::metadata

@@ -149,6 +149,11 @@ MutationOutcome apply_mutation(Context& context,
 
   context.sender = sender;
   MutationOutcome outcome = apply_operation(context, mutation);
+  if (!outcome.has_error() && context.sparse_start < context.sparse_end) {
+    proto::Range& range = *outcome.get_value().mutable_sparse_range();
+    range.set_address(context.sparse_start);
+    range.set_length(context.sparse_end - context.sparse_start);
+  }
   deduplicate_keys(context.effects);
   // Only Leave erases member rows, and a fenced member has no retry records.
   if (!mutation.has_leave()) {

@@ -159,30 +159,6 @@ TEST_F(FileDataTest, RevocationFailsLaterCommitsAndRecordsThePath) {
   EXPECT_EQ(machine.list_events().events(0).path(), "/f");
 }
 
-TEST_F(FileDataTest, CompactionNeedsTheReplacedSlicesButNoLease) {
-  ASSERT_EQ(write_extent(file, 0, 100, get_address(0)), kSuccess);
-  const proto::Attributes before = get_attributes(file.inode_id);
-  const uint64_t nonce =
-      machine.get_state()->extents.get_row(get_address(0)).nonce;
-  sender = second_member;
-  const uint64_t address = acquire_grant().arena_address();
-  const std::string compact =
-      "commit {inode_id: $ slices {length: 100 extent {address: $ data_length: "
-      "100}} "
-      "replaced_slices {length: $ extent {address: $ nonce: $}}}";
-  EXPECT_EQ(run_mutation(compact, file.inode_id, address, 100, get_address(0),
-                         nonce + 1),
-            kFailedPrecondition);
-  EXPECT_EQ(
-      run_mutation(compact, file.inode_id, address, 99, get_address(0), nonce),
-      kInvalidArgument);
-  const proto::Attributes after =
-      get_result(compact, file.inode_id, address, 100, get_address(0), nonce)
-          .attributes();
-  EXPECT_EQ(after.change_time().seconds(), before.change_time().seconds());
-  EXPECT_EQ(get_used_bytes(), kBlockSize);
-}
-
 TEST_F(FileDataTest, CopySharesExtentsUntilTheLastOwnerIsReclaimed) {
   ASSERT_EQ(write_extent(file, 50, 100, get_address(0)), kSuccess);
   const LeasedFile copy = create_leased_file("copy");
