@@ -89,11 +89,20 @@ void Compactor::record_mutation(InodeId inode_id,
     record_change(inode_id, result.sparse_range().address(),
                   result.sparse_range().length());
   }
-  // A rewrite into fragmented free space must not schedule itself again.
-  if (!mutation.commit().replaced_slices().empty()) return;
-  for (const proto::Slice& slice : mutation.commit().slices()) {
-    // A hole, or a slice that is the whole file, is in no run.
-    if (slice.has_extent() && slice.length() != result.attributes().size()) {
+  const proto::Commit& commit = mutation.commit();
+  // A rewrite into fragmented free space must not schedule itself again, unless
+  // skipped slices have left part of its new extents unused.
+  if (!commit.replaced_slices().empty() &&
+      result.skipped_slice_indexes().empty()) {
+    return;
+  }
+  // A file that is one whole extent has nothing to compact.
+  if (commit.slices_size() == 1 &&
+      commit.slices(0).length() == result.attributes().size()) {
+    return;
+  }
+  for (const proto::Slice& slice : commit.slices()) {
+    if (slice.has_extent()) {
       record_change(inode_id, slice.file_offset(), slice.length());
     }
   }

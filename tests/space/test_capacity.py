@@ -36,7 +36,8 @@ def fill_volume(mount_paths, prefix, draw_size=draw_mixed_size):
     with ThreadPoolExecutor(len(mount_paths)) as executor:
         results = list(executor.map(fill_mount, range(len(mount_paths))))
     capacity = get_capacity(mount_paths[0])
-    stored_bytes = sum(entry.stat().st_size for entry in os.scandir(mount_paths[0]))
+    statuses = [entry.stat() for entry in os.scandir(mount_paths[0])]
+    stored_bytes = sum(min(status.st_size, status.st_blocks * 512) for status in statuses)
     print(f"{prefix}: file data is {stored_bytes / capacity:.2%} of the capacity")
     assert min(used_bytes_at_errors) >= 0.95 * capacity
     assert stored_bytes >= 0.95 * capacity

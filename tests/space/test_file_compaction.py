@@ -151,6 +151,15 @@ def test_file_is_compacted_during_random_overwrites(cluster, size):
     assert_contents(second / "image", contents)
 
 
+def test_file_that_is_rewritten_many_times_in_one_commit_is_compacted(cluster):
+    first, second = cluster.get_mount_paths()
+    with open(first / "progress", "wb") as file:
+        for index in range(64):
+            os.pwrite(file.fileno(), generate_contents(index, 64 * KIB), 0)
+    wait_for_used_bytes(first, 256 * KIB + 64 * KIB + BLOCK_SIZE)
+    assert_contents(second / "progress", generate_contents(63, 64 * KIB))
+
+
 def test_truncation_and_holes_free_space_and_keep_the_rest(cluster):
     first, second = cluster.get_mount_paths()
     contents = bytearray(generate_contents("cache", 24 * MIB))
