@@ -82,7 +82,7 @@ def pause_node_during_write(shot: Path, mount_pid: int) -> Iterator[None]:
     This render has another sampling seed, so any byte that it writes late changes the frame.
     """
     path = shot / get_frame_name(PAUSED_FRAME)
-    command = [*BLENDER, shot / "shot.blend", "--python-expr",
+    command = [*BLENDER, str(shot / "shot.blend"), "--python-expr",
                "import bpy; bpy.context.scene.cycles.seed = 1", "--render-frame", str(PAUSED_FRAME)]
     for _ in range(MAX_PAUSE_ATTEMPT_COUNT):
         with subprocess.Popen(command, cwd=shot, stdout=subprocess.DEVNULL) as blender:
