@@ -21,7 +21,7 @@ why reads are checked at the end of a run.
 writes. With faults that also follow a LUN write or an applied command, and one that fences a client behind a
 partition, they rejected 294 in 2,100 seeds. A flush that finds a restarted server is still rare (5 in 3,500 seeds).
 
-**Speed.** A seed takes about 0.13 s of CPU time on a loaded machine, for about 900 calls and 20 simulated seconds.
+**Speed.** A seed takes 0.11 s of CPU time on a loaded machine, for about 800 calls and 20 simulated seconds.
 The profile is flat: the allocator takes 17%, and no other function more than 3%.
 
 ## Bugs that it found
@@ -40,6 +40,8 @@ The first run of the assembled cluster passed 19 of 20 seeds. No seed has violat
 | 1 of 2,100 | The same on a full array | The holder waited for a replaced file's grace period, longer than a 1.5 s lease | The handover timer excludes that wait |
 | Once | An intact extent was reported as damaged | The network corrupted two consecutive replies | A mismatch must repeat four times |
 | Every seed | A run depended on the earlier runs of its process | Each leader probe carried all counters | Only administrators get them |
+
+After these fixes, seeds 1 to 50,000 passed. Before the last one, 350 seeds ran clean under ASan and UBSan.
 
 ## Mistakes in the checkers
 
