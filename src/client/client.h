@@ -70,6 +70,9 @@ class Client {
 
   // Inodes.
   Task<Result<proto::Attributes>> get_attributes(InodeId inode_id);
+  // For an open inode: returns a data version that is at least that of the last
+  // change by another member, and that this client's writes do not raise.
+  Task<Result<uint64_t>> get_remote_data_version(InodeId inode_id);
   // `handle` is the descriptor of an ftruncate(2), or null.
   Task<Result<proto::Attributes>> set_attributes(proto::SetAttributes request,
                                                  FileHandle* handle);
@@ -120,8 +123,9 @@ class Client {
                                           proto::FileLock lock);
   // On a conflict, returns kWouldBlock if `is_interrupted` is empty. Otherwise
   // waits for the lock, and returns kInterrupted soon after `is_interrupted`
-  // returns true. Unlocking commits the file's writes first, and needs no
-  // request if the owner holds no lock.
+  // returns true, or kDeadlock if the holder waits for this owner. Unlocking
+  // commits the file's writes first, and needs no request if the owner holds no
+  // lock.
   Task<Result<void>> set_lock(FileHandle* handle, proto::FileLock lock,
                               std::function<bool()> is_interrupted);
 

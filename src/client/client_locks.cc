@@ -5,6 +5,9 @@ namespace arenafs {
 namespace {
 
 constexpr uint64_t kLastLockOffset = INT64_MAX;
+constexpr Duration kInterruptPollInterval = 20ms;
+
+enum class LockQuery { kTest, kWait, kCancelWaits };
 
 Task<void> run_unlock(ClientComponents& client, Operation operation,
                       std::shared_ptr<OpenInode> inode,
@@ -33,15 +36,55 @@ Task<Result<void>> wait_for_unlocks(ClientComponents& client,
 Task<Result<proto::FileLock>> find_conflict(ClientComponents& client,
                                             Operation operation,
                                             const proto::FileLock& lock,
-                                            bool wait) {
+                                            LockQuery kind) {
   proto::Query query;
   *query.mutable_test_lock()->mutable_lock() = lock;
-  query.mutable_test_lock()->set_wait(wait);
+  query.mutable_test_lock()->set_wait(kind == LockQuery::kWait);
+  query.mutable_test_lock()->set_cancel_waits(kind == LockQuery::kCancelWaits);
   CO_ASSIGN_OR_RETURN(
       const proto::QueryResult result,
       co_await client.metadata.run_query(operation, std::move(query)));
   co_return result.conflicting_lock();
 }
+
+// One wait on the leader for the release of a conflicting lock. An interrupted
+// wait is cancelled, not abandoned, so that it is never part of a false cycle.
+class LockWait {
+ public:
+  LockWait(ClientComponents& client, Operation operation,
+           const proto::FileLock& lock)
+      : client_(client),
+        operation_(operation),
+        lock_(lock),
+        completed_(client.runtime) {}
+
+  // Returns the remaining conflict, as Client::test_lock() does.
+  Task<Result<proto::FileLock>> wait_for_release(
+      const std::function<bool()>& is_interrupted) {
+    client_.runtime.spawn(run_query());
+    while (!result_) {
+      co_await completed_.wait(client_.runtime.get_time() +
+                               kInterruptPollInterval);
+      if (result_ || !is_interrupted()) continue;
+      std::ignore = co_await find_conflict(client_, operation_, lock_,
+                                           LockQuery::kCancelWaits);
+    }
+    co_return std::move(*result_);
+  }
+
+ private:
+  Task<void> run_query() {
+    result_ =
+        co_await find_conflict(client_, operation_, lock_, LockQuery::kWait);
+    completed_.notify_all();
+  }
+
+  ClientComponents& client_;
+  Operation operation_;
+  const proto::FileLock& lock_;
+  std::optional<Result<proto::FileLock>> result_;
+  Condition completed_;
+};
 
 Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
                             const proto::FileLock& lock) {
@@ -114,7 +157,7 @@ Task<Result<proto::FileLock>> Client::test_lock(FileHandle* handle,
                       client.begin_operation(*handle));
   CO_RETURN_IF_ERROR(
       co_await wait_for_unlocks(client, operation, *handle->inode));
-  co_return co_await find_conflict(client, operation, lock, /*wait=*/false);
+  co_return co_await find_conflict(client, operation, lock, LockQuery::kTest);
 }
 
 Task<Result<void>> Client::set_lock(FileHandle* handle, proto::FileLock lock,
@@ -133,14 +176,14 @@ Task<Result<void>> Client::set_lock(FileHandle* handle, proto::FileLock lock,
     // A lock wait has no timeout, so each round is an operation of its own.
     CO_ASSIGN_OR_RETURN(const Operation operation,
                         client.begin_operation(*handle));
-    CO_ASSIGN_OR_RETURN(
-        const proto::FileLock conflict,
-        co_await find_conflict(client, operation, lock, /*wait=*/true));
-    if (is_interrupted()) {
-      co_return make_error(ErrorCode::kInterrupted, "lock wait interrupted");
-    }
+    LockWait wait(client, operation, lock);
+    CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
+                        co_await wait.wait_for_release(is_interrupted));
     if (conflict.type() == proto::FileLock::UNLOCKED) {
       result = co_await try_lock(client, *handle, lock);
+    }
+    if (result.has_error(ErrorCode::kWouldBlock) && is_interrupted()) {
+      co_return make_error(ErrorCode::kInterrupted, "lock wait interrupted");
     }
   }
   co_return std::move(result);

@@ -63,6 +63,9 @@ FileWriter::FileWriter(WriterContext& context, InodeId inode_id,
 
 void FileWriter::adopt_lease(const proto::MutationResult& result) {
   CHECK(!lease_);
+  base_data_version_ =
+      get_remote_data_version(result.attributes().data_version());
+  last_data_version_ = result.attributes().data_version();
   lease_ = std::make_shared<Lease>(context_, result, changed_);
   context_.runtime.spawn(run_uploads(owner_.lock(), lease_));
   context_.runtime.spawn(run_commits(owner_.lock(), lease_));
@@ -135,6 +138,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     request_commit(/*release=*/true);
   } else if (lease_) {
     lease_->size = result.get_value().attributes().size();
+    last_data_version_ = result.get_value().attributes().data_version();
   } else if (mutation.set_attributes().acquire_write_lease() &&
              operation.generation == context_.membership.get_generation()) {
     adopt_lease(result.get_value());
@@ -307,6 +311,7 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       fail(result.get_error());
       break;
     }
+    last_data_version_ = result.get_value().attributes().data_version();
     lease->log.trim(end);
     lease->uploader.pop_extents(end);
     release ? end_lease() : changed_->notify_all();

@@ -68,6 +68,12 @@ class FileWriter {
   uint64_t get_failure_count() const { return failure_count_; }
   const Error& get_last_failure() const { return last_failure_; }
   bool has_lease() const { return lease_ != nullptr; }
+  // Given a current `data_version`, returns the version that precedes this
+  // writer's latest uninterrupted series of changes.
+  uint64_t get_remote_data_version(uint64_t data_version) const {
+    return lease_ || data_version == last_data_version_ ? base_data_version_
+                                                        : data_version;
+  }
   // Empty if every write is committed.
   std::optional<PendingAttributes> get_pending_attributes() const;
   // Whether the committed file can hold a change that follows `pending`.
@@ -104,6 +110,9 @@ class FileWriter {
   bool is_locked_ = false;
   uint64_t failure_count_ = 0;
   Error last_failure_{};
+  // Only this writer changed the data between these versions.
+  uint64_t base_data_version_ = 0;
+  uint64_t last_data_version_ = 0;
 };
 
 // Returns the mutation that only releases a write lease.

@@ -44,10 +44,36 @@ proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
   return update;
 }
 
+Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
+                                                InodeId inode_id,
+                                                bool has_handle) {
+  Result<proto::Attributes> result =
+      co_await file_system.client.get_attributes(inode_id);
+  if (result.has_error(ErrorCode::kStaleInode)) {
+    if (const auto* fifo = file_system.find_fifo_attributes(inode_id)) {
+      result = *fifo;
+      result.get_value().set_link_count(0);
+    }
+  }
+  if (result.has_error() || !has_handle) co_return std::move(result);
+
+  // A request with a handle precedes a read, and no program sees its times. The
+  // kernel drops its pages only if the size or the modification time differs,
+  // but a writer can restore both, as `cp -p` does.
+  proto::Attributes& attributes = result.get_value();
+  if (attributes.data_version() !=
+      file_system.get_initial_data_version(inode_id)) {
+    proto::Timestamp& time = *attributes.mutable_modification_time();
+    time.set_seconds(time.seconds() ^
+                     static_cast<int64_t>(attributes.data_version()));
+  }
+  co_return std::move(result);
+}
+
 Task<Result<void>> get_attributes(Request request, fuse_ino_t inode,
-                                  fuse_file_info /*info*/) {
-  co_return co_await request.reply_attributes(
-      request.get_client().get_attributes(static_cast<InodeId>(inode)));
+                                  fuse_file_info info) {
+  co_return co_await request.reply_attributes(read_attributes(
+      request.get_file_system(), static_cast<InodeId>(inode), info.fh != 0));
 }
 
 Task<Result<void>> set_attributes(Request request, fuse_ino_t inode,

@@ -25,6 +25,13 @@ Buffer concatenate_buffers(const BufferList& buffers) {
 
 Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
                              size_t length, off_t offset, fuse_file_info info) {
+  // Only a direct read names a lock owner. Any other fills pages.
+  if (info.lock_owner == 0) {
+    FileSystem& file_system = request.get_file_system();
+    const InodeId inode_id = get_handle(info).inode_id;
+    file_system.pages.add_inode(inode_id,
+                                file_system.get_initial_data_version(inode_id));
+  }
   CO_ASSIGN_OR_RETURN(BufferList buffers,
                       co_await request.get_client().read(get_handle(info).file,
                                                          offset, length));
@@ -58,7 +65,7 @@ Task<Result<void>> clear_privileges(FileSystem& file_system, InodeId inode_id) {
   CO_ASSIGN_OR_RETURN(
       const proto::Attributes attributes,
       co_await file_system.client.set_attributes(std::move(update), nullptr));
-  file_system.record_mode(attributes);
+  file_system.record_attributes(attributes);
   co_return {};
 }
 

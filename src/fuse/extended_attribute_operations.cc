@@ -49,13 +49,14 @@ Task<Result<void>> list_attributes(Request request, fuse_ino_t inode,
   CO_ASSIGN_OR_RETURN(const std::vector<proto::ExtendedAttribute> attributes,
                       co_await request.get_client().get_extended_attributes(
                           static_cast<InodeId>(inode)));
-  const Caller caller{.uid = request.get_context().uid};
+  std::optional<Caller> caller;
   std::string names;
   for (const proto::ExtendedAttribute& attribute : attributes) {
-    if (caller.is_privileged() ||
-        !attribute.name().starts_with(kTrustedPrefix)) {
-      names.append(attribute.name()).push_back('\0');
+    if (attribute.name().starts_with(kTrustedPrefix)) {
+      if (!caller) caller = co_await request.read_caller();
+      if (!caller->has_capability(CAP_SYS_ADMIN)) continue;
     }
+    names.append(attribute.name()).push_back('\0');
   }
   co_await reply_value(request, names, capacity);
   co_return {};
@@ -68,7 +69,7 @@ Task<Result<bool>> must_clear_set_group_id(Request request, InodeId inode_id) {
                       co_await request.get_client().get_attributes(inode_id));
   if ((attributes.mode() & S_ISGID) == 0) co_return false;
   const Caller caller = co_await request.read_caller();
-  co_return !caller.is_privileged() && !caller.is_in_group(attributes.gid());
+  co_return !caller.may_set_group_id(attributes.gid());
 }
 
 Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,

@@ -33,26 +33,45 @@ Task<void> FileSystem::drain_requests() {
   while (active_request_count_ > 0) co_await requests_completed_.wait();
 }
 
-OpenHandle& FileSystem::add_handle(const OpenedFile& opened) {
+OpenHandle& FileSystem::add_handle(const OpenedFile& opened,
+                                   const fuse_file_info& info) {
   OpenHandle& handle = handles_.emplace_front();
   handle.position = handles_.begin();
   handle.file = opened.handle;
   handle.inode_id = InodeId{opened.attributes.inode_id()};
-  ++open_inodes_[handle.inode_id].handle_count;
-  record_mode(opened.attributes);
+  handle.can_dirty_pages = (info.flags & O_ACCMODE) == O_RDWR;
+  OpenInodeState& inode = open_inodes_[handle.inode_id];
+  if (inode.handle_count++ == 0) {
+    inode.initial_data_version = opened.attributes.data_version();
+  }
+  if (handle.can_dirty_pages) ++inode.dirtying_handle_count;
+  // A buffered write creates pages without a read request.
+  if ((info.flags & O_ACCMODE) != O_RDONLY && !info.direct_io) {
+    pages.add_inode(handle.inode_id, inode.initial_data_version);
+  }
+  record_attributes(opened.attributes);
   return handle;
 }
 
 Task<void> FileSystem::close_handle(OpenHandle& handle) {
   FileHandle* file = handle.file;
   const auto inode = open_inodes_.find(handle.inode_id);
-  if (--inode->second.handle_count == 0) open_inodes_.erase(inode);
+  if (handle.can_dirty_pages) --inode->second.dirtying_handle_count;
+  if (--inode->second.handle_count == 0) {
+    open_inodes_.erase(inode);
+    pages.remove_inode(handle.inode_id);
+  }
   handles_.erase(handle.position);
   std::ignore = co_await client.close_file(file);
 }
 
-void FileSystem::record_mode(const proto::Attributes& attributes) {
-  const auto inode = open_inodes_.find(InodeId{attributes.inode_id()});
+void FileSystem::record_attributes(const proto::Attributes& attributes) {
+  const InodeId inode_id{attributes.inode_id()};
+  if (S_ISFIFO(attributes.mode())) {
+    fifo_attributes_.insert(inode_id, attributes,
+                            /*heap_size=*/3 * sizeof(proto::Timestamp));
+  }
+  const auto inode = open_inodes_.find(inode_id);
   if (inode != open_inodes_.end()) inode->second.mode = attributes.mode();
 }
 

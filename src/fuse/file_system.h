@@ -6,8 +6,11 @@
 #include <atomic>
 #include <list>
 
+#include "base/units.h"
 #include "client/client.h"
+#include "client/lru_cache.h"
 #include "fuse/lookup_tracker.h"
+#include "fuse/page_cache.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
@@ -16,6 +19,8 @@ namespace arenafs::fuse {
 struct OpenHandle {
   FileHandle* file = nullptr;
   InodeId inode_id{};
+  // Opened with O_RDWR, as a writable shared mapping requires.
+  bool can_dirty_pages = false;
   // close(2) was called, so a mapping may be the handle's last user.
   bool is_flushed = false;
   // For a directory: the last page, and the cookie that precedes it.
@@ -35,6 +40,7 @@ class FileSystem {
   FileSystem(SystemRuntime& system_runtime, Client& cluster_client)
       : runtime(system_runtime),
         client(cluster_client),
+        pages(system_runtime, cluster_client),
         requests_completed_(system_runtime) {}
 
   // Runs `handler`, which either replies to `request` or returns an error.
@@ -43,32 +49,51 @@ class FileSystem {
   Task<void> drain_requests();
   bool is_draining() const { return is_draining_; }
 
-  OpenHandle& add_handle(const OpenedFile& opened);
+  OpenHandle& add_handle(const OpenedFile& opened, const fuse_file_info& info);
   // Destroys `handle`. The client records a failure for the operator.
   Task<void> close_handle(OpenHandle& handle);
 
-  // Tracks the mode of open files as the kernel knows it, so that a write needs
-  // no query to find out whether it must clear set-user-ID or set-group-ID.
-  void record_mode(const proto::Attributes& attributes);
-  // Requires an open handle of `inode_id`.
+  // Must receive the attributes that the kernel receives.
+  void record_attributes(const proto::Attributes& attributes);
+  // The kernel opens a FIFO without a request, so nothing delays its reclaim.
+  // Returns the last attributes of a recently used FIFO, or null.
+  const proto::Attributes* find_fifo_attributes(InodeId inode_id) {
+    return fifo_attributes_.find(inode_id);
+  }
+
+  // These require an open handle of `inode_id`.
+  // Whether the mode that the kernel knows has set-user-ID or set-group-ID.
   bool has_privilege_bits(InodeId inode_id) const;
+  bool can_have_dirty_pages(InodeId inode_id) const {
+    return open_inodes_.at(inode_id).dirtying_handle_count > 0;
+  }
+  // The data version at the first open.
+  uint64_t get_initial_data_version(InodeId inode_id) const {
+    return open_inodes_.at(inode_id).initial_data_version;
+  }
 
   SystemRuntime& runtime;
   Client& client;
   LookupTracker lookups;
+  PageCache pages;
   // Whether all handles bypass the page cache. Set by the INIT request.
   std::atomic<bool> uses_direct_io = false;
 
  private:
   struct OpenInodeState {
     uint64_t handle_count = 0;
+    uint64_t dirtying_handle_count = 0;
+    uint64_t initial_data_version = 0;
     uint32_t mode = 0;
   };
+
+  static constexpr uint64_t kFifoCacheSize = 4 * kMiB;
 
   void log_io_error(const Error& error);
 
   std::list<OpenHandle> handles_;
   absl::flat_hash_map<InodeId, OpenInodeState> open_inodes_;
+  LruCache<InodeId, proto::Attributes> fifo_attributes_{kFifoCacheSize};
   uint64_t active_request_count_ = 0;
   Condition requests_completed_;
   bool is_draining_ = false;

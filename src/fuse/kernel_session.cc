@@ -93,6 +93,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);
   }
+  file_system.pages.set_session(session.get());
   return session;
 }
 

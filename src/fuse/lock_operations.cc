@@ -7,6 +7,10 @@
 namespace arenafs::fuse {
 namespace {
 
+// close(2) does not wait for the RELEASE that ends a flock(2) lock. A request
+// with LOCK_NB waits this long for it, so that it succeeds after that close.
+constexpr Duration kReleaseTimeout = 50ms;
+
 Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
                              fuse_file_info info, struct flock lock) {
   CO_ASSIGN_OR_RETURN(
@@ -18,32 +22,52 @@ Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
   co_return {};
 }
 
-Task<Result<void>> set_lock(Request request, fuse_file_info info,
-                            proto::FileLock lock, bool is_blocking) {
+// Waits for a conflicting lock until `deadline`.
+Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
+                               proto::FileLock lock, TimePoint deadline) {
+  FileSystem& file_system = request.get_file_system();
   std::function<bool()> is_interrupted;
-  if (is_blocking) {
-    is_interrupted = [request] {
+  if (file_system.runtime.get_time() < deadline) {
+    is_interrupted = [request, deadline, &file_system] {
       return fuse_req_interrupted(request.get()) != 0 ||
-             request.get_file_system().is_draining();
+             file_system.is_draining() ||
+             file_system.runtime.get_time() >= deadline;
     };
   }
-  const Result<void> result = co_await request.get_client().set_lock(
-      get_handle(info).file, std::move(lock), std::move(is_interrupted));
-  // The kernel turns EINTR into a restart, which requires a pending signal.
-  if (result.has_error(ErrorCode::kInterrupted) &&
-      fuse_req_interrupted(request.get()) == 0) {
-    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+  const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
+  Result<void> result = co_await file_system.client.set_lock(
+      handle.file, std::move(lock), std::move(is_interrupted));
+  if (result.has_error(ErrorCode::kInterrupted)) {
+    if (deadline != kNoDeadline) {
+      co_return make_error(ErrorCode::kWouldBlock, "the lock is held");
+    }
+    // The kernel turns EINTR into a restart, which requires a pending signal.
+    if (fuse_req_interrupted(request.get()) == 0) {
+      co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+    }
   }
-  if (result.has_error()) co_return result.get_error();
-  co_await request.reply(fuse_reply_err, 0);
-  co_return {};
+  if (result.has_error() || is_unlock) co_return std::move(result);
+  co_return co_await file_system.pages.revalidate_pages(handle.inode_id);
+}
+
+// Locks also order the accesses through shared mappings.
+Task<Result<void>> set_lock(Request request, fuse_file_info info,
+                            proto::FileLock lock, TimePoint deadline) {
+  const OpenHandle& handle = get_handle(info);
+  FileSystem& file_system = request.get_file_system();
+  if (lock.type() != proto::FileLock::EXCLUSIVE &&
+      file_system.can_have_dirty_pages(handle.inode_id)) {
+    co_await file_system.pages.invalidate_pages(handle.inode_id);
+  }
+  co_return co_await request.reply_status(
+      change_lock(request, handle, std::move(lock), deadline));
 }
 
 Task<Result<void>> set_record_lock(Request request, fuse_ino_t /*inode*/,
                                    fuse_file_info info, struct flock lock,
                                    int is_blocking) {
   return set_lock(request, info, convert_to_file_lock(lock, info.lock_owner),
-                  is_blocking != 0);
+                  is_blocking != 0 ? kNoDeadline : TimePoint::min());
 }
 
 Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
@@ -54,7 +78,11 @@ Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
   if ((operation & LOCK_EX) != 0) whole_file.l_type = F_WRLCK;
   proto::FileLock lock = convert_to_file_lock(whole_file, info.lock_owner);
   lock.set_is_flock(true);
-  return set_lock(request, info, std::move(lock), (operation & LOCK_NB) == 0);
+  const TimePoint deadline =
+      (operation & LOCK_NB) == 0
+          ? kNoDeadline
+          : request.get_file_system().runtime.get_time() + kReleaseTimeout;
+  return set_lock(request, info, std::move(lock), deadline);
 }
 
 }  // namespace

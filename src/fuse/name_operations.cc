@@ -40,7 +40,9 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
 
 Task<Result<void>> make_node(Request request, fuse_ino_t parent,
                              std::string name, mode_t mode, dev_t device) {
-  proto::Create create = make_create(request, parent, std::move(name), mode);
+  CO_ASSIGN_OR_RETURN(
+      proto::Create create,
+      co_await make_create(request, parent, std::move(name), mode));
   create.set_device_number(device);
   co_return co_await request.reply_entry(
       request.get_client().create_node(std::move(create)));
@@ -53,8 +55,9 @@ Task<Result<void>> make_directory(Request request, fuse_ino_t parent,
 
 Task<Result<void>> make_symlink(Request request, std::string target,
                                 fuse_ino_t parent, std::string name) {
-  proto::Create create =
-      make_create(request, parent, std::move(name), S_IFLNK | ACCESSPERMS);
+  CO_ASSIGN_OR_RETURN(proto::Create create,
+                      co_await make_create(request, parent, std::move(name),
+                                           S_IFLNK | ACCESSPERMS));
   create.clear_umask();
   create.set_symlink_target(std::move(target));
   co_return co_await request.reply_entry(
@@ -71,6 +74,22 @@ Task<Result<void>> make_link(Request request, fuse_ino_t inode,
       request.get_client().create_link(std::move(link)));
 }
 
+// Applies a Remove or a Rename. The store repeats the kernel's sticky bit check
+// by user ID, from which CAP_FOWNER exempts the caller.
+template <typename Message>
+Task<Result<void>> apply_removal(Request request,
+                                 Task<Result<void>> (Client::*apply)(Message),
+                                 Message message) {
+  Client& client = request.get_client();
+  message.set_uid(request.get_context().uid);
+  Result<void> result = co_await (client.*apply)(message);
+  if (!result.has_error(ErrorCode::kNotPermitted)) co_return std::move(result);
+  const Caller caller = co_await request.read_caller();
+  if (!caller.has_capability(CAP_FOWNER)) co_return std::move(result);
+  message.set_uid(0);
+  co_return co_await (client.*apply)(std::move(message));
+}
+
 template <bool IsDirectory>
 Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
                                 std::string name) {
@@ -80,9 +99,8 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   remove.set_parent_id(parent);
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
-  remove.set_uid(request.get_context().uid);
   co_return co_await request.reply_status(
-      request.get_client().remove_entry(std::move(remove)));
+      apply_removal(request, &Client::remove_entry, std::move(remove)));
 }
 
 Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
@@ -102,15 +120,25 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   rename.set_target_name(std::move(target_name));
   rename.set_no_replace((flags & RENAME_NOREPLACE) != 0);
   rename.set_exchange((flags & RENAME_EXCHANGE) != 0);
-  rename.set_uid(request.get_context().uid);
   co_return co_await request.reply_status(
-      request.get_client().rename_entry(std::move(rename)));
+      apply_removal(request, &Client::rename_entry, std::move(rename)));
 }
 
 }  // namespace
 
-proto::Create make_create(const Request& request, fuse_ino_t parent,
-                          std::string name, mode_t mode) {
+Task<Result<proto::Create>> make_create(Request request, fuse_ino_t parent,
+                                        std::string name, mode_t mode) {
+  // Kernels before 6.0 leave this check to the file system.
+  if (!S_ISDIR(mode) && (mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0) {
+    CO_ASSIGN_OR_RETURN(const proto::Attributes directory,
+                        co_await request.get_client().get_attributes(
+                            static_cast<InodeId>(parent)));
+    const Caller caller = co_await request.read_caller();
+    if ((directory.mode() & S_ISGID) != 0 &&
+        !caller.may_set_group_id(directory.gid())) {
+      mode &= ~S_ISGID;
+    }
+  }
   const fuse_ctx& context = request.get_context();
   proto::Create create;
   create.set_parent_id(parent);
@@ -119,7 +147,7 @@ proto::Create make_create(const Request& request, fuse_ino_t parent,
   create.set_umask(context.umask);
   create.set_uid(context.uid);
   create.set_gid(context.gid);
-  return create;
+  co_return std::move(create);
 }
 
 void add_name_operations(fuse_lowlevel_ops& operations) {

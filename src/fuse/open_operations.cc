@@ -8,11 +8,25 @@
 namespace arenafs::fuse {
 namespace {
 
-OpenMode get_open_mode(const Request& request, int flags) {
-  const Caller caller{.uid = request.get_context().uid};
+OpenMode get_open_mode(int flags) {
   return {.is_writable = (flags & O_ACCMODE) != O_RDONLY,
-          .truncate = (flags & O_TRUNC) != 0,
-          .clear_privileges = !caller.is_privileged()};
+          .truncate = (flags & O_TRUNC) != 0};
+}
+
+// The kernel leaves it to O_TRUNC to clear set-user-ID and set-group-ID.
+Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
+                                    int flags) {
+  Client& client = request.get_client();
+  OpenMode mode = get_open_mode(flags);
+  if (mode.truncate) {
+    CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                        co_await client.get_attributes(inode_id));
+    if ((attributes.mode() & (S_ISUID | S_ISGID)) != 0) {
+      const Caller caller = co_await request.read_caller();
+      mode.clear_privileges = !caller.has_capability(CAP_FSETID);
+    }
+  }
+  co_return co_await client.open_file(inode_id, mode);
 }
 
 // Without `keep_cache`, every open drops the inode's pages. `noflush` is not an
@@ -29,10 +43,9 @@ fuse_file_info add_cache_flags(const Request& request, fuse_file_info info) {
 
 Task<Result<void>> open_file(Request request, fuse_ino_t inode,
                              fuse_file_info info) {
-  const OpenMode mode = get_open_mode(request, info.flags);
-  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
-                      co_await request.get_client().open_file(
-                          static_cast<InodeId>(inode), mode));
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile opened,
+      co_await open_inode(request, static_cast<InodeId>(inode), info.flags));
   if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
   co_await request.reply_open(opened, info, /*is_create=*/false);
   co_return {};
@@ -66,9 +79,8 @@ Task<Result<OpenedFile>> open_existing_file(Request request,
                                             const proto::Attributes& attributes,
                                             int flags) {
   CO_RETURN_IF_ERROR(co_await check_access(request, attributes, flags));
-  const OpenMode mode = get_open_mode(request, flags);
-  co_return co_await request.get_client().open_file(
-      static_cast<InodeId>(attributes.inode_id()), mode);
+  co_return co_await open_inode(
+      request, static_cast<InodeId>(attributes.inode_id()), flags);
 }
 
 // The kernel repeats an open only once after ESTALE, so races with other nodes
@@ -77,7 +89,7 @@ Task<Result<OpenedFile>> create_or_open_file(Request request,
                                              const proto::Create& create,
                                              int flags) {
   Client& client = request.get_client();
-  const OpenMode mode = get_open_mode(request, flags);
+  const OpenMode mode = get_open_mode(flags);
   while (true) {
     Result<OpenedFile> opened = co_await client.create_file(create, mode);
     if (!opened.has_error(ErrorCode::kAlreadyExists) || (flags & O_EXCL) != 0) {
@@ -103,8 +115,9 @@ Task<Result<OpenedFile>> create_or_open_file(Request request,
 Task<Result<void>> create_file(Request request, fuse_ino_t parent,
                                std::string name, mode_t mode,
                                fuse_file_info info) {
-  const proto::Create create =
-      make_create(request, parent, std::move(name), mode);
+  CO_ASSIGN_OR_RETURN(
+      const proto::Create create,
+      co_await make_create(request, parent, std::move(name), mode));
   CO_ASSIGN_OR_RETURN(
       const OpenedFile opened,
       co_await create_or_open_file(request, create, info.flags));

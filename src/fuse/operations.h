@@ -17,8 +17,8 @@ void add_data_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
 // Returns the request that creates an inode for the caller of `request`.
-proto::Create make_create(const Request& request, fuse_ino_t parent,
-                          std::string name, mode_t mode);
+Task<Result<proto::Create>> make_create(Request request, fuse_ino_t parent,
+                                        std::string name, mode_t mode);
 
 // Returns kNoAttribute if the inode has no attribute `name`.
 Task<Result<std::string>> read_extended_attribute(Client& client,

@@ -1,10 +1,17 @@
 #include "fuse/permissions.h"
 
+#include <fmt/core.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <optional>
+#include <sstream>
 
 namespace arenafs::fuse {
 namespace {
@@ -16,7 +23,35 @@ bool includes_access(uint32_t permissions, uint32_t access) {
   return (permissions & access) == access;
 }
 
+// Capabilities in another user namespace do not apply to the mount.
+bool is_in_own_user_namespace(const std::string& process_directory) {
+  std::error_code error;
+  return std::filesystem::equivalent(process_directory + "/ns/user",
+                                     "/proc/self/ns/user", error);
+}
+
 }  // namespace
+
+Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
+  const std::string directory = fmt::format("/proc/{}", thread_id);
+  std::ifstream status(directory + "/status");
+  std::map<std::string, std::istringstream> fields;
+  for (std::string name, value;
+       status >> name && std::getline(status, value);) {
+    fields[name].str(value);
+  }
+  Caller caller{uid, {gid}, uid == 0 ? ~uint64_t{0} : 0};
+  // The last one is the file system user ID. It differs for a thread that acts
+  // with borrowed credentials, such as that of an NFS server.
+  std::optional<uint32_t> thread_uid;
+  for (uint32_t id = 0; fields["Uid:"] >> id;) thread_uid = id;
+  if (thread_uid != uid) return caller;
+
+  for (uint32_t id = 0; fields["Groups:"] >> id;) caller.gids.push_back(id);
+  fields["CapEff:"] >> std::hex >> caller.capabilities;
+  if (!is_in_own_user_namespace(directory)) caller.capabilities = 0;
+  return caller;
+}
 
 bool Caller::is_in_group(uint32_t gid) const {
   return std::find(gids.begin(), gids.end(), gid) != gids.end();
@@ -25,7 +60,10 @@ bool Caller::is_in_group(uint32_t gid) const {
 bool has_access(const Caller& caller, const proto::Attributes& attributes,
                 std::string_view acl, uint32_t access) {
   const uint32_t mode = attributes.mode();
-  if (caller.is_privileged()) return true;
+  if (caller.has_capability(CAP_DAC_OVERRIDE) ||
+      (access == R_OK && caller.has_capability(CAP_DAC_READ_SEARCH))) {
+    return true;
+  }
   if (caller.uid == attributes.uid()) {
     return includes_access(mode >> kOwnerShift, access);
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <linux/capability.h>
+#include <sys/types.h>
+
 #include <cstdint>
 #include <string_view>
 #include <vector>
@@ -12,15 +15,27 @@ namespace arenafs::fuse {
 inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
 inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 
-// FUSE does not report capabilities, so uid 0 stands for all of them.
 struct Caller {
-  bool is_privileged() const { return uid == 0; }
+  // `capability` is a CAP_ constant.
+  bool has_capability(int capability) const {
+    return ((capabilities >> capability) & 1) != 0;
+  }
   bool is_in_group(uint32_t gid) const;
+  // Whether a file of group `gid` can keep set-group-ID when this caller
+  // creates it or changes its permissions.
+  bool may_set_group_id(uint32_t gid) const {
+    return is_in_group(gid) || has_capability(CAP_FSETID);
+  }
 
   uint32_t uid = 0;
   // The primary and the supplementary groups.
   std::vector<uint32_t> gids;
+  uint64_t capabilities = 0;
 };
+
+// FUSE reports only `uid` and `gid`, so this reads the rest from /proc. If that
+// fails, as for another PID namespace, uid 0 stands for all capabilities.
+Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid);
 
 // Returns whether `caller` has `access`, a combination of R_OK and W_OK. `acl`
 // is the inode's value of kAccessAclName, or empty.

@@ -28,7 +28,8 @@ bool may_write(const Caller& caller, uint32_t mode,
 }
 
 TEST(PermissionsTest, OnlyTheFirstMatchingClassCounts) {
-  EXPECT_TRUE(may_write({0, {}}, 0));
+  EXPECT_TRUE(may_write({11, {}, 1 << CAP_DAC_OVERRIDE}, 0));
+  EXPECT_FALSE(may_write({0, {}, 1 << CAP_DAC_READ_SEARCH}, 0));
   EXPECT_TRUE(may_write({kOwnerUid, {}}, 0200));
   EXPECT_FALSE(may_write({kOwnerUid, {kOwnerGid}}, 0466));
   EXPECT_TRUE(may_write({11, {5, kOwnerGid}}, 0020));

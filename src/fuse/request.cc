@@ -1,23 +1,17 @@
 #include "fuse/request.h"
 
-#include <climits>
-
 #include "base/counter.h"
 #include "fuse/conversion.h"
 
 namespace arenafs::fuse {
 
 Task<Caller> Request::read_caller() const {
-  Caller caller{.uid = get_context().uid};
-  const auto read_groups = [&] {
-    std::vector<gid_t> gids(NGROUPS_MAX);
-    // Fails for a caller in another PID namespace, which then has no
-    // supplementary groups.
-    const int count = fuse_req_getgroups(request_, gids.size(), gids.data());
-    caller.gids.assign(gids.begin(), gids.begin() + std::max(count, 0));
-    caller.gids.push_back(get_context().gid);
+  const fuse_ctx& context = get_context();
+  Caller caller;
+  const auto read_status = [&] {
+    caller = fuse::read_caller(context.pid, context.uid, context.gid);
   };
-  co_await file_system_.runtime.run_unlocked(/*byte_count=*/0, read_groups);
+  co_await file_system_.runtime.run_unlocked(/*byte_count=*/0, read_status);
   co_return caller;
 }
 
@@ -45,7 +39,7 @@ Task<Result<void>> Request::reply_entry(
 
 Task<void> Request::reply_open(const OpenedFile& opened, fuse_file_info info,
                                bool is_create) const {
-  OpenHandle& handle = file_system_.add_handle(opened);
+  OpenHandle& handle = file_system_.add_handle(opened, info);
   info.fh = reinterpret_cast<uint64_t>(&handle);
   const fuse_entry_param entry = make_entry(opened.attributes);
   Task<bool> sending = is_create ? reply(fuse_reply_create, &entry, &info)
@@ -64,7 +58,7 @@ void Request::start_handler(Task<Result<void>> handler) const {
 
 fuse_entry_param Request::make_entry(
     const proto::Attributes& attributes) const {
-  file_system_.record_mode(attributes);
+  file_system_.record_attributes(attributes);
   return {.ino = attributes.inode_id(), .attr = convert_to_stat(attributes)};
 }
 

@@ -21,7 +21,7 @@ class Request {
   FileSystem& get_file_system() const { return file_system_; }
   Client& get_client() const { return file_system_.client; }
   const fuse_ctx& get_context() const { return *fuse_req_ctx(request_); }
-  // Reads the caller's supplementary groups from /proc.
+  // Reads the caller's groups and capabilities from /proc, which is slow.
   Task<Caller> read_caller() const;
 
   // Calls the fuse_reply_ function `send` without the runtime's lock. Returns

@@ -33,6 +33,12 @@ void store_extended_attribute(State& state, InodeRow& inode,
       !get_extended_attributes(state, key.inode_id).empty();
 }
 
+void erase_file_capabilities(State& state, InodeId inode_id, InodeRow& inode) {
+  if (!inode.has_extended_attributes) return;
+  store_extended_attribute(state, inode, {inode_id, "security.capability"},
+                           std::nullopt);
+}
+
 std::optional<Acl> find_acl(const State& state, const AttributeKey& key) {
   const std::string* value = state.extended_attributes.find_row(key);
   if (value == nullptr) return std::nullopt;

@@ -21,6 +21,9 @@ void store_extended_attribute(State& state, InodeRow& inode,
                               const AttributeKey& key,
                               std::optional<std::string> value);
 
+// Removes security.capability, as every change of a file's data must.
+void erase_file_capabilities(State& state, InodeId inode_id, InodeRow& inode);
+
 // Returns the ACL that is stored under `key`, if any.
 std::optional<Acl> find_acl(const State& state, const AttributeKey& key);
 

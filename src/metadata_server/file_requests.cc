@@ -8,10 +8,17 @@ namespace {
 Task<Result<void>> wait_for_lock(LeaderTerm& term, Generation generation,
                                  const proto::FileLock& lock,
                                  TimePoint deadline) {
-  while (term.runtime.get_time() < deadline) {
+  const LockWaitGraph::Wait wait(term.lock_waits, generation, lock);
+  while (term.runtime.get_time() < deadline && !wait.is_cancelled()) {
     const std::vector<metadata::LockConflict> conflicts =
         term.state.list_lock_conflicts(generation, lock);
     if (conflicts.empty()) break;
+    if (term.lock_waits.has_cycle(term.state, generation, lock)) {
+      COUNT_EVENT("metadata_server.lock_deadlock");
+      co_return make_error(ErrorCode::kDeadlock,
+                           "the lock wait on inode_id={} closes a cycle",
+                           lock.inode_id());
+    }
     for (const metadata::LockConflict& conflict : conflicts) {
       term.fences.record_lock_waiter(conflict.generation,
                                      term.runtime.get_time());
@@ -155,7 +162,11 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
-  if (request.test_lock().wait()) {
+  if (request.test_lock().cancel_waits()) {
+    term.lock_waits.cancel_waits(generation, request.test_lock().lock());
+    term.lock_released.notify_key(
+        InodeId{request.test_lock().lock().inode_id()});
+  } else if (request.test_lock().wait()) {
     CO_RETURN_IF_ERROR(
         co_await wait_for_lock(term, generation, request.test_lock().lock(),
                                term.runtime.get_time() + kMaxServerWait));

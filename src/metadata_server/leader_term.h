@@ -7,6 +7,7 @@
 #include "metadata_server/admission_control.h"
 #include "metadata_server/cache_coherence.h"
 #include "metadata_server/fence_controller.h"
+#include "metadata_server/lock_wait_graph.h"
 #include "metadata_server/lun_feed.h"
 #include "metadata_server/new_extent_queue.h"
 #include "metadata_server/proposer.h"
@@ -67,6 +68,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   SpaceArbiter space;
   LunFeed lun_feed;
   NewExtentQueue new_extents;
+  LockWaitGraph lock_waits;
 
   // The role of each live generation.
   absl::flat_hash_map<Generation, Role> member_roles;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/compaction.h"
+#include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
@@ -109,7 +110,9 @@ Result<void> change_file(Context& context, const InodeRow* inode,
     write_slices(context, request, extents, file_size);
   }
   if (request.has_modification_time()) {
-    touch_inode(context, inode_id).modification_time = modification_time;
+    InodeRow& row = touch_inode(context, inode_id);
+    row.modification_time = modification_time;
+    erase_file_capabilities(context.state, inode_id, row);
   }
   if (request.release_write_lease()) release_write_lease(context, inode_id);
   return {};

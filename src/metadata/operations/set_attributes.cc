@@ -53,10 +53,7 @@ void clear_privileges(State& state, InodeId inode_id, InodeRow& inode) {
   if (S_ISDIR(inode.mode)) return;
   inode.mode &= ~S_ISUID;
   if ((inode.mode & S_IXGRP) != 0) inode.mode &= ~S_ISGID;
-  if (inode.has_extended_attributes) {
-    store_extended_attribute(state, inode, {inode_id, "security.capability"},
-                             std::nullopt);
-  }
+  erase_file_capabilities(state, inode_id, inode);
 }
 
 }  // namespace
@@ -74,6 +71,7 @@ MutationOutcome apply_set_attributes(Context& context,
   InodeRow& inode = touch_inode(context, inode_id);
   if (request.has_mode()) change_mode(state, inode_id, inode, request.mode());
   if (request.clear_privileges()) clear_privileges(state, inode_id, inode);
+  if (request.has_size()) erase_file_capabilities(state, inode_id, inode);
   if (request.has_uid()) inode.uid = request.uid();
   if (request.has_gid()) inode.gid = request.gid();
   if (request.has_access_time()) inode.access_time = access_time;

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <fuse_lowlevel.h>
+
+#include "client/client.h"
+#include "runtime/synchronization.h"
+#include "system/system_runtime.h"
+
+namespace arenafs::fuse {
+
+// Keeps the kernel's pages of open files coherent with other members. The
+// kernel checks them in open(2) and read(2), but never for a mapping.
+class PageCache {
+ public:
+  PageCache(SystemRuntime& runtime, Client& client)
+      : runtime_(runtime), client_(client), invalidation_mutex_(runtime, 1) {}
+
+  // `session` must stay valid until stop() has completed.
+  void set_session(fuse_session* session) { session_ = session; }
+  // Writes the dirty pages back and ends all invalidation. Requests must still
+  // be served, because an invalidation waits for them.
+  Task<void> stop();
+
+  // Records that the kernel can have pages of an open inode, none of which is
+  // older than `data_version`. They are revalidated periodically.
+  void add_inode(InodeId inode_id, uint64_t data_version);
+  void remove_inode(InodeId inode_id) { data_versions_.erase(inode_id); }
+
+  // Invalidates the pages if another member has changed the data.
+  Task<Result<void>> revalidate_pages(InodeId inode_id);
+  // Writes the dirty pages to the client, then drops all pages.
+  Task<void> invalidate_pages(InodeId inode_id);
+
+ private:
+  Task<void> run_revalidation();
+  std::vector<InodeId> list_inodes() const;
+
+  SystemRuntime& runtime_;
+  Client& client_;
+  // Null after stop().
+  fuse_session* session_ = nullptr;
+  // The result of Client::get_remote_data_version() that the pages reflect.
+  absl::btree_map<InodeId, uint64_t> data_versions_;
+  // Each invalidation blocks a thread.
+  Semaphore invalidation_mutex_;
+  bool is_revalidation_running_ = false;
+};
+
+}  // namespace arenafs::fuse
