@@ -5,6 +5,7 @@ an inherited copy, which flushes the file and blocks while the mount is paused.
 """
 
 import dataclasses
+import fcntl
 import json
 import mmap
 import os
@@ -49,7 +50,8 @@ def sync_and_unmap_file(descriptor):
 
 def serve_calls():
     functions = vars(os) | {function.__name__: function for function in
-                            [write_data, read_data, map_file, write_mapping, sync_and_unmap_file]}
+                            [write_data, read_data, map_file, write_mapping, sync_and_unmap_file,
+                             fcntl.flock]}
     print(flush=True)
     for line in sys.stdin:
         name, *arguments = json.loads(line)
