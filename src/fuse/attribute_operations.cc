@@ -24,7 +24,7 @@ proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
                                  int fields) {
   const auto has_field = [&](int field) { return (fields & field) != 0; };
   proto::SetAttributes update;
-  update.set_inode_id(inode);
+  update.set_inode_id(to_integer(get_inode_id(inode)));
   if (has_field(FUSE_SET_ATTR_MODE)) update.set_mode(values.st_mode & ALLPERMS);
   if (has_field(FUSE_SET_ATTR_UID)) update.set_uid(values.st_uid);
   if (has_field(FUSE_SET_ATTR_GID)) update.set_gid(values.st_gid);
@@ -73,7 +73,7 @@ Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
 Task<Result<void>> get_attributes(Request request, fuse_ino_t inode,
                                   fuse_file_info info) {
   co_return co_await request.reply_attributes(read_attributes(
-      request.get_file_system(), static_cast<InodeId>(inode), info.fh != 0));
+      request.get_file_system(), get_inode_id(inode), info.fh != 0));
 }
 
 Task<Result<void>> set_attributes(Request request, fuse_ino_t inode,
@@ -88,7 +88,7 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t inode,
 Task<Result<void>> read_symlink(Request request, fuse_ino_t inode) {
   CO_ASSIGN_OR_RETURN(
       const std::string target,
-      co_await request.get_client().read_symlink(static_cast<InodeId>(inode)));
+      co_await request.get_client().read_symlink(get_inode_id(inode)));
   co_await request.reply(fuse_reply_readlink, target.c_str());
   co_return {};
 }

@@ -43,7 +43,7 @@ bool has_entries_after(const OpenHandle& handle, uint64_t cookie) {
 }
 
 // A page can fill several replies. The kernel serializes the reads of a handle.
-Task<Result<void>> read_directory(Request request, fuse_ino_t inode,
+Task<Result<void>> read_directory(Request request, fuse_ino_t /*inode*/,
                                   size_t capacity, off_t offset,
                                   fuse_file_info info) {
   OpenHandle& handle = get_handle(info);
@@ -58,7 +58,9 @@ Task<Result<void>> read_directory(Request request, fuse_ino_t inode,
   }
 
   EntryBuffer buffer(request.get(), capacity);
-  if (cookie < kSelfCookie) buffer.add_entry(".", inode, S_IFDIR, kSelfCookie);
+  if (cookie < kSelfCookie) {
+    buffer.add_entry(".", to_integer(handle.inode_id), S_IFDIR, kSelfCookie);
+  }
   if (cookie < kParentCookie) {
     buffer.add_entry("..", to_integer(handle.page.parent_id), S_IFDIR,
                      kParentCookie);

@@ -36,10 +36,9 @@ Task<void> reply_value(Request request, const std::string& value,
 Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
                                  std::string name, size_t capacity) {
   CO_RETURN_IF_ERROR(check_name(name));
-  CO_ASSIGN_OR_RETURN(
-      const std::string value,
-      co_await read_extended_attribute(request.get_client(),
-                                       static_cast<InodeId>(inode), name));
+  CO_ASSIGN_OR_RETURN(const std::string value,
+                      co_await read_extended_attribute(
+                          request.get_client(), get_inode_id(inode), name));
   co_await reply_value(request, value, capacity);
   co_return {};
 }
@@ -48,7 +47,7 @@ Task<Result<void>> list_attributes(Request request, fuse_ino_t inode,
                                    size_t capacity) {
   CO_ASSIGN_OR_RETURN(const std::vector<proto::ExtendedAttribute> attributes,
                       co_await request.get_client().get_extended_attributes(
-                          static_cast<InodeId>(inode)));
+                          get_inode_id(inode)));
   std::optional<Caller> caller;
   std::string names;
   for (const proto::ExtendedAttribute& attribute : attributes) {
@@ -81,10 +80,10 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
   if (value && name == kAccessAclName) {
     CO_ASSIGN_OR_RETURN(
         const bool must_clear,
-        co_await must_clear_set_group_id(request, static_cast<InodeId>(inode)));
+        co_await must_clear_set_group_id(request, get_inode_id(inode)));
     update.set_clear_set_group_id(must_clear);
   }
-  update.set_inode_id(inode);
+  update.set_inode_id(to_integer(get_inode_id(inode)));
   update.set_name(std::move(name));
   if (value) update.set_value(std::move(*value));
   update.set_must_create((flags & XATTR_CREATE) != 0);

@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "client/lru_cache.h"
 #include "fuse/lookup_tracker.h"
+#include "fuse/node_table.h"
 #include "fuse/page_cache.h"
 #include "system/system_runtime.h"
 
@@ -75,6 +76,7 @@ class FileSystem {
   SystemRuntime& runtime;
   Client& client;
   LookupTracker lookups;
+  NodeTable nodes;
   PageCache pages;
   // Whether all handles bypass the page cache. Set by the INIT request.
   std::atomic<bool> uses_direct_io = false;

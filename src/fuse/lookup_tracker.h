@@ -3,17 +3,19 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <array>
 #include <string>
 #include <utility>
 
 namespace arenafs::fuse {
 
-// Remembers the directory that each calling thread looked up last.
+// Remembers the last two names that each calling thread looked up.
 //
 // After a successful rmdir or rename, the kernel marks the directory that it
 // looked up as dead, even if another node has moved it away and the call
 // removed a different one. The requests do not name that directory. With zero
-// entry timeouts, it is the result of the same thread's preceding lookup.
+// entry timeouts, it is the result of the same thread's preceding lookup. A
+// rename looks up two names.
 class LookupTracker {
  public:
   struct Lookup {
@@ -28,20 +30,25 @@ class LookupTracker {
     if (recent_lookups_.size() >= kMaxThreadCount) {
       older_lookups_ = std::exchange(recent_lookups_, {});
     }
-    recent_lookups_[thread_id] = std::move(lookup);
+    auto& [last, previous] = recent_lookups_[thread_id];
+    if (last.parent_id != lookup.parent_id || last.name != lookup.name) {
+      previous = std::move(last);
+    }
+    last = std::move(lookup);
   }
 
-  // Returns zero unless the thread's last lookup found a directory at this
-  // name.
+  // Returns zero unless the thread's last lookup of this name found a
+  // directory.
   uint64_t get_directory_id(pid_t thread_id, uint64_t parent_id,
                             const std::string& name) const {
     for (const auto* lookups : {&recent_lookups_, &older_lookups_}) {
       const auto found = lookups->find(thread_id);
       if (found == lookups->end()) continue;
-      const Lookup& lookup = found->second;
-      return lookup.parent_id == parent_id && lookup.name == name
-                 ? lookup.directory_id
-                 : 0;
+      for (const Lookup& lookup : found->second) {
+        if (lookup.parent_id == parent_id && lookup.name == name) {
+          return lookup.directory_id;
+        }
+      }
     }
     return 0;
   }
@@ -49,8 +56,8 @@ class LookupTracker {
  private:
   static constexpr size_t kMaxThreadCount = 4096;
 
-  absl::flat_hash_map<pid_t, Lookup> recent_lookups_;
-  absl::flat_hash_map<pid_t, Lookup> older_lookups_;
+  absl::flat_hash_map<pid_t, std::array<Lookup, 2>> recent_lookups_;
+  absl::flat_hash_map<pid_t, std::array<Lookup, 2>> older_lookups_;
 };
 
 }  // namespace arenafs::fuse

@@ -11,7 +11,7 @@ Task<Result<proto::Attributes>> look_up_and_record(Request request,
                                                    fuse_ino_t parent,
                                                    std::string name) {
   Result<proto::Attributes> result =
-      co_await request.get_client().look_up(static_cast<InodeId>(parent), name);
+      co_await request.get_client().look_up(get_inode_id(parent), name);
   const bool is_directory =
       !result.has_error() && S_ISDIR(result.get_value().mode());
   request.get_file_system().lookups.record_lookup(
@@ -35,7 +35,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                          name.size());
   }
   co_return co_await request.reply_entry(
-      look_up_and_record(request, parent, std::move(name)));
+      parent, look_up_and_record(request, parent, std::move(name)));
 }
 
 Task<Result<void>> make_node(Request request, fuse_ino_t parent,
@@ -45,7 +45,7 @@ Task<Result<void>> make_node(Request request, fuse_ino_t parent,
       co_await make_create(request, parent, std::move(name), mode));
   create.set_device_number(device);
   co_return co_await request.reply_entry(
-      request.get_client().create_node(std::move(create)));
+      parent, request.get_client().create_node(std::move(create)));
 }
 
 Task<Result<void>> make_directory(Request request, fuse_ino_t parent,
@@ -61,17 +61,17 @@ Task<Result<void>> make_symlink(Request request, std::string target,
   create.clear_umask();
   create.set_symlink_target(std::move(target));
   co_return co_await request.reply_entry(
-      request.get_client().create_node(std::move(create)));
+      parent, request.get_client().create_node(std::move(create)));
 }
 
 Task<Result<void>> make_link(Request request, fuse_ino_t inode,
                              fuse_ino_t parent, std::string name) {
   proto::Link link;
-  link.set_inode_id(inode);
-  link.set_parent_id(parent);
+  link.set_inode_id(to_integer(get_inode_id(inode)));
+  link.set_parent_id(to_integer(get_inode_id(parent)));
   link.set_name(std::move(name));
   co_return co_await request.reply_entry(
-      request.get_client().create_link(std::move(link)));
+      parent, request.get_client().create_link(std::move(link)));
 }
 
 // Applies a Remove or a Rename. The store repeats the kernel's sticky bit check
@@ -96,7 +96,7 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   proto::Remove remove;
   remove.set_expected_directory_id(
       get_looked_up_directory(request, parent, name));
-  remove.set_parent_id(parent);
+  remove.set_parent_id(to_integer(get_inode_id(parent)));
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
   co_return co_await request.reply_status(
@@ -112,16 +112,29 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
                          "unsupported rename flags={}", flags);
   }
   proto::Rename rename;
-  rename.set_expected_directory_id(
-      get_looked_up_directory(request, target_parent, target_name));
-  rename.set_source_parent_id(source_parent);
+  const InodeId source_directory_id{
+      get_looked_up_directory(request, source_parent, source_name)};
+  const InodeId target_directory_id{
+      get_looked_up_directory(request, target_parent, target_name)};
+  rename.set_expected_directory_id(to_integer(target_directory_id));
+  rename.set_source_parent_id(to_integer(get_inode_id(source_parent)));
   rename.set_source_name(std::move(source_name));
-  rename.set_target_parent_id(target_parent);
+  rename.set_target_parent_id(to_integer(get_inode_id(target_parent)));
   rename.set_target_name(std::move(target_name));
   rename.set_no_replace((flags & RENAME_NOREPLACE) != 0);
   rename.set_exchange((flags & RENAME_EXCHANGE) != 0);
-  co_return co_await request.reply_status(
-      apply_removal(request, &Client::rename_entry, std::move(rename)));
+  CO_RETURN_IF_ERROR(co_await apply_removal(request, &Client::rename_entry,
+                                            std::move(rename)));
+
+  NodeTable& nodes = request.get_file_system().nodes;
+  if (source_directory_id != InodeId{}) {
+    nodes.record_move(source_directory_id, source_parent, target_parent);
+  }
+  if (target_directory_id != InodeId{} && (flags & RENAME_EXCHANGE) != 0) {
+    nodes.record_move(target_directory_id, target_parent, source_parent);
+  }
+  co_await request.reply(fuse_reply_err, 0);
+  co_return {};
 }
 
 }  // namespace
@@ -130,9 +143,9 @@ Task<Result<proto::Create>> make_create(Request request, fuse_ino_t parent,
                                         std::string name, mode_t mode) {
   // Kernels before 6.0 leave this check to the file system.
   if (!S_ISDIR(mode) && (mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0) {
-    CO_ASSIGN_OR_RETURN(const proto::Attributes directory,
-                        co_await request.get_client().get_attributes(
-                            static_cast<InodeId>(parent)));
+    CO_ASSIGN_OR_RETURN(
+        const proto::Attributes directory,
+        co_await request.get_client().get_attributes(get_inode_id(parent)));
     const Caller caller = co_await request.read_caller();
     if ((directory.mode() & S_ISGID) != 0 &&
         !caller.may_set_group_id(directory.gid())) {
@@ -141,7 +154,7 @@ Task<Result<proto::Create>> make_create(Request request, fuse_ino_t parent,
   }
   const fuse_ctx& context = request.get_context();
   proto::Create create;
-  create.set_parent_id(parent);
+  create.set_parent_id(to_integer(get_inode_id(parent)));
   create.set_name(std::move(name));
   create.set_mode(mode);
   create.set_umask(context.umask);

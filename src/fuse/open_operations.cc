@@ -45,7 +45,7 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
                              fuse_file_info info) {
   CO_ASSIGN_OR_RETURN(
       const OpenedFile opened,
-      co_await open_inode(request, static_cast<InodeId>(inode), info.flags));
+      co_await open_inode(request, get_inode_id(inode), info.flags));
   if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
   co_await request.reply_open(opened, info, /*is_create=*/false);
   co_return {};

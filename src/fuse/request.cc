@@ -30,9 +30,13 @@ Task<Result<void>> Request::reply_attributes(
 }
 
 Task<Result<void>> Request::reply_entry(
-    Task<Result<proto::Attributes>> operation) const {
+    fuse_ino_t parent, Task<Result<proto::Attributes>> operation) const {
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
-  const fuse_entry_param entry = make_entry(attributes);
+  fuse_entry_param entry = make_entry(attributes);
+  if (S_ISDIR(attributes.mode())) {
+    entry.ino =
+        file_system_.nodes.get_node(parent, InodeId{attributes.inode_id()});
+  }
   co_await reply(fuse_reply_entry, &entry);
   co_return {};
 }

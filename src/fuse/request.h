@@ -45,7 +45,7 @@ class Request {
   Task<Result<void>> reply_attributes(
       Task<Result<proto::Attributes>> operation) const;
   Task<Result<void>> reply_entry(
-      Task<Result<proto::Attributes>> operation) const;
+      fuse_ino_t parent, Task<Result<proto::Attributes>> operation) const;
 
   // Passes `opened` to the kernel, or closes it if the request was aborted.
   Task<void> reply_open(const OpenedFile& opened, fuse_file_info info,

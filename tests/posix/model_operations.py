@@ -94,9 +94,6 @@ def remove_directory(target, path):
 
 
 def rename_entry(target, source, path, flags):
-    # As mv(1) does. Inside a rename, the kernel cannot follow a directory that another node moved.
-    for name in (source, path):
-        os.path.lexists(target.resolve_path(name))
     system_calls.rename_with_flags(target.resolve_path(source), target.resolve_path(path), flags)
 
 

@@ -81,6 +81,30 @@ def test_relative_path_follows_a_directory_that_was_moved(mounts):
             os.mkdir("frames", dir_fd=directory)
 
 
+def test_directory_that_both_mounts_move_can_be_renamed(mounts):
+    parents = ["incoming", "work", "published"]
+    for name in parents:
+        (mounts[0] / name).mkdir()
+    (mounts[0] / "incoming/shot/frames").mkdir(parents=True)
+    for index in range(ROUND_COUNT):
+        source, target = (mounts[index % 2] / parents[step % 3] for step in (index, index + 1))
+        (source / "shot").rename(target / "shot")
+        (target / "shot/frames").rename(target / "frames")
+        (target / "frames").rename(target / "shot/frames")
+    assert os.listdir(mounts[0] / parents[ROUND_COUNT % 3] / "shot") == ["frames"]
+
+
+def test_working_directory_follows_a_rename_on_its_mount(mounts):
+    for path in ("incoming/shot/frames", "work/other/frames"):
+        (mounts[0] / path).mkdir(parents=True)
+    shot, other = mounts[0] / "incoming/shot", mounts[0] / "work/other"
+    with open_descriptor(shot / "frames", os.O_PATH) as shot_frames, open_descriptor(
+            other / "frames", os.O_PATH) as other_frames:
+        rename_with_flags(shot, other, RENAME_EXCHANGE)
+        for descriptor, path in [(shot_frames, other / "frames"), (other_frames, shot / "frames")]:
+            assert path.is_dir() and os.readlink(f"/proc/self/fd/{descriptor}") == str(path)
+
+
 @pytest.mark.parametrize("kind", ["rename", "exchange", "symlink"])
 def test_replacement_gives_one_whole_version(paths, kind):
     def publish_version(index):
