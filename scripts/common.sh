@@ -13,7 +13,7 @@ exit_with_error() {
 }
 
 run_as_root() {
-  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+  if ((EUID == 0)); then "$@"; else sudo --preserve-env "$@"; fi
 }
 
 # get_job_count MIB_PER_JOB: prints the core count, bounded by available memory.
@@ -43,9 +43,10 @@ install_packages() {
 }
 
 # run_pytest ARGUMENT...: runs the Python tests with one worker per two cores,
-# because most tests start a cluster of several processes.
+# because most tests start a cluster of several processes. They run as root, to
+# mount and to act as several users, and leave no root-owned file in the checkout.
 run_pytest() {
   local worker_count=$((($(get_job_count 1024) + 1) / 2))
-  /usr/bin/python3 -m pytest --numprocesses "$((worker_count > 2 ? worker_count : 2))" \
-    tests bench "$@"
+  run_as_root /usr/bin/env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider \
+    --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
 }
