@@ -149,8 +149,8 @@ std::vector<std::string> get_commands() {
       fmt::format("extent <address: {} data_length: 100>",
                   make_address(LunId{1}, 2 * kMiB));
   for (const std::string& operation : std::vector<std::string>{
-           "create <parent_id: 1 name: 'a' mode: 0100644"
-           "        acquire_write_lease: true>",
+           R"(create <parent_id: 1 name: 'a' mode: 0100644
+                      acquire_write_lease: true>)",
            "acquire_grant <>",
            "commit <inode_id: 2 lease_epoch: 4 minimum_size: 100"
            "        slices <length: 100 " +
