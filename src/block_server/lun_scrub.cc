@@ -69,17 +69,21 @@ class DataScanner {
 Task<Response> Lun::serve_scrub_request(const Principal& principal,
                                         const proto::LunScrubRequest& request) {
   const Claim claim{principal.name, Generation{request.generation()}};
-  if (principal.role == Role::kScrubber) {
+  const bool is_member = principal.role == Role::kScrubber;
+  if (request.has_discard()) {
+    if (!is_member) {
+      co_return make_error(ErrorCode::kAccessDenied,
+                           "only a scrubber may discard blocks");
+    }
+    Response response = co_await discard_blocks(claim, request.discard());
+    if (response.has_error()) COUNT_EVENT("block.discard_rejected");
+    co_return std::move(response);
+  }
+  if (is_member) {
     CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
-  } else if (request.has_discard()) {
-    co_return make_error(ErrorCode::kAccessDenied,
-                         "only a scrubber may discard blocks");
   } else if (!is_open()) {
     co_return make_error(ErrorCode::kUnavailable, "LUN {} is closed",
                          config_.id);
-  }
-  if (request.has_discard()) {
-    co_return co_await discard_blocks(claim, request.discard());
   }
   if (request.has_checksum_extent()) {
     co_return co_await checksum_extent(request.checksum_extent());

@@ -53,6 +53,9 @@ class Scrubber::Implementation {
   }
 
   void apply_plan(const proto::ScrubPlan& plan) {
+    if (plan.is_paused() != plan_.is_paused()) {
+      spdlog::info("scrubbing is {}", plan.is_paused() ? "paused" : "resumed");
+    }
     plan_ = plan;
     const uint64_t rate = plan.bytes_per_second();
     read_limiter_.set_rate(rate, plan.is_paused());
@@ -191,6 +194,8 @@ class Scrubber::Implementation {
     proto::ScrubMutation mutation;
     auto& finish = *mutation.mutable_finish_check();
     finish.set_pass_id(pass_id);
+    spdlog::info("checked the metadata at log_index={}",
+                 report.get_value().log_index);
     for (const std::string& violation : report.get_value().violations) {
       if (finish.violations_size() == kMaxViolationCount) break;
       spdlog::error("the metadata is inconsistent: {}", violation);

@@ -84,14 +84,18 @@ class FaultCluster(Cluster):
 
     def enable_disk_stalls(self, *names):
         """Restarts the servers with the library that stall_disks() requires."""
-        library_path = BUILD_DIRECTORY / "libdisk_stall.so"
-        assert library_path.exists(), f"{library_path} is missing: run scripts/build.sh all"
         self._stall_directory.mkdir(exist_ok=True)
+        self.preload_library("libdisk_stall.so", names,
+                             ARENAFS_STALL_DIRECTORY=str(self._stall_directory))
+
+    def preload_library(self, file_name, names, **environment):
+        """Restarts the servers `names` with a library of the build directory."""
+        library_path = BUILD_DIRECTORY / file_name
+        assert library_path.exists(), f"{library_path} is missing: run scripts/build.sh all"
         self.kill(*names, signal_number=signal.SIGTERM)
         for name in names:
-            self.start_process(name, environment={
+            self.start_process(name, environment=environment | {
                 "LD_PRELOAD": str(library_path),
-                "ARENAFS_STALL_DIRECTORY": str(self._stall_directory),
                 "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
         self.start()
 

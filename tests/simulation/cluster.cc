@@ -4,6 +4,7 @@
 #include "block_server/block_server.h"
 #include "block_server/records.h"
 #include "net/channel.h"
+#include "scrubber/scrubber.h"
 #include "tests/simulation/recorded_client.h"
 
 namespace arenafs {
@@ -19,11 +20,9 @@ Task<void> run_start(Node& node, Task<Result<void>> start,
   if (result.has_error()) on_failure(result.get_error());
 }
 
-Task<void> send_fence_request(Runtime& runtime, Channel& channel,
-                              std::string member_name,
-                              std::function<void()> on_completion) {
-  proto::MetadataRequest request;
-  request.mutable_fence_member()->set_name(member_name);
+Task<void> send_request(Runtime& runtime, Channel& channel,
+                        proto::MetadataRequest request,
+                        std::function<void()> on_completion) {
   std::ignore = co_await channel.call<proto::MetadataResponse>(
       ServiceId::kMetadata, request, runtime.get_time() + 3s);
   on_completion();
@@ -82,6 +81,9 @@ void Cluster::create_config() {
   }
   for (uint64_t index = 0; index < options_.client_count; ++index) {
     nodes_.push_back({fmt::format("client{}", index), Role::kMount});
+  }
+  for (uint64_t index = 0; index < options_.scrubber_count; ++index) {
+    nodes_.push_back({fmt::format("scrubber{}", index), Role::kScrubber});
   }
 }
 
@@ -171,6 +173,9 @@ void Cluster::start_node(Node& node) {
     auto& server = process.create_object<BlockServer>(process, config_,
                                                       node.name, cluster_key_);
     supervise_start(node, server.start());
+  } else if (node.role == Role::kScrubber) {
+    process.create_object<Scrubber>(process, config_,
+                                    get_credentials(node.role, node.name));
   } else {
     node.client = &process.create_object<RecordedClient>(
         simulation_, process, config_, get_credentials(node.role, node.name),
@@ -194,6 +199,18 @@ void Cluster::supervise_start(Node& node, Task<Result<void>> start) {
 }
 
 void Cluster::request_fence(const std::string& member_name) {
+  proto::MetadataRequest request;
+  request.mutable_fence_member()->set_name(member_name);
+  send_admin_request(std::move(request));
+}
+
+void Cluster::control_scrub(const proto::ControlScrub& control) {
+  proto::MetadataRequest request;
+  *request.mutable_scrub()->mutable_control() = control;
+  send_admin_request(std::move(request));
+}
+
+void Cluster::send_admin_request(proto::MetadataRequest request) {
   // A search for the leader would return the counters, which depend on the
   // earlier runs of this operating system process.
   const Node* leader = find_leader();
@@ -202,7 +219,7 @@ void Cluster::request_fence(const std::string& member_name) {
   auto& channel = process.create_object<Channel>(
       process, get_credentials(Role::kAdministrator, "admin"),
       leader->name + kMetadataPort);
-  process.spawn(send_fence_request(process, channel, member_name, [&] {
+  process.spawn(send_request(process, channel, std::move(request), [&] {
     simulation_.schedule_after(0s, [&process] { process.crash(); });
   }));
 }

@@ -17,6 +17,7 @@ struct ClusterOptions {
   uint64_t block_server_count = 2;
   uint64_t luns_per_block_server = 1;
   uint64_t client_count = 3;
+  uint64_t scrubber_count = 0;
   uint64_t arena_size = kMiB;
   uint64_t arenas_per_lun = 8;
   bool direct_io = false;
@@ -72,6 +73,8 @@ class Cluster {
   }
   // Acts as `arenafs fence`, without waiting for the result.
   void request_fence(const std::string& member_name);
+  // Acts as `arenafs scrub`, without waiting for the result.
+  void control_scrub(const proto::ControlScrub& control);
 
   // Also returns false as soon as a checker has reported a violation.
   [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> predicate,
@@ -96,6 +99,7 @@ class Cluster {
 
  private:
   Node& get_node(const std::string& name);
+  void send_admin_request(proto::MetadataRequest request);
   void create_config();
   void format_volume();
   void observe_luns(const BlockServerConfig& server);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "tests/simulation/recorded_client.h"
+#include "tests/simulation/scrub_checks.h"
 
 namespace arenafs {
 namespace {
@@ -89,13 +90,15 @@ Result<void> wait_for_recovery(Cluster& cluster) {
   const metadata::StateMachine& state =
       cluster.get_checkers().log.get_reference_state();
   const std::vector<Node*> clients = cluster.get_nodes(Role::kMount);
+  const size_t member_count =
+      clients.size() + cluster.get_nodes(Role::kScrubber).size();
   const Duration stable_period = cluster.get_config().timers.membership_lease;
   Duration last_change_time = cluster.get_simulation().get_time();
   const auto is_stable = [&] {
     const Duration now = cluster.get_simulation().get_time();
     const bool is_healthy =
         cluster.find_leader() != nullptr &&
-        state.list_live_members().size() == clients.size() &&
+        state.list_live_members().size() == member_count &&
         std::ranges::all_of(clients, [&](Node* node) {
           return state.find_live_member_name(
                      node->client->get_client().get_generation()) != nullptr;
@@ -144,6 +147,7 @@ Result<void> wait_for_convergence(Cluster& cluster) {
 
 Result<void> check_progress(Cluster& cluster) {
   RETURN_IF_ERROR(wait_for_recovery(cluster));
+  RETURN_IF_ERROR(check_final_findings(cluster));
   cluster.get_checkers().are_faults_expected = false;
   cluster.get_checkers().are_read_errors_expected = false;
   const std::vector<Node*> clients = cluster.get_nodes(Role::kMount);

@@ -97,6 +97,18 @@ void LogChecker::apply_command(const proto::Command& command,
   }
 }
 
+void LogChecker::check_scrub_report(const proto::ScrubMutation& mutation) {
+  for (const proto::Damage& damage : mutation.record_verification().damages()) {
+    if (damage.kind() != proto::READ_ERROR && !array_.is_damaged()) {
+      violations_.report("F3: a false finding was recorded at log_index={}",
+                         log_index_);
+    }
+  }
+  for (const std::string& message : mutation.finish_check().violations()) {
+    violations_.report("F3: the metadata check found that {}", message);
+  }
+}
+
 void LogChecker::apply_mutation(const proto::Mutation& mutation,
                                 const Result<proto::MetadataResponse>& result) {
   if (result.has_error(ErrorCode::kFenced) ||
@@ -122,7 +134,8 @@ void LogChecker::apply_mutation(const proto::Mutation& mutation,
                        log_index_, generation);
   }
   const proto::MutationResult& value = result.get_value().mutation_result();
-  if (mutation.has_acquire_grant()) {
+  check_scrub_report(mutation.scrub());
+  if (value.has_grant()) {
     array_.open_grant(value.grant());
   } else if (mutation.has_release_grant()) {
     array_.revoke_grants(log_index_, generation,

@@ -44,6 +44,7 @@ class LogChecker {
                      const Result<proto::MetadataResponse>& result);
   void apply_mutation(const proto::Mutation& mutation,
                       const Result<proto::MetadataResponse>& result);
+  void check_scrub_report(const proto::ScrubMutation& mutation);
   void end_generation(Generation generation);
 
   ViolationLog& violations_;

@@ -2,6 +2,7 @@
 
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/final_checks.h"
+#include "tests/simulation/scrub_checks.h"
 #include "tests/simulation/workload.h"
 
 namespace arenafs {
@@ -87,6 +88,10 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
   if (!cluster.wait_until_clients_live(30s)) {
     return violations.report("progress: the cluster does not start");
   }
+  if (!cluster.get_nodes(Role::kScrubber).empty()) {
+    run_passes_continuously(cluster,
+                            pick_value<uint64_t>(random, {0, 0, 4 * kMiB}));
+  }
   Workload workload(cluster, options);
   FaultInjector faults(cluster,
                        draw_fault_options(random, cluster.get_config().timers));
@@ -103,11 +108,12 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
 
 }  // namespace
 
-RunResult run_random_cluster(uint64_t seed) {
+RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random, seed);
   WorkloadOptions workload_options = draw_workload_options(random);
   if (random.get_bool(0.15)) use_large_files(cluster_options, workload_options);
+  cluster_options.scrubber_count = scrubber_count;
   Cluster cluster(cluster_options);
   run_workload(cluster, workload_options, random);
   return {cluster.get_checkers().violations.get_first_message(),

@@ -13,6 +13,6 @@ struct RunResult {
 
 // Derives a cluster, a workload and a fault schedule from `seed`, runs them and
 // applies the final checks.
-RunResult run_random_cluster(uint64_t seed);
+RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count = 0);
 
 }  // namespace arenafs
