@@ -188,6 +188,7 @@ def test_truncation_frees_an_extent_whose_remains_are_far_from_the_end(cluster):
     with open(first / "sparse", "wb", buffering=0) as file:
         file.write(b"header")
         os.pwrite(file.fileno(), bytes(4 * MIB), 1024 * MIB)
+    wait_for_compactor(first, 4 * MIB + BLOCK_SIZE)
     os.truncate(first / "sparse", 1024 * MIB)
     wait_for_used_bytes(first, BLOCK_SIZE)
     with open(second / "sparse", "rb") as file:
