@@ -190,5 +190,22 @@ TEST_F(LunRequestTest, AllocationWaitsForPendingReclaim) {
   EXPECT_FALSE(acquire_grant(second_, 7s).has_error());
 }
 
+TEST_F(LunRequestTest, FreedSpaceGoesToTheOldestShortage) {
+  start_confirmations();
+  release_on_recall(
+      first_, acquire_grant(first_, 1s).get_value().mutation_result().grant());
+  // The leader delays this refusal until the recalled arena is free.
+  ASSERT_THAT(run_mutation(second_, "acquire_grant <>"),
+              HasErrorCode(ErrorCode::kWouldBlock));
+  first_.on_notice = nullptr;
+
+  // A new request arrives before the retry of the refused member.
+  const auto new_request = start_mutation(first_, "acquire_grant <>");
+  simulation_.advance_clock(10ms);
+  EXPECT_FALSE(run_mutation(second_, "acquire_grant <>").has_error());
+  EXPECT_THAT(wait_for_response(new_request),
+              HasErrorCode(ErrorCode::kWouldBlock));
+}
+
 }  // namespace
 }  // namespace arenafs::metadata_server

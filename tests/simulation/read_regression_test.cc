@@ -1,0 +1,179 @@
+// Scripted races between a read or a stat and a change to the same file.
+#include <gtest/gtest.h>
+
+#include "base/counter.h"
+#include "protocol/extent_format.h"
+#include "tests/simulation/scenario.h"
+
+namespace arenafs {
+namespace {
+
+class ReadRegressionTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  template <typename T>
+  auto start_call(Node& node, Task<Result<T>> call) {
+    auto slot = simulation_.start_task(*node.process, std::move(call));
+    simulation_.advance_clock(20ms);
+    return slot;
+  }
+
+  template <typename T>
+  Result<T> wait_for_result(
+      const std::shared_ptr<std::optional<Result<T>>>& slot) {
+    if (cluster_.poll_until([&] { return slot->has_value(); })) return **slot;
+    return make_error(ErrorCode::kTimeout, "the call is blocked");
+  }
+
+  void write_range(OpenFile& file, uint64_t offset, uint64_t length) {
+    cluster_.run_task(writer_, writer_.client->write(file, offset, length))
+        .get_value();
+  }
+
+  void commit_writes(OpenFile& file) {
+    cluster_
+        .run_task(writer_,
+                  writer_.client->flush_file(file, /*is_closing=*/false))
+        .get_value();
+  }
+
+  // Returns a file with kFrameLength committed bytes and an uncommitted append.
+  OpenFile create_file_with_pending_append() {
+    OpenFile file = scenario_.start_frame(writer_);
+    commit_writes(file);
+    write_range(file, kFrameLength, kBlockSize);
+    return file;
+  }
+
+  // Holds the reply to the commit that releases the write lease of `file`,
+  // while another client truncates the file to size 0.
+  void truncate_after_unacknowledged_release(OpenFile& file) {
+    network_.block_link(cluster_.find_leader()->name, writer_.name);
+    const auto flushed = start_call(
+        writer_, writer_.client->flush_file(file, /*is_closing=*/true));
+    ASSERT_FALSE(cluster_
+                     .run_task(other_, other_.client->set_attributes(
+                                           file.inode_id, /*size=*/0, nullptr))
+                     .has_error());
+    ASSERT_FALSE(flushed->has_value());
+  }
+
+  Scenario scenario_{
+      {.simulation = {.seed = GetParam()}, .block_server_count = 1}};
+  Cluster& cluster_ = scenario_.cluster;
+  Simulation& simulation_ = scenario_.simulation;
+  SimulatedNetwork& network_ = simulation_.get_network();
+  Node& block_server_ = *scenario_.block_servers[0];
+  Node& writer_ = *scenario_.clients[0];
+  Node& other_ = *scenario_.clients[1];
+};
+
+TEST_P(ReadRegressionTest, PendingWritesDoNotOverlayRemoteTruncation) {
+  OpenFile file = create_file_with_pending_append();
+  ASSERT_NO_FATAL_FAILURE(truncate_after_unacknowledged_release(file));
+  const auto read = start_call(writer_, writer_.client->read(file, 0, kMiB));
+  network_.heal();
+
+  const Result<Content> data = wait_for_result(read);
+  ASSERT_FALSE(data.has_error());
+  EXPECT_EQ(data.get_value().get_size(), 0U) << data.get_value().to_string();
+  EXPECT_FALSE(scenario_.close_file(writer_, file).has_error());
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+// The read starts before the append commits. A disk error makes it fetch the
+// extent map again after the truncation.
+TEST_P(ReadRegressionTest, PendingWritesDoNotOverlayLocalTruncation) {
+  OpenFile file = create_file_with_pending_append();
+  const std::string leader_name = cluster_.find_leader()->name;
+  network_.block_link(leader_name, writer_.name);
+  const auto truncated = start_call(
+      writer_,
+      writer_.client->set_attributes(file.inode_id, /*size=*/0, &file));
+  DiskOptions& disk = simulation_.get_disk(block_server_.name).get_options();
+  disk.read_error_probability = 1;
+  network_.block_link(block_server_.name, writer_.name);
+  const auto read = start_call(writer_, writer_.client->read(file, 0, kMiB));
+  network_.unblock_link(leader_name, writer_.name);
+  ASSERT_FALSE(wait_for_result(truncated).has_error());
+  ASSERT_FALSE(read->has_value());
+  disk.read_error_probability = 0;
+  network_.heal();
+
+  const Result<Content> data = wait_for_result(read);
+  ASSERT_FALSE(data.has_error());
+  EXPECT_EQ(data.get_value().get_size(), 0U) << data.get_value().to_string();
+  EXPECT_FALSE(scenario_.close_file(writer_, file).has_error());
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+TEST_P(ReadRegressionTest, StatOmitsPendingSizeAfterRemoteTruncation) {
+  OpenFile file = create_file_with_pending_append();
+  ASSERT_NO_FATAL_FAILURE(truncate_after_unacknowledged_release(file));
+  const auto stat =
+      start_call(writer_, writer_.client->get_attributes(file.inode_id));
+  network_.heal();
+
+  const Result<proto::Attributes> attributes = wait_for_result(stat);
+  ASSERT_FALSE(attributes.has_error());
+  EXPECT_EQ(attributes.get_value().size(), 0U);
+  EXPECT_FALSE(scenario_.close_file(writer_, file).has_error());
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+TEST_P(ReadRegressionTest, FragmentedReadReturnsOneVersion) {
+  // More slices than the reply to an inode query contains.
+  constexpr uint64_t kSliceCount = 24;
+  constexpr uint64_t kStride = 2 * kBlockSize;
+  // Connects the reader to the block server.
+  ASSERT_FALSE(scenario_.publish(other_, "first").has_error());
+  OpenFile file = scenario_.start_frame(writer_, kBlockSize);
+  for (uint64_t index = 1; index < kSliceCount; ++index) {
+    write_range(file, index * kStride, kBlockSize);
+  }
+  commit_writes(file);
+  const Content old_data = scenario_.read(writer_, writer_.name).get_value();
+
+  network_.block_link(block_server_.name, other_.name);
+  const auto read = start_call(other_, read_file(*other_.client, writer_.name));
+  write_range(file, 0, old_data.get_size());
+  ASSERT_FALSE(scenario_.close_file(writer_, file).has_error());
+  ASSERT_FALSE(read->has_value());
+  network_.heal();
+
+  const Result<Content> data = wait_for_result(read);
+  ASSERT_FALSE(data.has_error());
+  const Content new_data = scenario_.read(writer_, writer_.name).get_value();
+  EXPECT_TRUE(data.get_value().has_same_bytes(old_data) ||
+              data.get_value().has_same_bytes(new_data))
+      << data.get_value().to_string();
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+// To the client, a bit that is flipped temporarily on the LUN is the same as a
+// bit that the network flips in consecutive replies.
+TEST_P(ReadRegressionTest, ThreeCorruptRepliesAreNotReportedAsDamage) {
+  const uint64_t address = scenario_.publish_extent("frame");
+  const Content expected = scenario_.read(writer_, "frame").get_value();
+  const uint64_t damage_count = get_counter("client.damage_found");
+  const uint64_t mismatch_count = get_counter("client.read_repeated");
+  SimulatedFile& lun = *cluster_.find_lun_file(get_lun_id(address));
+  lun.flip_bit(get_lun_offset(address));
+  const auto read = simulation_.start_task(*other_.process,
+                                           read_file(*other_.client, "frame"));
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] { return get_counter("client.read_repeated") == mismatch_count + 3; },
+      1s));
+  lun.flip_bit(get_lun_offset(address));
+
+  const Result<Content> data = wait_for_result(read);
+  ASSERT_FALSE(data.has_error());
+  EXPECT_TRUE(data.get_value().has_same_bytes(expected));
+  EXPECT_EQ(get_counter("client.damage_found"), damage_count);
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReadRegressionTest,
+                         testing::ValuesIn(get_test_seeds(10)));
+
+}  // namespace
+}  // namespace arenafs

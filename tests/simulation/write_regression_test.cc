@@ -1,0 +1,186 @@
+// Scripted cases in which accepted writes or a lock wait must make progress.
+#include <gtest/gtest.h>
+
+#include "base/counter.h"
+#include "protocol/extent_format.h"
+#include "tests/simulation/scenario.h"
+
+namespace arenafs {
+namespace {
+
+// The membership lease is shorter than kMaxServerWait, and than the grace
+// period of a replaced file.
+constexpr TimerConfig kShortLeaseTimers{.membership_renewal = 500ms,
+                                        .membership_lease = 1500ms,
+                                        .cache_lease = 250ms};
+// Exceeds one arena of the default ClusterOptions, and fits in two.
+constexpr uint64_t kTwoArenaLength = 1536 * kKiB;
+
+// Checks that `reader` finds exactly the last write of `file` under `name`.
+void expect_last_write(Scenario& scenario, Node& reader,
+                       const std::string& name, const OpenFile& file) {
+  const Content expected(
+      Run{.write_id = file.last_write->id, .length = file.last_write->length});
+  const Result<Content> data = scenario.read(reader, name);
+  ASSERT_FALSE(data.has_error()) << data.get_error().message;
+  EXPECT_TRUE(data.get_value().has_same_bytes(expected))
+      << "name=" << name << " data=" << data.get_value().to_string();
+}
+
+class WriteRegressionTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  ClusterOptions options_{.simulation = {.seed = GetParam()},
+                          .block_server_count = 1};
+};
+
+// The first extent reserves the only arena, and its upload fails while the
+// uploader waits for the space of the second extent.
+TEST_P(WriteRegressionTest, FailedUploadReleasesLastFreeSpace) {
+  options_.arenas_per_lun = 1;
+  Scenario scenario(options_);
+  Node& writer = *scenario.clients[0];
+  const uint64_t resent_count = get_counter("client.extent_resent");
+  scenario.block_links(writer, scenario.block_servers);
+  const OpenFile file = scenario.start_frame(writer, kTwoArenaLength);
+  scenario.simulation.advance_clock(4s);
+  scenario.simulation.get_network().heal();
+
+  const Result<void> closed = scenario.close_file(writer, file);
+  ASSERT_TRUE(closed.has_error());
+  EXPECT_EQ(closed.get_error().code, ErrorCode::kNoSpace)
+      << closed.get_error().message;
+  EXPECT_GT(get_counter("client.extent_resent"), resent_count);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(WriteRegressionTest, WriteLeaseSurvivesWaitForReclaim) {
+  options_.arenas_per_lun = 2;
+  options_.timers = kShortLeaseTimers;
+  Scenario scenario(options_);
+  Node& holder = *scenario.clients[0];
+  Node& contender = *scenario.clients[1];
+  const uint64_t arena_capacity = get_data_capacity(options_.arena_size);
+  ASSERT_FALSE(scenario.publish(holder, "old", arena_capacity).has_error());
+  ASSERT_FALSE(scenario.publish(holder, "new", /*length=*/0).has_error());
+  ASSERT_FALSE(scenario.cluster
+                   .run_task(holder, holder.client->rename_entry(
+                                         {.name = "new"}, {.name = "old"},
+                                         /*no_replace=*/false,
+                                         /*exchange=*/false))
+                   .has_error());
+  // The end of this file needs the arena of the replaced file.
+  const OpenFile file = scenario.start_frame(holder, kTwoArenaLength);
+
+  const Duration start_time = scenario.simulation.get_time();
+  EXPECT_FALSE(
+      scenario.cluster
+          .run_task(contender, contender.client->set_attributes(
+                                   file.inode_id, kTwoArenaLength, nullptr))
+          .has_error());
+  EXPECT_GT(scenario.simulation.get_time() - start_time,
+            options_.timers.membership_lease);
+  ASSERT_EQ(scenario.checkers.log.get_revocation_count(), 0U);
+  EXPECT_FALSE(scenario.close_file(holder, file).has_error());
+  expect_last_write(scenario, contender, holder.name, file);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(WriteRegressionTest, LockWaitOutlastsOperationTimeoutWithShortLease) {
+  options_.timers = kShortLeaseTimers;
+  options_.timers.operation_timeout = 5s;
+  Scenario scenario(options_);
+  Cluster& cluster = scenario.cluster;
+  Node& holder = *scenario.clients[0];
+  Node& waiter = *scenario.clients[1];
+  OpenFile holder_file = scenario.start_frame(holder);
+  OpenFile waiter_file =
+      cluster
+          .run_task(waiter, waiter.client->open_file(holder_file.inode_id, {}))
+          .get_value();
+  proto::FileLock lock;
+  lock.set_type(proto::FileLock::EXCLUSIVE);
+  ASSERT_FALSE(
+      cluster.run_task(holder, holder.client->set_lock(holder_file, lock, 0s))
+          .has_error());
+
+  const auto locked = scenario.simulation.start_task(
+      *waiter.process, waiter.client->set_lock(waiter_file, lock, 100s));
+  scenario.simulation.advance_clock(2 * options_.timers.operation_timeout);
+  ASSERT_FALSE(locked->has_value())
+      << scenario.checkers.violations.get_first_message();
+  ASSERT_FALSE(scenario.close_file(holder, holder_file).has_error());
+  ASSERT_TRUE(cluster.wait_until([&] { return locked->has_value(); }, 1s));
+  EXPECT_FALSE((*locked)->has_error());
+  EXPECT_FALSE(scenario.close_file(waiter, waiter_file).has_error());
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+// Every write request succeeds: the first ones before the power loss, and the
+// last one after the restart. Only the flush can detect the lost data.
+TEST_P(WriteRegressionTest, FlushAfterBlockServerRestartResendsData) {
+  options_.arena_size = 4 * kMiB;
+  options_.timers.commit_interval = 30s;
+  Scenario scenario(options_);
+  Node& writer = *scenario.clients[0];
+  Node& server = *scenario.block_servers[0];
+  const OpenFile file = scenario.start_frame(writer, kMiB + kBlockSize);
+  scenario.simulation.advance_clock(100ms);
+  scenario.simulation.get_network().reset_connections(server.name);
+  scenario.simulation.lose_power(server.name);
+  scenario.cluster.start_node(server);
+  scenario.simulation.advance_clock(2s);
+
+  const uint64_t resent_count = get_counter("client.extent_resent");
+  const uint64_t refused_count = get_counter("block.flush_after_restart");
+  EXPECT_FALSE(scenario.close_file(writer, file).has_error());
+  EXPECT_EQ(get_counter("client.extent_resent"), resent_count + 1);
+  EXPECT_EQ(get_counter("block.flush_after_restart"), refused_count + 1);
+  expect_last_write(scenario, *scenario.clients[1], writer.name, file);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(WriteRegressionTest, LeaveCommitsPendingWritesOfEveryFile) {
+  Scenario scenario(options_);
+  Node& writer = *scenario.clients[0];
+  std::map<std::string, OpenFile> files;
+  for (const char* name : {"first", "second"}) {
+    files[name] = scenario.cluster
+                      .run_task(writer, create_and_write(*writer.client, name,
+                                                         kFrameLength))
+                      .get_value();
+    ASSERT_FALSE(files[name].last_write->is_committed());
+  }
+  Client& client = writer.client->get_client();
+  const Generation generation = client.get_generation();
+
+  ASSERT_FALSE(scenario.cluster.run_task(writer, client.leave()).has_error());
+  writer.process->crash();
+  EXPECT_TRUE(scenario.checkers.log.find_fence_time(generation).has_value());
+  for (const auto& [name, file] : files) {
+    expect_last_write(scenario, *scenario.clients[1], name, file);
+  }
+  scenario.cluster.start_node(writer);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(WriteRegressionTest, LeaveFailsIfPendingWritesCannotCommit) {
+  Scenario scenario(options_);
+  Node& writer = *scenario.clients[0];
+  scenario.block_links(writer, scenario.block_servers);
+  const OpenFile file = scenario.start_frame(writer);
+
+  EXPECT_TRUE(
+      scenario.cluster.run_task(writer, writer.client->get_client().leave())
+          .has_error(ErrorCode::kTimeout));
+  EXPECT_FALSE(file.last_write->is_committed());
+  writer.process->crash();
+  scenario.simulation.get_network().heal();
+  scenario.cluster.start_node(writer);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WriteRegressionTest,
+                         testing::ValuesIn(get_test_seeds(10)));
+
+}  // namespace
+}  // namespace arenafs
