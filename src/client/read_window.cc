@@ -11,6 +11,9 @@ constexpr uint64_t kMaxReadahead = 4 * kMiB;
 constexpr size_t kMaxPieceCount = 64;
 // Shorter random reads, such as texture tiles, are worth caching.
 constexpr uint64_t kStreamingReadSize = 256 * kKiB;
+// One read can span thousands of short pieces. Uncopied, each would keep a
+// whole checksum block in memory.
+constexpr uint64_t kMaxCopiedPieceSize = kChecksumBlockSize / 8;
 
 Buffer get_zeros(uint64_t length) {
   static const Buffer zeros = Buffer::allocate_zeroed(kMaxPieceSize);
@@ -70,8 +73,11 @@ ReadWindow::PieceList ReadWindow::start_read(
   next_offset_ = end;
 
   const uint64_t limit = std::min(attributes.size(), map.end_offset());
+  // Without readahead, short reads would fetch each block repeatedly.
+  const bool should_cache = !is_streaming || (budget_.is_exhausted() &&
+                                              end - start < kChecksumBlockSize);
   while (end_ < end) {
-    add_piece(operation, cut_piece(map, end_, end, limit), !is_streaming);
+    add_piece(operation, cut_piece(map, end_, end, limit), should_cache);
   }
   // Refilling only at half of the target keeps the requests large.
   const uint64_t readahead = std::min(2 * sequential_length_, kMaxReadahead);
@@ -91,6 +97,11 @@ ReadWindow::PieceList ReadWindow::start_read(
   }
   while (!pieces_.empty() && get_file_end(pieces_.front()->slice) <= end) {
     pieces_.pop_front();
+  }
+  // The rest of a partly read piece is readahead that the budget did not admit.
+  if (budget_.is_exhausted() && pieces_.size() == 1 &&
+      pieces_.front()->slice.file_offset() < end) {
+    pieces_.clear();
   }
   return pieces;
 }
@@ -120,6 +131,11 @@ Task<void> ReadWindow::fetch(ExtentReader& reader, Operation operation,
   piece->result =
       co_await reader.read(operation, slice.extent(), slice.extent_offset(),
                            slice.length(), should_cache);
+  if (!piece->result->has_error() && slice.length() <= kMaxCopiedPieceSize) {
+    for (Buffer& buffer : piece->result->get_value()) {
+      buffer = Buffer::copy_from(buffer.get_span());
+    }
+  }
   piece->completed.notify_all();
 }
 
