@@ -12,6 +12,11 @@ constexpr uint64_t kBulkTransferSize = 256 * kKiB;
 constexpr Duration kProbeInterval = 100ms;
 // A probe only reads, so it cannot tell when a failing disk takes writes again.
 constexpr Duration kDiskErrorDelay = 5s;
+constexpr Duration kReloadInterval = 1s;
+
+bool is_server_error(const Error& error) {
+  return is_transport_error(error) || error.code == ErrorCode::kUnauthenticated;
+}
 
 }  // namespace
 
@@ -104,6 +109,11 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
                                       std::move(payload));
   if (reply.has_error()) {
     membership_.observe_error(operation.generation, reply.get_error());
+    if (is_server_error(reply.get_error()) &&
+        !configured_addresses_.contains(lun->second.server_name()) &&
+        !std::exchange(is_reloading_luns_, true)) {
+      runtime_.spawn(reload_luns());
+    }
   }
   co_return std::move(reply);
 }
@@ -115,6 +125,13 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
                       co_await metadata_.run_query(operation, query));
   for (const proto::Lun& lun : result.luns()) luns_[LunId{lun.lun_id()}] = lun;
   co_return {};
+}
+
+Task<void> ArrayClient::reload_luns() {
+  COUNT_EVENT("client.luns_reloaded");
+  std::ignore = co_await load_luns(membership_.begin_background_operation());
+  co_await runtime_.sleep_for(kReloadInterval);
+  is_reloading_luns_ = false;
 }
 
 Channel& ArrayClient::select_channel(const proto::Lun& lun,
@@ -138,13 +155,13 @@ Channel& ArrayClient::select_channel(const proto::Lun& lun,
 void ArrayClient::suspend_lun(LunId lun_id, const Error& error) {
   const bool is_disk_error =
       error.code == ErrorCode::kIoError || error.code == ErrorCode::kNoSpace;
-  const bool is_server_error =
-      is_transport_error(error) || error.code == ErrorCode::kUnauthenticated;
-  if (!luns_.contains(lun_id) || (!is_disk_error && !is_server_error)) return;
+  if (!luns_.contains(lun_id) || (!is_disk_error && !is_server_error(error))) {
+    return;
+  }
   for (const auto& [other_id, other] : luns_) {
     const bool is_affected =
         other_id == lun_id ||
-        (is_server_error &&
+        (is_server_error(error) &&
          other.server_name() == luns_.at(lun_id).server_name());
     if (is_affected && suspended_luns_.insert(other_id).second) {
       COUNT_EVENT("client.lun_suspended");

@@ -46,6 +46,8 @@ class ArrayClient {
   };
 
   Task<Result<void>> load_luns(Operation operation);
+  // Finds the new address of a server that has moved.
+  Task<void> reload_luns();
   Channel& select_channel(const proto::Lun& lun, uint64_t transfer_size);
   void suspend_lun(LunId lun_id, const Error& error);
   Task<void> probe_lun(LunId lun_id, Duration delay);
@@ -59,6 +61,7 @@ class ArrayClient {
   std::map<std::string, std::string> configured_addresses_;
 
   std::map<LunId, proto::Lun> luns_;
+  bool is_reloading_luns_ = false;
   // By address.
   std::map<std::string, Connections> connections_;
   std::set<LunId> suspended_luns_;
