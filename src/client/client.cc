@@ -53,6 +53,32 @@ Task<Result<void>> commit_writes_to_entry(ClientComponents& client,
       operation, InodeId{entry->attributes().inode_id()});
 }
 
+// Commits the pending writes of every file, also across a suspension. Returns
+// the failure of a file whose writes were dropped meanwhile, if any.
+Task<Result<std::optional<Error>>> release_write_leases(
+    ClientComponents& client, TimePoint deadline) {
+  std::vector<std::pair<std::shared_ptr<OpenInode>, uint64_t>> failure_counts;
+  for (const auto& inode : client.inodes.list_written_inodes()) {
+    inode->writer->request_commit(/*release=*/true);
+    failure_counts.emplace_back(inode, inode->writer->get_failure_count());
+  }
+  std::optional<Error> failure;
+  for (const auto& [inode, initial_failure_count] : failure_counts) {
+    FileWriter& writer = *inode->writer;
+    while (writer.has_lease()) {
+      CO_RETURN_IF_ERROR(co_await client.membership.wait_until_live(deadline));
+      const Operation operation{client.membership.get_generation(), deadline};
+      const Result<void> flushed =
+          co_await writer.flush(operation, /*release=*/true);
+      if (flushed.has_error(ErrorCode::kTimeout)) co_return flushed.get_error();
+    }
+    if (writer.get_failure_count() != initial_failure_count) {
+      failure = writer.get_last_failure();
+    }
+  }
+  co_return failure;
+}
+
 }  // namespace
 
 Client::Client(Runtime& runtime, const Config& config,
@@ -68,14 +94,14 @@ Task<Result<void>> Client::wait_until_live(TimePoint deadline) {
 
 Task<Result<void>> Client::leave() {
   ClientComponents& client = *components_;
+  const TimePoint deadline =
+      client.runtime.get_time() + client.timers.operation_timeout;
+  // Without a Leave, the fence lists the files whose leases remain.
+  CO_ASSIGN_OR_RETURN(const std::optional<Error> write_failure,
+                      co_await release_write_leases(client, deadline));
+  CO_RETURN_IF_ERROR(co_await client.failures.wait_for_reports(deadline));
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.membership.begin_operation());
-  client.inodes.request_commits();
-  const auto inodes = client.inodes.list_written_inodes();
-  for (const auto& inode : inodes) {
-    CO_RETURN_IF_ERROR(
-        co_await inode->writer->flush(operation, /*release=*/true));
-  }
   client.membership.stop();
   client.session.reset();
   proto::Mutation mutation;
@@ -86,6 +112,7 @@ Task<Result<void>> Client::leave() {
   if (result.has_error() && !result.has_error(ErrorCode::kFenced)) {
     co_return result.get_error();
   }
+  if (write_failure) co_return *write_failure;
   co_return {};
 }
 

@@ -53,7 +53,8 @@ class Client {
   // Waits until the client holds a membership lease. On failure, returns the
   // last error of its attempts.
   Task<Result<void>> wait_until_live(TimePoint deadline);
-  // Commits pending writes and ends the membership. No call may follow.
+  // Commits pending writes, for which it waits at most operation_timeout, and
+  // ends the membership. No call may follow.
   Task<Result<void>> leave();
   // Zero before the first join.
   Generation get_generation() const;

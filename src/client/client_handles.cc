@@ -42,19 +42,6 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
   return {pointer, std::move(attributes)};
 }
 
-// Outlasts a fence, which is a common cause of the failure.
-Task<void> report_failed_close(ClientComponents& client,
-                               proto::Mutation mutation) {
-  Result<proto::MutationResult> result = Error{ErrorCode::kFenced, ""};
-  while (result.has_error(ErrorCode::kFenced)) {
-    const Result<void> live =
-        co_await client.membership.wait_until_live(kNoDeadline);
-    if (live.has_error()) co_return;
-    result = co_await client.metadata.run_mutation(
-        client.membership.begin_background_operation(), mutation);
-  }
-}
-
 Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
                                 bool is_closing) {
   if (!handle.is_writable) {
@@ -144,12 +131,7 @@ Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
     COUNT_EVENT("client.close_failed");
     spdlog::error("close of inode_id={} failed: {}", handle->inode->id,
                   result.get_error().message);
-    proto::Mutation mutation;
-    proto::ReportFailedClose& report = *mutation.mutable_report_failed_close();
-    report.set_inode_id(to_integer(handle->inode->id));
-    report.set_cause(result.get_error().message);
-    components_->runtime.spawn(
-        report_failed_close(*components_, std::move(mutation)));
+    components_->failures.report_failure(handle->inode->id, result.get_error());
   }
   co_return std::move(result);
 }

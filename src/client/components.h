@@ -36,6 +36,7 @@ struct ClientComponents {
   LeaderChannel leader;
   Membership membership;
   MetadataClient metadata;
+  FailureReporter failures;
   Session session;
   ArrayClient array;
   Allocator allocator;

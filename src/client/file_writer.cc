@@ -164,6 +164,9 @@ void FileWriter::fail(const Error& error) {
                lease_->log.get_end() - lease_->log.get_start(), inode_id_,
                error.message);
   if (lease_->operation.generation == context_.membership.get_generation()) {
+    // The handle may never be closed, and a fence lists only leased files.
+    if (!lease_->log.empty())
+      context_.failures.report_failure(inode_id_, error);
     context_.metadata.spawn_mutation(
         make_lease_release(inode_id_, lease_->epoch));
   }

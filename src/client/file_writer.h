@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/compactor.h"
+#include "client/failure_reporter.h"
 #include "client/log_uploader.h"
 
 namespace arenafs {
@@ -15,6 +16,7 @@ struct WriterContext {
   const TimerConfig& timers;
   Membership& membership;
   MetadataClient& metadata;
+  FailureReporter& failures;
   Allocator& allocator;
   ArrayClient& array;
   Compactor& compactor;

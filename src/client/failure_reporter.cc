@@ -1,0 +1,38 @@
+#include "client/failure_reporter.h"
+
+namespace arenafs {
+
+void FailureReporter::report_failure(InodeId inode_id, const Error& cause) {
+  proto::Mutation mutation;
+  proto::ReportFailedClose& report = *mutation.mutable_report_failed_close();
+  report.set_inode_id(to_integer(inode_id));
+  report.set_cause(cause.message);
+  ++pending_report_count_;
+  runtime_.spawn(send_report(std::move(mutation)));
+}
+
+Task<Result<void>> FailureReporter::wait_for_reports(TimePoint deadline) {
+  while (pending_report_count_ > 0) {
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "{} reports of failed writes are unanswered",
+                           pending_report_count_);
+    }
+    co_await report_completed_.wait(deadline);
+  }
+  co_return {};
+}
+
+Task<void> FailureReporter::send_report(proto::Mutation mutation) {
+  Result<proto::MutationResult> result = Error{ErrorCode::kFenced, ""};
+  while (result.has_error(ErrorCode::kFenced)) {
+    const Result<void> live = co_await membership_.wait_until_live(kNoDeadline);
+    if (live.has_error()) break;
+    result = co_await metadata_.run_mutation(
+        membership_.begin_background_operation(), mutation);
+  }
+  --pending_report_count_;
+  report_completed_.notify_all();
+}
+
+}  // namespace arenafs
