@@ -11,13 +11,15 @@ enum class LockQuery { kTest, kWait, kCancelWaits };
 
 Task<void> run_unlock(ClientComponents& client, Operation operation,
                       std::shared_ptr<OpenInode> inode,
-                      proto::Mutation mutation) {
+                      proto::Mutation mutation,
+                      std::shared_ptr<Result<void>> outcome) {
   if (inode->writer) {
     // A failure reaches the program through its writable handles.
     std::ignore = co_await inode->writer->flush(operation, /*release=*/true);
   }
-  std::ignore =
+  const Result<proto::MutationResult> result =
       co_await client.metadata.run_mutation(operation, std::move(mutation));
+  if (result.has_error()) *outcome = result.get_error();
   --inode->pending_unlock_count;
   client.unlock_completed.notify_all();
 }
@@ -111,10 +113,12 @@ Task<Result<void>> unlock(ClientComponents& client, FileHandle& handle,
   if (!handle.inode->lock_owners.contains({lock.owner(), lock.is_flock()})) {
     co_return {};
   }
-  client.start_unlock(handle.inode, lock);
+  const auto outcome = client.start_unlock(handle.inode, lock);
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.begin_operation(handle));
-  co_return co_await wait_for_unlocks(client, operation, *handle.inode);
+  CO_RETURN_IF_ERROR(
+      co_await wait_for_unlocks(client, operation, *handle.inode));
+  co_return *outcome;
 }
 
 proto::FileLock make_full_unlock(uint64_t owner, bool is_flock) {
@@ -127,8 +131,8 @@ proto::FileLock make_full_unlock(uint64_t owner, bool is_flock) {
 
 }  // namespace
 
-void ClientComponents::start_unlock(const std::shared_ptr<OpenInode>& inode,
-                                    proto::FileLock lock) {
+std::shared_ptr<const Result<void>> ClientComponents::start_unlock(
+    const std::shared_ptr<OpenInode>& inode, proto::FileLock lock) {
   if (lock.first_offset() == 0 && lock.last_offset() >= kLastLockOffset) {
     inode->lock_owners.erase({lock.owner(), lock.is_flock()});
   }
@@ -136,8 +140,10 @@ void ClientComponents::start_unlock(const std::shared_ptr<OpenInode>& inode,
   proto::Mutation mutation;
   *mutation.mutable_set_lock() = std::move(lock);
   ++inode->pending_unlock_count;
+  const auto outcome = std::make_shared<Result<void>>();
   runtime.spawn(run_unlock(*this, membership.begin_background_operation(),
-                           inode, std::move(mutation)));
+                           inode, std::move(mutation), outcome));
+  return outcome;
 }
 
 void ClientComponents::unlock_handle(const FileHandle& handle) {

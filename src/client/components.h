@@ -25,9 +25,10 @@ struct ClientComponents {
   Task<Result<proto::Attributes>> read_attributes(Operation operation,
                                                   InodeId inode_id);
   // Starts to remove `lock`, after the file's pending writes are committed. A
-  // suspension only delays it.
-  void start_unlock(const std::shared_ptr<OpenInode>& inode,
-                    proto::FileLock lock);
+  // suspension only delays it. The result is final once the inode has no
+  // pending unlock.
+  std::shared_ptr<const Result<void>> start_unlock(
+      const std::shared_ptr<OpenInode>& inode, proto::FileLock lock);
   // Removes the locks that belong to `handle`.
   void unlock_handle(const FileHandle& handle);
 
