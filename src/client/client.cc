@@ -153,6 +153,24 @@ Task<Result<proto::Attributes>> Client::create_link(proto::Link request) {
   return apply_mutation(*components_, std::move(mutation), inode_id);
 }
 
+Task<Result<proto::Attributes>> Client::link_unnamed_file(FileHandle* handle,
+                                                          proto::Link request) {
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(*handle));
+  // Prevents the reclaim until the link is applied.
+  const std::shared_ptr<OpenInode> inode = handle->inode;
+  CO_RETURN_IF_ERROR(
+      co_await client.commit_pending_writes(operation, inode->id));
+  request.set_is_unnamed(true);
+  proto::Mutation mutation;
+  *mutation.mutable_link() = std::move(request);
+  CO_ASSIGN_OR_RETURN(
+      proto::MutationResult result,
+      co_await client.metadata.run_mutation(operation, std::move(mutation)));
+  inode->is_close_awaited = false;
+  co_return std::move(*result.mutable_attributes());
+}
+
 Task<Result<void>> Client::remove_entry(proto::Remove request) {
   proto::Mutation mutation;
   *mutation.mutable_remove() = std::move(request);

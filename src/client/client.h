@@ -63,6 +63,10 @@ class Client {
   Task<Result<proto::Attributes>> look_up(InodeId parent_id, std::string name);
   Task<Result<proto::Attributes>> create_node(proto::Create request);
   Task<Result<proto::Attributes>> create_link(proto::Link request);
+  // Links the file that create_file() opened with `is_unnamed`, unless its
+  // writes were lost. `handle` may be closed once the task has started.
+  Task<Result<proto::Attributes>> link_unnamed_file(FileHandle* handle,
+                                                    proto::Link request);
   Task<Result<void>> remove_entry(proto::Remove request);
   Task<Result<void>> rename_entry(proto::Rename request);
   // Returns entries after `after_cookie`, which is 0 for the first page.

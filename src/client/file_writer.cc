@@ -128,6 +128,10 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   if (lease_) lease_->sent_position = lease_->log.get_end() + 1;
   Result<proto::MutationResult> result =
       co_await context_.metadata.run_blocking_mutation(operation, mutation);
+  while (!result.has_error() && result.get_value().is_partial()) {
+    result =
+        co_await context_.metadata.run_blocking_mutation(operation, mutation);
+  }
   if (!result.has_error()) {
     context_.compactor.record_mutation(inode_id_, mutation, result.get_value());
   }

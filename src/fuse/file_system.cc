@@ -61,6 +61,10 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
     open_inodes_.erase(inode);
     pages.remove_inode(handle.inode_id);
   }
+  const auto unnamed_file = unnamed_files.find(handle.inode_id);
+  if (unnamed_file != unnamed_files.end() && unnamed_file->second == file) {
+    unnamed_files.erase(unnamed_file);
+  }
   handles_.erase(handle.position);
   std::ignore = co_await client.close_file(file);
 }

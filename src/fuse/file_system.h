@@ -77,6 +77,8 @@ class FileSystem {
   Client& client;
   LookupTracker lookups;
   NodeTable nodes;
+  // The handles of O_TMPFILE, until they are closed or their file is linked.
+  absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
   PageCache pages;
   // Whether all handles bypass the page cache. Set by the INIT request.
   std::atomic<bool> uses_direct_io = false;

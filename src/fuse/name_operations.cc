@@ -64,6 +64,20 @@ Task<Result<void>> make_symlink(Request request, std::string target,
       parent, request.get_client().create_node(std::move(create)));
 }
 
+Task<Result<proto::Attributes>> link_inode(FileSystem& file_system,
+                                           proto::Link link) {
+  const InodeId inode_id{link.inode_id()};
+  const auto unnamed_file = file_system.unnamed_files.find(inode_id);
+  if (unnamed_file == file_system.unnamed_files.end()) {
+    co_return co_await file_system.client.create_link(std::move(link));
+  }
+  Result<proto::Attributes> result =
+      co_await file_system.client.link_unnamed_file(unnamed_file->second,
+                                                    std::move(link));
+  if (!result.has_error()) file_system.unnamed_files.erase(inode_id);
+  co_return std::move(result);
+}
+
 Task<Result<void>> make_link(Request request, fuse_ino_t inode,
                              fuse_ino_t parent, std::string name) {
   proto::Link link;
@@ -71,7 +85,7 @@ Task<Result<void>> make_link(Request request, fuse_ino_t inode,
   link.set_parent_id(to_integer(get_inode_id(parent)));
   link.set_name(std::move(name));
   co_return co_await request.reply_entry(
-      parent, request.get_client().create_link(std::move(link)));
+      parent, link_inode(request.get_file_system(), std::move(link)));
 }
 
 // Applies a Remove or a Rename. The store repeats the kernel's sticky bit check

@@ -126,6 +126,24 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
   co_return {};
 }
 
+#if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
+Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
+                                       mode_t mode, fuse_file_info info) {
+  CO_ASSIGN_OR_RETURN(proto::Create create,
+                      co_await make_create(request, parent, "", mode));
+  create.set_is_unnamed(true);
+  const OpenMode open_mode = get_open_mode(info.flags);
+  CO_ASSIGN_OR_RETURN(
+      const OpenedFile opened,
+      co_await request.get_client().create_file(std::move(create), open_mode));
+  request.get_file_system()
+      .unnamed_files[InodeId{opened.attributes.inode_id()}] = opened.handle;
+  co_await request.reply_open(opened, add_cache_flags(request, info),
+                              /*is_create=*/true);
+  co_return {};
+}
+#endif
+
 // Arrives for every close(2), also of a duplicate.
 Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
                               fuse_file_info info) {
@@ -164,6 +182,9 @@ void add_open_operations(fuse_lowlevel_ops& operations) {
   operations.open = dispatch<open_file>;
   operations.opendir = dispatch<open_file>;
   operations.create = dispatch<create_file>;
+#if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
+  operations.tmpfile = dispatch<create_unnamed_file>;
+#endif
   operations.flush = dispatch<flush_file>;
   operations.fsync = dispatch<sync_file>;
   operations.release = dispatch<release_handle>;

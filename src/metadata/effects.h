@@ -53,6 +53,8 @@ struct Effects {
   // Inodes that lost their last link.
   std::vector<UnlinkedInode> unlinked_inodes;
   std::vector<InodeId> reclaimed_inode_ids;
+  // An inode without links that got one.
+  std::optional<InodeId> named_inode_id;
 
   // Set with kWouldBlock if another member holds this inode's write lease. Not
   // set for a retry.

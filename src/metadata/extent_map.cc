@@ -49,6 +49,18 @@ std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
   return slices;
 }
 
+uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,
+                          uint64_t end) {
+  if (start >= end) return start;
+  const auto slices =
+      state.slices.get_range({inode_id, start}, {inode_id, end - 1});
+  size_t slice_count = 0;
+  for (auto slice = slices.end(); slice != slices.begin(); --slice) {
+    if (slice_count++ == kMaxErasedSliceCount) return slice->first.file_offset;
+  }
+  return start;
+}
+
 IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
     const State& state, uint64_t extent_address) {
   return get_key_range(state.indexes.extent_owners, {extent_address, {}},

@@ -28,6 +28,11 @@ std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
                                    uint64_t start, uint64_t end,
                                    size_t max_count);
 
+// Returns `start`, or a later offset if more than kMaxErasedSliceCount slices
+// start in [start, end).
+uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,
+                          uint64_t end);
+
 // Returns the slices that reference an extent. find_path() resolves each.
 IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
     const State& state, uint64_t extent_address);

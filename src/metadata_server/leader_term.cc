@@ -272,6 +272,7 @@ void LeaderTerm::apply_inode_effects(const metadata::Effects& effects,
   for (const metadata::UnlinkedInode& inode : effects.unlinked_inodes) {
     reclaim.add_inode(inode, barrier, runtime.get_time());
   }
+  if (effects.named_inode_id) reclaim.retain_inode(*effects.named_inode_id);
   for (const InodeId inode_id : effects.reclaimed_inode_ids) {
     reclaim.remove_inode(inode_id);
   }

@@ -26,6 +26,26 @@ void ReclaimTracker::remove_inode(InodeId inode_id) {
   sessions_.take_inode_holders(inode_id);
 }
 
+void ReclaimTracker::retain_inode(InodeId inode_id) {
+  const auto node = inodes_.extract(inode_id);
+  CHECK(!node.empty(), "inode_id={} was not unlinked", inode_id);
+  pending_inodes_.erase({node.mapped().unlink_time, inode_id});
+  reclaimable_inodes_.erase({node.mapped().unlink_time, inode_id});
+  std::erase_if(settling_inodes_, [&](const SettlingInode& settling) {
+    return settling.inode.inode_id == inode_id;
+  });
+  absl::erase_if(grace_inodes_,
+                 [&](const auto& entry) { return entry.second == inode_id; });
+  for (auto holder = holders_.begin(); holder != holders_.end();) {
+    absl::btree_set<InodeId>& inode_ids = holder->second.inode_ids;
+    // A later unlink must ask this member again.
+    if (inode_ids.erase(inode_id) > 0) {
+      sessions_.reveal_inode(holder->first, inode_id);
+    }
+    holder = inode_ids.empty() ? holders_.erase(holder) : std::next(holder);
+  }
+}
+
 bool ReclaimTracker::is_open_refused(InodeId inode_id) const {
   const auto entry = inodes_.find(inode_id);
   return entry != inodes_.end() && entry->second.is_requested;

@@ -33,6 +33,8 @@ class ReclaimTracker {
                  TimePoint now);
   // Records that the inode was reclaimed.
   void remove_inode(InodeId inode_id);
+  // Records that the inode has a link now.
+  void retain_inode(InodeId inode_id);
   // Whether the members have been asked, so that a new open must be refused.
   bool is_open_refused(InodeId inode_id) const;
 

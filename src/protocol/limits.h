@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/units.h"
@@ -16,6 +17,8 @@ inline constexpr uint64_t kMaxExtendedAttributeTotalSize = 256 * kKiB;
 inline constexpr uint64_t kMaxLocksPerInode = 10000;
 
 inline constexpr int kMaxCommitSliceCount = 8192;
+// Bounds the time for which a truncation, a hole or a copy blocks the store.
+inline constexpr size_t kMaxErasedSliceCount = 32768;
 inline constexpr int kMaxGrantRangeCount = 1024;
 // Further damage is refused with kNoSpace.
 inline constexpr uint64_t kMaxFindingCount = 65536;

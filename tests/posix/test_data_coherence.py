@@ -221,6 +221,33 @@ def test_seek_finds_every_range_of_a_fragmented_file(paths):
             assert os.lseek(descriptor, hole_offset, os.SEEK_DATA) == offset + MIB
 
 
+@pytest.mark.parametrize("call", ["truncate", "punch", "copy"])
+def test_removal_of_many_slices_takes_several_commands(paths, call):
+    """One command removes at most 32,768 slices, and the file has 131,072."""
+    def copy_range(source_offset, offset, length):
+        end = offset + length
+        while offset < end:
+            copied_length = os.copy_file_range(descriptor, descriptor, end - offset, source_offset,
+                                               offset)
+            source_offset, offset = source_offset + copied_length, offset + copied_length
+
+    size = 2 << 17
+    with open_descriptor(paths[0], os.O_CREAT | os.O_RDWR) as descriptor:
+        os.write(descriptor, b"x")
+        os.ftruncate(descriptor, 2 * size)
+        for exponent in range(1, 18):
+            copy_range(0, 1 << exponent, 1 << exponent)
+        if call == "truncate":
+            os.ftruncate(descriptor, 3)
+            assert os.fstat(descriptor).st_size == 3
+            os.ftruncate(descriptor, 2 * size)
+        elif call == "punch":
+            allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 3, size)
+        else:
+            copy_range(size + 3, 3, size - 3)
+    assert paths[1].read_bytes() == b"x\0x".ljust(2 * size, b"\0")
+
+
 def test_copy_shares_extents_and_is_independent(paths):
     data = os.urandom(8 * MIB)
     paths[0].write_bytes(data)

@@ -118,6 +118,24 @@ Result<void> change_file(Context& context, const InodeRow* inode,
   return {};
 }
 
+// Applies a commit whose only slice is a hole, or the end of that hole.
+MutationOutcome punch_hole(Context& context, const InodeRow* inode,
+                           proto::Commit request) {
+  const InodeId inode_id{request.inode_id()};
+  proto::Slice& hole = *request.mutable_slices(0);
+  RETURN_IF_ERROR(check_file_range(hole.file_offset(), hole.length()));
+  const uint64_t end = hole.file_offset() + hole.length();
+  const uint64_t start =
+      find_erase_start(context.state, inode_id, hole.file_offset(), end);
+  const bool is_partial = start != hole.file_offset();
+  hole.set_file_offset(start);
+  hole.set_length(end - start);
+  RETURN_IF_ERROR(change_file(context, inode, request));
+  proto::MutationResult result = make_inode_result(context.state, inode_id);
+  result.set_is_partial(is_partial);
+  return result;
+}
+
 }  // namespace
 
 MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
@@ -126,6 +144,9 @@ MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
   if (request.replaced_slices().empty()) {
     RETURN_IF_ERROR(
         check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()}));
+    if (request.slices_size() == 1 && !request.slices(0).has_extent()) {
+      return punch_hole(context, inode, request);
+    }
     RETURN_IF_ERROR(change_file(context, inode, request));
     return make_inode_result(context.state, inode_id);
   }

@@ -15,6 +15,12 @@ uint64_t share_slices(Context& context, const proto::CopyRange& request,
                       uint64_t length) {
   const uint64_t source_offset = request.source_offset();
   const uint64_t target_offset = request.target_offset();
+  const std::vector<FileSlice> old_slices =
+      list_slices(context.state, InodeId{request.target_id()}, target_offset,
+                  target_offset + length, kMaxErasedSliceCount + 1);
+  if (old_slices.size() > kMaxErasedSliceCount) {
+    length = old_slices.back().file_offset - target_offset;
+  }
   std::vector<FileSlice> slices =
       list_slices(context.state, InodeId{request.source_id()}, source_offset,
                   source_offset + length, kMaxCommitSliceCount + 1);

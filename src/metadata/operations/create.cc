@@ -13,6 +13,9 @@
 namespace arenafs::metadata {
 namespace {
 
+// Lets read_entry() check the parent of an unnamed file.
+constexpr std::string_view kPlaceholderName = "#";
+
 Result<void> check_symlink_target(const std::string& target) {
   if (target.empty()) {
     return make_error(ErrorCode::kNotFound, "symlink_target is empty");
@@ -38,12 +41,13 @@ Result<void> check_request(const proto::Create& request) {
     return make_error(ErrorCode::kInvalidArgument, "mode={:#o} is invalid",
                       mode);
   }
-  if ((request.acquire_write_lease() && !S_ISREG(mode)) ||
+  if (((request.acquire_write_lease() || request.is_unnamed()) &&
+       !S_ISREG(mode)) ||
       (!request.symlink_target().empty() && !S_ISLNK(mode))) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "acquire_write_lease or symlink_target conflicts with mode={:#o}",
-        mode);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "acquire_write_lease, is_unnamed or symlink_target "
+                      "conflicts with mode={:#o}",
+                      mode);
   }
   if (S_ISLNK(mode)) return check_symlink_target(request.symlink_target());
   return {};
@@ -56,6 +60,7 @@ InodeRow make_inode(const proto::Create& request, const InodeRow& parent,
                  .uid = request.uid(),
                  .gid = request.gid(),
                  .link_count = S_ISDIR(mode) ? 2U : 1U};
+  if (request.is_unnamed()) inode.link_count = 0;
   if (S_ISCHR(mode) || S_ISBLK(mode)) {
     inode.device_number = request.device_number();
   }
@@ -93,9 +98,12 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
   State& state = context.state;
   const InodeId parent_id{request.parent_id()};
   RETURN_IF_ERROR(check_request(request));
-  ASSIGN_OR_RETURN(const EntrySlot slot,
-                   read_entry(context, parent_id, request.name()));
-  RETURN_IF_ERROR(check_insertable(slot));
+  ASSIGN_OR_RETURN(
+      const EntrySlot slot,
+      read_entry(context, parent_id,
+                 request.is_unnamed() ? kPlaceholderName
+                                      : std::string_view(request.name())));
+  if (!request.is_unnamed()) RETURN_IF_ERROR(check_insertable(slot));
 
   const InodeRow& parent = state.inodes.get_row(parent_id);
   const bool is_symlink = S_ISLNK(request.mode());
@@ -106,7 +114,12 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
   const InodeId inode_id =
       insert_inode(context, make_inode(request, parent, default_acl));
   context.effects.changed_keys.push_back({inode_id});
-  insert_entry(context, slot, inode_id, request.mode() & S_IFMT);
+  if (request.is_unnamed()) {
+    state.indexes.unlinked_inode_ids.insert(inode_id);
+    context.effects.unlinked_inodes.push_back({inode_id});
+  } else {
+    insert_entry(context, slot, inode_id, request.mode() & S_IFMT);
+  }
   if (default_acl) inherit_acl(state, inode_id, std::move(*default_acl));
   if (is_symlink) {
     state.symlink_targets.put_row(inode_id, request.symlink_target());

@@ -18,7 +18,8 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
     return make_error(ErrorCode::kNotPermitted, "inode_id={} is a directory",
                       inode_id);
   }
-  if (inode->link_count == 0) {
+  if (inode->link_count == 0 &&
+      !(request.is_unnamed() && S_ISREG(inode->mode))) {
     return make_error(ErrorCode::kNotFound, "inode_id={} has no links",
                       inode_id);
   }
@@ -27,6 +28,9 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
                       inode_id, inode->link_count);
   }
 
+  if (context.state.indexes.unlinked_inode_ids.erase(inode_id) > 0) {
+    context.effects.named_inode_id = inode_id;
+  }
   insert_entry(context, slot, inode_id, inode->mode & S_IFMT);
   ++touch_inode(context, inode_id).link_count;
   return make_inode_result(context.state, inode_id);

@@ -79,11 +79,12 @@ MutationOutcome apply_set_attributes(Context& context,
     inode.modification_time = modification_time;
   }
   if (request.has_size() && request.size() != inode.size) {
-    FileEditor(context, inode_id).erase_range(request.size(), kMaxFileSize);
-    inode.size = request.size();
+    inode.size = find_erase_start(state, inode_id, request.size(), inode.size);
+    FileEditor(context, inode_id).erase_range(inode.size, kMaxFileSize);
   }
 
   proto::MutationResult result = make_inode_result(state, inode_id);
+  result.set_is_partial(request.has_size() && inode.size != request.size());
   if (request.acquire_write_lease()) {
     result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
   }
