@@ -71,7 +71,8 @@ def test_open_descriptor_reads_a_remote_change_at_once(paths, change_file):
 @pytest.mark.parametrize("flags", [mmap.MAP_SHARED, mmap.MAP_PRIVATE])
 def test_mapping_shows_a_remote_change_without_a_system_call(paths, change_file, flags):
     paths[1].write_bytes(os.urandom(64 * KIB))
-    with open(paths[0], "rb") as file, mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ) as mapping:
+    with open(paths[0], "rb") as file, mmap.mmap(
+            file.fileno(), 0, flags, mmap.PROT_READ) as mapping:
         old_data = mapping[:]
         change_file(paths[1])
         new_data = paths[1].read_bytes()
@@ -89,7 +90,6 @@ def test_locks_order_stores_to_shared_mappings(paths, lock_file):
                 lock_file(file, fcntl.LOCK_UN)
 
     paths[0].write_bytes(bytes(1))
-    # A page fault holds the interpreter's lock, but never waits for the other thread.
     run_in_parallel(increment_counter, paths)
     assert paths[0].read_bytes() == bytes([80])
 
