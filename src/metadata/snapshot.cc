@@ -157,6 +157,13 @@ Result<StateMachine> SnapshotLoader::finish_loading() {
                       "snapshot ends after {} of {} tables",
                       progress.table_count, progress.loaders.size());
   }
+  // Every lookup of an address divides by the arena size.
+  for (const auto& [lun_id, lun] : progress.state->luns.get_rows()) {
+    if (lun.arena_size == 0) {
+      return make_error(ErrorCode::kChecksumMismatch,
+                        "snapshot has arena_size=0 for lun_id={}", lun_id);
+    }
+  }
   progress.state->indexes = build_indexes(*progress.state);
   return StateMachine(std::move(progress.state));
 }

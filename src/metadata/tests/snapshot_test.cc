@@ -56,6 +56,13 @@ TEST(TableTest, EachCursorSeesTheRowsAtItsConstruction) {
   EXPECT_GT(finished_count, 1000);
 }
 
+TEST_F(SnapshotTest, ZeroArenaSizeIsRefused) {
+  get_state().luns.edit_row(LunId{0}).arena_size = 0;
+  SnapshotReader reader(machine);
+  EXPECT_EQ(get_code(load_chunks(read_chunks(reader))), kChecksumMismatch);
+  get_state().luns.edit_row(LunId{0}).arena_size = kArenaSize;
+}
+
 TEST_F(SnapshotTest, LargeTableIsSplitIntoBoundedChunksDuringChanges) {
   constexpr int kFileCount = 20'000;
   for (int index = 0; index < kFileCount; ++index) {
