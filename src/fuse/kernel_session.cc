@@ -7,6 +7,7 @@
 #include <array>
 #include <fstream>
 
+#include "fuse/direct_io.h"
 #include "fuse/operations.h"
 #include "fuse/request_reader.h"
 
@@ -26,20 +27,17 @@ constexpr unsigned kCapabilities =
     FUSE_CAP_DONT_MASK | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
     FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
 
-#ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
-constexpr unsigned kDirectIoCapability = FUSE_CAP_DIRECT_IO_ALLOW_MMAP;
-#else
-constexpr unsigned kDirectIoCapability = 0;
-#endif
-
 void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
-  connection->want =
-      connection->capable & (kCapabilities | kDirectIoCapability);
+  connection->want = connection->capable & kCapabilities;
   connection->max_write = kMaxTransferSize;
   connection->max_read = kMaxTransferSize;
   connection->max_background = kMaxBackgroundRequestCount;
-  // Otherwise a shared mapping of a direct handle would fail.
-  const bool uses_direct_io = (connection->want & kDirectIoCapability) != 0;
+  const bool uses_direct_io = negotiate_direct_io(*connection);
+  if (!uses_direct_io) {
+    spdlog::warn(
+        "the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux 6.6), so a read "
+        "that races with an append can return zeros");
+  }
   static_cast<FileSystem*>(user_data)->uses_direct_io = uses_direct_io;
   spdlog::info("FUSE protocol {}.{}, libfuse {}, direct_io={}",
                connection->proto_major, connection->proto_minor,
@@ -88,7 +86,8 @@ Result<KernelSession> mount_session(FileSystem& file_system,
   KernelSession session(fuse_session_new(&arguments, &operations,
                                          sizeof(operations), &file_system));
   fuse_opt_free_args(&arguments);
-  if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0) {
+  if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0 ||
+      !prepare_direct_io(session.get())) {
     return make_error(ErrorCode::kIoError,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);

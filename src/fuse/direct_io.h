@@ -1,0 +1,17 @@
+// Handles bypass the page cache if the kernel can still map them shared. A read
+// through the page cache that races with an append can return zeros.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+namespace arenafs::fuse {
+
+// Call it on the mounted session, before its first request. Returns false if
+// libfuse fails.
+bool prepare_direct_io(fuse_session* session);
+
+// Call it from the INIT callback. Requests shared mappings of direct handles,
+// and returns whether the kernel supports them.
+bool negotiate_direct_io(fuse_conn_info& connection);
+
+}  // namespace arenafs::fuse
