@@ -1,7 +1,5 @@
 #include "scrubber/member.h"
 
-#include "protocol/extent_format.h"
-
 namespace arenafs::scrubber {
 
 Member::Member(Runtime& process_runtime, const Config& cluster_config,
@@ -34,9 +32,6 @@ Task<Result<proto::LunScrubResponse>> Member::call_lun(
   const Operation operation{Generation{request.generation()}};
   const LunId lun_id{request.lun_id()};
   CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
-  if (request.has_checksum_extent()) {
-    co_return co_await checksum_locally(operation, request.checksum_extent());
-  }
   proto::BlockRequest envelope;
   *envelope.mutable_scrub() = std::move(request);
   CO_ASSIGN_OR_RETURN(
@@ -44,35 +39,6 @@ Task<Result<proto::LunScrubResponse>> Member::call_lun(
       co_await array_.call(operation, lun_id, envelope,
                            runtime.get_time() + kLunCallTimeout));
   co_return std::move(*reply.message.mutable_scrub());
-}
-
-Task<Result<proto::LunScrubResponse>> Member::checksum_locally(
-    Operation operation, proto::LunScrubRequest::ChecksumExtent request) {
-  const uint64_t data_length = request.data_length();
-  const uint64_t table_offset = round_down(data_length, kBlockSize);
-  const uint64_t footprint = get_footprint(data_length);
-  proto::LunScrubResponse response;
-  ChecksumTable checksums;
-  for (uint64_t start = 0; start < footprint; start += kMiB) {
-    proto::ReadBlocks read;
-    proto::Range& range = *read.add_ranges();
-    range.set_address(request.address() + start);
-    range.set_length(std::min(kMiB, footprint - start));
-    CO_ASSIGN_OR_RETURN(const Buffer data,
-                        co_await array_.read_blocks(operation, read));
-    const uint64_t length =
-        std::min(data.size(), data_length - std::min(data_length, start));
-    const auto compute = [&] {
-      extend_block_checksums(checksums, start, data.get_span().first(length));
-    };
-    co_await runtime.run_unlocked(length, compute);
-    if (start + data.size() > table_offset) {
-      response.mutable_table_range_contents()->append(to_string_view(
-          data.get_span().subspan(std::max(start, table_offset) - start)));
-    }
-  }
-  response.mutable_checksums()->Add(checksums.begin(), checksums.end());
-  co_return std::move(response);
 }
 
 Task<Result<proto::MutationResult>> Member::run_mutation(

@@ -28,8 +28,6 @@ class Member final : public ClusterAccess, private Session::Delegate {
   Membership& get_membership() { return membership_; }
 
  private:
-  Task<Result<proto::LunScrubResponse>> checksum_locally(
-      Operation operation, proto::LunScrubRequest::ChecksumExtent request);
   // The leader reclaims no inode while a member has no session.
   std::vector<uint64_t> list_open_inodes() override { return {}; }
   void handle_notice(const proto::Notice& notice) override;
