@@ -35,6 +35,17 @@ class MembershipTest : public ClusterFixture {
   }
 };
 
+TEST_F(MembershipTest, ScrubRequestsAreBoundToRole) {
+  TestMember& member = add_member("node");
+  auto& scrubber = add_caller<TestCaller>(Role::kScrubber, "scrubber");
+  const auto is_denied = HasErrorCode(ErrorCode::kAccessDenied);
+  EXPECT_THAT(run_mutation(member, "scrub <start_pass <>>"), is_denied);
+  EXPECT_THAT(call(member, "scrub <open_checkpoint <>>"), is_denied);
+  EXPECT_THAT(call(member, "read_checkpoint <>"), is_denied);
+  EXPECT_THAT(call(scrubber, "scrub <control <is_paused: true>>"), is_denied);
+  EXPECT_FALSE(call(scrubber, "scrub <open_checkpoint <>>").has_error());
+}
+
 TEST_F(MembershipTest, RequestsAreBoundToRoleNameAndGeneration) {
   TestMember& member = add_member("node");
   TestMember& other = add_member("other");

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import shutil
 import time
 
@@ -98,8 +99,8 @@ def test_stale_repair_keeps_uncommitted_data(small_cluster):
     for index in range(32):
         (small_cluster.get_mount_path(0) / f"empty-{index}").touch()
     resume_scrubber(small_cluster)
-    assert small_cluster.get_counter("metadata.stale_repair_refused") > 0
     assert_writer_completes(small_cluster, agent, descriptor)
+    assert small_cluster.get_counter("metadata.stale_repair_refused") > 0
 
 
 @pytest.mark.parametrize("is_scrubber_fenced", [False, True], ids=["paused", "fenced"])
@@ -112,9 +113,13 @@ def test_stale_repair_keeps_committed_data(small_cluster, is_scrubber_fenced):
     (small_cluster.get_mount_path(1) / "new").write_bytes(data)
     small_cluster.restart_mounts([1])
     resume_scrubber(small_cluster)
-    assert small_cluster.get_counter("metadata.stale_repair_refused") > 0
     assert (small_cluster.get_mount_path(2) / "new").read_bytes() == data
     assert small_cluster.run_pass() == []
+    # A fenced scrubber sends the stale repair under its old generation, or after it has rejoined.
+    is_refused_by_fence = re.search(r"cannot check the metadata: generation=\d+ is",
+                                    small_cluster.read_log("scrubber-0"))
+    is_refused_by_validation = small_cluster.get_counter("metadata.stale_repair_refused") > 0
+    assert is_refused_by_validation or (is_scrubber_fenced and is_refused_by_fence)
 
 
 def test_stale_listing_gives_no_finding(small_cluster):

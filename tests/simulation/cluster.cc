@@ -37,9 +37,11 @@ Cluster::Cluster(ClusterOptions options)
   simulation_.get_random().fill_bytes(
       std::as_writable_bytes(std::span(cluster_key_)));
   options_.metadata_server.on_command_applied =
-      [this](uint64_t log_index, const proto::Command& command,
-             const metadata::CommandOutcome& outcome,
-             const metadata::StateMachine& state) {
+      [this, callback = options_.metadata_server.on_command_applied](
+          uint64_t log_index, const proto::Command& command,
+          const metadata::CommandOutcome& outcome,
+          const metadata::StateMachine& state) {
+        if (callback) callback(log_index, command, outcome, state);
         if (on_activity_ &&
             log_index >
                 checkers_.log.get_reference_state().get_applied_index()) {

@@ -1,5 +1,7 @@
 // F3 and P5. The array checker reports a grant or a discard of space that is
 // referenced or granted, and the log checker reports a false finding.
+#include <gmock/gmock.h>
+
 #include "base/counter.h"
 #include "block_server/records.h"
 #include "tests/simulation/random_run.h"
@@ -212,6 +214,66 @@ TEST_P(ScrubTest, PassKeepsToCapAndResumesAfterCrash) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScrubTest,
                          testing::ValuesIn(get_test_seeds(1)));
+
+// Corrupts the memory of replicas. The checkers report that too, so the tests
+// wait through the simulation, which ignores them.
+class MetadataCheckTest : public testing::Test {
+ protected:
+  MetadataCheckTest() {
+    scenario_.publish_extent("frame");
+    scenario_.clients[0]->process->crash();
+    EXPECT_TRUE(scenario_.cluster.poll_until(
+        [&] { return state_.grants.get_rows().empty(); }));
+  }
+
+  // Erases a range from the free map of `replica_count` replicas at the start
+  // of the pass. Returns the violations that the pass has stored.
+  std::string run_pass(int replica_count) {
+    pending_leak_count_ = replica_count;
+    proto::ControlScrub control;
+    control.set_start_pass(true);
+    scenario_.cluster.control_scrub(control);
+    const uint64_t pass_count = state_.globals.scrub.completed_pass_count;
+    scenario_.simulation.advance_clock(5s);
+    EXPECT_EQ(state_.globals.scrub.completed_pass_count, pass_count + 1);
+    std::string messages;
+    for (const auto& [index, message] : state_.scrub_violations.get_rows()) {
+      messages += message + "\n";
+    }
+    return messages;
+  }
+
+  ClusterOptions make_options() {
+    ClusterOptions options{.scrubber_count = 1};
+    options.metadata_server.on_command_applied =
+        [this](uint64_t, const proto::Command& command,
+               const metadata::CommandOutcome&,
+               const metadata::StateMachine& replica) {
+          if (!command.has_control_scrub() || pending_leak_count_ == 0) return;
+          --pending_leak_count_;
+          auto& state = const_cast<metadata::State&>(*replica.get_state());
+          state.free_ranges.erase_row(
+              state.free_ranges.get_rows().begin()->first);
+        };
+    return options;
+  }
+
+  int pending_leak_count_ = 0;
+  Scenario scenario_{make_options()};
+  const metadata::State& state_ = get_reference_tables(scenario_.cluster);
+};
+
+TEST_F(MetadataCheckTest, LeakedSpaceIsReportedAndRecovered) {
+  EXPECT_THAT(run_pass(/*replica_count=*/3), testing::HasSubstr("free_bytes"));
+  EXPECT_GT(state_.globals.scrub.reclaimed_bytes, 0U);
+  EXPECT_EQ(run_pass(/*replica_count=*/0), "");
+}
+
+TEST_F(MetadataCheckTest, DivergedReplicaIsReportedAndNothingIsRepaired) {
+  EXPECT_THAT(run_pass(/*replica_count=*/1),
+              testing::HasSubstr("digests of the replicas differ"));
+  EXPECT_EQ(state_.globals.scrub.reclaimed_bytes, 0U);
+}
 
 TEST(RandomScrubTest, ContinuousPassesViolateNoPromise) {
   constexpr uint64_t kDefaultSeedCount = 40;
