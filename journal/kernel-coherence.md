@@ -37,3 +37,14 @@ limit is documented.
 
 Ten `copy_file_range` doublings make a file of a million slices, and its truncation took 0.47 s in one command on
 a loaded machine. A command now removes at most 32,768 slices, and the client repeats it.
+
+## Reads through the page cache
+
+The first adapter used the page cache wherever the kernel could not map a direct handle shared. The history checker
+then found reads that returned zeros. `fuse_change_attributes` raises `i_size` before it invalidates the pages, so
+a second reader can copy the zero-filled tail of the old last page. A crash test also counted wrong bytes once in
+that mode, probably a read that was cut short when the daemon died.
+
+Invalidating the pages before the reply does not work: the invalidation advances `attr_version`, so the kernel
+discards that reply's size. Every handle now bypasses the page cache. Before Linux 6.6 that costs shared mappings,
+which fail with ENODEV. The design wants them there too, so this remains open; an error was preferred to wrong bytes.

@@ -1,5 +1,4 @@
-// Handles bypass the page cache if the kernel can still map them shared. A read
-// through the page cache that races with an append can return zeros.
+// Lets the kernel map handles shared although they bypass the page cache.
 #pragma once
 
 #include <fuse_lowlevel.h>

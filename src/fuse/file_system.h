@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
-#include <atomic>
 #include <list>
 
 #include "base/units.h"
@@ -34,8 +33,7 @@ inline OpenHandle& get_handle(const fuse_file_info& info) {
   return *reinterpret_cast<OpenHandle*>(info.fh);
 }
 
-// The state that the requests of one mount share. Except for `uses_direct_io`,
-// only tasks may use it.
+// The state that the requests of one mount share. Only tasks may use it.
 class FileSystem {
  public:
   FileSystem(SystemRuntime& system_runtime, Client& cluster_client)
@@ -80,8 +78,6 @@ class FileSystem {
   // The handles of O_TMPFILE, until they are closed or their file is linked.
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
   PageCache pages;
-  // Whether all handles bypass the page cache. Set by the INIT request.
-  std::atomic<bool> uses_direct_io = false;
 
  private:
   struct OpenInodeState {

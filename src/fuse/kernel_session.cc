@@ -27,21 +27,18 @@ constexpr unsigned kCapabilities =
     FUSE_CAP_DONT_MASK | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
     FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
 
-void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
+void negotiate_capabilities(void* /*user_data*/, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
   connection->max_write = kMaxTransferSize;
   connection->max_read = kMaxTransferSize;
   connection->max_background = kMaxBackgroundRequestCount;
-  const bool uses_direct_io = negotiate_direct_io(*connection);
-  if (!uses_direct_io) {
+  if (!negotiate_direct_io(*connection)) {
     spdlog::warn(
-        "the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux 6.6), so a read "
-        "that races with an append can return zeros");
+        "the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux 6.6), so a shared "
+        "mapping fails with ENODEV");
   }
-  static_cast<FileSystem*>(user_data)->uses_direct_io = uses_direct_io;
-  spdlog::info("FUSE protocol {}.{}, libfuse {}, direct_io={}",
-               connection->proto_major, connection->proto_minor,
-               fuse_pkgversion(), uses_direct_io);
+  spdlog::info("FUSE protocol {}.{}, libfuse {}", connection->proto_major,
+               connection->proto_minor, fuse_pkgversion());
 }
 
 fuse_lowlevel_ops make_operations() {

@@ -29,14 +29,15 @@ Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
   co_return co_await client.open_file(inode_id, mode);
 }
 
-// Without `keep_cache`, every open drops the inode's pages. `noflush` is not an
-// option: FLUSH is the only notice that close(2) must release record locks.
-fuse_file_info add_cache_flags(const Request& request, fuse_file_info info) {
-  // The page cache would store appended data at an offset that can be stale.
-  info.direct_io =
-      request.get_file_system().uses_direct_io || (info.flags & O_APPEND) != 0;
+// Reads and writes bypass the page cache, on every kernel. Through it, a read
+// that races with a remote append can return zeros, and one that fails can be
+// short. Without `keep_cache`, every open drops the pages of mappings.
+// `noflush` is not an option: FLUSH is the only notice that close(2) must
+// release record locks.
+fuse_file_info add_cache_flags(fuse_file_info info) {
+  info.direct_io = 1;
 #ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
-  info.parallel_direct_writes = info.direct_io;
+  info.parallel_direct_writes = 1;
 #endif
   return info;
 }
@@ -46,7 +47,7 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
   CO_ASSIGN_OR_RETURN(
       const OpenedFile opened,
       co_await open_inode(request, get_inode_id(inode), info.flags));
-  if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
+  if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(info);
   co_await request.reply_open(opened, info, /*is_create=*/false);
   co_return {};
 }
@@ -121,7 +122,7 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
   CO_ASSIGN_OR_RETURN(
       const OpenedFile opened,
       co_await create_or_open_file(request, create, info.flags));
-  co_await request.reply_open(opened, add_cache_flags(request, info),
+  co_await request.reply_open(opened, add_cache_flags(info),
                               /*is_create=*/true);
   co_return {};
 }
@@ -138,7 +139,7 @@ Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
       co_await request.get_client().create_file(std::move(create), open_mode));
   request.get_file_system()
       .unnamed_files[InodeId{opened.attributes.inode_id()}] = opened.handle;
-  co_await request.reply_open(opened, add_cache_flags(request, info),
+  co_await request.reply_open(opened, add_cache_flags(info),
                               /*is_create=*/true);
   co_return {};
 }

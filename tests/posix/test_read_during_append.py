@@ -1,18 +1,13 @@
 """A read that races with appends returns only bytes that were written."""
 
 import os
-import re
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 RECORD = b"x" * 16
 APPEND_COUNT = 1000
 READER_COUNT = 8
 
 
-@pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="reads go through the page cache")
 def test_read_during_appends_returns_no_zeros(cluster):
     path, remote_path = (mount_path / "log" for mount_path in cluster.get_mount_paths())
     path.touch()

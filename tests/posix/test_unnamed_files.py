@@ -16,7 +16,7 @@ OPEN_FLAGS = os.O_TMPFILE | os.O_RDWR
 @pytest.fixture(autouse=True)
 def require_support(cluster):
     # Direct I/O needs later versions of both.
-    if "direct_io=true" not in cluster.read_log("mount-0"):
+    if "libfuse 3.14" in cluster.read_log("mount-0"):
         pytest.skip("libfuse or the kernel is too old")
 
 
