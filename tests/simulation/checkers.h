@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "tests/simulation/log_checker.h"
 
@@ -27,6 +28,9 @@ struct Checkers {
   bool are_faults_expected = false;
   // The array's disks fail some reads.
   bool are_read_errors_expected = false;
+  // By inode and owner: the tick at which the owner's latest blocking request
+  // for a record lock ended, or UINT64_MAX while it waits.
+  std::map<InodeId, std::map<uint64_t, uint64_t>> lock_wait_end_ticks;
 };
 
 }  // namespace arenafs

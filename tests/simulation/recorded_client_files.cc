@@ -300,10 +300,23 @@ Task<Result<void>> RecordedClient::set_lock(OpenFile& file,
       return runtime_.get_time() >= deadline;
     };
   }
+  auto& end_ticks = checkers_.lock_wait_end_ticks[file.inode_id];
+  const bool can_deadlock = max_wait > 0s && !lock.is_flock();
+  if (can_deadlock) end_ticks[lock.owner()] = UINT64_MAX;
   Result<void> result =
       co_await client_.set_lock(file.handle, lock, is_interrupted);
   end_file_call(call, "set_lock", file, find_error(result),
-                {kWouldBlock, kInterrupted});
+                {kWouldBlock, kInterrupted, kDeadlock});
+  if (can_deadlock) end_ticks[lock.owner()] = call.end_tick;
+  // An owner locks one file, so a cycle needs another waiter on that file.
+  const auto is_concurrent_wait = [&](const auto& entry) {
+    return entry.first != lock.owner() && entry.second > call.start_tick;
+  };
+  if (result.has_error(kDeadlock) &&
+      !(can_deadlock && std::ranges::any_of(end_ticks, is_concurrent_wait))) {
+    checkers_.violations.report(
+        "kDeadlock on inode_id={} without a second waiter", file.inode_id);
+  }
   if (!result.has_error() && lock.type() != proto::FileLock::UNLOCKED) {
     add_held_lock(call, lock);
   }
