@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 
 namespace arenafs {
@@ -92,10 +93,11 @@ Task<Result<Buffer>> ExtentReader::fetch_blocks(Operation operation,
   co_await runtime_.run_unlocked(data.size(), compute_checksums);
   const auto expected = std::span(*table).subspan(start / kChecksumBlockSize);
   if (!std::equal(checksums.begin(), checksums.end(), expected.begin())) {
-    co_return make_error(
-        ErrorCode::kChecksumMismatch,
-        "checksum mismatch in bytes [{}, {}) of the extent at address={:#x}",
-        start, end, extent.address());
+    co_return make_error(ErrorCode::kChecksumMismatch,
+                         "checksum mismatch in bytes [{}, {}) of the extent at "
+                         "address={:#x}: actual={:#x}",
+                         start, end, extent.address(),
+                         compute_checksum(data.get_span()));
   }
   co_return std::move(data);
 }

@@ -10,6 +10,8 @@
 namespace arenafs {
 namespace {
 
+constexpr int kMaxUnstableAttemptCount = 16;
+
 // The network can corrupt a reply too, so a checksum mismatch must repeat more
 // often than a disk error before it counts as damage.
 int get_max_attempt_count(const Error& error) {
@@ -44,6 +46,7 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
   BufferList buffers;
   // The extent of the previous attempt's failure.
   std::optional<uint64_t> suspect_nonce;
+  std::string last_message;
   int attempt_count = 0;
   while (offset < requested_end) {
     CO_ASSIGN_OR_RETURN(const SharedQueryResult mapping,
@@ -72,7 +75,12 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
     const proto::Slice& slice = failed_piece->slice;
     const Error& error = failed_piece->result->get_error();
     if (suspect_nonce != slice.extent().nonce()) attempt_count = 0;
-    if (++attempt_count >= get_max_attempt_count(error)) {
+    // Damage on the array gives the same error each time. A mismatch with
+    // changing checksums more likely comes from the network.
+    const bool is_stable =
+        std::exchange(last_message, error.message) == error.message;
+    if (++attempt_count >= get_max_attempt_count(error) &&
+        (is_stable || attempt_count >= kMaxUnstableAttemptCount)) {
       report_damage(slice, error);
       co_return error;
     }
@@ -81,15 +89,26 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
   co_return std::move(buffers);
 }
 
-Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t offset,
+Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t start,
                                         bool is_hole) {
-  for (bool is_first = true;; is_first = false) {
-    CO_ASSIGN_OR_RETURN(const SharedQueryResult mapping,
-                        co_await get_mapping(operation, offset, offset + 1,
-                                             /*bypass_cache=*/false));
+  SharedQueryResult mapping;
+  uint64_t offset = start;
+  while (true) {
+    if (!mapping || !covers(*mapping, offset, offset + 1)) {
+      CO_ASSIGN_OR_RETURN(const SharedQueryResult page,
+                          co_await get_mapping(operation, offset, offset + 1,
+                                               /*bypass_cache=*/false));
+      // Every step must use the same version of the file.
+      if (mapping && page->attributes().data_version() !=
+                         mapping->attributes().data_version()) {
+        offset = start;
+      }
+      mapping = page;
+      continue;
+    }
     const uint64_t size = mapping->attributes().size();
     if (offset >= size) {
-      if (is_hole && !is_first) co_return size;
+      if (is_hole && offset != start) co_return size;
       co_return make_error(ErrorCode::kPastEndOfFile, "offset={} size={}",
                            offset, size);
     }

@@ -30,8 +30,8 @@ class FileReader {
   Task<Result<BufferList>> read(Operation operation, uint64_t offset,
                                 uint64_t length);
 
-  // Returns the first offset at or after `offset` in a hole, or else in data.
-  Task<Result<uint64_t>> seek(Operation operation, uint64_t offset,
+  // Returns the first offset at or after `start` in a hole, or else in data.
+  Task<Result<uint64_t>> seek(Operation operation, uint64_t start,
                               bool is_hole);
 
  private:

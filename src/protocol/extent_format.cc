@@ -55,9 +55,10 @@ Result<ChecksumTable> parse_checksum_table(const proto::Extent& extent,
               range_contents.data() + extent.data_length() % kBlockSize,
               table_size);
   if (compute_root_checksum(extent, table) != extent.root_checksum()) {
-    return make_error(ErrorCode::kChecksumMismatch,
-                      "checksum table mismatch in the extent at address={:#x}",
-                      extent.address());
+    return make_error(
+        ErrorCode::kChecksumMismatch,
+        "checksum table mismatch in the extent at address={:#x}: actual={:#x}",
+        extent.address(), compute_root_checksum(extent, table));
   }
   return table;
 }

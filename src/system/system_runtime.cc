@@ -87,6 +87,8 @@ int64_t SystemRuntime::get_wall_time_ns() const {
 }
 
 void SystemRuntime::fill_random(MutableByteSpan destination) {
+  // An empty span can have a null pointer, which libsodium forbids.
+  if (destination.empty()) return;
   randombytes_buf(destination.data(), destination.size());
 }
 
