@@ -46,8 +46,12 @@ def describe_tree(target, path="."):
     elif stat.S_ISLNK(mode):
         tree[path].append(read_symlink(target, path))
     elif stat.S_ISDIR(mode):
-        for name in os.listdir(target.resolve_path(path)):
-            tree |= describe_tree(target, f"{path}/{name}")
+        # Renames can nest directories beyond PATH_MAX, so each level starts from a descriptor.
+        with system_calls.open_descriptor(target.resolve_path(path), os.O_DIRECTORY) as descriptor:
+            directory = Target(f"/proc/self/fd/{descriptor}", {})
+            for name in os.listdir(descriptor):
+                tree |= {f"{path}/{child_path}": description
+                         for child_path, description in describe_tree(directory, name).items()}
     return tree
 
 
