@@ -175,6 +175,8 @@ void FileWriter::fail(const Error& error) {
         make_lease_release(inode_id_, lease_->epoch));
   }
   lease_->failure = error;
+  // A write that waits for memory keeps the lease alive, so free its log now.
+  lease_->log.trim(lease_->log.get_end());
   end_lease();
 }
 
