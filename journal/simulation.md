@@ -47,3 +47,14 @@ After these fixes, seeds 1 to 50,000 passed. Before the last one, 350 seeds ran 
 
 The I2 checker first compared blocks by CRC-64, and its own test showed that it could not fail. An extent's last
 block is data followed by that data's CRC, and the CRC of such a block is a constant. It now uses another hash.
+
+## The first run of 100,000 seeds
+
+It ran at `49a68ea`, and 24 seeds failed. After these changes, all pass.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 3047, 20670, 55121 | `SEEK_DATA` fetched the extent map for each step, and mixed two versions | All steps use one version |
+| 53674 | The network corrupted four replies in a row, which gave EIO and a false finding. Raising the count from two to four had only made this rarer | The error names the actual checksum. A mismatch counts as damage when it repeats identically, or after 16 attempts |
+| 1496 | On a full array, a member stopped committing. A write that waited for memory kept a dropped log alive, and so kept the budget exhausted | A failure frees the log at once |
+| 19 others | The workload's blocking locks form real cycles, and `EDEADLK` came after its list of expected errors | The checker accepts it only beside another waiter on the same file |
