@@ -87,3 +87,9 @@ backoff on the request connection, which stays open. The cause was not confirmed
 - A benchmark that loses power prints no report, so its own read-back results before the loss are unknown. Its
   manifest and the history are complete.
 - The load was light, about 150 frames/s and 700 history operations/s, and says nothing about speed.
+
+## Repeat after the last fixes
+
+The combined plan ran again at `a483f95`: five power losses of all machines, power loss of single roles, partitions,
+a pause, slow disks and packet loss. Every acknowledged file verified, 191,424 history operations had no violation,
+and the scrubber and `fsck` found nothing.
