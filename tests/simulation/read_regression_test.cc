@@ -149,6 +149,37 @@ TEST_P(ReadRegressionTest, FragmentedReadReturnsOneVersion) {
   EXPECT_EQ(scenario_.finish_run(), "");
 }
 
+// The reply with the old extent map arrives after the file has changed. Every
+// version has data at or after offset 0, so kPastEndOfFile mixes two versions.
+TEST_P(ReadRegressionTest, SeekDataUsesOneVersion) {
+  OpenFile file = scenario_.start_frame(writer_, /*length=*/0);
+  OpenFile reader_file =
+      cluster_.run_task(other_, other_.client->open_file(file.inode_id, {}))
+          .get_value();
+  write_range(file, kFrameLength, kBlockSize);
+  commit_writes(file);
+
+  network_.block_link(cluster_.find_leader()->name, other_.name);
+  const auto seek =
+      start_call(other_, other_.client->get_client().seek_file(
+                             reader_file.handle, 0, /*is_hole=*/false));
+  write_range(file, 0, kBlockSize);
+  ASSERT_FALSE(cluster_
+                   .run_task(writer_, writer_.client->set_attributes(
+                                          file.inode_id, kBlockSize, &file))
+                   .has_error());
+  ASSERT_FALSE(seek->has_value());
+  network_.heal();
+
+  const Result<uint64_t> offset = wait_for_result(seek);
+  ASSERT_FALSE(offset.has_error()) << offset.get_error().message;
+  EXPECT_TRUE(offset.get_value() == kFrameLength || offset.get_value() == 0)
+      << "offset=" << offset.get_value();
+  EXPECT_FALSE(scenario_.close_file(other_, reader_file).has_error());
+  EXPECT_FALSE(scenario_.close_file(writer_, file).has_error());
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
 // To the client, a bit that is flipped temporarily on the LUN is the same as a
 // bit that the network flips in consecutive replies.
 TEST_P(ReadRegressionTest, ThreeCorruptRepliesAreNotReportedAsDamage) {
