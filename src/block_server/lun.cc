@@ -80,6 +80,7 @@ Task<Result<uint64_t>> Lun::write_blocks(std::string_view member_name,
   // only for those that are on the disk.
   CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
+  const auto load = load_meter_.track_request();
   const uint64_t incarnation = follower_.get_incarnation();
   CO_RETURN_IF_ERROR(
       co_await disk_.write(get_lun_offset(request.address()), data.get_span()));
@@ -102,6 +103,7 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
   CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
+  const auto load = load_meter_.track_request();
   Reply<proto::BlockResponse> reply;
   reply.pinned_payload = co_await disk_.pin(
       get_lun_offset(request.ranges(0).address()), request.ranges(0).length());
@@ -130,6 +132,7 @@ Task<Result<void>> Lun::flush_writes(std::string_view member_name,
         "LUN {} restarted after the writes: incarnation={} current={}",
         config_.id, request.incarnation(), follower_.get_incarnation());
   }
+  const auto load = load_meter_.track_request();
   co_return co_await disk_.flush(context_.runtime.get_time() +
                                  context_.config.timers.operation_timeout);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "block_server/disk.h"
+#include "block_server/load_meter.h"
 #include "block_server/reserved_area.h"
 #include "block_server/store_follower.h"
 #include "net/rpc.h"
@@ -57,6 +58,7 @@ class Lun {
   const Context context_;
   const LunConfig& config_;
   Disk disk_;
+  LoadMeter load_meter_{context_.runtime};
   ReservedArea reserved_area_;
   StoreFollower follower_;
 };

@@ -215,6 +215,50 @@ TEST_P(ScrubTest, PassKeepsToCapAndResumesAfterCrash) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ScrubTest,
                          testing::ValuesIn(get_test_seeds(1)));
 
+Task<void> rewrite_file_forever(RecordedClient& client, std::string name) {
+  const EntryName entry{.name = std::move(name)};
+  while (true) {
+    std::ignore = co_await publish_file(client, entry.name, kBlockSize);
+    std::ignore = co_await client.remove_entry(entry, /*is_directory=*/false);
+  }
+}
+
+TEST(ScrubPacingTest, OnlyCappedPassOnBusyLunSlowsDown) {
+  constexpr uint64_t kCap = kGiB;
+  Scenario scenario(
+      {.simulation = {.disk = {.min_latency = 1ms, .max_latency = 1ms}},
+       .block_server_count = 1,
+       .scrubber_count = 1,
+       .arena_size = 4 * kMiB,
+       .arenas_per_lun = 24});
+  for (int index = 0; index < 32; ++index) {
+    ASSERT_FALSE(
+        scenario
+            .publish(*scenario.clients[0], fmt::format("frame{}", index), kMiB)
+            .has_error());
+  }
+  const auto& scrub = get_reference_tables(scenario.cluster).globals.scrub;
+  const auto measure_pass = [&](uint64_t cap) {
+    scenario.simulation.advance_clock(500ms);
+    proto::ControlScrub control;
+    control.set_bytes_per_second(cap);
+    control.set_start_pass(true);
+    const uint64_t previous_pass_id = scrub.pass_id;
+    scenario.cluster.control_scrub(control);
+    const Duration start_time = scenario.simulation.get_time();
+    EXPECT_TRUE(scenario.cluster.wait_until(
+        [&] { return scrub.completed_pass_id > previous_pass_id; }, 5s));
+    return scenario.simulation.get_time() - start_time;
+  };
+
+  EXPECT_LT(measure_pass(kCap), 1s);
+  for (Node* node : scenario.clients) {
+    node->process->spawn(rewrite_file_forever(*node->client, node->name));
+  }
+  EXPECT_GT(measure_pass(kCap), 1500ms);
+  EXPECT_LT(measure_pass(kUnlimitedRate), 1s);
+}
+
 // Corrupts the memory of replicas. The checkers report that too, so the tests
 // wait through the simulation, which ignores them.
 class MetadataCheckTest : public testing::Test {
