@@ -53,6 +53,29 @@ TEST_P(WriteRegressionTest, FailedUploadReleasesLastFreeSpace) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+// The first write exceeds both the write budget (3/8 of memory_limit) and the
+// array's capacity. The second waits for memory until the log is dropped.
+TEST_P(WriteRegressionTest, WriteWaitingForMemoryFailsOnFullArray) {
+  constexpr uint64_t kPendingLength = 6 * kMiB;
+  options_.arenas_per_lun = 1;
+  options_.mount.memory_limit = 8 * kMiB;
+  Scenario scenario(options_);
+  Node& writer = *scenario.clients[0];
+  scenario.block_links(writer, scenario.block_servers);
+  OpenFile file = scenario.start_frame(writer, kPendingLength);
+  const auto written = scenario.simulation.start_task(
+      *writer.process, writer.client->write(file, kPendingLength, kBlockSize));
+  scenario.simulation.advance_clock(20ms);
+  ASSERT_FALSE(written->has_value());
+  scenario.simulation.get_network().heal();
+
+  ASSERT_TRUE(
+      scenario.cluster.wait_until([&] { return written->has_value(); }, 10s));
+  EXPECT_TRUE((*written)->has_error(ErrorCode::kNoSpace));
+  EXPECT_TRUE(scenario.close_file(writer, file).has_error(ErrorCode::kNoSpace));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
 TEST_P(WriteRegressionTest, WriteLeaseSurvivesWaitForReclaim) {
   options_.arenas_per_lun = 2;
   options_.timers = kShortLeaseTimers;
