@@ -11,9 +11,10 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 enable_testing()
 
-# Each directory under src/ and tests/ with a CMakeLists.txt is one component.
+# Each directory under src/, bench/ and tests/ with a CMakeLists.txt is one component.
 file(GLOB component_files CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt)
+     src/*/CMakeLists.txt bench/CMakeLists.txt bench/*/CMakeLists.txt
+     tests/*/CMakeLists.txt)
 foreach(component_file IN LISTS component_files)
   cmake_path(GET component_file PARENT_PATH component_directory)
   add_subdirectory(${component_directory})

@@ -17,8 +17,10 @@ from collections.abc import Iterator, Sequence
 from dataclasses import asdict
 from pathlib import Path
 
+from disk_limits import format_disk_limits, measure_disk_limits
 from summary import Run, format_table, summarize_runs
-from systems import Arenafs, CommandError, Layout, System, add_system_arguments, run_new_cluster
+from systems import (Arenafs, CommandError, Layout, Relay, System, add_system_arguments,
+                     run_new_cluster)
 
 DEFAULT_BENCH_PATH = Path(__file__).resolve().parent.parent / "build/release/arenafs-bench"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
@@ -32,12 +34,17 @@ def parse_arguments() -> argparse.Namespace:
                  help="arguments of arenafs-bench; repeatable (default: farm)")
     add_argument("--repeats", type=int, default=3, help="default: %(default)s")
     add_argument("--duration", type=float, default=10, help="seconds (default: %(default)s)")
+    add_argument("--warmup", type=float, help="seconds of an unmeasured run before each run")
     add_argument("--mounts", type=int, default=8, help="default: %(default)s")
     add_argument("--threads", type=int, default=4, help="per mount (default: %(default)s)")
     add_argument("--bench", type=Path, default=DEFAULT_BENCH_PATH, help="path of arenafs-bench")
+    add_argument("--limits", action="store_true",
+                 help="also run `stream` on the relay, and measure the disks")
     add_argument("--json", type=Path, help="also write the rows and every report to this file")
     arguments = parser.parse_args()
     arguments.workloads = arguments.workloads or ["farm"]
+    if arguments.limits:
+        arguments.systems.append(Relay("relay", arguments.bench.with_name("arenafs-relay"), {}))
     names = [system.name for system in arguments.systems]
     if not names or len(set(names)) < len(names):
         parser.error("--arenafs and --peer must give at least one system, with distinct names")
@@ -83,6 +90,9 @@ def measure_workload(
     if report["error_messages"]:
         raise CommandError(f"setup of {workload} failed: {report['error_messages'][0]}")
 
+    if arguments.warmup:
+        run_bench(arguments, layout, workload, "--duration", str(arguments.warmup))
+
     process_ids = system.get_process_ids(layout)
     start_cpu_seconds = get_process_cpu_seconds(process_ids)
     start_machine_cpu_seconds = get_machine_cpu_seconds()
@@ -96,13 +106,14 @@ def measure_workload(
 def measure_system(
     arguments: argparse.Namespace, system: System, repeat_index: int
 ) -> Iterator[Run]:
-    """Runs every workload once, on one new cluster."""
+    """Runs every workload that `system` supports once, on one new cluster."""
     with run_new_cluster(arguments, system, arguments.mounts) as layout:
-        for workload in arguments.workloads:
+        for workload in filter(system.supports_workload, arguments.workloads):
             yield measure_workload(arguments, system, layout, workload, repeat_index)
 
 
-def print_results(arguments: argparse.Namespace, runs: list[Run], failures: list[str]) -> None:
+def print_results(arguments: argparse.Namespace, runs: list[Run],
+                  disk_limits: list[dict[str, float]], failures: list[str]) -> None:
     array = "a disk" if arguments.disk_dir else "tmpfs (huge=always)"
     conditions = (f"{os.cpu_count()} cores, Linux {platform.release()}, array on {array}, "
                   f"{arguments.mounts} mounts of {arguments.threads} threads, "
@@ -110,11 +121,14 @@ def print_results(arguments: argparse.Namespace, runs: list[Run], failures: list
     rows = summarize_runs(runs)
     print(f"{conditions}. Figures are median (worst run); counts are totals.\n")
     print(format_table(rows))
+    if disk_limits:
+        print(f"\n{format_disk_limits(disk_limits)}")
     for failure in failures:
         print(f"\nFailed: {failure}")
     if arguments.json:
         arguments.json.write_text(json.dumps({
             "conditions": conditions, "command": sys.argv, "failures": failures,
+            "disk_limits": disk_limits,
             "rows": [asdict(row) for row in rows], "runs": [asdict(run) for run in runs]}))
 
 
@@ -123,9 +137,12 @@ def run_comparison() -> int:
     # Like SIGINT, SIGTERM must stop the running cluster.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     runs: list[Run] = []
+    disk_limits: list[dict[str, float]] = []
     failures: list[str] = []
     try:
         for repeat_index in range(arguments.repeats):
+            if arguments.limits:
+                disk_limits.append(measure_disk_limits(arguments.state_dir, arguments.disk_dir))
             for system in arguments.systems:
                 label = f"{system.name}, run {repeat_index + 1}"
                 print(label, file=sys.stderr)
@@ -137,7 +154,7 @@ def run_comparison() -> int:
                     print(error, file=sys.stderr)
     except KeyboardInterrupt:
         failures.append("interrupted by a signal")
-    print_results(arguments, runs, failures)
+    print_results(arguments, runs, disk_limits, failures)
 
     # Peers do not promise coherence, so their errors are results, not failures.
     arenafs_names = {system.name for system in arguments.systems if isinstance(system, Arenafs)}

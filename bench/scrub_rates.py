@@ -10,7 +10,6 @@ import os
 import random
 import statistics
 import subprocess
-import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -18,7 +17,8 @@ from pathlib import Path
 from typing import Any
 
 from compare import get_process_cpu_seconds
-from systems import Arenafs, Layout, run_command, run_new_cluster
+from disk_limits import measure_stream_rates
+from systems import Arenafs, Layout, run_new_cluster
 
 BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release"
 DEFAULT_CAP = 1_500_000_000
@@ -50,21 +50,6 @@ def write_file(path: Path, mebibyte_count: int) -> None:
             file.write(block)
         file.flush()
         os.fsync(file.fileno())
-
-
-def measure_device_rate(directory: Path, stream_count: int) -> float:
-    """Returns the bytes per second of sequential O_DIRECT reads of 2 GiB."""
-    paths = [directory / f"baseline-{index}" for index in range(stream_count)]
-    for path in paths:
-        write_file(path, 2048 // stream_count)
-    commands = [["dd", f"if={path}", "of=/dev/null", "bs=16M", "iflag=direct"] for path in paths]
-    start_time = time.monotonic()
-    with ThreadPoolExecutor(stream_count) as executor:
-        list(executor.map(run_command, commands))
-    seconds = time.monotonic() - start_time
-    for path in paths:
-        path.unlink()
-    return (2 << 30) / seconds
 
 
 class Measurement:
@@ -126,7 +111,8 @@ def print_row(description: str, values: Sequence[float], unit: str, divisor: flo
 def measure_rates(measurement: Measurement, repeats: int, process_ids: list[int]) -> None:
     device_rate = max(
         print_row(f"device, {count} stream(s)",
-                  [measure_device_rate(measurement.layout.data_directory, count)], "GB/s", 1e9)
+                  [measure_stream_rates(measurement.layout.data_directory, count)[1]],
+                  "GB/s", 1e9)
         for count in (1, STREAM_COUNT))
     for cap, reference_name, reference in ((0, "the device", device_rate),
                                            (DEFAULT_CAP, "the cap", DEFAULT_CAP)):

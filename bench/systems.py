@@ -4,10 +4,11 @@ import argparse
 import os
 import shlex
 import subprocess
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from tempfile import mkdtemp
@@ -59,6 +60,9 @@ class System(ABC):
     def get_process_ids(self, layout: Layout) -> list[int]:
         """Returns the ids of the server and client processes."""
 
+    def supports_workload(self, workload: str) -> bool:
+        return True
+
     def run_executable(self, *arguments: str | Path) -> None:
         run_command([self.executable, *arguments], self.environment)
 
@@ -91,6 +95,37 @@ class Peer(System):
     def get_process_ids(self, layout: Layout) -> list[int]:
         lines = (layout.state_directory / "pids").read_text().splitlines()
         return [int(line.split()[1]) for line in lines]
+
+
+@dataclass(frozen=True)
+class Relay(System):
+    """The limit of the data path: one process of arenafs-relay per mount."""
+
+    processes: list[subprocess.Popen[bytes]] = field(default_factory=list)
+
+    def supports_workload(self, workload: str) -> bool:
+        return workload.split()[0] == "stream"
+
+    def start_cluster(self, layout: Layout) -> None:
+        for mount_point in layout.get_mount_points():
+            mount_point.mkdir(parents=True)
+            process = subprocess.Popen([self.executable, layout.data_directory, mount_point])
+            self.processes.append(process)
+            while not mount_point.is_mount():
+                if process.poll() is not None:
+                    raise CommandError(f"{self.executable}: exit code {process.returncode}")
+                time.sleep(0.01)
+
+    def stop_cluster(self, layout: Layout) -> None:
+        for mount_point in filter(Path.is_mount, layout.get_mount_points()):
+            run_command(["fusermount3", "-uz", mount_point])
+        while self.processes:
+            process = self.processes.pop()
+            process.kill()
+            process.wait()
+
+    def get_process_ids(self, layout: Layout) -> list[int]:
+        return [process.pid for process in self.processes]
 
 
 @contextmanager

@@ -50,3 +50,19 @@ def test_worst_run_has_the_lowest_rate_and_the_highest_cost():
     assert row.p99_ms == Figure(median=20, worst=90)
     assert row.cpu_seconds_per_gigabyte == Figure(median=10, worst=45)
     assert row.error_count == 3
+
+
+def test_limits_run_only_streams_on_the_relay(tmp_path):
+    stream = "stream --stream-size 12MB"
+    subprocess.run(
+        [sys.executable, Path(__file__).with_name("compare.py"), "--limits", "--workload", "farm",
+         "--workload", stream, "--duration", "0.2", "--repeats", "1", "--mounts", "2",
+         "--state-dir", tmp_path, "--json", tmp_path / "result.json"], check=True, timeout=120)
+
+    result = json.loads((tmp_path / "result.json").read_text())
+    [run] = result["runs"]
+    assert (run["system"], run["workload"]) == ("relay", stream)
+    assert run["report"]["error_messages"] == []
+    assert run["report"]["phases"]["single_read"]["read_byte_count"] >= 4_000_000
+    assert result["disk_limits"][0]["log syncs/s"] > 0
+    assert not list(tmp_path.glob("arenafs-compare.*"))

@@ -20,10 +20,17 @@ include_directories(SYSTEM ${PROJECT_BINARY_DIR}/generated)
 
 # arenafs_add_library(NAME [DEPENDENCY...])
 #
-# Builds arenafs_NAME from the .cc files under the current directory. The
-# *_test.cc files among them become the executable NAME_test.
+# Builds arenafs_NAME from the .cc files under the current directory, except
+# those of a subdirectory with its own CMakeLists.txt. The *_test.cc files
+# among them become the executable NAME_test.
 function(arenafs_add_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB nested_components CONFIGURE_DEPENDS */CMakeLists.txt)
+  foreach(component_file IN LISTS nested_components)
+    cmake_path(GET component_file PARENT_PATH directory)
+    file(GLOB_RECURSE nested_sources ${directory}/*.cc)
+    list(REMOVE_ITEM sources ${nested_sources})
+  endforeach()
   set(test_sources ${sources})
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
   list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")

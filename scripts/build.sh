@@ -2,7 +2,7 @@
 # Usage: scripts/build.sh [TARGET...]
 #
 # Installs missing build dependencies, then builds the targets in build/release
-# (default: arenafs and arenafs-bench; `all` adds the unit tests).
+# (default: arenafs and its benchmarks; `all` adds the unit tests).
 #
 #   ARENAFS_SYSTEM_LIBFUSE=1  links the system's libfuse instead of libfuse 3.18
 #   ARENAFS_JOB_COUNT=N       overrides the number of parallel jobs
@@ -21,7 +21,7 @@ install_libfuse() {
     echo "micromamba could not install libfuse 3.18; linking the system's libfuse" >&2
 }
 
-(($# > 0)) || set -- arenafs arenafs-bench
+(($# > 0)) || set -- arenafs arenafs-bench arenafs-relay
 install_packages build
 install_libfuse
 cmake --preset release --log-level=WARNING
