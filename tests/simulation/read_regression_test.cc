@@ -203,6 +203,24 @@ TEST_P(ReadRegressionTest, ThreeCorruptRepliesAreNotReportedAsDamage) {
   EXPECT_EQ(scenario_.finish_run(), "");
 }
 
+// Some reads get four corrupted replies in a row, each with another checksum.
+TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
+  constexpr int kFileCount = 40;
+  for (int index = 0; index < kFileCount; ++index) {
+    ASSERT_FALSE(scenario_.publish(writer_, fmt::to_string(index)).has_error());
+  }
+  const uint64_t repeated_count = get_counter("client.read_repeated");
+  const uint64_t damage_count = get_counter("client.damage_found");
+  network_.get_options().bit_flip_probability = 0.15;
+  for (int index = 0; index < kFileCount; ++index) {
+    EXPECT_FALSE(scenario_.read(other_, fmt::to_string(index))
+                     .has_error(ErrorCode::kChecksumMismatch));
+  }
+  network_.get_options().bit_flip_probability = 0;
+  EXPECT_GT(get_counter("client.read_repeated"), repeated_count);
+  EXPECT_EQ(get_counter("client.damage_found"), damage_count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadRegressionTest,
                          testing::ValuesIn(get_test_seeds(10)));
 
