@@ -11,11 +11,14 @@ find_package(tomlplusplus REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
-# scripts/build.sh installs libfuse 3.18, and nothing else, in this prefix. CMake
-# adds the library's directory to the rpath of each executable that links it.
+# scripts/build.sh installs libfuse 3.18, and nothing else, in this prefix.
+# The choice is cached, because a build can run CMake again in any environment.
+if(DEFINED ENV{ARENAFS_SYSTEM_LIBFUSE})
+  set(ARENAFS_SYSTEM_LIBFUSE $ENV{ARENAFS_SYSTEM_LIBFUSE} CACHE BOOL
+      "Link the system's libfuse" FORCE)
+endif()
 set(libfuse_prefix ${PROJECT_SOURCE_DIR}/build/libfuse)
-if(EXISTS ${libfuse_prefix}/lib/libfuse3.so
-   AND NOT "$ENV{ARENAFS_SYSTEM_LIBFUSE}" STREQUAL "1")
+if(EXISTS ${libfuse_prefix}/lib/libfuse3.so AND NOT ARENAFS_SYSTEM_LIBFUSE)
   add_library(PkgConfig::fuse3 SHARED IMPORTED)
   set_target_properties(
     PkgConfig::fuse3

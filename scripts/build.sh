@@ -21,7 +21,7 @@ install_libfuse() {
     echo "micromamba could not install libfuse 3.18; linking the system's libfuse" >&2
 }
 
-(($# > 0)) || set -- arenafs arenafs-bench arenafs-relay
+(($# > 0)) || set -- arenafs arenafs-bench arenafs-relay manual
 install_packages build
 install_libfuse
 cmake --preset release --log-level=WARNING

@@ -7,6 +7,7 @@
 source "$(dirname "$0")/common.sh"
 
 install_packages test
+install_packages package
 scripts/build.sh all
 scripts/lint.sh
 ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(get_job_count 1024)" --output-on-failure

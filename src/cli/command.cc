@@ -25,6 +25,7 @@ void set_config_action(CLI::App& command,
   const auto path = std::make_shared<std::string>();
   command.add_option("--config", *path, "The cluster's arenafs.toml")
       ->type_name("FILE")
+      ->envname("ARENAFS_CONFIG")
       ->required();
   set_action(command, [path, action = std::move(action)]() -> Result<void> {
     ASSIGN_OR_RETURN(const Config config, load_config(*path));

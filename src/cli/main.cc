@@ -44,6 +44,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_events_command(app);
   add_scrub_commands(app);
   add_fsck_command(app);
+  add_manual_command(app);
   require_one_subcommand(app);
 
   try {

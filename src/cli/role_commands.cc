@@ -61,6 +61,12 @@ void add_mount_command(CLI::App& app) {
   });
   add_name_option(command, "--name", arguments->principal.name,
                   "This member's name. Its key is NAME.key");
+  command.add_option("-o", arguments->options.flags, "Options of mount(8)")
+      ->type_name("OPTION,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember(
+          {"ro", "rw", "exec", "noexec", "noatime", "nodev", "nosuid"}));
   command
       .add_option("MOUNTPOINT", arguments->options.mount_point,
                   "An existing directory")

@@ -70,12 +70,14 @@ void SessionDeleter::operator()(fuse_session* session) const {
 }
 
 Result<KernelSession> mount_session(FileSystem& file_system,
-                                    const std::string& mount_point) {
+                                    const std::string& mount_point,
+                                    std::span<const std::string> flags) {
   std::string program_name = "arenafs";
   std::string options = fmt::format(
       "-onosuid,nodev,default_permissions,fsname=arenafs,subtype=arenafs,"
       "max_read={}{}",
       kMaxTransferSize, may_allow_other_users() ? ",allow_other" : "");
+  for (const std::string& flag : flags) options += "," + flag;
   std::array<char*, 2> argument_values{program_name.data(), options.data()};
   fuse_args arguments{.argc = argument_values.size(),
                       .argv = argument_values.data()};

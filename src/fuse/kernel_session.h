@@ -18,6 +18,7 @@ using KernelSession = std::unique_ptr<fuse_session, SessionDeleter>;
 // Mounts `file_system` at the absolute path `mount_point`. Blocks. Requests
 // wait in the kernel until a RequestReader reads them.
 Result<KernelSession> mount_session(FileSystem& file_system,
-                                    const std::string& mount_point);
+                                    const std::string& mount_point,
+                                    std::span<const std::string> flags);
 
 }  // namespace arenafs::fuse

@@ -28,11 +28,12 @@ Result<std::string> resolve_mount_point(const std::string& mount_point) {
 class Mount {
  public:
   Mount(SystemRuntime& runtime, const Config& config,
-        const Credentials& credentials)
+        const Credentials& credentials, std::vector<std::string> flags)
       : runtime_(runtime),
         client_(runtime, config, credentials),
         file_system_(runtime, client_),
-        reader_(runtime.get_event_loop()) {}
+        reader_(runtime.get_event_loop()),
+        flags_(std::move(flags)) {}
 
   Task<Result<void>> run(std::string mount_point, Duration join_timeout) {
     CO_RETURN_IF_ERROR(
@@ -50,7 +51,7 @@ class Mount {
   Task<Result<void>> serve_requests(const std::string& mount_point) {
     Result<fuse::KernelSession> mounted = fuse::KernelSession();
     const auto mount = [&] {
-      mounted = fuse::mount_session(file_system_, mount_point);
+      mounted = fuse::mount_session(file_system_, mount_point, flags_);
     };
     co_await runtime_.run_blocking(mount);
     CO_ASSIGN_OR_RETURN(session_, std::move(mounted));
@@ -76,6 +77,7 @@ class Mount {
   // Its destruction unmounts, after the pending writes are committed.
   fuse::KernelSession session_;
   fuse::RequestReader reader_;
+  const std::vector<std::string> flags_;
 };
 
 }  // namespace
@@ -86,7 +88,7 @@ Result<void> run_mount(const Config& config, const Credentials& credentials,
   ASSIGN_OR_RETURN(std::string mount_point,
                    resolve_mount_point(options.mount_point));
   SystemRuntime runtime;
-  Mount mount(runtime, config, credentials);
+  Mount mount(runtime, config, credentials, options.flags);
   return runtime.run(mount.run(std::move(mount_point), options.join_timeout));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "config/config.h"
@@ -10,6 +11,8 @@ namespace arenafs {
 
 struct MountOptions {
   std::string mount_point;
+  // Generic options of mount(8), such as "ro".
+  std::vector<std::string> flags;
   // The longest wait for a membership lease before mounting.
   Duration join_timeout = 30s;
 };

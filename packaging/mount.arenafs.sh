@@ -1,0 +1,73 @@
+#!/bin/bash
+# The helper that mount(8) runs for the type arenafs:
+#   mount.arenafs arenafs MOUNTPOINT [-fnsv] [-o OPTION,...]
+# Starts `arenafs mount` in the background and returns when it serves MOUNTPOINT.
+set -u
+
+# The exit codes are those of mount(8).
+exit_with_error() {
+  echo "mount.arenafs: $2" >&2
+  exit "$1"
+}
+
+is_mounted() {
+  # Reads the mount table, because stat would block on a paused mount.
+  findmnt --nocanonicalize --types fuse.arenafs --mountpoint "$mount_point" >/dev/null
+}
+
+# `mount -a` recognizes a mounted entry by its source, which the kernel lists as arenafs.
+[[ $# -ge 2 && $1 == arenafs ]] ||
+  exit_with_error 1 "usage: mount -t arenafs arenafs MOUNTPOINT [-o config=FILE,name=NAME]"
+mount_point=$(realpath --canonicalize-missing -- "$2")
+shift 2
+
+config_path=/etc/arenafs/arenafs.toml
+name=${HOSTNAME%%.*}
+log_path=
+is_dry_run=false
+options=()
+flags=()
+while getopts fnsvo: flag; do
+  case $flag in
+    f) is_dry_run=true ;;
+    o) IFS=, read -ra options <<<"$OPTARG" ;;
+    n | s | v) ;;
+    *) exit 1 ;;
+  esac
+done
+for option in "${options[@]}"; do
+  case $option in
+    config=*) config_path=${option#*=} ;;
+    name=*) name=${option#*=} ;;
+    log=*) log_path=${option#*=} ;;
+    remount) exit_with_error 1 "to change the options, unmount and mount again" ;;
+    _netdev | nofail | auto | noauto | defaults | relatime | nodiratime | x-*) ;;
+    *) flags+=(-o "$option") ;;
+  esac
+done
+[[ $name != */* ]] || exit_with_error 1 "name=$name contains a slash"
+config_path=$(realpath --canonicalize-missing -- "$config_path")
+log_path=$(realpath --canonicalize-missing -- "${log_path:-/var/log/arenafs/$name.log}")
+$is_dry_run && exit 0
+is_mounted && exit_with_error 32 "$mount_point is already mounted"
+
+# The process keeps the lock. A second one with the same name would fence it.
+lock_path=/run/arenafs/$name-$(cksum <<<"$config_path" | cut -d ' ' -f 1).lock
+mkdir -p "${lock_path%/*}" "${log_path%/*}" && touch "$log_path" && exec 9>"$lock_path" || exit 32
+flock --timeout 5 9 ||
+  exit_with_error 32 "name=$name is in use by another mount of $config_path on this machine"
+
+executable=$(dirname "$(realpath "$0")")/../bin/arenafs
+log_size=$(stat --format %s "$log_path")
+cd / || exit 32
+setsid "$executable" mount --config "$config_path" --name "$name" "${flags[@]}" -- \
+  "$mount_point" </dev/null >>"$log_path" 2>&1 &
+process_id=$!
+trap 'kill "$process_id"; exit 32' INT TERM
+until is_mounted; do
+  if ! kill -0 "$process_id" 2>/dev/null; then
+    tail --bytes "+$((log_size + 1))" "$log_path" | tail --lines 5 >&2
+    exit 32
+  fi
+  sleep 0.05
+done

@@ -1,0 +1,119 @@
+"""The packages and `cmake --install` work outside the checkout, with mount(8) and fstab."""
+
+import os
+import re
+import subprocess
+
+from harness import BUILD_DIRECTORY, SMALL_FARM, TIMEOUT_SECONDS, wait_until
+from system_calls import requires_root
+
+pytestmark = requires_root
+
+
+def run_program(*arguments, **options):
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True,
+                            timeout=TIMEOUT_SECONDS, **options)
+    assert result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
+    return result.stdout
+
+
+def build_package(generator, pattern, directory):
+    run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-G", generator,
+                "-B", directory, cwd=directory)
+    [path] = directory.glob(pattern)
+    return path
+
+
+def list_library_paths(executable):
+    return dict(re.findall(r"(\S+) => (\S+)", run_program("ldd", executable)))
+
+
+def check_tarball(directory, cluster):
+    run_program("tar", "-xf", build_package("TGZ", "*.tar.gz", directory), "-C", directory,
+                "--strip-components=1")
+    libraries = list_library_paths(directory / "bin/arenafs")
+    assert "libstdc++.so.6" in libraries
+    assert all(re.match(r"lib(c|m|dl|rt|pthread)\.so", name)
+               for name, path in libraries.items() if not path.startswith(str(directory)))
+    run_program(directory / "bin/arenafs", "status", "--config", cluster.config_path)
+
+
+def check_installation(prefix):
+    run_program("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix)
+    executable = prefix / "bin/arenafs"
+    assert not [path for path in list_library_paths(executable).values() if "/build/" in path]
+    unit = (prefix / "lib/systemd/system/arenafs-block-server@.service").read_text()
+    assert "ExecStart=arenafs block-server" in unit
+    manual = (prefix / "share/man/man8/arenafs.8").read_text()
+    assert r".SS \&scrub run" in manual and r"\-\-wait" in manual
+
+    def complete_words(*words):
+        script = ('source "$1"; shift; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); '
+                  '_complete_arenafs "$1"; echo "${COMPREPLY[@]}"')
+        completion = prefix / "share/bash-completion/completions/arenafs"
+        return run_program("bash", "-c", script, "-", completion, executable, *words).split()
+
+    assert complete_words("scrubb") == ["scrubber"]
+    assert complete_words("scrub", "res") == ["resume"]
+    assert complete_words("scrub", "run", "--config", "file", "--w") == ["--wait"]
+    assert complete_words("status", "--config", "") == []
+
+
+def check_debian_package(directory, cluster):
+    package_path = build_package("DEB", "*.deb", directory)
+    assert "libprotobuf" in run_program("dpkg-deb", "--field", package_path, "Depends")
+    run_program("dpkg-deb", "--extract", package_path, directory)
+    # The process ID namespace ends every process, and with them the mounts.
+    namespace = cluster.start_child(
+        "unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec",
+        f"mount -t overlay -o lowerdir={directory}/usr:/usr overlay /usr; "
+        "mount -t tmpfs run /run; echo; exec cat",
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert namespace.stdout.readline() == "\n"
+
+    def run_script(script):
+        return subprocess.run(
+            ["nsenter", f"--mount=/proc/{namespace.pid}/ns/mnt",
+             f"--pid=/proc/{namespace.pid}/ns/pid_for_children", "sh", "-ec",
+             f"cd {directory}; {script}"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+            text=True, timeout=TIMEOUT_SECONDS)
+
+    def expect_success(script):
+        result = run_script(script)
+        assert result.returncode == 0, result.stdout
+
+    def expect_error(script, message):
+        result = run_script(script)
+        assert result.returncode != 0 and message in result.stdout, result.stdout
+
+    host_name = os.uname().nodename.split(".")[0]
+    cluster.run_command("keygen", "--mount", host_name, "--mount", "viewer")
+    options = f"config={cluster.config_path},log={directory}/mount.log"
+    (directory / "fstab").write_text(f"arenafs {directory}/a\\040b arenafs _netdev,{options} 0 0\n")
+    expect_success("mkdir 'a b' other; mount --all --fstab fstab; mount --all --fstab fstab")
+    expect_success(f"arenafs-bench farm 'a b' {cluster.get_mount_path(0)} --duration 1 "
+                   + " ".join(SMALL_FARM))
+
+    mount_command = f"mount -t arenafs arenafs other -o {options}"
+    expect_error("mount --fstab fstab \"$PWD/a b\"", "already mounted")
+    expect_error(mount_command, f"name={host_name} is in use")
+    expect_error(f"{mount_command},name=unknown", "unknown.key does not exist")
+    expect_error(f"{mount_command},name=viewer,suid,hard", "not in")
+    expect_success(f"{mount_command},name=viewer,ro; ls other/arenafs-bench")
+    expect_error("touch other/file", "Read-only file system")
+    expect_success("umount 'a b' other")
+    for name in (host_name, "viewer"):
+        wait_until(lambda: cluster.get_member(name)["state"] == "left", f"{name} left")
+    assert cluster.get_status()["fence_count"] == 0
+    namespace.communicate(timeout=TIMEOUT_SECONDS)
+
+
+# One test, because all three write the same files in the build directory.
+def test_installed_programs_work(scratch_directory, start_cluster):
+    cluster = start_cluster(mounts=1)
+    directories = [scratch_directory / name for name in ("tarball", "prefix", "package")]
+    for directory in directories:
+        directory.mkdir()
+    check_tarball(directories[0], cluster)
+    check_installation(directories[1])
+    check_debian_package(directories[2], cluster)
