@@ -4,19 +4,28 @@
 #include <new>
 
 #include "base/check.h"
+#include "base/transfer_pool.h"
 #include "base/units.h"
 
 namespace arenafs {
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
+  if (size > kMiB / 2 && size <= TransferPool::kSlotSize) {
+    const TransferPool::Slot slot = TransferPool::get_instance().acquire_slot();
+    const auto release = [index = slot.index](std::byte* /*pointer*/) {
+      TransferPool::get_instance().release_slot(index);
+    };
+    return {std::shared_ptr<std::byte>(slot.data, release), size,
+            TransferPool::kSlotSize};
+  }
   const std::align_val_t alignment{
       size % kBlockSize == 0 ? kBlockSize : alignof(std::max_align_t)};
   auto* data = static_cast<std::byte*>(::operator new(size, alignment));
   const auto release = [alignment](std::byte* pointer) {
     ::operator delete(pointer, alignment);
   };
-  return {std::shared_ptr<std::byte>(data, release), size};
+  return {std::shared_ptr<std::byte>(data, release), size, size};
 }
 
 Buffer Buffer::allocate_zeroed(size_t size) {
@@ -34,7 +43,8 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 Buffer Buffer::get_slice(size_t offset, size_t length) const {
   CHECK(offset <= size_ && length <= size_ - offset,
         "offset={} length={} size={}", offset, length, size_);
-  return {std::shared_ptr<std::byte>(data_, data() + offset), length};
+  return {std::shared_ptr<std::byte>(data_, data() + offset), length,
+          storage_size_};
 }
 
 size_t get_total_size(const BufferList& buffers) {

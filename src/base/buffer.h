@@ -24,7 +24,7 @@ class Buffer {
   Buffer() = default;
 
   // Returns uninitialized storage, aligned to kBlockSize if `size` is a
-  // multiple of it.
+  // multiple of it. A size of about 1 MiB takes a slot of the TransferPool.
   static Buffer allocate(size_t size);
   static Buffer allocate_zeroed(size_t size);
   static Buffer copy_from(ByteSpan bytes);
@@ -33,16 +33,19 @@ class Buffer {
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
   MutableByteSpan get_span() const { return {data(), size_}; }
+  // Returns the amount of memory that this buffer keeps allocated.
+  size_t get_storage_size() const { return storage_size_; }
 
   // Requires offset + length <= size().
   Buffer get_slice(size_t offset, size_t length) const;
 
  private:
-  Buffer(std::shared_ptr<std::byte> data, size_t size)
-      : data_(std::move(data)), size_(size) {}
+  Buffer(std::shared_ptr<std::byte> data, size_t size, size_t storage_size)
+      : data_(std::move(data)), size_(size), storage_size_(storage_size) {}
 
   std::shared_ptr<std::byte> data_;
   size_t size_ = 0;
+  size_t storage_size_ = 0;
 };
 
 // The concatenation of its elements.

@@ -14,7 +14,8 @@ Disk::Disk(Runtime& runtime, LunConfig config, uint64_t max_call_count)
       sync_completed_(runtime) {}
 
 Task<Result<void>> Disk::open() {
-  const OpenOptions options{.lock = true, .direct = config_.direct_io};
+  const OpenOptions options{
+      .lock = true, .direct = config_.direct_io, .bulk_writes = true};
   CO_ASSIGN_OR_RETURN(
       file_, co_await runtime_.get_storage().open_file(config_.path, options));
   CO_ASSIGN_OR_RETURN(size_, co_await file_->get_size());

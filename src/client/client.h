@@ -101,9 +101,10 @@ class Client {
                                 uint64_t length);
   // Accepts all of `data` or none. Without `offset`, appends atomically with
   // respect to every member. Returns the offset of the data. After a failure
-  // the handle accepts no more writes, and its flush and close fail.
+  // the handle accepts no more writes, and its flush and close fail. The client
+  // can keep `data`, so its bytes must not change.
   Task<Result<uint64_t>> write(FileHandle* handle,
-                               std::optional<uint64_t> offset, ByteSpan data);
+                               std::optional<uint64_t> offset, Buffer data);
   // Fails while a handle that has lost its writes is still open on the same
   // inode: dirty pages of its mappings must not be written through `handle`.
   static Result<void> check_page_writeback(const FileHandle* handle);

@@ -97,14 +97,14 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
 
 Task<Result<uint64_t>> Client::write(FileHandle* handle,
                                      std::optional<uint64_t> offset,
-                                     ByteSpan data) {
+                                     Buffer data) {
   const Result<Operation> operation = components_->begin_write(*handle);
   Result<uint64_t> result = offset.value_or(0);
   if (operation.has_error()) {
     result = operation.get_error();
   } else if (!data.empty()) {
     result = co_await handle->inode->writer->write(operation.get_value(),
-                                                   offset, data);
+                                                   offset, std::move(data));
   }
   if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge)) {
     handle->write_error = result.get_error();

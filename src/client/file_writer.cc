@@ -73,14 +73,21 @@ void FileWriter::adopt_lease(const proto::MutationResult& result) {
 
 Task<Result<uint64_t>> FileWriter::write(Operation operation,
                                          std::optional<uint64_t> offset,
-                                         ByteSpan data) {
+                                         Buffer data) {
   const uint64_t initial_failure_count = failure_count_;
+  std::optional<MemoryBudget::Deduction> deduction;
+  if (!can_append()) {
+    // Any number of writes can wait, so none keeps a much larger buffer.
+    if (!WriteLog::should_adopt(data))
+      data = Buffer::copy_from(data.get_span());
+    deduction.emplace(context_.budget, data.get_storage_size());
+  }
   CO_RETURN_IF_ERROR(co_await context_.allocator.wait_for_space(operation));
   CO_RETURN_IF_ERROR(co_await lock(operation));
   const absl::Cleanup unlocker = [this] { unlock(); };
   if (failure_count_ != initial_failure_count) co_return last_failure_;
   CO_RETURN_IF_ERROR(co_await acquire_lease(operation));
-  co_return co_await append_to_log(operation, offset, data);
+  co_return co_await append_to_log(operation, offset, std::move(data));
 }
 
 Task<Result<void>> FileWriter::flush(Operation operation, bool release) {
@@ -224,6 +231,13 @@ Task<Result<void>> FileWriter::acquire_lease(Operation operation) {
   co_return {};
 }
 
+bool FileWriter::can_append() const {
+  return lease_ && !is_locked_ && !lease_->is_release_requested &&
+         lease_->log.get_segment_count() < kMaxPendingSegmentCount &&
+         lease_->log.get_end() - lease_->log.get_start() < kMaxPendingSize &&
+         !context_.budget.is_exhausted() && context_.allocator.has_space();
+}
+
 Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
                                                Lease& lease) {
   while (true) {
@@ -244,7 +258,7 @@ Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
 
 Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
                                                  std::optional<uint64_t> offset,
-                                                 ByteSpan data) {
+                                                 Buffer data) {
   const std::shared_ptr<Lease> lease = lease_;
   const uint64_t file_offset = offset.value_or(lease->size);
   if (file_offset > kMaxFileSize - data.size()) {
@@ -254,12 +268,15 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
   }
   CO_RETURN_IF_ERROR(co_await wait_for_memory(operation, *lease));
 
-  const BufferList storage = lease->log.prepare_append(data.size());
-  const auto copy_data = [&] { copy_to_buffers(data, storage); };
-  co_await context_.runtime.run_unlocked(data.size(), copy_data);
-  if (lease->failure) co_return *lease->failure;
-
-  lease->log.append(file_offset, data.size());
+  if (WriteLog::should_adopt(data)) {
+    lease->log.adopt(file_offset, data);
+  } else {
+    const BufferList storage = lease->log.prepare_append(data.size());
+    const auto copy_data = [&] { copy_to_buffers(data.get_span(), storage); };
+    co_await context_.runtime.run_unlocked(data.size(), copy_data);
+    if (lease->failure) co_return *lease->failure;
+    lease->log.append(file_offset, data.size());
+  }
   lease->size = std::max(lease->size, file_offset + data.size());
   lease->modification_time_ns = context_.runtime.get_wall_time_ns();
   if (lease->is_release_requested || context_.budget.is_exhausted()) {

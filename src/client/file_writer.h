@@ -49,7 +49,7 @@ class FileWriter {
 
   // Appends if `offset` is absent. Returns the offset.
   Task<Result<uint64_t>> write(Operation operation,
-                               std::optional<uint64_t> offset, ByteSpan data);
+                               std::optional<uint64_t> offset, Buffer data);
   // Commits every accepted write, then releases the lease if `release`.
   Task<Result<void>> flush(Operation operation, bool release);
   // Starts the same without waiting.
@@ -90,10 +90,12 @@ class FileWriter {
   Task<Result<void>> lock(Operation operation);
   void unlock();
   Task<Result<void>> acquire_lease(Operation operation);
+  // Whether a write would be accepted without waiting.
+  bool can_append() const;
   Task<Result<void>> wait_for_memory(Operation operation, Lease& lease);
   Task<Result<uint64_t>> append_to_log(Operation operation,
                                        std::optional<uint64_t> offset,
-                                       ByteSpan data);
+                                       Buffer data);
   // Waits once for the uploads and commits of `lease`. Fails if the lease did.
   Task<Result<void>> wait_for_progress(Operation operation, const Lease& lease);
   Task<void> run_uploads(std::shared_ptr<void> owner,

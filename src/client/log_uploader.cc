@@ -7,8 +7,8 @@
 namespace arenafs {
 namespace {
 
-// The size of one write request: small enough to stay in the CPU cache.
-constexpr uint64_t kTransferSize = 512 * kKiB;
+// The size of one write request. See journal/data-copies.md.
+constexpr uint64_t kTransferSize = kMiB;
 constexpr size_t kMaxCommitExtentCount = 1024;
 // The timeout doubles after each failure, so that a slow array still works.
 constexpr Duration kInitialTimeout = 3s;
@@ -124,8 +124,7 @@ Task<void> LogUploader::send_data() {
   const std::shared_ptr<ExtentUpload> extent = open_extent_;
   const uint64_t capacity = extent->get_remaining_capacity();
   const uint64_t available = std::min(log_.get_end() - position_, capacity);
-  // A remainder below two transfers goes in one request.
-  uint64_t length = available < 2 * kTransferSize ? available : kTransferSize;
+  uint64_t length = std::min(available, kTransferSize);
   const bool is_last = length == capacity ||
                        (is_sealing() && position_ + length >= seal_position_);
   if (is_last) {

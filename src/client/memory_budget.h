@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -21,7 +22,26 @@ class MemoryBudget {
         : budget_(other.budget_), size_(std::exchange(other.size_, 0)) {}
     ~Charge() {
       budget_.used_size_ -= size_;
-      if (!budget_.is_exhausted()) budget_.available_.notify_all();
+      budget_.notify_if_available();
+    }
+
+   private:
+    MemoryBudget& budget_;
+    uint64_t size_;
+  };
+
+  // Lowers the limit by memory that is freed only after its owner has passed
+  // is_exhausted(). A quarter of the limit remains, so that it can pass.
+  class Deduction {
+   public:
+    Deduction(MemoryBudget& budget, uint64_t size)
+        : budget_(budget), size_(size) {
+      budget_.deducted_size_ += size_;
+    }
+    Deduction(const Deduction&) = delete;
+    ~Deduction() {
+      budget_.deducted_size_ -= size_;
+      budget_.notify_if_available();
     }
 
    private:
@@ -32,12 +52,19 @@ class MemoryBudget {
   MemoryBudget(Scheduler& scheduler, uint64_t limit)
       : limit_(limit), available_(scheduler) {}
 
-  bool is_exhausted() const { return used_size_ >= limit_; }
+  bool is_exhausted() const {
+    return used_size_ + std::min(deducted_size_, limit_ / 4 * 3) >= limit_;
+  }
   // Notified when the budget is no longer exhausted.
   Condition& get_condition() { return available_; }
 
  private:
+  void notify_if_available() {
+    if (!is_exhausted()) available_.notify_all();
+  }
+
   uint64_t limit_;
+  uint64_t deducted_size_ = 0;
   uint64_t used_size_ = 0;
   Condition available_;
 };

@@ -1,6 +1,8 @@
 #include "client/write_log.h"
 
 #include <algorithm>
+#include <bit>
+#include <optional>
 
 #include "base/check.h"
 
@@ -9,6 +11,7 @@ namespace {
 
 constexpr uint64_t kMinChunkSize = 16 * kKiB;
 constexpr uint64_t kMaxChunkSize = kMiB;
+constexpr uint64_t kMinAdoptedSize = 64 * kKiB;
 
 }  // namespace
 
@@ -16,13 +19,44 @@ BufferList WriteLog::prepare_append(uint64_t length) {
   is_append_prepared_ = true;
   while (capacity_end_ < end_ + length) {
     // Chunks double, so that a small file takes little memory.
-    const uint64_t size =
-        std::clamp(round_up(end_ + length - start_, kMinChunkSize),
-                   kMinChunkSize, kMaxChunkSize);
-    chunks_.push_back({capacity_end_, Buffer::allocate(size), {budget_, size}});
-    capacity_end_ += size;
+    const uint64_t size = std::clamp(std::bit_ceil(end_ + length - start_),
+                                     kMinChunkSize, kMaxChunkSize);
+    add_chunk(Buffer::allocate(size));
   }
   return get_data(end_, length);
+}
+
+bool WriteLog::should_adopt(const Buffer& data) {
+  return data.size() >= kMinAdoptedSize &&
+         2 * data.size() >= data.get_storage_size();
+}
+
+void WriteLog::adopt(uint64_t file_offset, const Buffer& data) {
+  CHECK(!std::exchange(is_append_prepared_, true));
+  // The unused end of the last chunk moves behind `data`.
+  std::optional<Chunk> spare;
+  if (const uint64_t spare_size = capacity_end_ - end_; spare_size > 0) {
+    Chunk& last = chunks_.back();
+    const uint64_t used_size = last.storage.size() - spare_size;
+    spare = {end_ + data.size(), last.storage.get_slice(used_size, spare_size),
+             last.charge};
+    last.storage = last.storage.get_slice(0, used_size);
+    if (used_size == 0) chunks_.pop_back();
+    capacity_end_ = end_;
+  }
+  add_chunk(data);
+  if (spare) {
+    capacity_end_ += spare->storage.size();
+    chunks_.push_back(std::move(*spare));
+  }
+  append(file_offset, data.size());
+}
+
+void WriteLog::add_chunk(const Buffer& storage) {
+  chunks_.push_back({capacity_end_, storage,
+                     std::make_shared<MemoryBudget::Charge>(
+                         budget_, storage.get_storage_size())});
+  capacity_end_ += storage.size();
 }
 
 void WriteLog::append(uint64_t file_offset, uint64_t length) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "base/buffer.h"
@@ -31,6 +32,11 @@ class WriteLog {
   BufferList prepare_append(uint64_t length);
   void append(uint64_t file_offset, uint64_t length);
 
+  // Whether `data` is long, and fills enough of its storage to be kept.
+  static bool should_adopt(const Buffer& data);
+  // Appends `data` without a copy.
+  void adopt(uint64_t file_offset, const Buffer& data);
+
   BufferList get_data(uint64_t position, uint64_t length) const;
   // Returns the writes to [file_offset, file_offset + length), oldest first.
   std::vector<PendingBytes> find_writes(uint64_t file_offset,
@@ -45,13 +51,16 @@ class WriteLog {
   struct Chunk {
     uint64_t position;
     Buffer storage;
-    MemoryBudget::Charge charge;
+    // Shared by the parts of one allocation.
+    std::shared_ptr<MemoryBudget::Charge> charge;
   };
   struct Segment {
     uint64_t position;
     uint64_t length;
     uint64_t file_offset;
   };
+
+  void add_chunk(const Buffer& storage);
 
   MemoryBudget& budget_;
   uint64_t start_ = 0;

@@ -67,6 +67,39 @@ TEST_F(WriteLogTest, TrimmingEverythingReturnsTheMemory) {
   EXPECT_FALSE(budget.is_exhausted());
 }
 
+TEST_F(WriteLogTest, AdoptedBuffersAlternateWithCopiesInOneChunk) {
+  const Buffer first = Buffer::copy_from(to_bytes("XYZ"));
+  write(0, "ab");
+  log.adopt(2, first);
+  log.adopt(5, Buffer::copy_from(to_bytes("W")));
+  write(6, "cd");
+  EXPECT_EQ(read(0, 9), "abXYZWcd.");
+  const BufferList parts = log.get_data(0, 8);
+  ASSERT_EQ(parts.size(), 4U);
+  EXPECT_EQ(parts[1].data(), first.data());
+  EXPECT_EQ(parts[3].data(), parts[0].data() + 2);
+  log.trim(4);
+  EXPECT_EQ(read(0, 9), "....ZWcd.");
+}
+
+TEST_F(WriteLogTest, AdoptedBufferIsChargedWithItsStorage) {
+  const Buffer slice = Buffer::allocate(kMiB).get_slice(0, kKiB);
+  EXPECT_FALSE(WriteLog::should_adopt(slice));
+  log.adopt(0, slice);
+  EXPECT_TRUE(budget.is_exhausted());
+  log.trim(log.get_end());
+  EXPECT_FALSE(budget.is_exhausted());
+}
+
+TEST_F(WriteLogTest, WaitingWritesLowerTheLimitButLeaveRoom) {
+  std::optional<MemoryBudget::Deduction> deduction(std::in_place, budget, kMiB);
+  EXPECT_FALSE(budget.is_exhausted());
+  write(0, "a");
+  EXPECT_TRUE(budget.is_exhausted());
+  deduction.reset();
+  EXPECT_FALSE(budget.is_exhausted());
+}
+
 TEST_F(WriteLogTest, TrimmingKeepsAPreparedAppend) {
   write(0, "a");
   *log.prepare_append(1).front().data() = std::byte{'b'};

@@ -69,14 +69,13 @@ Task<Result<void>> clear_privileges(FileSystem& file_system, InodeId inode_id) {
   co_return {};
 }
 
-// `data` points into `raw_request`.
-Task<Result<void>> write_data(Request request, BorrowedRequest raw_request,
-                              ByteSpan data, uint64_t kernel_offset,
-                              fuse_file_info info) {
+Task<Result<void>> write_data(Request request, Buffer data,
+                              uint64_t kernel_offset, fuse_file_info info,
+                              bool clears_privileges) {
+  const size_t length = data.size();
   FileSystem& file_system = request.get_file_system();
   const OpenHandle& handle = get_handle(info);
-  if (must_clear_privileges(raw_request) &&
-      file_system.has_privilege_bits(handle.inode_id)) {
+  if (clears_privileges && file_system.has_privilege_bits(handle.inode_id)) {
     CO_RETURN_IF_ERROR(co_await clear_privileges(file_system, handle.inode_id));
   }
 
@@ -88,7 +87,7 @@ Task<Result<void>> write_data(Request request, BorrowedRequest raw_request,
     offset.reset();
   }
   CO_RETURN_IF_ERROR(
-      co_await file_system.client.write(handle.file, offset, data));
+      co_await file_system.client.write(handle.file, offset, std::move(data)));
 
   // O_SYNC includes O_DSYNC. munmap(2) after close(2) waits for its page
   // writes, but not for the RELEASE that would commit them.
@@ -96,7 +95,7 @@ Task<Result<void>> write_data(Request request, BorrowedRequest raw_request,
     CO_RETURN_IF_ERROR(co_await file_system.client.flush_file(
         handle.file, /*is_closing=*/false));
   }
-  co_await request.reply(fuse_reply_write, data.size());
+  co_await request.reply(fuse_reply_write, length);
   co_return {};
 }
 
@@ -104,8 +103,11 @@ void dispatch_write(fuse_req_t raw_request, fuse_ino_t /*inode*/,
                     const char* data, size_t length, off_t offset,
                     fuse_file_info* info) {
   const Request request(raw_request);
-  request.start_handler(write_data(request, BorrowedRequest(),
-                                   to_bytes({data, length}), offset, *info));
+  const BorrowedRequest borrowed;
+  const size_t data_offset = data - to_string_view(borrowed.get_bytes()).data();
+  request.start_handler(
+      write_data(request, borrowed.get_buffer().get_slice(data_offset, length),
+                 offset, *info, must_clear_privileges(borrowed)));
 }
 
 // Blocks are never overwritten in place, so no mode reserves space.

@@ -5,26 +5,21 @@
 #include <unistd.h>
 
 namespace arenafs::fuse {
-
-struct ReceiveBuffer {
-  // Aligns the data of a write to a page.
-  static constexpr size_t kOffset =
-      kBlockSize - sizeof(fuse_in_header) - sizeof(fuse_write_in);
-
-  const Buffer storage = Buffer::allocate(kBlockSize + kMaxTransferSize);
-  const MutableByteSpan bytes = storage.get_span().subspan(kOffset);
-};
-
 namespace {
 
 // Set during a callback.
-thread_local std::shared_ptr<ReceiveBuffer> current_buffer;
+thread_local Buffer current_buffer;
+
+// The data of a write will be aligned to a page.
+Buffer allocate_receive_buffer() {
+  constexpr size_t kHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
+  return Buffer::allocate(kBlockSize + kMaxTransferSize)
+      .get_slice(kBlockSize - kHeaderSize, kHeaderSize + kMaxTransferSize);
+}
 
 }  // namespace
 
 BorrowedRequest::BorrowedRequest() : buffer_(current_buffer) {}
-
-ByteSpan BorrowedRequest::get_bytes() const { return buffer_->bytes; }
 
 Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
   Descriptor descriptor(fcntl(fuse_session_fd(session), F_DUPFD_CLOEXEC, 0));
@@ -35,8 +30,8 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
   int64_t size = 0;
   // libfuse exits the session if it refuses the INIT request.
   while (!is_stopping_ && fuse_session_exited(session) == 0) {
-    std::shared_ptr<ReceiveBuffer> buffer = get_free_buffer();
-    const MutableByteSpan bytes = buffer->bytes;
+    Buffer buffer = allocate_receive_buffer();
+    const MutableByteSpan bytes = buffer.get_span();
     size = loop_.call_system(CallDuration::kShort, [&] {
       return read(device_->descriptor.get(), bytes.data(), bytes.size());
     });
@@ -48,9 +43,9 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
                              .mem = bytes.data()};
       current_buffer = std::move(buffer);
       fuse_session_process_buf(session, &request);
-      current_buffer.reset();
+      current_buffer = {};
     }
-    buffer.reset();
+    buffer = {};
     if (!is_stopping_) co_await device_->input.changed.wait();
   }
   device_.reset();
@@ -62,14 +57,6 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
 void RequestReader::stop() {
   is_stopping_ = true;
   if (device_) device_->input.set_ready();
-}
-
-std::shared_ptr<ReceiveBuffer> RequestReader::get_free_buffer() {
-  for (std::shared_ptr<ReceiveBuffer>& buffer : buffers_) {
-    if (!buffer) buffer = std::make_shared<ReceiveBuffer>();
-    if (buffer.use_count() == 1) return buffer;
-  }
-  return buffers_.back() = std::make_shared<ReceiveBuffer>();
 }
 
 }  // namespace arenafs::fuse

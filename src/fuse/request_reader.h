@@ -2,7 +2,6 @@
 
 #include <fuse_lowlevel.h>
 
-#include <array>
 #include <memory>
 
 #include "base/buffer.h"
@@ -14,8 +13,6 @@ namespace arenafs::fuse {
 // The largest read or write in one request.
 inline constexpr uint64_t kMaxTransferSize = kMiB;
 
-struct ReceiveBuffer;
-
 // Keeps the bytes of a request valid after its callback has returned. The
 // reader uses another buffer while this object exists.
 class BorrowedRequest {
@@ -24,10 +21,11 @@ class BorrowedRequest {
   BorrowedRequest();
 
   // Starts with the request's fuse_in_header.
-  ByteSpan get_bytes() const;
+  ByteSpan get_bytes() const { return buffer_.get_span(); }
+  const Buffer& get_buffer() const { return buffer_; }
 
  private:
-  std::shared_ptr<ReceiveBuffer> buffer_;
+  Buffer buffer_;
 };
 
 // Reads requests from the kernel, and calls the session's callback for each.
@@ -40,13 +38,8 @@ class RequestReader {
   void stop();
 
  private:
-  // Returns the first buffer that is not borrowed, so that few are in use and
-  // those stay in the CPU cache.
-  std::shared_ptr<ReceiveBuffer> get_free_buffer();
-
   EventLoop& loop_;
   std::unique_ptr<WatchedDescriptor> device_;
-  std::array<std::shared_ptr<ReceiveBuffer>, 4> buffers_;
   bool is_stopping_ = false;
 };
 

@@ -20,6 +20,14 @@ class Stream {
   // Reads at least one byte. The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(MutableByteSpan destination) = 0;
   virtual Task<Result<void>> write_all(const BufferList& buffers) = 0;
+  // As write_all(), but may send `payload` without a copy. If its bytes change
+  // or are freed before the peer has read them, the peer can get other bytes.
+  virtual Task<Result<void>> write_by_reference(const BufferList& prefix,
+                                                const BufferList& payload) {
+    BufferList buffers = prefix;
+    buffers.insert(buffers.end(), payload.begin(), payload.end());
+    co_return co_await write_all(buffers);
+  }
   // Writes `prefix`, then `bytes`. Needed only if the runtime's files pin.
   virtual Task<Result<void>> write_pinned(const BufferList& /*prefix*/,
                                           PinnedBytes& /*bytes*/) {

@@ -53,6 +53,9 @@ struct OpenOptions {
   // Each write is durable when it completes (O_DSYNC). It does not wait for the
   // file's other unsynced writes.
   bool synchronous = false;
+  // A hint: the file keeps its size, and gets large concurrent writes that are
+  // synced soon.
+  bool bulk_writes = false;
 };
 
 // The local file system. A missing path is kNotFound. Creations, renames and

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/transfer_pool.h"
 #include "system/event_loop.h"
 #include "system/system_network.h"
 #include "system/system_storage.h"
@@ -54,6 +55,13 @@ Task<void> run_function(EventLoop& loop, CallDuration duration,
   if (loop.should_yield()) co_await loop.get_scheduler().yield();
 }
 
+Task<void> release_idle_buffers(Scheduler& scheduler) {
+  while (true) {
+    co_await scheduler.sleep_for(4s);
+    TransferPool::get_instance().release_idle_memory();
+  }
+}
+
 }  // namespace
 
 SystemRuntime::SystemRuntime()
@@ -69,6 +77,7 @@ SystemRuntime::SystemRuntime()
 SystemRuntime::~SystemRuntime() { destroy_tasks(); }
 
 void SystemRuntime::run(Task<void> main_task) {
+  spawn(release_idle_buffers(*this));
   event_loop_->run(std::move(main_task));
 }
 

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/counter.h"
+#include "system/file_mapping.h"
 #include "system/pipe.h"
 
 namespace arenafs {
@@ -64,11 +65,14 @@ class DiskExecutor {
 class SystemFile final : public File {
  public:
   SystemFile(DiskExecutor& executor, std::string path, Descriptor descriptor,
-             bool is_block_device)
+             bool is_block_device, const OpenOptions& options)
       : executor_(executor),
         path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         is_block_device_(is_block_device),
+        mapping_(options.bulk_writes
+                     ? FileMapping::map_if_in_memory(descriptor_)
+                     : nullptr),
         calls_(executor.get_scheduler(), kMaxCallCountPerFile),
         sync_mutex_(executor.get_scheduler(), 1) {}
 
@@ -109,9 +113,7 @@ class SystemFile final : public File {
   }
 
   Task<Result<void>> write(uint64_t offset, ByteSpan source) override {
-    const auto call = [&] {
-      return pwrite(descriptor_.get(), source.data(), source.size(), offset);
-    };
+    const auto call = [&] { return write_some(offset, source); };
     while (!source.empty()) {
       CO_ASSIGN_OR_RETURN(const uint64_t size,
                           co_await run_call("write", call));
@@ -189,6 +191,15 @@ class SystemFile final : public File {
   }
 
  private:
+  // As pwrite(2).
+  int64_t write_some(uint64_t offset, ByteSpan source) const {
+    if (mapping_) {
+      // After a failure, pwrite names the cause.
+      if (const size_t size = mapping_->write(offset, source)) return size;
+    }
+    return pwrite(descriptor_.get(), source.data(), source.size(), offset);
+  }
+
   Task<Result<uint64_t>> run_call(const char* operation,
                                   SystemCall system_call) {
     const Semaphore::Permit permit = co_await calls_.acquire();
@@ -201,6 +212,8 @@ class SystemFile final : public File {
   const std::string path_;
   const Descriptor descriptor_;
   const bool is_block_device_;
+  // Null unless writes go through it.
+  const std::unique_ptr<FileMapping> mapping_;
   Semaphore calls_;
   Semaphore sync_mutex_;
   // The number of fdatasync calls that have started.
@@ -235,7 +248,7 @@ class SystemStorage final : public Storage {
     CO_RETURN_IF_ERROR(co_await run_call("stat", path, call_fstat));
     co_return std::make_unique<SystemFile>(executor_, std::move(path),
                                            std::move(descriptor),
-                                           S_ISBLK(status.st_mode));
+                                           S_ISBLK(status.st_mode), options);
   }
 
   Task<Result<void>> create_directory(std::string path) override {

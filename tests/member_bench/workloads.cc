@@ -280,8 +280,8 @@ Task<Result<void>> write_and_close(Worker& worker, FileHandle* handle,
                                    std::string name) {
   Client& client = worker.member.client;
   const std::string content = make_content(name, worker.plan.options.file_size);
-  const Result<uint64_t> written =
-      co_await client.write(handle, /*offset=*/0, to_bytes(content));
+  const Result<uint64_t> written = co_await client.write(
+      handle, /*offset=*/0, Buffer::copy_from(to_bytes(content)));
   Result<void> closed = co_await client.close_file(handle);
   if (written.has_error()) co_return written.get_error();
   co_return std::move(closed);

@@ -167,7 +167,7 @@ Task<Result<void>> RecordedClient::write(OpenFile& file,
                                             .previous = file.last_write});
   const Buffer data = Content::encode(write.id, length);
   const Result<uint64_t> result =
-      co_await client_.write(file.handle, offset, data.get_span());
+      co_await client_.write(file.handle, offset, data);
   end_file_call(write.call,
                 fmt::format("write write_id={} length={}", write.id, length),
                 file, find_error(result));
