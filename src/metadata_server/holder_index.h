@@ -1,94 +1,101 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
-#include <absl/hash/hash.h>
 
-#include <algorithm>
 #include <array>
 #include <cstddef>
+#include <span>
+#include <vector>
 
 #include "base/identifiers.h"
+#include "metadata/effects.h"
 
 namespace arenafs::metadata_server {
 
 // Ascending and free of duplicates.
 using HolderList = absl::InlinedVector<Generation, 2>;
 
-// A many-to-many relation between keys and members. The cost of each operation
-// is proportional to the pairs that it changes.
-template <typename Key>
+// Stands for a CacheKey in 12 bytes: an inode's number, or 95 bits of a keyed
+// hash of a directory entry. See journal/leader-throughput.md.
+struct KeyDigest {
+  // Implicit, because a digest is only another form of the key.
+  KeyDigest(InodeId inode_id);               // NOLINT(google-explicit-*)
+  KeyDigest(const metadata::CacheKey& key);  // NOLINT(google-explicit-*)
+
+  bool operator==(const KeyDigest&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const KeyDigest& digest) {
+    return Hash::combine(std::move(hash),
+                         uint64_t{digest.words[1]} << 32 | digest.words[0]);
+  }
+
+  std::array<uint32_t, 3> words{};
+};
+
+// A many-to-many relation between keys and members. A key with one holder takes
+// one 16-byte slot of a hash table, and a further holder 4 bytes. Each
+// operation takes amortized constant time per pair that it adds or returns.
 class HolderIndex {
  public:
-  void add_holder(const Key& key, Generation generation) {
-    auto& [stored_key, holders] = *get_shard(key).try_emplace(key).first;
-    const auto position =
-        std::lower_bound(holders.begin(), holders.end(), generation);
-    if (position != holders.end() && *position == generation) return;
-    holders.insert(position, generation);
-    keys_by_holder_[generation].insert(&stored_key);
-    ++pair_count_;
-  }
-
-  bool has_holder(const Key& key, Generation generation) const {
-    const Shard& shard = shards_[get_shard_index(key)];
-    const auto entry = shard.find(key);
-    return entry != shard.end() &&
-           std::binary_search(entry->second.begin(), entry->second.end(),
-                              generation);
-  }
-
+  // Returns the number of keys that the member then holds.
+  size_t add_holder(const KeyDigest& key, Generation generation);
+  bool has_holder(const KeyDigest& key, Generation generation) const;
+  HolderList get_holders(const KeyDigest& key) const;
   // Removes `key` and returns its holders.
-  HolderList take_holders(const Key& key) {
-    Shard& shard = get_shard(key);
-    const auto entry = shard.find(key);
-    if (entry == shard.end()) return {};
-    HolderList holders = std::move(entry->second);
-    for (const Generation generation : holders) {
-      keys_by_holder_.at(generation).erase(&entry->first);
-    }
-    pair_count_ -= holders.size();
-    shard.erase(entry);
-    return holders;
-  }
-
-  void remove_holder(Generation generation) {
-    const auto node = keys_by_holder_.extract(generation);
-    if (node.empty()) return;
-    for (const Key* key : node.mapped()) {
-      Shard& shard = get_shard(*key);
-      const auto entry = shard.find(*key);
-      HolderList& holders = entry->second;
-      holders.erase(
-          std::lower_bound(holders.begin(), holders.end(), generation));
-      if (holders.empty()) shard.erase(entry);
-    }
-    pair_count_ -= node.mapped().size();
+  HolderList take_holders(const KeyDigest& key);
+  // The member's pairs stay in memory until their shard is swept.
+  void remove_holder(Generation generation);
+  // Starts to load the slot of `key` into the CPU's cache.
+  void prefetch_key(const KeyDigest& key) const {
+    shards_[get_shard_index(key)].tokens.prefetch(key);
   }
 
   size_t get_pair_count() const { return pair_count_; }
-  size_t get_key_count(Generation generation) const {
-    const auto entry = keys_by_holder_.find(generation);
-    return entry == keys_by_holder_.end() ? 0 : entry->second.size();
-  }
+  // Includes the pairs of removed members.
+  size_t count_stored_pairs() const;
 
  private:
-  using Shard = absl::node_hash_map<Key, HolderList>;
+  // Identifies a member from its first key until its removal.
+  using Token = uint32_t;
+  static constexpr Token kSeveralTokens = 0;
+  // Sharding bounds the duration of one rehash or sweep.
+  static constexpr int kShardBitCount = 8;
+  static constexpr size_t kMinSweepSize = 64;
 
-  // Sharding bounds the duration of one rehash.
-  static constexpr int kShardBitCount = 7;
+  struct Holder {
+    Generation generation{};
+    size_t key_count = 0;
+  };
+
+  struct Shard {
+    absl::flat_hash_map<KeyDigest, Token> tokens;
+    // For the keys with kSeveralTokens. Each list is sorted.
+    absl::flat_hash_map<KeyDigest, std::vector<Token>> token_lists;
+    size_t pair_count = 0;
+    // The `pair_count` at which the next sweep is due.
+    size_t sweep_size = kMinSweepSize;
+  };
 
   // Uses the high bits of the hash, because a shard uses the low ones.
-  static size_t get_shard_index(const Key& key) {
-    return absl::Hash<Key>()(key) >> (64 - kShardBitCount);
+  static size_t get_shard_index(const KeyDigest& key) {
+    return absl::Hash<KeyDigest>()(key) >> (64 - kShardBitCount);
   }
-  Shard& get_shard(const Key& key) { return shards_[get_shard_index(key)]; }
+  // Returns false if the pair is present.
+  static bool insert_token(Shard& shard, const KeyDigest& key, Token token);
+  // Valid until the shard changes.
+  std::span<const Token> find_tokens(const KeyDigest& key) const;
+  Token acquire_token(Generation generation);
+  // Frees the pairs of removed members.
+  void sweep_shard(Shard& shard);
 
   std::array<Shard, size_t{1} << kShardBitCount> shards_;
-  // The pointers refer to the keys in `shards_`.
-  absl::node_hash_map<Generation, absl::flat_hash_set<const Key*>>
-      keys_by_holder_;
+  absl::flat_hash_map<Generation, Token> tokens_;
+  absl::flat_hash_map<Token, Holder> holders_;
+  // The tokens that were in use at the last wrap-around of `last_token_`.
+  absl::flat_hash_set<Token> reserved_tokens_;
+  Token last_token_ = kSeveralTokens;
   size_t pair_count_ = 0;
 };
 

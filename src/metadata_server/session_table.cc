@@ -143,9 +143,8 @@ const NoticeQueue& SessionTable::get_notices(Generation generation) const {
 bool SessionTable::lease_key(Generation generation,
                              const metadata::CacheKey& key) {
   if (!has_active_session(generation)) return false;
-  leased_keys_.add_holder(key, generation);
-  if (exceeds_limits(leased_keys_.get_key_count(generation),
-                     leased_keys_.get_pair_count())) {
+  const size_t key_count = leased_keys_.add_holder(key, generation);
+  if (exceeds_limits(key_count, leased_keys_.get_pair_count())) {
     end_overflowed_session(generation, "leased keys");
     return false;
   }
@@ -155,9 +154,8 @@ bool SessionTable::lease_key(Generation generation,
 void SessionTable::reveal_inode(Generation generation, InodeId inode_id) {
   const Session* session = find_session(generation);
   if (session == nullptr || session->state == State::kEnded) return;
-  revealed_inodes_.add_holder(inode_id, generation);
+  const size_t key_count = revealed_inodes_.add_holder(inode_id, generation);
   // The open inodes are exempt: the next session would list them again.
-  const size_t key_count = revealed_inodes_.get_key_count(generation);
   if (key_count > session->open_inode_count &&
       exceeds_limits(key_count - session->open_inode_count,
                      revealed_inodes_.get_pair_count())) {

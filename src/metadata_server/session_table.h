@@ -18,9 +18,9 @@ namespace arenafs::metadata_server {
 
 // The first two limits apply separately to leased keys and revealed inodes.
 struct SessionLimits {
-  size_t max_keys_per_session = 256 * 1024;
+  size_t max_keys_per_session = 1024 * 1024;
   // Above this total, a session overflows if it exceeds an equal share.
-  size_t max_total_keys = 4 * 1024 * 1024;
+  size_t max_total_keys = 8 * 1024 * 1024;
   uint64_t max_notice_bytes = 8 * kMiB;
   size_t max_open_inode_count = 1024 * 1024;
 };
@@ -82,6 +82,9 @@ class SessionTable {
 
   // Returns whether the key is leased, which requires an active session.
   bool lease_key(Generation generation, const metadata::CacheKey& key);
+  bool has_key_holder(const metadata::CacheKey& key) const {
+    return !leased_keys_.get_holders(key).empty();
+  }
   HolderList take_key_holders(const metadata::CacheKey& key) {
     return leased_keys_.take_holders(key);
   }
@@ -135,8 +138,8 @@ class SessionTable {
   absl::btree_set<Generation> sessionless_;
   // Members with pending recalls, or with tracked keys of an ended session.
   absl::btree_set<Generation> expiring_;
-  HolderIndex<metadata::CacheKey> leased_keys_;
-  HolderIndex<InodeId> revealed_inodes_;
+  HolderIndex leased_keys_;
+  HolderIndex revealed_inodes_;
   KeyedCondition<Generation> notice_sent_;
   NoticeQueue empty_notices_;
 };
