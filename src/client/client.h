@@ -109,7 +109,7 @@ class Client {
   // inode: dirty pages of its mappings must not be written through `handle`.
   static Result<void> check_page_writeback(const FileHandle* handle);
   // Makes this client's writes to the file durable and visible to every member.
-  // `is_closing` also releases the write lease.
+  // `is_closing`, or the handle's first call, also releases the write lease.
   Task<Result<void>> flush_file(FileHandle* handle, bool is_closing);
   // Grows the file to at least `size`. Reserves no space.
   Task<Result<void>> extend_file(FileHandle* handle, uint64_t size);

@@ -53,9 +53,11 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   }
   // The accepted data is committed later even if this call fails.
   FileWriter& writer = *handle.inode->writer;
-  writer.request_commit(is_closing);
+  // The first fsync usually precedes the close, which then needs no mutation.
+  const bool release = is_closing || !std::exchange(handle.was_synced, true);
+  writer.request_commit(release);
   CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(handle));
-  co_return co_await writer.flush(operation, is_closing);
+  co_return co_await writer.flush(operation, release);
 }
 
 }  // namespace

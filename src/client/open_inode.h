@@ -56,6 +56,7 @@ struct FileHandle {
   uint64_t failure_count = 0;
   // The first failure of a write.
   std::optional<Error> write_error;
+  bool was_synced = false;
   bool is_failed_close_reported = false;
 };
 
