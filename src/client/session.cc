@@ -44,6 +44,7 @@ Task<Result<SharedQueryResult>> Session::read(Operation operation,
       COUNT_EVENT("client.cache_hit");
       co_return std::move(result);
     }
+    query.set_has_cache_lease(true);
   }
   co_return co_await fetch(operation, std::move(query));
 }

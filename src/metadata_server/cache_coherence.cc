@@ -44,6 +44,13 @@ BarrierPointer CacheCoherence::apply_changes(
   return barrier;
 }
 
+void CacheCoherence::recall_early(std::span<const CacheKey> keys) {
+  // One at a time, so that a wrong guess delays no reader of another key.
+  for (const CacheKey& key : keys) {
+    if (sessions_.has_key_holder(key)) apply_changes({&key, 1}, {});
+  }
+}
+
 BarrierPointer CacheCoherence::get_barrier(
     std::span<const CacheKey> read_keys) {
   BarrierList barriers;

@@ -29,6 +29,9 @@ class CacheCoherence {
   // Recalls the keys that a command changed, and returns its barrier.
   BarrierPointer apply_changes(std::span<const metadata::CacheKey> changed_keys,
                                std::span<const metadata::CacheKey> read_keys);
+  // Recalls keys that a command is expected to change. That command inherits
+  // the wait.
+  void recall_early(std::span<const metadata::CacheKey> keys);
   // Returns the barrier of a reply that depends on `read_keys`.
   BarrierPointer get_barrier(std::span<const metadata::CacheKey> read_keys);
   // Returns whether the member may cache `key`.

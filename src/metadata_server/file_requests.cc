@@ -1,4 +1,5 @@
 #include "base/counter.h"
+#include "metadata_server/early_recall.h"
 #include "metadata_server/requests.h"
 #include "protocol/limits.h"
 
@@ -111,6 +112,7 @@ Task<Result<AppliedCommand>> execute_mutation(
   const AdmissionControl::ProposalPermit permit =
       co_await term.admission.acquire_permit(ticket);
   CO_RETURN_IF_ERROR(check_lease(term, Generation{request.generation()}));
+  send_early_recalls(term, request);
   proto::Command command;
   *command.mutable_mutation() = std::move(request);
   co_return co_await term.proposer.execute_command(std::move(command));
@@ -161,7 +163,11 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   CO_RETURN_IF_ERROR(check_lease(term, generation));
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
-  CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  if (!request.has_cache_lease() ||
+      !term.sessions.is_current(generation, request.session_id())) {
+    COUNT_EVENT("metadata_server.query_confirmed");
+    CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  }
   if (request.test_lock().cancel_waits()) {
     term.lock_waits.cancel_waits(generation, request.test_lock().lock());
     term.lock_released.notify_key(

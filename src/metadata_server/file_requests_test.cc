@@ -33,6 +33,49 @@ TEST_F(FileRequestTest, RecallPrecedesTheReplyOfTheMutation) {
   EXPECT_EQ(second_.notices.size(), 1U);
 }
 
+TEST_F(FileRequestTest, RecallIsSentBeforeTheCommitAndRepeatedAtTheApply) {
+  ASSERT_TRUE(look_up_name(second_, "a").is_entry_leased());
+  for (const MetadataServerConfig& server : config_.metadata_servers) {
+    simulation_.get_disk(server.name).stall();
+  }
+  const auto creation =
+      start_mutation(first_, "create <parent_id: 1 name: 'a' mode: 0100644>");
+  simulation_.advance_clock(100ms);
+  EXPECT_EQ(second_.notices.size(), 1U);
+  const proto::QueryResult result = look_up_name(second_, "a");
+  EXPECT_TRUE(result.is_entry_leased() && !result.has_attributes());
+
+  for (const MetadataServerConfig& server : config_.metadata_servers) {
+    simulation_.get_disk(server.name).resume();
+  }
+  EXPECT_FALSE(wait_for_response(creation).has_error());
+  EXPECT_EQ(second_.notices.size(), 2U);
+}
+
+TEST_F(FileRequestTest, OnlyAQueryUnderACacheLeaseNeedsNoHeartbeatRound) {
+  const std::string leader_name = get_leader().get_machine_name();
+  look_up_name(first_, "a");
+  for (const MetadataServerConfig& server : config_.metadata_servers) {
+    if (server.name == leader_name) continue;
+    simulation_.get_network().partition(leader_name, server.name);
+  }
+  const auto start_query = [&](uint64_t session_id, bool has_cache_lease) {
+    return simulation_.start_task(
+        first_.process,
+        first_.send_request(parse_text<proto::MetadataRequest>(
+            "query <generation: {} session_id: {} has_cache_lease: {} "
+            "lookup <parent_id: 1 name: 'a'>>",
+            first_.generation, session_id, has_cache_lease)));
+  };
+  const auto leased = start_query(first_.session_id, true);
+  const auto unleased = start_query(first_.session_id, false);
+  const auto other_session = start_query(first_.session_id + 1, true);
+  simulation_.advance_clock(300ms);
+  EXPECT_TRUE(leased->has_value() && !(*leased)->has_error());
+  EXPECT_FALSE(unleased->has_value());
+  EXPECT_FALSE(other_session->has_value());
+}
+
 TEST_F(FileRequestTest, SilentHolderDelaysOnlyTheRepliesThatRevealTheChange) {
   create_file(first_, "other");
   look_up_name(second_, "a");

@@ -38,6 +38,9 @@ class Proposer {
   //   kInvalidArgument: the command is too large.
   Task<Result<AppliedCommand>> execute_command(proto::Command command);
 
+  // The commands that are proposed and not yet applied.
+  size_t get_pending_count() const { return proposals_.size(); }
+
   // Must receive every command that is applied in the term.
   void complete_command(AppliedCommand applied);
   // Fails current and later calls with kNotLeader.
