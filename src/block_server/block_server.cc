@@ -7,6 +7,7 @@
 #include "block_server/lun.h"
 #include "net/server.h"
 #include "protocol/limits.h"
+#include "protocol/request_metrics.h"
 
 namespace arenafs {
 namespace {
@@ -71,6 +72,21 @@ class BlockServer::Implementation {
     co_return {};
   }
 
+  proto::BlockServerStatus get_status() const {
+    proto::BlockServerStatus status;
+    status.set_rejected_write_count(rejected_write_count_);
+    for (const auto& [lun_id, lun] : luns_) {
+      if (lun.is_open()) status.add_open_lun_ids(to_integer(lun_id));
+      proto::BlockServerStatus::LunHealth& health = *status.add_lun_healths();
+      health.set_lun_id(to_integer(lun_id));
+      health.set_problem(lun.get_problem());
+    }
+    status.set_metrics_address(process_metrics.address);
+    const auto counters = get_counter_values();
+    status.mutable_counters()->insert(counters.begin(), counters.end());
+    return status;
+  }
+
  private:
   Task<Result<void>> open_luns(const BlockServerConfig& server) {
     const Lun::Context context{runtime_, config_, server, leader_,
@@ -100,6 +116,8 @@ class BlockServer::Implementation {
                            principal.name, principal.role,
                            static_cast<int>(request.kind_case()));
     }
+    const TimePoint start_time = runtime_.get_time();
+    const uint64_t write_size = payload.size();
     BlockReply reply;
     if (request.has_write()) {
       CO_ASSIGN_OR_RETURN(const uint64_t incarnation,
@@ -133,6 +151,7 @@ class BlockServer::Implementation {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "empty or unknown block request");
     }
+    record_request(request, write_size, runtime_.get_time() - start_time);
     co_return std::move(reply);
   }
 
@@ -206,17 +225,6 @@ class BlockServer::Implementation {
     return watermark;
   }
 
-  proto::BlockServerStatus get_status() const {
-    proto::BlockServerStatus status;
-    status.set_rejected_write_count(rejected_write_count_);
-    for (const auto& [lun_id, lun] : luns_) {
-      if (lun.is_open()) status.add_open_lun_ids(to_integer(lun_id));
-    }
-    const auto counters = get_counter_values();
-    status.mutable_counters()->insert(counters.begin(), counters.end());
-    return status;
-  }
-
   Runtime& runtime_;
   const Config config_;
   const std::string name_;
@@ -235,5 +243,9 @@ BlockServer::BlockServer(Runtime& runtime, const Config& config,
 BlockServer::~BlockServer() = default;
 
 Task<Result<void>> BlockServer::start() { return implementation_->start(); }
+
+proto::BlockServerStatus BlockServer::get_status() const {
+  return implementation_->get_status();
+}
 
 }  // namespace arenafs

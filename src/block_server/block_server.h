@@ -5,6 +5,7 @@
 
 #include "config/config.h"
 #include "net/credentials.h"
+#include "protocol/block.pb.h"
 #include "runtime/runtime.h"
 
 namespace arenafs {
@@ -37,6 +38,8 @@ class BlockServer {
   // metadata store: each LUN opens when it has obtained the current grants.
   // Call it once.
   Task<Result<void>> start();
+
+  proto::BlockServerStatus get_status() const;
 
  private:
   class Implementation;

@@ -31,6 +31,14 @@ Task<Result<void>> Disk::open() {
   co_return {};
 }
 
+std::string Disk::get_problem() const {
+  if (sync_error_) return "a sync has failed: " + sync_error_->message;
+  const TimePoint limit = runtime_.get_time() - kMaxServerWait;
+  const bool is_stalled = (queued_count_ > 0 && queue_progress_time_ < limit) ||
+                          (is_syncing_ && sync_start_time_ < limit);
+  return is_stalled ? "the disk is stalled" : "";
+}
+
 Task<Result<Semaphore::Permit>> Disk::acquire_permit() {
   const TimePoint now = runtime_.get_time();
   if (queued_count_ == 0) queue_progress_time_ = now;
@@ -124,6 +132,7 @@ Task<Result<void>> Disk::flush(TimePoint deadline) {
 Task<void> Disk::sync_file() {
   const uint64_t covered_count = completed_write_count_;
   is_syncing_ = true;
+  sync_start_time_ = runtime_.get_time();
   COUNT_EVENT("block.sync");
   const Result<void> result = co_await file_->sync();
   is_syncing_ = false;

@@ -18,6 +18,8 @@ class Disk {
 
   Task<Result<void>> open();
   uint64_t get_size() const { return size_; }
+  // Describes a failed sync or a stall, or returns an empty string.
+  std::string get_problem() const;
 
   // Waits for the right to call read() or write(). Returns kUnavailable instead
   // of joining a queue that has not moved for kMaxServerWait.
@@ -65,6 +67,7 @@ class Disk {
   uint64_t completed_write_count_ = 1;
   uint64_t durable_write_count_ = 0;
   bool is_syncing_ = false;
+  TimePoint sync_start_time_;
   Condition sync_completed_;
   std::optional<Error> sync_error_;
 };

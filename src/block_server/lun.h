@@ -30,6 +30,10 @@ class Lun {
   void spawn_tasks();
 
   bool is_open() const { return follower_.is_open(); }
+  // Returns why the LUN is closed or takes no writes, or an empty string.
+  std::string get_problem() const {
+    return is_open() ? disk_.get_problem() : follower_.describe_closure();
+  }
   ReservedArea& get_reserved_area() { return reserved_area_; }
 
   // Returns the incarnation under which the write was admitted.

@@ -21,6 +21,11 @@ class StoreFollower {
   // The LUN is open from the first complete state under an incarnation until
   // that incarnation is superseded, whether or not the store has a leader.
   bool is_open() const { return is_open_; }
+  std::string describe_closure() const {
+    return "closed: " + (last_error_message_.empty()
+                             ? "waiting for the metadata store"
+                             : last_error_message_);
+  }
   uint64_t get_incarnation() const { return incarnation_; }
 
   // As AdmissionTable::admit_request(), and kUnavailable while closed.

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "protocol/limits.h"
+#include "protocol/request_metrics.h"
 
 namespace arenafs {
 namespace {
@@ -103,6 +104,7 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
   const uint64_t transfer_size = request.read().ranges().empty()
                                      ? get_total_size(payload)
                                      : request.read().ranges(0).length();
+  const TimePoint start_time = runtime_.get_time();
   Result<Reply<proto::BlockResponse>> reply =
       co_await select_channel(lun->second, transfer_size)
           .call<proto::BlockResponse>(ServiceId::kBlock, request, deadline,
@@ -114,6 +116,8 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
         !std::exchange(is_reloading_luns_, true)) {
       runtime_.spawn(reload_luns());
     }
+  } else {
+    record_request(request, transfer_size, runtime_.get_time() - start_time);
   }
   co_return std::move(reply);
 }

@@ -116,6 +116,8 @@ Task<Result<void>> Client::leave() {
   co_return {};
 }
 
+Membership& Client::get_membership() { return components_->membership; }
+
 Generation Client::get_generation() const {
   return components_->membership.get_generation();
 }

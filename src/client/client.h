@@ -17,6 +17,7 @@ namespace arenafs {
 // One open file description. Owned by the client until close_file().
 struct FileHandle;
 struct ClientComponents;
+class Membership;
 
 struct OpenMode {
   bool is_writable = false;
@@ -58,6 +59,8 @@ class Client {
   Task<Result<void>> leave();
   // Zero before the first join.
   Generation get_generation() const;
+  // For monitoring.
+  Membership& get_membership();
 
   // Names.
   Task<Result<proto::Attributes>> look_up(InodeId parent_id, std::string name);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/metrics.h"
 #include "client/components.h"
 
 namespace arenafs {
@@ -57,7 +58,11 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   const bool release = is_closing || !std::exchange(handle.was_synced, true);
   writer.request_commit(release);
   CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(handle));
-  co_return co_await writer.flush(operation, release);
+  const TimePoint start_time = client.runtime.get_time();
+  Result<void> result = co_await writer.flush(operation, release);
+  process_metrics.file_flushes.record_duration(client.runtime.get_time() -
+                                               start_time);
+  co_return std::move(result);
 }
 
 }  // namespace

@@ -169,6 +169,8 @@ Task<Result<TimePoint>> Membership::renew() {
   proto::MetadataRequest request;
   request.mutable_renew()->set_generation(to_integer(generation));
   observer_->prepare_renewal(*request.mutable_renew());
+  if (activity_source_)
+    request.mutable_renew()->set_activity(activity_source_());
   const TimePoint send_time = runtime_.get_time();
   const Result<proto::MetadataResponse> response = co_await leader_.call_once(
       request, send_time + timers_.membership_renewal,

@@ -40,10 +40,17 @@ class Membership {
   void start(Observer& observer, std::function<void()> on_fence);
   // Stops renewing and rejoining.
   void stop() { is_stopped_ = true; }
+  // `source` supplies Renew.activity.
+  void set_activity_source(std::function<std::string()> source) {
+    activity_source_ = std::move(source);
+  }
 
   // Zero between generations.
   Generation get_generation() const { return generation_; }
   bool is_live() const { return runtime_.get_time() < lease_expiry_; }
+  TimePoint get_lease_expiry() const { return lease_expiry_; }
+  // Of a join or a renewal.
+  const Error& get_last_error() const { return last_error_; }
   // On failure, returns the last error of a join or a renewal.
   Task<Result<void>> wait_until_live(TimePoint deadline);
 
@@ -81,6 +88,7 @@ class Membership {
   LeaderChannel& leader_;
   Observer* observer_ = nullptr;
   std::function<void()> on_fence_;
+  std::function<std::string()> activity_source_;
 
   uint64_t process_id_ = 0;
   uint64_t join_id_ = 1;

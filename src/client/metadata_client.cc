@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/metrics.h"
 
 namespace arenafs {
 
@@ -32,9 +33,14 @@ Task<Result<proto::QueryResult>> MetadataClient::run_query(Operation operation,
   query.set_generation(to_integer(operation.generation));
   proto::MetadataRequest request;
   *request.mutable_query() = std::move(query);
-  CO_ASSIGN_OR_RETURN(proto::MetadataResponse response,
-                      co_await call(operation, request));
-  co_return std::move(*response.mutable_query_result());
+  const TimePoint start_time = runtime_.get_time();
+  Result<proto::MetadataResponse> response = co_await call(operation, request);
+  // The duration of a wait for a lock depends on the application.
+  if (!request.query().test_lock().wait()) {
+    process_metrics.queries.record_duration(runtime_.get_time() - start_time);
+  }
+  if (response.has_error()) co_return response.get_error();
+  co_return std::move(*response.get_value().mutable_query_result());
 }
 
 Task<Result<proto::MutationResult>> MetadataClient::run_mutation(
@@ -80,7 +86,9 @@ Task<Result<proto::MutationResult>> MetadataClient::send_mutation(
   sent.set_sequence(sequence);
   sent.set_first_pending_sequence(*pending_sequences_.begin());
 
+  const TimePoint start_time = runtime_.get_time();
   Result<proto::MetadataResponse> response = co_await call(operation, request);
+  process_metrics.mutations.record_duration(runtime_.get_time() - start_time);
   pending_sequences_.erase(sequence);
   if (!response.has_error()) {
     co_return std::move(*response.get_value().mutable_mutation_result());

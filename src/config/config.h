@@ -48,6 +48,16 @@ struct MountConfig {
   uint64_t memory_limit = 512 * kMiB;
 };
 
+// Where each role serves /metrics and /health. Port 0 selects a free port.
+struct MonitoringConfig {
+  bool is_enabled = true;
+  std::string host = "127.0.0.1";
+  uint16_t metadata_server_port = 7410;
+  uint16_t block_server_port = 7411;
+  uint16_t mount_port = 7412;
+  uint16_t scrubber_port = 7413;
+};
+
 // The contents of arenafs.toml, validated, with absolute paths.
 struct Config {
   // Any string that is unique to the file system. Labels and logs record it.
@@ -60,6 +70,7 @@ struct Config {
   std::vector<BlockServerConfig> block_servers;
   TimerConfig timers;
   MountConfig mount;
+  MonitoringConfig monitoring;
 };
 
 }  // namespace arenafs

@@ -152,6 +152,30 @@ void read_mount_options(TableReader& root, MountConfig& mount) {
   }
 }
 
+void read_monitoring_options(TableReader& root, MonitoringConfig& monitoring) {
+  TableReader reader = root.read_table(
+      "monitoring", {"enabled", "host", "metadata_server_port",
+                     "block_server_port", "mount_port", "scrubber_port"});
+  reader.read_boolean("enabled", monitoring.is_enabled);
+  reader.read_string("host", monitoring.host);
+  if (parse_address(monitoring.host + ":1").has_error()) {
+    reader.report_error(
+        "host",
+        fmt::format("'{}' is not a host: expected a name, an IPv4 address or "
+                    "an IPv6 address in brackets, without a port",
+                    monitoring.host));
+  }
+  const auto read_port = [&](const std::string& key, uint16_t& port) {
+    uint64_t value = port;
+    reader.read_integer(key, UINT16_MAX, value);
+    port = value;
+  };
+  read_port("metadata_server_port", monitoring.metadata_server_port);
+  read_port("block_server_port", monitoring.block_server_port);
+  read_port("mount_port", monitoring.mount_port);
+  read_port("scrubber_port", monitoring.scrubber_port);
+}
+
 std::string quote_string(const std::string& text) {
   std::ostringstream stream;
   stream << toml::toml_formatter(toml::value(text),
@@ -172,9 +196,10 @@ Result<Config> parse_config(std::string_view text,
   }
 
   TableReader::Source source{.path = path};
-  TableReader root(source, table, "",
-                   {"volume_id", "key_directory", "arena_size",
-                    "metadata_servers", "block_servers", "timers", "mount"});
+  TableReader root(
+      source, table, "",
+      {"volume_id", "key_directory", "arena_size", "metadata_servers",
+       "block_servers", "timers", "mount", "monitoring"});
   root.require_keys({"volume_id", "metadata_servers", "block_servers"});
 
   Config config;
@@ -190,6 +215,7 @@ Result<Config> parse_config(std::string_view text,
   read_servers(root, config);
   read_timers(root, config.timers);
   read_mount_options(root, config.mount);
+  read_monitoring_options(root, config.monitoring);
 
   if (source.error.has_value()) return *source.error;
   return config;
@@ -224,7 +250,13 @@ std::string format_config(const Config& config) {
     }
     text += "]\n";
   }
-  return text;
+  const MonitoringConfig& ports = config.monitoring;
+  return text + fmt::format(
+                    "\n[monitoring]\nmetadata_server_port = "
+                    "{}\nblock_server_port = {}\n"
+                    "mount_port = {}\nscrubber_port = {}\n",
+                    ports.metadata_server_port, ports.block_server_port,
+                    ports.mount_port, ports.scrubber_port);
 }
 
 }  // namespace arenafs

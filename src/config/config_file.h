@@ -17,8 +17,8 @@ Result<Config> parse_config(std::string_view text,
 // Reads the file at `path` and calls parse_config().
 Result<Config> load_config(const std::filesystem::path& path);
 
-// Returns the TOML text of the volume and the servers of `config`, with paths
-// as they are. Timers and mount options are omitted, so they get their
+// Returns the TOML text of the volume, the servers and the monitoring ports of
+// `config`, with paths as they are. The rest is omitted, so it gets its
 // defaults.
 std::string format_config(const Config& config);
 

@@ -98,6 +98,10 @@ TEST(ConfigFileTest, ErrorsNameFileLineAndKey) {
        "17: timers.membership_lease: 500ms must be at least twice"},
       {"1073741824", "-1", "19: mount.memory_limit: '-1' is not a size"},
       {"1073741824", "512", "19: mount.memory_limit: 512B is below"},
+      {"[mount]", "[monitoring]\nhost = 'a:80'\n[mount]",
+       "19: monitoring.host: 'a:80' is not a host"},
+      {"[mount]", "[monitoring]\nmount_port = 65536\n[mount]",
+       "19: monitoring.mount_port: 65536 is not between"},
   };
   for (const auto& [original, replacement, expected] : cases) {
     const Result<Config> config = parse_config(

@@ -5,6 +5,7 @@
 #include <climits>
 #include <cstring>
 
+#include "base/metrics.h"
 #include "fuse/operations.h"
 #include "fuse/request_reader.h"
 
@@ -35,6 +36,7 @@ Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
   CO_ASSIGN_OR_RETURN(BufferList buffers,
                       co_await request.get_client().read(get_handle(info).file,
                                                          offset, length));
+  process_metrics.file_read_bytes.add_amount(get_total_size(buffers));
   // libfuse adds one vector for the header.
   if (buffers.size() >= IOV_MAX)
     buffers.assign(1, concatenate_buffers(buffers));
@@ -95,6 +97,7 @@ Task<Result<void>> write_data(Request request, Buffer data,
     CO_RETURN_IF_ERROR(co_await file_system.client.flush_file(
         handle.file, /*is_closing=*/false));
   }
+  process_metrics.file_written_bytes.add_amount(length);
   co_await request.reply(fuse_reply_write, length);
   co_return {};
 }

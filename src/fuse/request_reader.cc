@@ -4,6 +4,8 @@
 #include <linux/fuse.h>
 #include <unistd.h>
 
+#include "base/metrics.h"
+
 namespace arenafs::fuse {
 namespace {
 
@@ -41,6 +43,8 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
     if (size > 0) {
       const fuse_buf request{.size = static_cast<size_t>(size),
                              .mem = bytes.data()};
+      process_metrics.fuse_requests.count_kind(
+          static_cast<const fuse_in_header*>(request.mem)->opcode);
       current_buffer = std::move(buffer);
       fuse_session_process_buf(session, &request);
       current_buffer = {};

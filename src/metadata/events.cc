@@ -36,6 +36,7 @@ uint64_t append_event(Context& context, Generation generation,
 
 uint64_t record_fence(Context& context, Generation generation,
                       std::string_view cause) {
+  context.state.globals.event_summary.last_fence_time = context.time;
   proto::Event event;
   event.set_kind(proto::Event::FENCE);
   return append_event(context, generation, cause, std::move(event));
@@ -49,6 +50,9 @@ void record_failed_close(Context& context, Generation generation,
   if (path.size() > kMaxEventPathLength) {
     path.replace(0, path.size() - kMaxEventPathLength, "...");
   }
+  EventSummaryRow& summary = context.state.globals.event_summary;
+  ++summary.failed_close_count;
+  summary.last_failed_close_time = context.time;
   proto::Event event;
   event.set_kind(proto::Event::FAILED_CLOSE);
   event.set_path(std::move(path));

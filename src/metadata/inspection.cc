@@ -2,6 +2,7 @@
 #include <iterator>
 
 #include "metadata/directories.h"
+#include "metadata/inodes.h"
 #include "metadata/locks.h"
 #include "metadata/members.h"
 #include "metadata/space.h"
@@ -15,6 +16,12 @@ proto::MemberStatus::State get_member_state(const MemberRow& member) {
   if (member.has_left) return proto::MemberStatus::LEFT;
   return member.is_confirmed ? proto::MemberStatus::FENCED
                              : proto::MemberStatus::FENCING;
+}
+
+template <typename Index>
+uint64_t count_member_entries(const Index& index, Generation generation) {
+  const auto entries = get_member_range(index, generation);
+  return std::distance(entries.begin(), entries.end());
 }
 
 }  // namespace
@@ -154,15 +161,27 @@ proto::ClusterStatus StateMachine::get_status() const {
   proto::ClusterStatus status;
   for (const auto& [name, generation] : state_->indexes.member_names) {
     if (find_latest_generation(*state_, name) != generation) continue;
-    const auto grants =
-        get_member_range(state_->indexes.open_grants, generation);
+    const Indexes& indexes = state_->indexes;
+    const MemberRow& row = state_->members.get_row(generation);
     proto::MemberStatus& member = *status.add_members();
     member.set_name(name);
-    member.set_state(get_member_state(state_->members.get_row(generation)));
+    member.set_state(get_member_state(row));
     member.set_generation(to_integer(generation));
-    member.set_arena_count(std::distance(grants.begin(), grants.end()));
+    member.set_role(row.role);
+    member.set_arena_count(
+        count_member_entries(indexes.open_grants, generation));
+    member.set_write_lease_count(
+        count_member_entries(indexes.leased_inodes, generation));
+    member.set_locked_inode_count(
+        count_member_entries(indexes.locked_inodes, generation));
   }
   status.set_fence_count(state_->globals.confirmed_fence_count);
+  const EventSummaryRow& events = state_->globals.event_summary;
+  status.set_event_count(state_->globals.last_event_id);
+  status.set_failed_close_count(events.failed_close_count);
+  store_time(events.last_fence_time, *status.mutable_last_fence_time());
+  store_time(events.last_failed_close_time,
+             *status.mutable_last_failed_close_time());
   *status.mutable_usage() = get_usage(*state_);
   for (const auto& [lun_id, lun] : state_->luns.get_rows()) {
     *status.add_luns() = describe_lun(lun_id, lun);

@@ -192,6 +192,19 @@ struct ScrubRow {
   }
 };
 
+// Outlasts the bounded log of events, for alerts.
+struct EventSummaryRow {
+  uint64_t failed_close_count = 0;
+  Time last_fence_time;
+  Time last_failed_close_time;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&EventSummaryRow::failed_close_count,
+                      &EventSummaryRow::last_fence_time,
+                      &EventSummaryRow::last_failed_close_time);
+  }
+};
+
 struct LunRow {
   uint64_t uuid = 0;
   uint64_t first_arena_offset = 0;
@@ -324,13 +337,15 @@ struct Globals {
   // The footprints of all extents.
   uint64_t used_bytes = 0;
   ScrubRow scrub;
+  EventSummaryRow event_summary;
 
   static constexpr auto get_fields() {
     return std::tuple(&Globals::applied_index, &Globals::name_hash_key,
                       &Globals::last_inode_id, &Globals::last_event_id,
                       &Globals::last_fence_index,
                       &Globals::confirmed_fence_count, &Globals::capacity_bytes,
-                      &Globals::used_bytes, &Globals::scrub);
+                      &Globals::used_bytes, &Globals::scrub,
+                      &Globals::event_summary);
   }
 };
 

@@ -6,18 +6,7 @@ namespace arenafs::metadata_server {
 Task<Response> serve_get_status(LeaderTerm& term) {
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
   proto::MetadataResponse response;
-  proto::ClusterStatus& status = *response.mutable_status();
-  status = term.state.get_status();
-  const raft::ReplicaStatus replica_status = term.replica.get_status();
-  status.set_leader(replica_status.leader_name);
-  status.set_term(replica_status.term);
-  for (proto::MemberStatus& member : *status.mutable_members()) {
-    if (member.state() == proto::MemberStatus::LIVE &&
-        term.fences.is_expired(Generation{member.generation()},
-                               term.runtime.get_time())) {
-      member.set_state(proto::MemberStatus::SUSPENDED);
-    }
-  }
+  *response.mutable_status() = describe_cluster(term);
   co_return response;
 }
 

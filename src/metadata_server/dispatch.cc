@@ -100,6 +100,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_fence_member(term, request.fence_member());
     case Request::kListEvents:
       return serve_list_events(term);
+    case Request::kInspect:
+      return serve_inspect(term, request.inspect());
     case Request::kScrub:
       return serve_scrub_request(term, request.scrub());
     default:

@@ -38,6 +38,9 @@ class FenceController {
   bool renew_lease(Generation generation, TimePoint now);
   // Whether the lease has ended on the real clock, or a fence is proposed.
   bool is_expired(Generation generation, TimePoint now) const;
+  TimePoint get_renewal_time(Generation generation) const {
+    return members_.at(generation).renewal_time;
+  }
   // Exempts `holder` from the brake for a short time.
   void record_lock_waiter(Generation holder, TimePoint now);
   void record_fence_proposal(Generation generation);

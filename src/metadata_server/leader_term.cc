@@ -221,6 +221,7 @@ void LeaderTerm::handle_fence(Generation generation) {
   reclaim.remove_member(generation);
   admission.remove_member(generation);
   member_roles.erase(generation);
+  member_activities.erase(generation);
 }
 
 // The state does not record which of them a rename replaced.

@@ -72,6 +72,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
 
   // The role of each live generation.
   absl::flat_hash_map<Generation, Role> member_roles;
+  // Renew.activity of each live generation.
+  absl::flat_hash_map<Generation, std::string> member_activities;
 
   // The inode's write lease was released, or its queue has advanced.
   KeyedCondition<InodeId> write_lease_changed;

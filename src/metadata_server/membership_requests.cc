@@ -113,6 +113,7 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
     co_return make_error(ErrorCode::kSuspended,
                          "the fence of generation={} is proposed", generation);
   }
+  record_activity(term, request);
   proto::MetadataResponse response;
   proto::Renewed& renewed = *response.mutable_renewed();
   renewed.set_membership_lease_ns(term.timers.membership_lease.count());

@@ -7,6 +7,8 @@
 #include <functional>
 
 #include "base/counter.h"
+#include "base/metrics.h"
+#include "metadata/scrub_queries.h"
 #include "metadata_server/array_watermark_store.h"
 #include "metadata_server/checkpoint_table.h"
 #include "metadata_server/requests.h"
@@ -79,6 +81,19 @@ class MetadataServer::Implementation final : public raft::Application {
     return replica_->get_status();
   }
 
+  ReplicaReport get_report() const {
+    if (replica_ == nullptr)
+      return {.replica = {.recovery_reason = "starting"}};
+    return {.replica = get_replica_status(),
+            .is_leader_healthy = replica_->is_leader_healthy(),
+            .backlog_size = replica_->get_backlog_size(),
+            .cluster = term_ == nullptr
+                           ? state_.get_status()
+                           : metadata_server::describe_cluster(*term_),
+            .scrub = metadata::get_scrub_status(*state_.get_state(),
+                                                runtime_.get_wall_time_ns())};
+  }
+
   void apply_command(raft::LogPosition position,
                      std::string_view serialized) override {
     google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
@@ -129,6 +144,7 @@ class MetadataServer::Implementation final : public raft::Application {
   Task<Result<Reply<proto::MetadataResponse>>> handle_request(
       const Principal& principal, proto::MetadataRequest request,
       Buffer /*payload*/) {
+    process_metrics.metadata_requests.count_kind(request.kind_case());
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
       *reply.message.mutable_replica_status() = describe_replica(principal);
@@ -161,6 +177,7 @@ class MetadataServer::Implementation final : public raft::Application {
     status.set_applied_index(replica_status.applied_index);
     // Every search for the leader sends this request.
     if (principal.role != Role::kAdministrator) return status;
+    status.set_metrics_address(process_metrics.address);
     for (const auto& [name, value] : get_counter_values()) {
       (*status.mutable_counters())[name] = value;
     }
@@ -212,6 +229,10 @@ MetadataServer::MetadataServer(Runtime& runtime, const Config& config,
 MetadataServer::~MetadataServer() = default;
 
 Task<Result<void>> MetadataServer::start() { return implementation_->start(); }
+
+ReplicaReport MetadataServer::get_report() const {
+  return implementation_->get_report();
+}
 
 raft::ReplicaStatus MetadataServer::get_replica_status() const {
   return implementation_->get_replica_status();

@@ -46,6 +46,17 @@ struct MetadataServerOptions {
       on_command_applied;
 };
 
+// What one replica knows, without asking another.
+struct ReplicaReport {
+  raft::ReplicaStatus replica;
+  // See raft::Replica.
+  bool is_leader_healthy = false;
+  uint64_t backlog_size = 0;
+  // From the applied state. Only a leader reports a member as suspended.
+  proto::ClusterStatus cluster;
+  proto::ScrubStatus scrub;
+};
+
 // One replica of the metadata store. It serves ServiceId::kRaft and
 // ServiceId::kMetadata (protocol/metadata.proto) on its configured address.
 // While it leads, it also runs membership and cache leases, fencing, write
@@ -65,6 +76,7 @@ class MetadataServer {
 
   // Requires that start() has been called with a configured name.
   raft::ReplicaStatus get_replica_status() const;
+  ReplicaReport get_report() const;
 
  private:
   class Implementation;

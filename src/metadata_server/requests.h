@@ -53,6 +53,14 @@ Task<Response> serve_fence_member(LeaderTerm& term,
                                   const proto::FenceMember& request);
 Task<Response> serve_list_events(LeaderTerm& term);
 
+// Monitoring: monitoring_requests.cc.
+
+// Requires that the sender is live.
+void record_activity(LeaderTerm& term, const proto::Renew& request);
+proto::ClusterStatus describe_cluster(const LeaderTerm& term);
+Task<Response> serve_inspect(LeaderTerm& term,
+                             const proto::InspectRequest& request);
+
 // Administrators and scrubbers: scrub_requests.cc.
 
 Task<Response> serve_scrub_request(LeaderTerm& term,

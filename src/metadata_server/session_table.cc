@@ -151,6 +151,17 @@ bool SessionTable::lease_key(Generation generation,
   return true;
 }
 
+HolderList SessionTable::list_cache_holders(
+    const metadata::CacheKey& key) const {
+  HolderList holders;
+  for (const Generation generation : leased_keys_.get_holders(key)) {
+    if (scheduler_.get_time() < sessions_.at(generation).cache_expiry) {
+      holders.push_back(generation);
+    }
+  }
+  return holders;
+}
+
 void SessionTable::reveal_inode(Generation generation, InodeId inode_id) {
   const Session* session = find_session(generation);
   if (session == nullptr || session->state == State::kEnded) return;

@@ -88,6 +88,8 @@ class SessionTable {
   HolderList take_key_holders(const metadata::CacheKey& key) {
     return leased_keys_.take_holders(key);
   }
+  // Returns the holders of `key` whose cache lease has not expired.
+  HolderList list_cache_holders(const metadata::CacheKey& key) const;
   void reveal_inode(Generation generation, InodeId inode_id);
   bool is_revealed(Generation generation, InodeId inode_id) const {
     return revealed_inodes_.has_holder(inode_id, generation);

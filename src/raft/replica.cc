@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/metrics.h"
 #include "raft/applier.h"
 #include "raft/snapshot_manager.h"
 #include "raft/transport.h"
@@ -158,6 +159,7 @@ class Replica::Implementation {
 
   Task<Result<void>> write_record() {
     const wire::LogRecord record = context.core->begin_write();
+    const TimePoint start_time = context.runtime.get_time();
     Result<void> result = co_await context.log_store.append_record(record);
     // To the core, a full disk is a stalled one.
     while (result.has_error() && context.log_store.can_retry_append()) {
@@ -167,6 +169,8 @@ class Replica::Implementation {
       result = co_await context.log_store.append_record(record);
     }
     if (result.has_error()) co_return result.get_error();
+    process_metrics.log_syncs.record_duration(context.runtime.get_time() -
+                                              start_time);
     context.update_core().complete_write();
     write_completed_.notify_all();
     co_return {};

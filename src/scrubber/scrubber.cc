@@ -253,6 +253,10 @@ Task<Result<void>> Scrubber::wait_until_live(TimePoint deadline) {
       deadline);
 }
 
+Membership& Scrubber::get_membership() {
+  return implementation_->get_member().get_membership();
+}
+
 Task<Result<void>> Scrubber::leave(TimePoint deadline) {
   return implementation_->get_member().leave(deadline);
 }

@@ -8,6 +8,8 @@
 
 namespace arenafs {
 
+class Membership;
+
 // The scrubber role: a member that verifies data, checks the metadata and
 // reclaims orphans, as the leader's plan directs. It keeps no state of its own.
 // See docs/scrubbing.md.
@@ -23,6 +25,8 @@ class Scrubber {
   Task<Result<void>> wait_until_live(TimePoint deadline);
   // Ends the membership. No call may follow.
   Task<Result<void>> leave(TimePoint deadline);
+  // For monitoring.
+  Membership& get_membership();
 
  private:
   class Implementation;

@@ -77,6 +77,11 @@ Result<Config> plan_cluster(const ClusterOptions& options) {
 
   Config config;
   config.key_directory = ClusterLayout::kKeyDirectoryName;
+  // Several processes of each role share the machine.
+  config.monitoring = {.metadata_server_port = 0,
+                       .block_server_port = 0,
+                       .mount_port = 0,
+                       .scrubber_port = 0};
   config.arena_size = options.arena_size.value_or(
       choose_arena_size(size, mount_count, block_server_count));
   if (size > kMaxSize) {
