@@ -4,4 +4,6 @@ file(GLOB schemas CONFIGURE_DEPENDS *.proto)
 arenafs_add_protobuf(arenafs_metadata ${schemas})
 
 add_executable(metadata_benchmark benchmark/main.cc)
-target_link_libraries(metadata_benchmark PRIVATE arenafs_metadata CLI11::CLI11)
+# arenafs_system brings the server's memory allocator.
+target_link_libraries(metadata_benchmark PRIVATE arenafs_metadata
+                                                 arenafs_system CLI11::CLI11)

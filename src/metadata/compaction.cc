@@ -31,8 +31,8 @@ bool is_shared(const State& state, const FileSlice& slice) {
   if (extent.reference_count == 1) return false;
   const auto owners = get_extent_owners(state, slice.row.extent_address);
   return extent.referenced_length > extent.data_length ||
-         owners.begin()->slice.inode_id !=
-             std::prev(owners.end())->slice.inode_id;
+         owners.begin()->first.slice.inode_id !=
+             std::prev(owners.end())->first.slice.inode_id;
 }
 
 // Returns the number of leading `slices` that form a run of adjacent short

@@ -90,8 +90,12 @@ Result<const InodeRow*> find_directory(const State& state, InodeId inode_id) {
 
 Result<EntrySlot> find_entry(const State& state, InodeId parent_id,
                              std::string_view name) {
-  RETURN_IF_ERROR(find_directory(state, parent_id));
-  return search_directory(state, parent_id, name);
+  Result<EntrySlot> slot = search_directory(state, parent_id, name);
+  // Only a directory has entries, so a match saves the search for the parent.
+  if (slot.has_error() || !slot.get_value().is_present()) {
+    RETURN_IF_ERROR(find_directory(state, parent_id));
+  }
+  return slot;
 }
 
 Result<EntrySlot> read_entry(Context& context, InodeId parent_id,
@@ -159,14 +163,14 @@ void insert_entry(Context& context, const EntrySlot& slot, InodeId inode_id,
   if (S_ISDIR(file_type)) ++parent.link_count;
   context.state.entries.put_row(slot.key,
                                 {inode_id, file_type, std::string(slot.name)});
-  context.state.indexes.links.insert({inode_id, slot.key});
+  context.state.links.put_row({inode_id, slot.key}, {});
 }
 
 void erase_entry(Context& context, const EntrySlot& slot) {
   InodeRow& parent = touch_parent(context, slot);
   if (S_ISDIR(slot.file_type)) --parent.link_count;
   context.state.entries.erase_row(slot.key);
-  context.state.indexes.links.erase({slot.inode_id, slot.key});
+  context.state.links.erase_row({slot.inode_id, slot.key});
 }
 
 void unlink_entry(Context& context, const EntrySlot& slot, bool is_replaced) {
@@ -180,19 +184,22 @@ void unlink_entry(Context& context, const EntrySlot& slot, bool is_replaced) {
 }
 
 std::optional<EntryKey> find_first_link(const State& state, InodeId inode_id) {
-  const auto link = state.indexes.links.lower_bound({inode_id, {}});
-  if (link == state.indexes.links.end() || link->inode_id != inode_id) {
+  const auto link = state.links.get_rows().lower_bound({inode_id, {}});
+  if (link == state.links.get_rows().end() ||
+      link->first.inode_id != inode_id) {
     return std::nullopt;
   }
-  return link->entry;
+  return link->first.entry;
 }
 
 std::optional<std::string> find_path(const State& state, InodeId inode_id) {
   std::vector<std::string> names;
   while (inode_id != kRootInodeId) {
     const std::optional<EntryKey> key = find_first_link(state, inode_id);
-    if (!key) return std::nullopt;
-    names.push_back(state.entries.get_row(*key).name);
+    // A scrubber also resolves paths in a state that violates the invariants.
+    const EntryRow* entry = key ? state.entries.find_row(*key) : nullptr;
+    if (entry == nullptr) return std::nullopt;
+    names.push_back(entry->name);
     inode_id = key->parent_id;
   }
   return "/" + absl::StrJoin(names.rbegin(), names.rend(), "/");

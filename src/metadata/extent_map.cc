@@ -61,10 +61,11 @@ uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,
   return start;
 }
 
-IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
-    const State& state, uint64_t extent_address) {
-  return get_key_range(state.indexes.extent_owners, {extent_address, {}},
-                       {extent_address, {InodeId{kMaxUint64}, kMaxUint64}});
+IteratorRange<Table<ExtentOwner, EmptyRow>::Map::const_iterator>
+get_extent_owners(const State& state, uint64_t extent_address) {
+  return state.extent_owners.get_range(
+      {extent_address, {}},
+      {extent_address, {InodeId{kMaxUint64}, kMaxUint64}});
 }
 
 bool is_same_extent(const proto::Extent& left, const proto::Extent& right) {
@@ -108,10 +109,6 @@ void insert_extent(Context& context, const proto::Extent& extent) {
                                  .commit_index = context.log_index});
 }
 
-void acquire_extent(Context& context, uint64_t address) {
-  ++context.state.extents.edit_row(address).reference_count;
-}
-
 void release_extent(Context& context, uint64_t address) {
   State& state = context.state;
   ExtentRow& extent = state.extents.edit_row(address);
@@ -136,7 +133,7 @@ void FileEditor::erase_range(uint64_t start, uint64_t end) {
        list_slices(state, inode_id_, start, end, kMaxUint64)) {
     const SliceKey key{inode_id_, slice.file_offset};
     state.slices.erase_row(key);
-    state.indexes.extent_owners.erase({slice.row.extent_address, key});
+    state.extent_owners.erase_row({slice.row.extent_address, key});
     inode_.mapped_bytes -= slice.row.length;
     state.extents.edit_row(slice.row.extent_address).referenced_length -=
         slice.row.length;
@@ -150,24 +147,25 @@ void FileEditor::erase_range(uint64_t start, uint64_t end) {
 }
 
 void FileEditor::extend_sparse_range(uint64_t extent_address) {
-  const auto owners = get_key_range(context_.state.indexes.extent_owners,
-                                    {extent_address, {inode_id_, 0}},
-                                    {extent_address, {inode_id_, kMaxUint64}});
+  const auto owners = context_.state.extent_owners.get_range(
+      {extent_address, {inode_id_, 0}},
+      {extent_address, {inode_id_, kMaxUint64}});
   if (owners.empty()) return;
   context_.sparse_start =
-      std::min(context_.sparse_start, owners.begin()->slice.file_offset);
-  context_.sparse_end = std::max(
-      context_.sparse_end, std::prev(owners.end())->slice.file_offset + 1);
+      std::min(context_.sparse_start, owners.begin()->first.slice.file_offset);
+  context_.sparse_end =
+      std::max(context_.sparse_end,
+               std::prev(owners.end())->first.slice.file_offset + 1);
 }
 
 void FileEditor::insert_slice(const FileSlice& slice) {
   const SliceKey key{inode_id_, slice.file_offset};
   context_.state.slices.put_row(key, slice.row);
-  context_.state.indexes.extent_owners.insert({slice.row.extent_address, key});
+  context_.state.extent_owners.put_row({slice.row.extent_address, key}, {});
   inode_.mapped_bytes += slice.row.length;
-  context_.state.extents.edit_row(slice.row.extent_address).referenced_length +=
-      slice.row.length;
-  acquire_extent(context_, slice.row.extent_address);
+  ExtentRow& extent = context_.state.extents.edit_row(slice.row.extent_address);
+  extent.referenced_length += slice.row.length;
+  ++extent.reference_count;
 }
 
 }  // namespace arenafs::metadata

@@ -34,8 +34,8 @@ uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,
                           uint64_t end);
 
 // Returns the slices that reference an extent. find_path() resolves each.
-IteratorRange<absl::btree_set<ExtentOwner>::const_iterator> get_extent_owners(
-    const State& state, uint64_t extent_address);
+IteratorRange<Table<ExtentOwner, EmptyRow>::Map::const_iterator>
+get_extent_owners(const State& state, uint64_t extent_address);
 
 bool is_same_extent(const proto::Extent& left, const proto::Extent& right);
 
@@ -51,7 +51,6 @@ void store_slice(const State& state, const FileSlice& slice,
 // Adds an extent whose footprint passed check_granted(). The caller holds its
 // only reference.
 void insert_extent(Context& context, const proto::Extent& extent);
-void acquire_extent(Context& context, uint64_t address);
 // The last release frees the footprint and erases the extent's findings.
 void release_extent(Context& context, uint64_t address);
 

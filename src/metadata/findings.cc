@@ -30,8 +30,7 @@ void visit_file_damages(const State& state, const proto::FindingCursor& cursor,
   const SliceKey first_slice{InodeId{cursor.inode_id()}, cursor.file_offset()};
   for (const auto& [key, finding] :
        state.findings.get_range(first_key, {kMaxUint64, UINT32_MAX})) {
-    for (const ExtentOwner& owner : get_key_range(
-             state.indexes.extent_owners,
+    for (const auto& [owner, empty] : state.extent_owners.get_range(
              {key.extent_address, key == first_key ? first_slice : SliceKey{}},
              {key.extent_address, {InodeId{kMaxUint64}, kMaxUint64}})) {
       const SliceRow& slice = state.slices.get_row(owner.slice);

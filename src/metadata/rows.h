@@ -121,6 +121,31 @@ struct ExtentRow {
   }
 };
 
+struct InodeLink {
+  InodeId inode_id{};
+  EntryKey entry;
+
+  auto operator<=>(const InodeLink&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&InodeLink::inode_id, &InodeLink::entry);
+  }
+};
+
+struct ExtentOwner {
+  uint64_t extent_address = 0;
+  SliceKey slice;
+
+  auto operator<=>(const ExtentOwner&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&ExtentOwner::extent_address, &ExtentOwner::slice);
+  }
+};
+
+// The row of a table that is a set of keys.
+struct EmptyRow {
+  static constexpr auto get_fields() { return std::tuple(); }
+};
+
 struct FindingKey {
   uint64_t extent_address = 0;
   uint32_t extent_offset = 0;

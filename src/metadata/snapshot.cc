@@ -13,9 +13,9 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 1;
+constexpr uint32_t kSnapshotVersion = 2;
 // A chunk ends with the row that reaches this size. The digest depends on it.
-constexpr size_t kChunkSize = 512 * kKiB;
+constexpr size_t kChunkSize = 128 * kKiB;
 
 // Encodes the next chunk of one table. Returns true if it was the last.
 using TableReader = std::function<bool(RowEncoder&)>;
@@ -35,15 +35,15 @@ TableReader make_table_reader(const Table<Key, Row>& table) {
 }
 
 template <typename Key, typename Row>
-TableLoader make_table_loader(Table<Key, Row>& table) {
-  return [&table](RowDecoder& decoder) {
+TableLoader make_table_loader(State& state, Table<Key, Row>& table) {
+  return [&state, &table](RowDecoder& decoder) {
     while (!decoder.is_finished()) {
       Key key{};
       Row row{};
-      if (!decoder.decode_value(key) || !decoder.decode_value(row) ||
-          !table.append_row(std::move(key), std::move(row))) {
+      if (!decoder.decode_value(key) || !decoder.decode_value(row))
         return false;
-      }
+      index_row(state, state.indexes, key, row);
+      if (!table.append_row(std::move(key), std::move(row))) return false;
     }
     return true;
   };
@@ -107,8 +107,9 @@ struct SnapshotLoader::Progress {
 SnapshotLoader::SnapshotLoader() : progress_(std::make_unique<Progress>()) {
   State& state = *progress_->state;
   std::vector<TableLoader>& loaders = progress_->loaders;
-  for_each_table(
-      state, [&](auto& table) { loaders.push_back(make_table_loader(table)); });
+  for_each_table(state, [&](auto& table) {
+    loaders.push_back(make_table_loader(state, table));
+  });
   loaders.emplace_back([&globals = state.globals](RowDecoder& decoder) {
     return decoder.decode_value(globals) &&
            (globals.name_hash_key.empty() ||
@@ -164,7 +165,6 @@ Result<StateMachine> SnapshotLoader::finish_loading() {
                         "snapshot has arena_size=0 for lun_id={}", lun_id);
     }
   }
-  progress.state->indexes = build_indexes(*progress.state);
   return StateMachine(std::move(progress.state));
 }
 

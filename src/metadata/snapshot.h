@@ -20,8 +20,8 @@ class SnapshotReader {
   explicit SnapshotReader(const StateMachine& state_machine);
   ~SnapshotReader();
 
-  // Returns the next chunk, of at most about 1 MiB, or nothing after the last.
-  // Equal states yield equal chunks.
+  // Returns the next chunk, of at most about 256 KiB, or nothing after the
+  // last. Equal states yield equal chunks.
   std::optional<std::string> read_chunk();
 
   // The checksum of the chunks so far. After the last chunk it is the state
@@ -44,7 +44,7 @@ class SnapshotLoader {
   // kNotSupported for an unknown format version.
   Result<void> add_chunk(std::string_view chunk);
 
-  // Rebuilds the indexes. kChecksumMismatch if chunks are missing. Call once.
+  // kChecksumMismatch if chunks are missing. Call once.
   Result<StateMachine> finish_loading();
 
  private:

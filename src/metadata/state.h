@@ -24,20 +24,6 @@ using RangeTable = Table<uint64_t, uint64_t>;
 // clang-tidy 14 mistakes the 0 in a defaulted <=> for a null pointer.
 // NOLINTBEGIN(modernize-use-nullptr)
 
-struct InodeLink {
-  InodeId inode_id{};
-  EntryKey entry;
-
-  auto operator<=>(const InodeLink&) const = default;
-};
-
-struct ExtentOwner {
-  uint64_t extent_address = 0;
-  SliceKey slice;
-
-  auto operator<=>(const ExtentOwner&) const = default;
-};
-
 struct GrantableArena {
   LunId lun_id{};
   uint64_t free_bytes = 0;
@@ -50,10 +36,6 @@ struct GrantableArena {
 
 // A function of the tables. Snapshots omit it.
 struct Indexes {
-  // One per directory entry.
-  absl::btree_set<InodeLink> links;
-  // One per slice.
-  absl::btree_set<ExtentOwner> extent_owners;
   absl::btree_set<InodeId> unlinked_inode_ids;
 
   // Arenas with a row, free bytes and no grant.
@@ -84,6 +66,10 @@ struct State {
   // By address, which is disk order.
   Table<uint64_t, ExtentRow> extents;
   Table<FindingKey, FindingRow> findings;
+  // The inverses of `entries` and `slices`. Unlike the Indexes they are stored,
+  // because sorting them would stall a restore for seconds.
+  Table<InodeLink, EmptyRow> links;
+  Table<ExtentOwner, EmptyRow> extent_owners;
 
   // Each byte of an arena with a row lies in exactly one extent footprint, free
   // range or granted range. Arenas and grants are keyed by arena address.
@@ -120,9 +106,11 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.slices);
   visit(state.extents);
   visit(state.findings);
+  visit(state.links);
+  visit(state.extent_owners);
   visit(state.luns);
-  visit(state.arenas);
   visit(state.grants);
+  visit(state.arenas);
   visit(state.free_ranges);
   visit(state.granted_ranges);
   visit(state.members);
@@ -134,7 +122,25 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.scrub_violations);
 }
 
-// Computes the indexes from the tables, which need not be consistent.
+// Adds one row to the indexes. It reads only tables that precede the row's own
+// in for_each_table(), and they need not be consistent.
+void index_row(const State& state, Indexes& indexes, InodeId inode_id,
+               const InodeRow& inode);
+void index_row(const State& state, Indexes& indexes, uint64_t address,
+               const ArenaRow& arena);
+void index_row(const State& state, Indexes& indexes, uint64_t address,
+               const GrantRow& grant);
+void index_row(const State& state, Indexes& indexes, Generation generation,
+               const MemberRow& member);
+void index_row(const State& state, Indexes& indexes, InodeId inode_id,
+               const WriteLeaseRow& lease);
+void index_row(const State& state, Indexes& indexes, const LockKey& key,
+               const LockRow& lock);
+template <typename Key, typename Row>
+void index_row(const State& /*state*/, Indexes& /*indexes*/, const Key& /*key*/,
+               const Row& /*row*/) {}
+
+// Calls index_row() for every row.
 Indexes build_indexes(const State& state);
 
 // Returns the pairs of an index whose first element is `generation`.

@@ -2,24 +2,15 @@
 
 #include <absl/container/btree_map.h>
 
-#include <functional>
-#include <memory>
+#include <iterator>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/check.h"
+#include "metadata/paged_map.h"
 
 namespace arenafs::metadata {
-
-// absl::btree_map with larger nodes. Its default of 256 bytes holds only four
-// inodes or entries, which makes the tree deep (journal/state-store.md).
-inline constexpr int kTableNodeSize = 2048;
-template <typename Key, typename Row>
-using WideMap = absl::container_internal::btree_map_container<
-    absl::container_internal::btree<absl::container_internal::map_params<
-        Key, Row, std::less<Key>, std::allocator<std::pair<const Key, Row>>,
-        kTableNodeSize, /*IsMulti=*/false>>>;
 
 template <typename Iterator>
 struct IteratorRange {
@@ -48,14 +39,14 @@ class Table {
  public:
   using Key = KeyType;
   using Row = RowType;
-  using Map = WideMap<Key, Row>;
+  using Map = PagedMap<Key, Row>;
 
   // Visits the rows as they were at its construction, in key order, while the
   // table changes. The table must outlive it.
   class Cursor {
    public:
     explicit Cursor(const Table& table) : table_(table) {
-      if (!table.rows_.empty()) last_key_ = table.rows_.rbegin()->first;
+      if (!table.rows_.empty()) last_key_ = table.get_last_key();
       table.cursors_.push_back(this);
     }
     Cursor(const Cursor&) = delete;
@@ -119,10 +110,7 @@ class Table {
   }
 
   // Returns null if `key` is absent.
-  const Row* find_row(const Key& key) const {
-    const auto iterator = rows_.find(key);
-    return iterator == rows_.end() ? nullptr : &iterator->second;
-  }
+  const Row* find_row(const Key& key) const { return rows_.find_row(key); }
 
   // Requires that `key` is present.
   const Row& get_row(const Key& key) const {
@@ -132,43 +120,46 @@ class Table {
   }
   Row& edit_row(const Key& key) {
     save_row(key);
-    const auto iterator = rows_.find(key);
-    CHECK(iterator != rows_.end());
-    return iterator->second;
+    Row* row = rows_.find_row(key);
+    CHECK(row != nullptr);
+    return *row;
   }
 
   // Inserts or replaces.
   Row& put_row(Key key, Row row) {
     save_row(key);
-    return rows_.insert_or_assign(std::move(key), std::move(row)).first->second;
+    return rows_.put_row(std::move(key), std::move(row));
   }
 
   // Inserts without a search. Returns false unless `key` exceeds every key.
   bool append_row(Key key, Row row) {
-    if (!rows_.empty() && !(rows_.rbegin()->first < key)) return false;
+    if (!rows_.empty() && !(get_last_key() < key)) return false;
     save_row(key);
-    rows_.emplace_hint(rows_.end(), std::move(key), std::move(row));
+    rows_.append_row(std::move(key), std::move(row));
     return true;
   }
 
   // Returns whether `key` was present.
   bool erase_row(Key key) {
     save_row(key);
-    return rows_.erase(key) != 0;
+    return rows_.erase_row(key);
   }
 
   // Erases the keys in [first, last] and returns their number.
   size_t erase_range(const Key& first, const Key& last) {
     size_t row_count = 0;
-    auto iterator = rows_.lower_bound(first);
-    for (; iterator != rows_.end() && !(last < iterator->first); ++row_count) {
-      save_row(iterator->first);
-      iterator = rows_.erase(iterator);
+    for (auto iterator = rows_.lower_bound(first);
+         iterator != rows_.end() && !(last < iterator->first);
+         iterator = rows_.lower_bound(first)) {
+      erase_row(iterator->first);
+      ++row_count;
     }
     return row_count;
   }
 
  private:
+  const Key& get_last_key() const { return std::prev(rows_.end())->first; }
+
   void save_row(const Key& key) {
     for (Cursor* cursor : cursors_) cursor->save_row(key);
   }

@@ -25,6 +25,8 @@ class CheckpointTable {
   Task<Result<proto::CheckpointChunk>> read_checkpoint(
       Role role, const proto::ReadCheckpoint& request);
 
+  void close_checkpoints() { checkpoints_.clear(); }
+
  private:
   struct Checkpoint {
     std::unique_ptr<metadata::SnapshotReader> reader;

@@ -122,6 +122,13 @@ class MetadataServer::Implementation final : public raft::Application {
     return std::make_unique<metadata_server::StateSnapshotSource>(state_);
   }
 
+  Task<void> discard_state() override {
+    checkpoints_.close_checkpoints();
+    std::optional<metadata::StateMachine> discarded = std::exchange(state_, {});
+    const auto free_state = [&] { discarded.reset(); };
+    co_await runtime_.run_unlocked(/*byte_count=*/kGiB, free_state);
+  }
+
   std::unique_ptr<raft::SnapshotSink> begin_restore(
       uint64_t applied_index) override {
     return std::make_unique<metadata_server::StateSnapshotSink>(state_,

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "raft/log_position.h"
+#include "runtime/task.h"
 
 namespace arenafs::raft {
 
@@ -25,8 +26,7 @@ class SnapshotSource {
   virtual std::optional<std::string> read_chunk() = 0;
 };
 
-// Builds a fresh state beside the current one. Destroying it before
-// install_state() succeeds leaves the current state unchanged.
+// Builds a fresh state. No command is applied during its lifetime.
 class SnapshotSink {
  public:
   virtual ~SnapshotSink() = default;
@@ -51,6 +51,8 @@ class Application {
 
   // Opens a snapshot of the state after the commands applied so far.
   virtual std::unique_ptr<SnapshotSource> begin_snapshot() = 0;
+  // Frees the state before begin_restore(), so that a replica never holds two.
+  virtual Task<void> discard_state() { co_return; }
   // Starts to restore the snapshot that was opened at `applied_index`.
   virtual std::unique_ptr<SnapshotSink> begin_restore(
       uint64_t applied_index) = 0;

@@ -37,8 +37,9 @@ void Applier::report_lost_leadership() {
 }
 
 bool Applier::has_work() const {
-  return !context_.storage_error && context_.core->get_applied_index() <
-                                        context_.core->get_state().commit_index;
+  return !context_.storage_error && !context_.is_restoring &&
+         context_.core->get_applied_index() <
+             context_.core->get_state().commit_index;
 }
 
 void Applier::wake_waiters() {

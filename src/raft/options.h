@@ -37,7 +37,7 @@ struct ReplicaOptions {
 
   Timing timing;
   // A snapshot starts when the log since the last one exceeds both this size
-  // and the size of that snapshot.
+  // and a quarter of the size of that snapshot.
   uint64_t min_snapshot_log_size = 64 * kMiB;
   uint64_t segment_size = 16 * kMiB;
   // Bounds the applied entries that stay in memory. Older ones are read back

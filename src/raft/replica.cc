@@ -310,6 +310,9 @@ ReplicaStatus Replica::get_status() const {
       .snapshot_index = implementation_->snapshot_manager.get_position().index,
       .recovery_reason = context.storage_error ? context.storage_error->message
                                                : core.get_recovery_reason()};
+  if (context.is_restoring && status.recovery_reason.empty()) {
+    status.recovery_reason = "loading the leader's snapshot";
+  }
   if (core.get_leader_index()) {
     status.leader_name =
         implementation_->member_names[*core.get_leader_index()];

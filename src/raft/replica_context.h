@@ -28,6 +28,8 @@ struct ReplicaContext {
   // Empty until the replica has started.
   std::optional<Core> core;
   std::optional<Error> storage_error;
+  // The application has not yet loaded the snapshot at the applied index.
+  bool is_restoring = false;
   Condition core_updated;
 };
 

@@ -10,6 +10,9 @@ namespace {
 constexpr const char* kTakenName = "snapshot.taking";
 constexpr const char* kReceivedName = "snapshot.receiving";
 constexpr Duration kRetryInterval = 5s;
+// A byte of log takes several times as long to replay as a byte of snapshot
+// takes to load, so this ratio bounds the time of a restart.
+constexpr uint64_t kSnapshotToLogRatio = 4;
 
 }  // namespace
 
@@ -50,20 +53,22 @@ Task<Result<void>> SnapshotManager::restore_from_file() {
 bool SnapshotManager::is_snapshot_due() const {
   return context_.log_store.get_size_between(
              position_.index, context_.core->get_applied_index()) >
-         std::max(context_.options.min_snapshot_log_size, size_);
+         std::max(context_.options.min_snapshot_log_size,
+                  size_ / kSnapshotToLogRatio);
 }
 
 Task<void> SnapshotManager::run_snapshot_loop() {
   while (!context_.storage_error) {
     co_await context_.runtime.sleep_for(
         context_.options.timing.heartbeat_interval);
-    // A transfer that its leader has abandoned holds a partial state.
+    // A transfer that its leader has abandoned holds an open file.
     if (transfer_ && !is_receiving_ &&
         transfer_->term != context_.core->get_state().term) {
       transfer_.reset();
     }
-    if (!is_snapshot_due()) continue;
+    if (context_.is_restoring || !is_snapshot_due()) continue;
     const Result<void> result = co_await take_snapshot();
+    source_.reset();
     if (result.has_error()) {
       co_await abandon_file(kTakenName, result.get_error());
       co_await context_.runtime.sleep_for(kRetryInterval);
@@ -83,25 +88,24 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
   const Core& core = *context_.core;
   const LogPosition position =
       core.get_state().log.get_terms().get_position(core.get_applied_index());
-  std::unique_ptr<SnapshotSource> source =
-      context_.application.begin_snapshot();
+  source_ = context_.application.begin_snapshot();
   SnapshotFileWriter writer(context_.directory, kTakenName);
   wire::SnapshotChunk chunk;
   encode_position(position, *chunk.mutable_position());
   // A snapshot from a leader can overtake this one.
-  while (source != nullptr && position.index > position_.index) {
-    if (std::optional<std::string> data = source->read_chunk()) {
+  while (source_ != nullptr && position.index > position_.index) {
+    if (std::optional<std::string> data = source_->read_chunk()) {
       CHECK(data->size() <= kMaxRecordSize, "chunk size={}", data->size());
       chunk.set_data(std::move(*data));
     } else {
       chunk.clear_data();
-      source.reset();
+      source_.reset();
     }
     CO_RETURN_IF_ERROR(co_await writer.write_chunk(chunk));
     chunk.set_chunk_index(chunk.chunk_index() + 1);
   }
   COUNT_EVENT("raft.snapshot_taken");
-  co_await publish_snapshot(writer, position, nullptr);
+  co_await publish_snapshot(writer, position, /*is_received=*/false);
   co_return {};
 }
 
@@ -112,8 +116,7 @@ Task<Result<void>> SnapshotManager::receive_chunk(
   if (chunk.chunk_index() == 0 && !is_receiving_) {
     transfer_.reset();
     transfer_ = std::make_unique<Transfer>(Transfer{
-        term, position, context_.application.begin_restore(position.index),
-        SnapshotFileWriter(context_.directory, kReceivedName)});
+        term, position, SnapshotFileWriter(context_.directory, kReceivedName)});
   }
   if (is_receiving_ || transfer_ == nullptr || transfer_->term != term ||
       transfer_->position != position ||
@@ -124,9 +127,6 @@ Task<Result<void>> SnapshotManager::receive_chunk(
         "unexpected chunk_index={} of the snapshot at index={}",
         chunk.chunk_index(), position.index);
   }
-  if (chunk.has_data()) {
-    CO_RETURN_IF_ERROR(transfer_->sink->add_chunk(chunk.data()));
-  }
   is_receiving_ = true;
   ++transfer_->chunk_count;
   Result<void> result = co_await transfer_->writer.write_chunk(chunk);
@@ -134,7 +134,7 @@ Task<Result<void>> SnapshotManager::receive_chunk(
     co_await abandon_file(kReceivedName, result.get_error());
   } else if (!chunk.has_data()) {
     co_await publish_snapshot(transfer_->writer, position,
-                              transfer_->sink.get());
+                              /*is_received=*/true);
   }
   is_receiving_ = false;
   if (result.has_error() || !chunk.has_data()) transfer_.reset();
@@ -144,16 +144,30 @@ Task<Result<void>> SnapshotManager::receive_chunk(
 
 Task<void> SnapshotManager::publish_snapshot(SnapshotFileWriter& writer,
                                              LogPosition position,
-                                             SnapshotSink* sink) {
-  const Semaphore::Permit permit = co_await publish_mutex_.acquire();
+                                             bool is_received) {
+  Semaphore::Permit permit = co_await publish_mutex_.acquire();
   if (context_.storage_error) co_return;
-  const Result<void> result = co_await replace_snapshot(writer, position, sink);
+  const Result<void> result =
+      co_await replace_snapshot(writer, position, is_received);
+  if (result.has_error()) {
+    context_.fail_storage(result.get_error());
+  } else if (context_.is_restoring) {
+    context_.runtime.spawn(install_snapshot(std::move(permit)));
+  }
+}
+
+Task<void> SnapshotManager::install_snapshot(Semaphore::Permit /*permit*/) {
+  source_.reset();
+  co_await context_.application.discard_state();
+  const Result<void> result = co_await restore_from_file();
   if (result.has_error()) context_.fail_storage(result.get_error());
+  context_.is_restoring = false;
+  context_.core_updated.notify_one();
 }
 
 Task<Result<void>> SnapshotManager::replace_snapshot(SnapshotFileWriter& writer,
                                                      LogPosition position,
-                                                     SnapshotSink* sink) {
+                                                     bool is_received) {
   if (position.index <= position_.index) {
     co_return co_await writer.remove_file();
   }
@@ -161,12 +175,12 @@ Task<Result<void>> SnapshotManager::replace_snapshot(SnapshotFileWriter& writer,
   const uint64_t older_index = std::exchange(position_, position).index;
   size_ = writer.get_size();
   Core& core = context_.update_core();
-  if (sink != nullptr && core.restore_snapshot(position)) {
+  if (is_received && core.restore_snapshot(position)) {
     COUNT_EVENT("raft.snapshot_installed");
     spdlog::info("installing the leader's snapshot at index={}",
                  position.index);
     applier_.report_lost_leadership();
-    CO_RETURN_IF_ERROR(sink->install_state());
+    context_.is_restoring = true;
   }
   co_return co_await context_.log_store.compact_through(
       core.compact_log(older_index));

@@ -21,7 +21,8 @@ class SnapshotManager {
   // Never completes.
   Task<void> run_snapshot_loop();
 
-  // Stores one chunk from a leader, and installs the snapshot after the last.
+  // Stores one chunk from a leader. After the last, the application loads the
+  // snapshot in the background, while the log already accepts entries.
   // kFailedPrecondition if the chunk does not continue the current transfer.
   Task<Result<void>> receive_chunk(const wire::SnapshotChunk& chunk);
 
@@ -30,7 +31,6 @@ class SnapshotManager {
     // Snapshots at one position can differ in their chunks between replicas.
     uint64_t term;
     LogPosition position;
-    std::unique_ptr<SnapshotSink> sink;
     SnapshotFileWriter writer;
     uint64_t chunk_count = 0;
   };
@@ -39,17 +39,20 @@ class SnapshotManager {
   bool is_snapshot_due() const;
   Task<Result<void>> take_snapshot();
   Task<void> abandon_file(std::string name, Error error);
-  // `sink` is null for a snapshot of this replica's own state.
   Task<void> publish_snapshot(SnapshotFileWriter& writer, LogPosition position,
-                              SnapshotSink* sink);
+                              bool is_received);
   Task<Result<void>> replace_snapshot(SnapshotFileWriter& writer,
-                                      LogPosition position, SnapshotSink* sink);
+                                      LogPosition position, bool is_received);
+  // `permit` keeps the snapshot file from being replaced meanwhile.
+  Task<void> install_snapshot(Semaphore::Permit permit);
 
   ReplicaContext& context_;
   Applier& applier_;
   LogPosition position_;
   uint64_t size_ = 0;
   Semaphore publish_mutex_;
+  // Non-null while take_snapshot() reads the state.
+  std::unique_ptr<SnapshotSource> source_;
   std::unique_ptr<Transfer> transfer_;
   bool is_receiving_ = false;
 };

@@ -70,6 +70,7 @@ class TestApplication final : public Application {
   void apply_command(LogPosition position, std::string_view command) override {
     history_.check_condition(leader_term_ == 0 || leader_term_ == position.term,
                              "a leader applied a command of another term");
+    history_.check_condition(!is_discarded_, "applied to a discarded state");
     const TestState previous_state = state_;
     state_ = {position.index,
               compute_checksum(to_bytes(command),
@@ -77,9 +78,16 @@ class TestApplication final : public Application {
     history_.record_extension(previous_state, state_);
   }
   std::unique_ptr<SnapshotSource> begin_snapshot() override {
+    history_.check_condition(!is_discarded_, "snapshot of a discarded state");
     return std::make_unique<Source>(state_);
   }
+  Task<void> discard_state() override {
+    state_ = {};
+    is_discarded_ = true;
+    co_return;
+  }
   std::unique_ptr<SnapshotSink> begin_restore(uint64_t /*index*/) override {
+    history_.check_condition(state_.index == 0, "restored beside a state");
     return std::make_unique<Sink>(*this);
   }
   void on_leadership_gained(uint64_t term) override {
@@ -115,6 +123,7 @@ class TestApplication final : public Application {
       TestState& state = application_.state_;
       CHECK(bytes_.size() == sizeof(state) && application_.leader_term_ == 0);
       std::memcpy(&state, bytes_.data(), sizeof(state));
+      application_.is_discarded_ = false;
       if (state.index > 0) application_.history_.record_state(state);
       return {};
     }
@@ -127,6 +136,7 @@ class TestApplication final : public Application {
   TestHistory& history_;
   TestState state_;
   uint64_t leader_term_ = 0;
+  bool is_discarded_ = false;
 };
 
 }  // namespace arenafs::raft

@@ -75,7 +75,7 @@ Task<Result<void>> verify_hole(ClusterAccess& access,
                       co_await access.call_leader(request));
   const auto owners = metadata::get_extent_owners(state, extent.address());
   if (response.batch().entries().empty() || owners.empty()) co_return {};
-  const metadata::SliceKey slice = owners.begin()->slice;
+  const metadata::SliceKey slice = owners.begin()->first.slice;
   report.violations.push_back(fmt::format(
       "LUN {} has lost data of the extent at address={:#x}, which {} "
       "references from offset={}",

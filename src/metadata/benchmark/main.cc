@@ -23,6 +23,7 @@ constexpr uint64_t kArenasPerLun = 256 * 1024;
 constexpr uint64_t kFilesPerDirectory = 1000;
 constexpr uint32_t kFileSize = 12 * kMiB;
 constexpr uint64_t kLookupCount = 1'000'000;
+constexpr uint64_t kWorkingSetSize = 10'000;
 
 // Accumulates the durations of calls.
 class Timer {
@@ -90,7 +91,10 @@ class Workload {
     grant_timer_.print_summary("acquire_grant");
   }
 
-  void look_up_files(uint64_t file_count) const {
+  // Looks up random names of the first `file_count` files, or absent names in
+  // their directories.
+  void look_up_names(std::string_view label, uint64_t file_count,
+                     bool is_present) const {
     std::mt19937_64 random;
     Timer timer;
     proto::Query query;
@@ -98,12 +102,14 @@ class Workload {
       const uint64_t index = random() % file_count;
       query.mutable_lookup()->set_parent_id(
           directory_ids_[index / kFilesPerDirectory]);
-      query.mutable_lookup()->set_name(make_file_name(index));
+      query.mutable_lookup()->set_name(make_file_name(index) +
+                                       (is_present ? "" : "~"));
       const QueryOutcome outcome =
           timer.measure_call([&] { return state_machine_.run_query(query); });
-      CHECK(outcome.result.get_value().attributes().size() == kFileSize);
+      CHECK(outcome.result.get_value().attributes().size() ==
+            (is_present ? kFileSize : 0));
     }
-    timer.print_summary("random lookup");
+    timer.print_summary(label);
   }
 
  private:
@@ -251,7 +257,10 @@ void run_benchmark(uint64_t file_count) {
   Workload workload;
   workload.publish_files(file_count);
   print_memory(file_count);
-  workload.look_up_files(file_count);
+  workload.look_up_names("uniform lookup", file_count, /*is_present=*/true);
+  workload.look_up_names("absent lookup", file_count, /*is_present=*/false);
+  workload.look_up_names("skewed lookup", std::min(file_count, kWorkingSetSize),
+                         /*is_present=*/true);
   const StateMachine& state_machine = workload.get_state_machine();
   measure_snapshot(state_machine);
   Timer timer;

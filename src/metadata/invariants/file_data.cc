@@ -29,6 +29,10 @@ size_t check_file(const State& state, InodeId inode_id, const InodeRow& inode,
             uint64_t{slice.extent_offset} + slice.length <= extent->data_length,
         "slice at file_offset={} of inode_id={} lies outside any extent",
         key.file_offset, inode_id);
+    violations.expect_true(
+        state.extent_owners.find_row({slice.extent_address, key}) != nullptr,
+        "slice at file_offset={} of inode_id={} has no owner row",
+        key.file_offset, inode_id);
     ++slice_count;
     mapped_bytes += slice.length;
     previous_end = end;
@@ -48,6 +52,10 @@ void check_file_data(const State& state, Violations& violations) {
   }
   violations.expect_true(orphan_count == 0, "{} slices have no inode",
                          orphan_count);
+  violations.expect_true(
+      state.extent_owners.get_rows().size() == state.slices.get_rows().size(),
+      "owner rows={} differ from slices={}",
+      state.extent_owners.get_rows().size(), state.slices.get_rows().size());
 
   for (const auto& [address, extent] : state.extents.get_rows()) {
     const auto owners = get_extent_owners(state, address);

@@ -23,11 +23,15 @@ void check_entry(const State& state, const EntryKey& key, const EntryRow& entry,
       "entry of parent_id={} names inode_id={}, which is missing or has "
       "another type",
       key.parent_id, entry.inode_id);
+  violations.expect_true(
+      state.links.find_row({entry.inode_id, key}) != nullptr,
+      "entry of parent_id={} for inode_id={} has no link row", key.parent_id,
+      entry.inode_id);
   // This also finds a parent that is not a directory, and duplicate names.
   const Result<EntrySlot> slot = find_entry(state, key.parent_id, entry.name);
   violations.expect_true(
-      !slot.has_error() && slot.get_value().is_present() &&
-          slot.get_value().key == key,
+      !find_directory(state, key.parent_id).has_error() && !slot.has_error() &&
+          slot.get_value().is_present() && slot.get_value().key == key,
       "lookup in parent_id={} does not find the entry of inode_id={}",
       key.parent_id, entry.inode_id);
 }
@@ -122,12 +126,16 @@ void check_namespace(const State& state, Violations& violations) {
   for (const auto& [key, entry] : state.entries.get_rows()) {
     check_entry(state, key, entry, violations);
   }
+  violations.expect_true(
+      state.links.get_rows().size() == state.entries.get_rows().size(),
+      "link rows={} differ from entries={}", state.links.get_rows().size(),
+      state.entries.get_rows().size());
   const absl::flat_hash_set<InodeId> reachable =
       find_reachable_directories(state);
   for (const auto& [inode_id, inode] : state.inodes.get_rows()) {
     check_inode(state, inode_id, inode, violations);
-    const auto links = get_key_range(state.indexes.links, {inode_id, {}},
-                                     {inode_id, {InodeId{kMaxUint64}, 0}});
+    const auto links = state.links.get_range(
+        {inode_id, {}}, {inode_id, {InodeId{kMaxUint64}, 0}});
     const uint64_t name_count = std::distance(links.begin(), links.end());
     if (S_ISDIR(inode.mode)) {
       check_directory(state, inode_id, inode, name_count,

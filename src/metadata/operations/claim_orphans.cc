@@ -43,9 +43,9 @@ Result<ArenaBounds> check_ranges(const State& state, const Request& request) {
 // Whether a slice references an extent that starts in the range, or an extent
 // contains `address` without starting there.
 bool is_referenced(const State& state, uint64_t address, uint64_t length) {
-  const auto owner = state.indexes.extent_owners.lower_bound({address, {}});
-  if (owner != state.indexes.extent_owners.end() &&
-      owner->extent_address < address + length) {
+  const auto owner = state.extent_owners.get_rows().lower_bound({address, {}});
+  if (owner != state.extent_owners.get_rows().end() &&
+      owner->first.extent_address < address + length) {
     return true;
   }
   const auto next = state.extents.get_rows().lower_bound(address);

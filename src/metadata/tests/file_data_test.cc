@@ -166,7 +166,7 @@ TEST_F(FileDataTest, CopySharesExtentsUntilTheLastOwnerIsReclaimed) {
   EXPECT_EQ(response.mutation_result().copied_length(), 80);
   EXPECT_THAT(get_slices(copy), ElementsAre(FieldsAre(5, 80, 0, 20)));
   std::vector<std::string> paths;
-  for (const ExtentOwner& owner :
+  for (const auto& [owner, empty] :
        get_extent_owners(get_state(), get_address(0))) {
     paths.push_back(*machine.find_path(owner.slice.inode_id));
   }

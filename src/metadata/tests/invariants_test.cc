@@ -23,7 +23,20 @@ TEST_F(InvariantsTest, EachKindOfDamageIsReported) {
 
   const std::vector<std::pair<std::string, std::function<void(State&)>>> cases =
       {
-          {"indexes differ", [](State& state) { state.indexes.links.clear(); }},
+          {"indexes differ",
+           [](State& state) { state.indexes.open_grants.clear(); }},
+          {"has no link row",
+           [&](State& state) {
+             state.links.erase_row({directory, directory_key});
+           }},
+          {"differ from entries",
+           [](State& state) { state.links.put_row({}, {}); }},
+          {"has no owner row",
+           [&](State& state) {
+             state.extent_owners.erase_row({address, {file, 0}});
+           }},
+          {"differ from slices",
+           [](State& state) { state.extent_owners.put_row({}, {}); }},
           {"link_count=2, expected 1",
            [&](State& state) { ++state.inodes.edit_row(file).link_count; }},
           {"link_count=3, expected 2",

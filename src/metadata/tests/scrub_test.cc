@@ -88,7 +88,7 @@ TEST_F(ScrubStateTest, ClaimRecoversLeakedSpace) {
   state.free_ranges.erase_row(free_address);
   const SliceKey key{InodeId{file.inode_id}, kLength};
   state.slices.erase_row(key);
-  state.indexes.extent_owners.erase({address + kFootprint, key});
+  state.extent_owners.erase_row({address + kFootprint, key});
   state.inodes.edit_row(key.inode_id).mapped_bytes -= kLength;
   ASSERT_FALSE(machine.check_invariants().empty());
 
