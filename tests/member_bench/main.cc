@@ -37,7 +37,7 @@ void add_options(CLI::App& app, Options& options) {
       ->check(make_name_validator());
   app.add_option("--file-size", options.file_size)
       ->transform(make_size_transformer())
-      ->check(CLI::Range(uint64_t{1}, kMaxExtentDataLength));
+      ->check(CLI::Range(uint64_t{1}, 16 * kMaxExtentDataLength));
   app.add_option("--files", options.file_count,
                  "populate: the number of files afterwards");
   const std::map<std::string, ExtentMode> modes{

@@ -13,7 +13,7 @@ class UnwrittenFiles : public Membership::Observer {
   UnwrittenFiles(Runtime& runtime, const Config& config,
                  const Credentials& credentials);
 
-  // Creates a file with one extent of `size` bytes.
+  // Creates a file of `size` bytes, whose extents lie in one arena.
   Task<Result<void>> create_file(proto::Create request, uint64_t size);
   Task<Result<void>> leave();
 
@@ -23,15 +23,23 @@ class UnwrittenFiles : public Membership::Observer {
                         TimePoint /*send_time*/) override {}
 
  private:
+  struct Allocation {
+    uint64_t address = 0;
+    // Keeps the grant open until the commit.
+    std::shared_ptr<proto::Grant> grant;
+  };
+
   Task<Result<proto::MutationResult>> run_mutation(proto::Mutation mutation);
-  // Returns the address of `length` bytes. Grants stay open until leave().
-  Task<Result<uint64_t>> allocate_range(uint64_t length);
+  Task<Result<Allocation>> allocate_range(uint64_t length);
+  // Releases the grant if this is its last reference.
+  Task<Result<void>> drop_grant(std::shared_ptr<proto::Grant> grant);
 
   Runtime& runtime_;
   LeaderChannel leader_;
   Membership membership_;
   MetadataClient metadata_;
   Semaphore allocation_lock_;
+  std::shared_ptr<proto::Grant> grant_;
   std::deque<proto::Range> free_ranges_;
 };
 

@@ -231,29 +231,35 @@ void print_memory(uint64_t file_count) {
              resident_bytes / kMiB, resident_bytes / file_count);
 }
 
-void measure_snapshot(const StateMachine& state_machine) {
-  Timer read_timer;
+void measure_encoding(const StateMachine& state_machine) {
+  Timer timer;
+  SnapshotReader reader(state_machine);
+  uint64_t snapshot_size = 0;
+  while (const std::optional<std::string> chunk =
+             timer.measure_call([&] { return reader.read_chunk(); })) {
+    snapshot_size += chunk->size();
+  }
+  fmt::print("{:<14} size={}MiB\n", "snapshot", snapshot_size / kMiB);
+  timer.print_summary("read_chunk");
+}
+
+void measure_restore(const StateMachine& state_machine) {
   Timer load_timer;
   Timer index_timer;
   SnapshotReader reader(state_machine);
   SnapshotLoader loader;
-  uint64_t snapshot_size = 0;
-  while (const std::optional<std::string> chunk =
-             read_timer.measure_call([&] { return reader.read_chunk(); })) {
-    snapshot_size += chunk->size();
+  while (const std::optional<std::string> chunk = reader.read_chunk()) {
     CHECK(!load_timer.measure_call([&] { return loader.add_chunk(*chunk); })
                .has_error());
   }
   const Result<StateMachine> restored =
       index_timer.measure_call([&] { return loader.finish_loading(); });
   CHECK(compute_digest(restored.get_value()) == reader.get_digest());
-  fmt::print("{:<14} size={}MiB\n", "snapshot", snapshot_size / kMiB);
-  read_timer.print_summary("read_chunk");
   load_timer.print_summary("add_chunk");
   index_timer.print_summary("finish_loading");
 }
 
-void run_benchmark(uint64_t file_count) {
+void run_benchmark(uint64_t file_count, bool should_restore) {
   Workload workload;
   workload.publish_files(file_count);
   print_memory(file_count);
@@ -262,7 +268,8 @@ void run_benchmark(uint64_t file_count) {
   workload.look_up_names("skewed lookup", std::min(file_count, kWorkingSetSize),
                          /*is_present=*/true);
   const StateMachine& state_machine = workload.get_state_machine();
-  measure_snapshot(state_machine);
+  measure_encoding(state_machine);
+  if (should_restore) measure_restore(state_machine);
   Timer timer;
   CHECK(timer.measure_call([&] { return state_machine.check_invariants(); })
             .empty());
@@ -278,6 +285,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--files", file_count, "Number of files")
       ->capture_default_str()
       ->check(CLI::Range(1, 300'000'000));
+  bool should_restore = true;
+  app.add_flag("!--no-restore", should_restore,
+               "Omits the restore, which doubles the memory");
   CLI11_PARSE(app, argument_count, arguments);
-  arenafs::metadata::run_benchmark(file_count);
+  arenafs::metadata::run_benchmark(file_count, should_restore);
 }
