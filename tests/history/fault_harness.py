@@ -37,13 +37,17 @@ class FaultHarness:
         self._cluster = cluster
         self._run = run
         self._random = random.Random(seed)
-        self._mounts = cluster.get_names("mount-")
+        self._mounts = [f"mount-{index}" for index in range(len(cluster.get_mount_paths()))]
         self._replicas = cluster.get_names("metadata-")
         self._test_directories = {name: cluster.get_mount_path(index) / "history"
                                   for index, name in enumerate(self._mounts)}
         self._test_directories[self._mounts[0]].mkdir()
-        self._recorders = {name: run.start_recorder(name, directory, "--seed", seed)
-                           for name, directory in self._test_directories.items()}
+        # The checker's search grows exponentially with the concurrent calls in one group.
+        scale = -(-len(self._mounts) // MOUNT_COUNT)
+        self._recorders = {
+            name: run.start_recorder(name, directory, "--seed", seed, "--groups", 3 * scale,
+                                     "--group-lifetime", 30 * scale, "--max-delay", 1000 * scale)
+            for name, directory in self._test_directories.items()}
         self._manifest_path = cluster.directory / "manifest.jsonl"
         self._manifest_path.touch()
         self._farm = cluster.start_bench(
@@ -99,7 +103,7 @@ class FaultHarness:
         report = self._run.check_history()
         print(report, dict(self.fault_counts), sep="\n")
         assert not report["violations"], "\n".join(report["violations"])
-        assert report["final_read_nodes"] == self._mounts
+        assert report["final_read_nodes"] == sorted(self._mounts)
         assert was_farm_running, farm_report["error_messages"]
         assert farm_report["wrong_byte_count"] == 0, farm_report["error_messages"]
         assert farm_report["stale_result_count"] == 0, farm_report["error_messages"]

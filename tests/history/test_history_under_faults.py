@@ -1,7 +1,8 @@
 """Checks P1 to P4 on histories from real mounts.
 
 ARENAFS_SEED selects the workload and the fault schedule, ARENAFS_HISTORY_SECONDS the length of the
-long test, and ARENAFS_HISTORY_DIRECTORY a new directory that keeps the history of one test.
+long test, ARENAFS_HISTORY_MOUNTS the number of mounts, and ARENAFS_HISTORY_DIRECTORY a new
+directory that keeps the history of one test.
 """
 
 import os
@@ -20,8 +21,9 @@ from history_run import HistoryRun
 def fault_harness(start_cluster: Callable[..., Cluster],
                   scratch_directory: Path) -> Iterator[FaultHarness]:
     directory = os.environ.get("ARENAFS_HISTORY_DIRECTORY", scratch_directory / "history")
+    mount_count = int(os.environ.get("ARENAFS_HISTORY_MOUNTS", MOUNT_COUNT))
     with HistoryRun(Path(directory)) as run:
-        yield FaultHarness(start_cluster(mounts=MOUNT_COUNT, size="2G"), run,
+        yield FaultHarness(start_cluster(mounts=mount_count, size="2G"), run,
                            seed=int(os.environ.get("ARENAFS_SEED", 1)))
 
 
