@@ -1,0 +1,33 @@
+# Packages and the mount helper
+
+None of these choices was benchmarked.
+
+## `mount -t arenafs`
+
+`mount(8)` expects its helper to return once the file system works, and `arenafs mount` runs in the foreground.
+
+| Option | Objection |
+|---|---|
+| Fork inside `arenafs mount` | The fork must precede the first thread, and a failed `CHECK` would write to a closed stderr |
+| A systemd unit per mount | No fstab, and no mount without systemd |
+| **A shell helper that starts the process with a log file, and polls the mount table** | 50 ms of polling |
+
+The first sketch took the configuration file as the fstab source. `mount -a` compares an entry's source with the kernel's
+table, so it would have mounted again on every call, and a second join fences the first. The source is therefore the
+constant `arenafs`, and the file is an option. Two fstab lines with the default name would fence each other in a loop, so
+the process holds a lock on its name.
+
+## Units and the manual page
+
+Generating the units at install time, to give them the executable's absolute path, failed under CPack, which installs into
+a staging directory. systemd searches `/usr/local/bin` and `/usr/bin` for a bare name, so the units are static.
+
+The commands of the manual page come from the CLI11 tree, and completion parses `--help`. Neither can become outdated.
+
+## Libraries
+
+CMake pads a build rpath with empty entries so that it can overwrite it at install time, and an empty entry searches the
+working directory. The build and the installation share one rpath, relative to the executable.
+
+The tarball needs glibc 2.36, because Debian's libstdc++ does. Bundling the loader too would reach Rocky Linux 9, but
+`cluster up` starts `/proc/self/exe`, which would then be the loader.
