@@ -20,13 +20,14 @@ class LoadMeter {
     });
   }
 
-  // Whether requests ran for a quarter of the last window. A window ends at the
-  // first call that is at least kWindowDuration after its start.
+  // Whether requests ran for a twentieth of the last window. The threshold is
+  // low because LUNs often share their disks. A window ends at the first call
+  // that is at least kWindowDuration after its start.
   bool is_busy() {
     const TimePoint now = scheduler_.get_time();
     if (now - window_start_time_ >= kWindowDuration) {
       if (request_count_ > 0) add_busy_time(now);
-      is_busy_ = 4 * std::exchange(busy_duration_, {}) >=
+      is_busy_ = 20 * std::exchange(busy_duration_, {}) >=
                  now - std::exchange(window_start_time_, now);
     }
     return is_busy_;

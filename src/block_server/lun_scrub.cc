@@ -120,7 +120,7 @@ Task<Response> Lun::checksum_extent(
   } else if (!result.has_error(ErrorCode::kIoError)) {
     co_return result.get_error();
   }
-  if (load_meter_.is_busy()) response.set_busy_lun_size(disk_.get_size());
+  response.set_is_lun_busy(load_meter_.is_busy());
   co_return std::move(response);
 }
 

@@ -10,6 +10,10 @@ namespace {
 
 using Request = proto::ScrubRequest;
 
+// On a busy array a pass ends within a week, although new extents take half of
+// the rate. See journal/scrubber.md.
+constexpr std::chrono::seconds kBusyPassDuration = std::chrono::days(3);
+constexpr uint64_t kMinBusyRate = 32 * kMiB;
 constexpr Duration kBusyDuration = 1s;
 
 // Returns the scrubbers that hold a membership lease, in ascending order.
@@ -50,9 +54,14 @@ proto::ScrubPlan make_plan(const LeaderTerm& term, Generation generation) {
   plan.set_pass_id(scrub.pass_id);
   plan.set_completed_pass_id(scrub.completed_pass_id);
   plan.set_is_paused(scrub.is_paused);
-  plan.set_bytes_per_second(
-      scrub.bytes_per_second / active_count +
-      (scrub.bytes_per_second % active_count > 0 ? 1 : 0));
+  const auto get_share = [&](uint64_t rate) {
+    return rate / active_count + (rate % active_count > 0 ? 1 : 0);
+  };
+  plan.set_bytes_per_second(get_share(scrub.bytes_per_second));
+  const uint64_t busy_rate = std::max<uint64_t>(
+      kMinBusyRate, state.globals.used_bytes / kBusyPassDuration.count());
+  plan.set_busy_bytes_per_second(
+      get_share(std::min(scrub.bytes_per_second, busy_rate)));
   plan.set_is_volume_busy(term.new_extents.get_last_commit_time() >
                           term.runtime.get_time() - kBusyDuration);
   if (index == scrubbers.size() || index >= active_count) return plan;

@@ -34,16 +34,12 @@ Task<Result<void>> BatchVerifier::verify_entry(
     const proto::ExtentBatch::Entry& entry) {
   const proto::Extent& extent = entry.extent();
   const uint64_t footprint = get_footprint(extent.data_length());
-  const LunId lun_id = get_lun_id(extent.address());
-  co_await pacer_.acquire_bytes(lun_id, footprint);
   const bool is_admitted = co_await throttle_(footprint);
   if (!is_admitted) {
     co_return make_error(ErrorCode::kAborted, "the batch is obsolete");
   }
-  CO_ASSIGN_OR_RETURN(const Verification outcome,
+  CO_ASSIGN_OR_RETURN(const std::vector<proto::Damage> damages,
                       co_await verify_extent(member_, extent));
-  pacer_.record_load(lun_id, outcome.busy_lun_size);
-  const std::vector<proto::Damage>& damages = outcome.damages;
   COUNT_EVENT("scrubber.extent_verified");
   verified_bytes_ += footprint;
   if (damages.empty() && !entry.has_findings()) co_return {};

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "scrubber/busy_lun_pacer.h"
 #include "scrubber/member.h"
 
 namespace arenafs::scrubber {
@@ -13,11 +12,8 @@ class BatchVerifier {
   using Throttle = std::function<Task<bool>(uint64_t byte_count)>;
 
   BatchVerifier(Member& member, const proto::ExtentBatch& batch,
-                BusyLunPacer& pacer, Throttle throttle)
-      : member_(member),
-        batch_(batch),
-        pacer_(pacer),
-        throttle_(std::move(throttle)) {}
+                Throttle throttle)
+      : member_(member), batch_(batch), throttle_(std::move(throttle)) {}
 
   // Returns the footprints of all extents, or the first error. kAborted if the
   // throttle has abandoned the batch. Call it once.
@@ -29,7 +25,6 @@ class BatchVerifier {
 
   Member& member_;
   const proto::ExtentBatch& batch_;
-  BusyLunPacer& pacer_;
   Throttle throttle_;
   int next_index_ = 0;
   uint64_t verified_bytes_ = 0;

@@ -53,13 +53,13 @@ DamagedBlocks find_damaged_blocks(const proto::Extent& extent,
   return blocks;
 }
 
-Task<Result<proto::LunScrubResponse>> read_extent(ClusterAccess& access,
-                                                  const proto::Extent& extent) {
+Task<Result<DamagedBlocks>> read_extent(ClusterAccess& access,
+                                        const proto::Extent& extent) {
   proto::LunScrubRequest request;
   request.set_lun_id(to_integer(get_lun_id(extent.address())));
   request.mutable_checksum_extent()->set_address(extent.address());
   request.mutable_checksum_extent()->set_data_length(extent.data_length());
-  CO_ASSIGN_OR_RETURN(proto::LunScrubResponse response,
+  CO_ASSIGN_OR_RETURN(const proto::LunScrubResponse response,
                       co_await access.call_lun(request));
   const uint64_t table_range_size = response.table_range_contents().size();
   if (response.checksums_size() * sizeof(uint64_t) !=
@@ -70,7 +70,7 @@ Task<Result<proto::LunScrubResponse>> read_extent(ClusterAccess& access,
                          "malformed checksums for the extent at address={:#x}",
                          extent.address());
   }
-  co_return std::move(response);
+  co_return find_damaged_blocks(extent, response);
 }
 
 std::vector<proto::Damage> merge_blocks(const DamagedBlocks& blocks,
@@ -91,24 +91,21 @@ std::vector<proto::Damage> merge_blocks(const DamagedBlocks& blocks,
 
 }  // namespace
 
-Task<Result<Verification>> verify_extent(ClusterAccess& access,
-                                         proto::Extent extent) {
-  CO_ASSIGN_OR_RETURN(const proto::LunScrubResponse response,
+Task<Result<std::vector<proto::Damage>>> verify_extent(ClusterAccess& access,
+                                                       proto::Extent extent) {
+  CO_ASSIGN_OR_RETURN(DamagedBlocks blocks,
                       co_await read_extent(access, extent));
-  DamagedBlocks blocks = find_damaged_blocks(extent, response);
   for (int count = 0; count < kMaxRereadCount && !blocks.empty(); ++count) {
     COUNT_EVENT("scrubber.extent_reread");
     co_await access.runtime.sleep_for(kRereadDelay);
-    CO_ASSIGN_OR_RETURN(const proto::LunScrubResponse reread,
+    CO_ASSIGN_OR_RETURN(DamagedBlocks reread_blocks,
                         co_await read_extent(access, extent));
-    DamagedBlocks reread_blocks = find_damaged_blocks(extent, reread);
     std::erase_if(reread_blocks, [&](const auto& block) {
       return !blocks.contains(block.first);
     });
     blocks = std::move(reread_blocks);
   }
-  co_return Verification{merge_blocks(blocks, extent.data_length()),
-                         response.busy_lun_size()};
+  co_return merge_blocks(blocks, extent.data_length());
 }
 
 }  // namespace arenafs::scrubber

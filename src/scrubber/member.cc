@@ -38,6 +38,11 @@ Task<Result<proto::LunScrubResponse>> Member::call_lun(
       Reply<proto::BlockResponse> reply,
       co_await array_.call(operation, lun_id, envelope,
                            runtime.get_time() + kLunCallTimeout));
+  // Covers several extents at the lowest busy rate.
+  constexpr Duration kBusyDuration = 3s;
+  if (reply.message.scrub().is_lun_busy()) {
+    busy_end_time_ = runtime.get_time() + kBusyDuration;
+  }
   co_return std::move(*reply.message.mutable_scrub());
 }
 

@@ -26,6 +26,8 @@ class Member final : public ClusterAccess, private Session::Delegate {
   Task<Result<void>> leave(TimePoint deadline);
 
   Membership& get_membership() { return membership_; }
+  // Whether a LUN has recently reported that mounts keep it busy.
+  bool is_array_busy() const { return runtime.get_time() < busy_end_time_; }
 
  private:
   // The leader reclaims no inode while a member has no session.
@@ -37,6 +39,7 @@ class Member final : public ClusterAccess, private Session::Delegate {
   MetadataClient metadata_;
   Session session_;
   ArrayClient array_;
+  TimePoint busy_end_time_;
 };
 
 }  // namespace arenafs::scrubber

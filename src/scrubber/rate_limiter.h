@@ -19,7 +19,6 @@ class RateLimiter {
   // A rate of zero is unlimited. While paused, nobody is admitted. Also applies
   // to the callers that are waiting, and evaluates their predicates.
   void set_rate(uint64_t bytes_per_second, bool is_paused);
-  uint64_t get_rate() const { return static_cast<uint64_t>(bytes_per_second_); }
 
   // Returns false, and consumes nothing, once `is_needed` returns false.
   Task<bool> acquire_bytes(uint64_t byte_count, const Predicate& is_needed);

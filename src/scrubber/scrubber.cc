@@ -57,12 +57,13 @@ class Scrubber::Implementation {
       spdlog::info("scrubbing is {}", plan.is_paused() ? "paused" : "resumed");
     }
     plan_ = plan;
-    const uint64_t rate = plan.bytes_per_second();
+    if (member_.is_array_busy()) {
+      plan_.set_bytes_per_second(plan.busy_bytes_per_second());
+    }
+    const uint64_t rate = plan_.bytes_per_second();
     read_limiter_.set_rate(rate, plan.is_paused());
     new_extent_limiter_.set_rate(rate - rate / 2, plan.is_paused());
     discard_limiter_.set_rate(rate, plan.is_paused());
-    pass_pacer_.set_enabled(rate > 0);
-    new_extent_pacer_.set_enabled(rate > 0);
     if (plan.is_paused()) return;
     if (plan.should_start_pass()) start_job("start a pass", start_pass());
     for (const uint32_t lun_id : plan.lun_ids()) {
@@ -134,15 +135,12 @@ class Scrubber::Implementation {
       auto& listing = *request.mutable_list_pass_extents();
       listing.set_pass_id(pass_id);
       listing.set_lun_id(lun_id);
-      const uint64_t paced_rate = pass_pacer_.get_rate(LunId{lun_id});
-      listing.set_max_bytes(
-          std::min(get_batch_size(plan_.lun_ids_size()),
-                   paced_rate > 0 ? paced_rate : kMaxBatchSize));
+      listing.set_max_bytes(get_batch_size(plan_.lun_ids_size()));
       CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                           co_await member_.call_leader(request));
       const proto::ExtentBatch& batch = response.batch();
       if (batch.position() == batch.next_position()) break;
-      BatchVerifier verifier(member_, batch, pass_pacer_, throttle);
+      BatchVerifier verifier(member_, batch, throttle);
       CO_ASSIGN_OR_RETURN(const uint64_t verified_bytes,
                           co_await verifier.verify_batch());
 
@@ -179,8 +177,7 @@ class Scrubber::Implementation {
           get_batch_size(/*share_count=*/2));
       CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                           co_await member_.call_leader(request));
-      BatchVerifier verifier(member_, response.batch(), new_extent_pacer_,
-                             throttle);
+      BatchVerifier verifier(member_, response.batch(), throttle);
       CO_ASSIGN_OR_RETURN(verified_bytes, co_await verifier.verify_batch());
     }
     co_return {};
@@ -232,8 +229,6 @@ class Scrubber::Implementation {
   RateLimiter read_limiter_{runtime_};
   RateLimiter new_extent_limiter_{runtime_};
   RateLimiter discard_limiter_{runtime_};
-  scrubber::BusyLunPacer pass_pacer_{runtime_};
-  scrubber::BusyLunPacer new_extent_pacer_{runtime_};
   // A plan can be older than the end of the check.
   uint64_t checked_pass_id_ = 0;
   // Both by the description of the job.

@@ -223,15 +223,15 @@ Task<void> rewrite_file_forever(RecordedClient& client, std::string name) {
   }
 }
 
-TEST(ScrubPacingTest, OnlyCappedPassOnBusyLunSlowsDown) {
+TEST(ScrubPacingTest, OnlyCappedPassOnBusyArraySlowsDown) {
   constexpr uint64_t kCap = kGiB;
   Scenario scenario(
       {.simulation = {.disk = {.min_latency = 1ms, .max_latency = 1ms}},
        .block_server_count = 1,
        .scrubber_count = 1,
        .arena_size = 4 * kMiB,
-       .arenas_per_lun = 24});
-  for (int index = 0; index < 32; ++index) {
+       .arenas_per_lun = 32});
+  for (int index = 0; index < 64; ++index) {
     ASSERT_FALSE(
         scenario
             .publish(*scenario.clients[0], fmt::format("frame{}", index), kMiB)
@@ -239,7 +239,7 @@ TEST(ScrubPacingTest, OnlyCappedPassOnBusyLunSlowsDown) {
   }
   const auto& scrub = get_reference_tables(scenario.cluster).globals.scrub;
   const auto measure_pass = [&](uint64_t cap) {
-    scenario.simulation.advance_clock(500ms);
+    scenario.simulation.advance_clock(4s);
     proto::ControlScrub control;
     control.set_bytes_per_second(cap);
     control.set_start_pass(true);
