@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/counter.h"
+#include "base/store_epoch.h"
 #include "block_server/lun.h"
 #include "net/server.h"
 #include "protocol/limits.h"
@@ -77,6 +78,7 @@ class BlockServer::Implementation {
     status.set_rejected_write_count(rejected_write_count_);
     for (const auto& [lun_id, lun] : luns_) {
       if (lun.is_open()) status.add_open_lun_ids(to_integer(lun_id));
+      *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
       proto::BlockServerStatus::LunHealth& health = *status.add_lun_healths();
       health.set_lun_id(to_integer(lun_id));
       health.set_problem(lun.get_problem());
@@ -145,6 +147,12 @@ class BlockServer::Implementation {
       CO_RETURN_IF_ERROR(co_await raise_watermark(request.raise_watermark()));
     } else if (request.has_get_watermark()) {
       *reply.message.mutable_watermark() = get_watermark();
+    } else if (request.has_reserve_store_epoch()) {
+      CO_RETURN_IF_ERROR(
+          co_await reserve_store_epoch(request.reserve_store_epoch()));
+    } else if (request.has_adopt_lun_id()) {
+      CO_RETURN_IF_ERROR(co_await adopt_lun(LunId{request.adopt_lun_id()}));
+      reply.message.set_store_epoch(get_reserved_epoch());
     } else if (request.has_get_status()) {
       *reply.message.mutable_status() = get_status();
     } else {
@@ -177,7 +185,46 @@ class BlockServer::Implementation {
     co_return result;
   }
 
+  uint64_t get_reserved_epoch() const {
+    uint64_t store_epoch = 0;
+    for (const auto& [lun_id, lun] : luns_) {
+      store_epoch =
+          std::max(store_epoch, lun.get_reserved_area().get_reserved_epoch());
+    }
+    return store_epoch;
+  }
+
+  Task<Result<void>> raise_watermark_to_base(uint64_t store_epoch) {
+    proto::Watermark watermark;
+    watermark.set_claimed_term(get_epoch_base(store_epoch));
+    watermark.set_term(get_epoch_base(store_epoch));
+    watermark.set_index(get_epoch_base(store_epoch));
+    co_return co_await raise_watermark(watermark);
+  }
+
+  Task<Result<void>> reserve_store_epoch(uint64_t store_epoch) {
+    if (store_epoch <= get_reserved_epoch() || store_epoch > kMaxStoreEpoch) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "cannot reserve store epoch {} after {}",
+                           store_epoch, get_reserved_epoch());
+    }
+    co_return co_await raise_watermark_to_base(store_epoch);
+  }
+
+  Task<Result<void>> adopt_lun(LunId lun_id) {
+    CO_ASSIGN_OR_RETURN(Lun* const lun, find_lun(lun_id));
+    // The LUN can have been absent during the reservation.
+    CO_RETURN_IF_ERROR(co_await raise_watermark_to_base(get_reserved_epoch()));
+    co_return co_await lun->get_follower().adopt_reserved_epoch();
+  }
+
   Task<Result<void>> raise_watermark(const proto::Watermark& request) {
+    if (get_store_epoch(request.claimed_term()) < get_reserved_epoch()) {
+      COUNT_EVENT("block.ended_epoch_refused");
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "a restore has ended store epoch {}",
+                           get_store_epoch(request.claimed_term()));
+    }
     const Watermark watermark{request.claimed_term(),
                               {request.term(), request.index()}};
     for (auto& [lun_id, lun] : luns_) {
@@ -223,6 +270,18 @@ class BlockServer::Implementation {
     watermark.set_term(highest.position.term);
     watermark.set_index(highest.position.index);
     return watermark;
+  }
+
+  proto::LunEpoch describe_epoch(const block::ReservedArea& area) const {
+    proto::LunEpoch epoch;
+    epoch.set_lun_id(area.get_label().lun_id());
+    epoch.set_uuid(area.get_label().uuid());
+    epoch.set_reserved_epoch(get_reserved_epoch());
+    epoch.set_adopted_epoch(get_store_epoch(area.get_highest_seen_index()));
+    epoch.set_highest_log_index(
+        std::max(area.get_highest_seen_index(),
+                 area.get_durable_watermark().position.index));
+    return epoch;
   }
 
   Runtime& runtime_;

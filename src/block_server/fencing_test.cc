@@ -4,21 +4,6 @@
 namespace arenafs::block {
 namespace {
 
-// Starts a write that stays on the disk for `latency`. Later calls are fast.
-TestCluster::PendingCall start_slow_write(TestCluster& cluster,
-                                          const proto::Grant& grant,
-                                          Duration latency) {
-  // Lets the highest seen index reach the disk first.
-  cluster.simulation.advance_clock(3s);
-  const DiskOptions options = cluster.disk.get_options();
-  cluster.disk.get_options() = {.min_latency = latency, .max_latency = latency};
-  auto call = cluster.start_write(grant, 0, 's');
-  CHECK(cluster.simulation.wait_until(
-      [&] { return cluster.disk.get_pending_call_count() == 1; }, 1s));
-  cluster.disk.get_options() = options;
-  return call;
-}
-
 TEST(FencingTest, StaleWritesAreCountedAndChangeNoByte) {
   TestCluster cluster;
   const proto::Grant revoked = cluster.start_with_grant();

@@ -35,6 +35,8 @@ class Lun {
     return is_open() ? disk_.get_problem() : follower_.describe_closure();
   }
   ReservedArea& get_reserved_area() { return reserved_area_; }
+  const ReservedArea& get_reserved_area() const { return reserved_area_; }
+  StoreFollower& get_follower() { return follower_; }
 
   // Returns the incarnation under which the write was admitted.
   Task<Result<uint64_t>> write_blocks(std::string_view member_name,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/store_epoch.h"
 #include "block_server/records.h"
 
 namespace arenafs::block {
@@ -146,6 +147,26 @@ Watermark ReservedArea::get_durable_watermark() const {
 
 void ReservedArea::raise_seen_index(uint64_t index) {
   highest_seen_index_ = std::max(highest_seen_index_, index);
+}
+
+uint64_t ReservedArea::get_reserved_epoch() const {
+  return get_store_epoch(
+      std::max(watermark_.claimed_term, highest_seen_index_));
+}
+
+Task<Result<void>> ReservedArea::store_seen_index(uint64_t index,
+                                                  TimePoint deadline) {
+  raise_seen_index(index);
+  watermark_raised_.notify_one();
+  while (durable_progress_.highest_seen_index() < index) {
+    const bool is_notified = co_await write_completed_.wait(deadline);
+    if (!is_notified) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "LUN {} could not store log_index={}", config_.id,
+                           index);
+    }
+  }
+  co_return {};
 }
 
 }  // namespace arenafs::block

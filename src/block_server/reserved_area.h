@@ -35,6 +35,11 @@ class ReservedArea {
   void raise_seen_index(uint64_t index);
   uint64_t get_highest_seen_index() const { return highest_seen_index_; }
 
+  // Returns the highest store epoch of the watermark and the seen index.
+  uint64_t get_reserved_epoch() const;
+  // Raises the seen index, and waits until it is durable.
+  Task<Result<void>> store_seen_index(uint64_t index, TimePoint deadline);
+
  private:
   Task<Result<void>> read_label(const std::string& volume_id);
   Task<Result<proto::LogProgress>> read_progress_copy(uint64_t parity);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "base/store_epoch.h"
 #include "protocol/limits.h"
 
 namespace arenafs::block {
@@ -30,16 +31,57 @@ void StoreFollower::spawn_tasks() {
   runtime_.spawn(run_confirmer());
 }
 
+uint64_t StoreFollower::get_base_index() const {
+  return get_epoch_base(reserved_area_.get_reserved_epoch());
+}
+
+bool StoreFollower::is_open() const {
+  return is_open_ && table_.get_log_index() >= get_base_index();
+}
+
+std::string StoreFollower::describe_closure() const {
+  if (reserved_area_.get_highest_seen_index() < get_base_index()) {
+    return "closed: the store was restored, see `arenafs backup adopt`";
+  }
+  return "closed: " + (last_error_message_.empty()
+                           ? "waiting for the metadata store"
+                           : last_error_message_);
+}
+
+// The restored store does not know the grants of the lost log entries, so no
+// confirmation orders their writes before those of its own grants.
+Task<Result<void>> StoreFollower::adopt_reserved_epoch() {
+  const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
+  const uint64_t base_index = get_base_index();
+  if (table_.get_log_index() < base_index) {
+    proto::LunChanges changes;
+    changes.set_log_index(base_index);
+    changes.set_is_complete(true);
+    table_.apply_changes(changes);
+    is_open_ = is_registered_ = false;
+  }
+  while (table_.get_drained_index() < base_index) {
+    const bool is_notified = co_await confirmation_possible_.wait(deadline);
+    if (!is_notified) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "LUN {} still has requests of an earlier store "
+                           "epoch on its disk: repeat the adoption",
+                           reserved_area_.get_label().lun_id());
+    }
+  }
+  co_return co_await reserved_area_.store_seen_index(base_index, deadline);
+}
+
 Result<AdmissionTable::Admission> StoreFollower::admit_request(
     const Claim& claim) {
-  if (is_open_) return table_.admit_request(claim);
+  if (is_open()) return table_.admit_request(claim);
   return make_error(ErrorCode::kUnavailable, "LUN {} is closed",
                     reserved_area_.get_label().lun_id());
 }
 
 Task<Result<void>> StoreFollower::check_claim(const Claim& claim) {
   const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
-  while (is_open_ && admit_request(claim).has_error(ErrorCode::kUnavailable)) {
+  while (is_open() && admit_request(claim).has_error(ErrorCode::kUnavailable)) {
     COUNT_EVENT("block.catch_up_waited");
     const bool is_notified = co_await table_changed_.wait(deadline);
     if (!is_notified) break;
@@ -115,7 +157,8 @@ Task<Result<void>> StoreFollower::watch_changes() {
 
   const proto::LunChanges& changes = response.get_value().lun_changes();
   const uint64_t minimum_index =
-      std::max(reserved_area_.get_highest_seen_index(), incarnation_);
+      std::max({reserved_area_.get_highest_seen_index(), incarnation_,
+                get_base_index()});
   if (changes.log_index() < minimum_index ||
       !(is_open_ || changes.is_complete())) {
     COUNT_EVENT("block.stale_changes_ignored");

@@ -19,13 +19,10 @@ class StoreFollower {
   void spawn_tasks();
 
   // The LUN is open from the first complete state under an incarnation until
-  // that incarnation is superseded, whether or not the store has a leader.
-  bool is_open() const { return is_open_; }
-  std::string describe_closure() const {
-    return "closed: " + (last_error_message_.empty()
-                             ? "waiting for the metadata store"
-                             : last_error_message_);
-  }
+  // that incarnation is superseded or its store epoch ends, whether or not the
+  // store has a leader.
+  bool is_open() const;
+  std::string describe_closure() const;
   uint64_t get_incarnation() const { return incarnation_; }
 
   // As AdmissionTable::admit_request(), and kUnavailable while closed.
@@ -34,7 +31,13 @@ class StoreFollower {
   // kUnavailable, and returns it. The request is not admitted.
   Task<Result<void>> check_claim(const Claim& claim);
 
+  // Moves the LUN into its reserved store epoch, once no request of an earlier
+  // one is in flight. kUnavailable if that takes longer than kMaxServerWait.
+  Task<Result<void>> adopt_reserved_epoch();
+
  private:
+  // Returns the first log index of the reserved store epoch.
+  uint64_t get_base_index() const;
   Task<void> run_watcher();
   Task<Result<void>> register_lun();
   Task<Result<void>> watch_changes();

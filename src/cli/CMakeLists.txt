@@ -3,6 +3,8 @@ arenafs_add_library(
   arenafs_net arenafs_scrubber arenafs_system CLI11::CLI11
   nlohmann_json::nlohmann_json PkgConfig::sodium)
 
+target_link_libraries(arenafs_cli PUBLIC arenafs_backup)
+
 add_executable(arenafs main.cc)
 target_link_libraries(arenafs PRIVATE arenafs_cli)
 target_compile_definitions(arenafs PRIVATE ARENAFS_VERSION="${PROJECT_VERSION}")

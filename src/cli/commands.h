@@ -18,5 +18,6 @@ void add_scrub_commands(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 // A hidden command that prints the commands for the manual page.
 void add_manual_command(CLI::App& app);
+void add_backup_commands(CLI::App& app);
 
 }  // namespace arenafs

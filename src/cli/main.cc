@@ -45,6 +45,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_scrub_commands(app);
   add_fsck_command(app);
   add_manual_command(app);
+  add_backup_commands(app);
   require_one_subcommand(app);
 
   try {

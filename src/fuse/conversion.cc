@@ -65,6 +65,8 @@ int convert_to_errno(ErrorCode code) {
       return EBUSY;
     case ErrorCode::kDeadlock:
       return EDEADLK;
+    case ErrorCode::kQuotaExceeded:
+      return EDQUOT;
     default:
       return EIO;
   }

@@ -243,13 +243,16 @@ struct LunRow {
   // The arenas from this index on were never granted and have no rows.
   uint64_t touched_arena_count = 0;
   GrantEpoch last_grant_epoch{};
+  // The LUN has not registered since a restore.
+  bool awaits_adoption = false;
 
   static constexpr auto get_fields() {
     return std::tuple(&LunRow::uuid, &LunRow::first_arena_offset,
                       &LunRow::arena_size, &LunRow::arena_count,
                       &LunRow::server_name, &LunRow::server_address,
                       &LunRow::incarnation, &LunRow::confirmed_index,
-                      &LunRow::touched_arena_count, &LunRow::last_grant_epoch);
+                      &LunRow::touched_arena_count, &LunRow::last_grant_epoch,
+                      &LunRow::awaits_adoption);
   }
 };
 

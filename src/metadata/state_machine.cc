@@ -71,6 +71,9 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kControlScrub:
       apply_control_scrub(context, command.control_scrub());
       break;
+    case proto::Command::kBeginStoreEpoch:
+      RETURN_IF_ERROR(apply_begin_store_epoch(context));
+      break;
     case proto::Command::kOpenCheckpoint:
       break;
     case proto::Command::KIND_NOT_SET:

@@ -207,13 +207,19 @@ class MetadataServer::Implementation final : public raft::Application {
   alignas(std::max_align_t) std::array<char, 8 * kKiB> arena_block_{};
 };
 
+Result<raft::ReplicaOptions> find_replica_options(const Config& config,
+                                                  const std::string& name) {
+  ASSIGN_OR_RETURN(const MetadataServerConfig server,
+                   find_server_config(config, name));
+  return make_replica_options(config, server);
+}
+
 Task<Result<void>> check_metadata_server_formattable(Runtime& runtime,
                                                      const Config& config,
                                                      std::string name,
                                                      bool force) {
-  CO_ASSIGN_OR_RETURN(const MetadataServerConfig server,
-                      find_server_config(config, name));
-  raft::ReplicaOptions options = make_replica_options(config, server);
+  CO_ASSIGN_OR_RETURN(raft::ReplicaOptions options,
+                      find_replica_options(config, name));
   co_return co_await raft::check_replica_formattable(runtime,
                                                      std::move(options), force);
 }
@@ -221,9 +227,8 @@ Task<Result<void>> check_metadata_server_formattable(Runtime& runtime,
 Task<Result<void>> format_metadata_server(Runtime& runtime,
                                           const Config& config,
                                           std::string name, bool force) {
-  CO_ASSIGN_OR_RETURN(const MetadataServerConfig server,
-                      find_server_config(config, name));
-  raft::ReplicaOptions options = make_replica_options(config, server);
+  CO_ASSIGN_OR_RETURN(raft::ReplicaOptions options,
+                      find_replica_options(config, name));
   co_return co_await raft::format_replica(runtime, std::move(options), force);
 }
 

@@ -14,6 +14,10 @@
 
 namespace arenafs {
 
+// kInvalidArgument if `config` has no metadata server `name`.
+Result<raft::ReplicaOptions> find_replica_options(const Config& config,
+                                                  const std::string& name);
+
 // Returns the error for which format_metadata_server() would refuse, and
 // changes nothing.
 Task<Result<void>> check_metadata_server_formattable(Runtime& runtime,

@@ -1,6 +1,7 @@
 #include "raft/core.h"
 
 #include "base/counter.h"
+#include "base/store_epoch.h"
 
 namespace arenafs::raft {
 namespace {
@@ -121,6 +122,11 @@ bool Core::has_recent_contact() const {
 }
 
 bool Core::can_campaign() const {
+  // A log that a restore has superseded must not win a term of the new epoch.
+  if (get_store_epoch(std::max(state_.term, state_.watermark.claimed_term)) >
+      get_store_epoch(state_.log.get_last().term)) {
+    return false;
+  }
   return !is_stopped_ && state_.log.get_last() >= state_.watermark.position &&
          (!state_.write_start_time || state_.now - *state_.write_start_time <
                                           state_.timing.election_timeout);

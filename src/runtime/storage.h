@@ -45,6 +45,7 @@ class File {
 
 struct OpenOptions {
   bool create = false;
+  bool read_only = false;
   // Holds an exclusive lock until the file is destroyed. kBusy if it is taken.
   bool lock = false;
   // Bypasses the page cache: offsets, lengths and buffers must be aligned to

@@ -32,18 +32,20 @@ class ReplicaReader {
     co_return std::move(*reply.message.mutable_checkpoint_chunk());
   }
 
-  // Reads to the end, unless `probe` has failed. `loader` may be null.
+  // Reads to the end, unless `probe` has failed. `consume_chunk` may be null.
   Task<Result<uint64_t>> read_digest(Result<proto::CheckpointChunk> probe,
-                                     metadata::SnapshotLoader* loader) {
+                                     const ChunkConsumer* consume_chunk) {
     if (probe.has_error()) co_return probe.get_error();
-    const Mode mode = loader == nullptr ? proto::ReadCheckpoint::SKIP
-                                        : proto::ReadCheckpoint::READ;
+    const Mode mode = consume_chunk == nullptr ? proto::ReadCheckpoint::SKIP
+                                               : proto::ReadCheckpoint::READ;
     while (true) {
-      CO_ASSIGN_OR_RETURN(const proto::CheckpointChunk response,
+      CO_ASSIGN_OR_RETURN(proto::CheckpointChunk response,
                           co_await send_request(mode));
       if (response.has_digest()) co_return response.digest();
-      if (loader != nullptr) {
-        CO_RETURN_IF_ERROR(loader->add_chunk(response.chunk()));
+      if (consume_chunk != nullptr) {
+        Task<Result<void>> consumption =
+            (*consume_chunk)(std::move(*response.mutable_chunk()));
+        CO_RETURN_IF_ERROR(co_await consumption);
       }
     }
   }
@@ -65,12 +67,13 @@ size_t choose_source(
   return source_index;
 }
 
-Result<void> check_replicas(const Checkpoint& checkpoint, size_t source_index) {
+Result<void> check_replicas(const Checkpoint& checkpoint) {
   const auto& replicas = checkpoint.replicas;
   size_t failure_count = 0;
   for (size_t index = 0; index < replicas.size(); ++index) {
     if (!replicas[index].digest.has_error()) continue;
-    if (index == source_index || 2 * ++failure_count >= replicas.size()) {
+    if (index == checkpoint.source_index ||
+        2 * ++failure_count >= replicas.size()) {
       return make_error(
           ErrorCode::kUnavailable, "cannot read the metadata of {}: {}",
           replicas[index].name, replicas[index].digest.get_error().message);
@@ -81,15 +84,18 @@ Result<void> check_replicas(const Checkpoint& checkpoint, size_t source_index) {
 
 }  // namespace
 
-Task<Result<Checkpoint>> fetch_checkpoint(ClusterAccess& access) {
+Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access) {
   proto::ScrubRequest request;
   request.mutable_open_checkpoint();
   CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                       co_await access.call_leader(request));
-  Checkpoint checkpoint;
-  checkpoint.log_index = response.checkpoint_index();
-  checkpoint.loader = std::make_unique<metadata::SnapshotLoader>();
+  co_return response.checkpoint_index();
+}
 
+Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
+                                         uint64_t log_index,
+                                         const ChunkConsumer& consume_chunk) {
+  Checkpoint checkpoint{.log_index = log_index};
   const auto& servers = access.config.metadata_servers;
   std::deque<ReplicaReader> readers;
   std::vector<Task<Result<proto::CheckpointChunk>>> probe_tasks;
@@ -101,19 +107,19 @@ Task<Result<Checkpoint>> fetch_checkpoint(ClusterAccess& access) {
   const auto probes =
       co_await collect_all(access.runtime, std::move(probe_tasks));
 
-  const size_t source_index = choose_source(probes);
+  checkpoint.source_index = choose_source(probes);
   std::vector<Task<Result<uint64_t>>> read_tasks;
   for (size_t index = 0; index < servers.size(); ++index) {
     read_tasks.push_back(readers[index].read_digest(
         probes[index],
-        index == source_index ? checkpoint.loader.get() : nullptr));
+        index == checkpoint.source_index ? &consume_chunk : nullptr));
   }
   const auto digests =
       co_await collect_all(access.runtime, std::move(read_tasks));
   for (size_t index = 0; index < servers.size(); ++index) {
     checkpoint.replicas.push_back({servers[index].name, digests[index]});
   }
-  CO_RETURN_IF_ERROR(check_replicas(checkpoint, source_index));
+  CO_RETURN_IF_ERROR(check_replicas(checkpoint));
   co_return std::move(checkpoint);
 }
 

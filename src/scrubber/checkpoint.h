@@ -1,9 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
-#include "metadata/snapshot.h"
 #include "scrubber/cluster_access.h"
 
 namespace arenafs::scrubber {
@@ -18,11 +18,20 @@ struct Checkpoint {
   uint64_t log_index = 0;
   // In the order of the configuration. A majority has a digest.
   std::vector<Replica> replicas;
-  // Has received every chunk of one replica, a follower if possible.
-  std::unique_ptr<metadata::SnapshotLoader> loader;
+  // The replica that sent the chunks, a follower if possible. It has a digest.
+  size_t source_index = 0;
 };
 
-// Opens a checkpoint on every replica, and reads it while they keep serving.
-Task<Result<Checkpoint>> fetch_checkpoint(ClusterAccess& access);
+// Receives the chunks of a metadata::SnapshotReader, one at a time.
+using ChunkConsumer = std::function<Task<Result<void>>(std::string chunk)>;
+
+// Opens a checkpoint on every replica, and returns its log index.
+Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access);
+
+// Reads and closes an open checkpoint while the replicas keep serving.
+// `consume_chunk` must outlive the task.
+Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
+                                         uint64_t log_index,
+                                         const ChunkConsumer& consume_chunk);
 
 }  // namespace arenafs::scrubber

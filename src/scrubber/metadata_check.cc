@@ -8,6 +8,7 @@
 #include "metadata/directories.h"
 #include "metadata/extent_map.h"
 #include "metadata/findings.h"
+#include "metadata/snapshot.h"
 #include "scrubber/checkpoint.h"
 #include "scrubber/extent_verifier.h"
 
@@ -109,6 +110,11 @@ Task<Result<void>> compare_luns(ClusterAccess& access,
   co_return {};
 }
 
+Task<Result<void>> load_chunk(metadata::SnapshotLoader* loader,
+                              std::string chunk) {
+  co_return loader->add_chunk(chunk);
+}
+
 void inspect_state(const metadata::StateMachine& state_machine,
                    CheckReport& report) {
   const metadata::State& state = *state_machine.get_state();
@@ -125,14 +131,20 @@ void inspect_state(const metadata::StateMachine& state_machine,
 
 Task<Result<CheckReport>> check_metadata(ClusterAccess& access,
                                          bool should_verify_holes) {
-  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await fetch_checkpoint(access));
+  CO_ASSIGN_OR_RETURN(const uint64_t log_index,
+                      co_await open_checkpoint(access));
+  metadata::SnapshotLoader loader;
+  const ChunkConsumer consume_chunk = std::bind_front(load_chunk, &loader);
+  CO_ASSIGN_OR_RETURN(
+      const Checkpoint checkpoint,
+      co_await read_checkpoint(access, log_index, consume_chunk));
   CheckReport report{.log_index = checkpoint.log_index};
   compare_digests(checkpoint, report);
 
   // The long steps run unlocked, so that a scrubber keeps renewing its lease.
   Result<metadata::StateMachine> loaded = metadata::StateMachine();
   const auto inspect = [&] {
-    loaded = checkpoint.loader->finish_loading();
+    loaded = loader.finish_loading();
     if (!loaded.has_error()) inspect_state(loaded.get_value(), report);
   };
   co_await access.runtime.run_unlocked(kLongComputationSize, inspect);

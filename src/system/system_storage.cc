@@ -227,7 +227,8 @@ class SystemStorage final : public Storage {
 
   Task<Result<std::unique_ptr<File>>> open_file(std::string path,
                                                 OpenOptions options) override {
-    const int flags = O_RDWR | (options.create ? O_CREAT : 0) |
+    const int flags = (options.read_only ? O_RDONLY : O_RDWR) |
+                      (options.create ? O_CREAT : 0) |
                       (options.direct ? O_DIRECT : 0) |
                       (options.synchronous ? O_DSYNC : 0);
     CO_ASSIGN_OR_RETURN(Descriptor descriptor,

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/store_epoch.h"
 #include "base/units.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
@@ -36,13 +37,15 @@ Result<void> check_description(const proto::Lun& lun) {
 Result<void> check_same_lun(const LunRow& known,
                             const proto::RegisterLun& request) {
   const proto::Lun& lun = request.lun();
+  const bool is_same_server = known.server_name == lun.server_name() &&
+                              (!request.require_same_address() ||
+                               known.server_address == lun.server_address());
+  // A LUN can have moved after the backup. Its adoption names its server.
   if (known.uuid == lun.uuid() &&
       known.first_arena_offset == lun.first_arena_offset() &&
       known.arena_size == lun.arena_size() &&
       known.arena_count == lun.arena_count() &&
-      known.server_name == lun.server_name() &&
-      (!request.require_same_address() ||
-       known.server_address == lun.server_address())) {
+      (is_same_server || known.awaits_adoption)) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
@@ -52,6 +55,23 @@ Result<void> check_same_lun(const LunRow& known,
                     lun.lun_id(), known.uuid, known.first_arena_offset,
                     known.arena_size, known.arena_count, known.server_name,
                     known.server_address);
+}
+
+// A LUN that has seen no log needs no adoption, unless a backup lists it.
+Result<void> check_adopted(const Context& context,
+                           const proto::RegisterLun& request) {
+  const LunId lun_id{request.lun().lun_id()};
+  const LunRow* known = context.state.luns.find_row(lun_id);
+  const uint64_t lun_epoch = get_store_epoch(request.highest_seen_index());
+  if (lun_epoch == get_store_epoch(context.log_index) ||
+      (request.highest_seen_index() == 0 &&
+       (known == nullptr || !known->awaits_adoption))) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "lun_id={} is in store epoch {} and the store in {}: it "
+                    "stays closed until `arenafs backup adopt`",
+                    lun_id, lun_epoch, get_store_epoch(context.log_index));
 }
 
 }  // namespace
@@ -69,6 +89,7 @@ Result<proto::Lun> apply_register_lun(Context& context,
         "the metadata store has lost entries",
         lun_id, request.highest_seen_index(), context.log_index - 1);
   }
+  RETURN_IF_ERROR(check_adopted(context, request));
   if (const LunRow* known = state.luns.find_row(lun_id)) {
     RETURN_IF_ERROR(check_same_lun(*known, request));
   } else {
@@ -82,7 +103,9 @@ Result<proto::Lun> apply_register_lun(Context& context,
     state.globals.capacity_bytes += lun.arena_size() * lun.arena_count();
   }
   LunRow& row = state.luns.edit_row(lun_id);
+  row.server_name = lun.server_name();
   row.server_address = lun.server_address();
+  row.awaits_adoption = false;
   row.incarnation = context.log_index;
   return describe_lun(lun_id, row);
 }

@@ -72,4 +72,7 @@ Result<void> apply_confirm_lun(Context& context,
                                const proto::ConfirmLun& request);
 void apply_control_scrub(Context& context, const proto::ControlScrub& request);
 
+// Applied by a restore.
+Result<void> apply_begin_store_epoch(Context& context);
+
 }  // namespace arenafs::metadata

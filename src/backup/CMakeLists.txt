@@ -1,0 +1,2 @@
+arenafs_add_library(backup arenafs_metadata_server arenafs_scrubber)
+arenafs_add_protobuf(arenafs_backup backup.proto)

@@ -1,0 +1,189 @@
+#include "backup/restore.h"
+
+#include <algorithm>
+#include <map>
+
+#include "backup/backup_file.h"
+#include "base/store_epoch.h"
+#include "metadata_server/clock_drift.h"
+#include "metadata_server/metadata_server.h"
+#include "metadata_server/snapshot_adapters.h"
+#include "net/channel.h"
+#include "protocol/block.pb.h"
+#include "protocol/limits.h"
+#include "raft/replica_restorer.h"
+
+namespace arenafs::backup {
+namespace {
+
+constexpr Duration kCallTimeout = 2 * kMaxServerWait;
+
+using LunEpochs = std::map<LunId, proto::LunEpoch>;
+
+Task<Result<proto::BlockResponse>> call_block_server(
+    AdminContext context, const BlockServerConfig& server,
+    proto::BlockRequest request) {
+  Channel channel(context.runtime, context.credentials, server.address);
+  auto reply = co_await channel.call<proto::BlockResponse>(
+      ServiceId::kBlock, request, context.runtime.get_time() + kCallTimeout);
+  if (reply.has_error()) {
+    co_return make_error(reply.get_error().code, "block server {}: {}",
+                         server.name, reply.get_error().message);
+  }
+  co_return std::move(reply.get_value().message);
+}
+
+// A running replica can hold later metadata than the backup.
+Task<Result<void>> check_store_stopped(AdminContext context) {
+  proto::MetadataRequest request;
+  request.mutable_get_replica_status();
+  for (const MetadataServerConfig& server : context.config.metadata_servers) {
+    Channel channel(context.runtime, context.credentials, server.address);
+    const auto reply = co_await channel.call<proto::MetadataResponse>(
+        ServiceId::kMetadata, request,
+        context.runtime.get_time() + kMaxServerWait);
+    if (reply.has_error()) continue;
+    co_return make_error(ErrorCode::kBusy,
+                         "{} is running. A restore discards what the store "
+                         "holds: stop every metadata server first",
+                         server.name);
+  }
+  co_return {};
+}
+
+Task<Result<LunEpochs>> fetch_lun_epochs(AdminContext context) {
+  proto::BlockRequest request;
+  request.mutable_get_status();
+  LunEpochs luns;
+  for (const BlockServerConfig& server : context.config.block_servers) {
+    const Result<proto::BlockResponse> response =
+        co_await call_block_server(context, server, request);
+    if (response.has_error()) {
+      co_return make_error(response.get_error().code,
+                           "a restore needs every block server: {}",
+                           response.get_error().message);
+    }
+    for (const auto& lun : response.get_value().status().lun_epochs()) {
+      luns[LunId{lun.lun_id()}] = lun;
+    }
+  }
+  co_return std::move(luns);
+}
+
+// Matches the LUNs of the backup with `luns`, and chooses the store epoch.
+Result<RestoreReport> plan_restore(const Backup& backup, LunEpochs luns) {
+  RestoreReport report{backup.header,
+                       get_next_store_epoch(backup.header.log_index())};
+  for (const auto& [lun_id, lun] : luns) {
+    report.store_epoch =
+        std::max({report.store_epoch, lun.reserved_epoch() + 1,
+                  get_next_store_epoch(lun.highest_log_index())});
+  }
+  if (report.store_epoch > kMaxStoreEpoch) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "store_epoch={} exceeds the limit of {}",
+                      report.store_epoch, kMaxStoreEpoch);
+  }
+  const proto::ClusterStatus status = backup.state.get_status();
+  for (const proto::Lun& expected : status.luns()) {
+    const auto actual = luns.extract(LunId{expected.lun_id()});
+    if (actual.empty()) {
+      report.missing_lun_ids.push_back(LunId{expected.lun_id()});
+    } else if (actual.mapped().uuid() != expected.uuid()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the backup belongs to another format of LUN {}: "
+                        "uuid={:016x} in the backup, {:016x} in the label",
+                        expected.lun_id(), expected.uuid(),
+                        actual.mapped().uuid());
+    }
+  }
+  for (const auto& [lun_id, lun] : luns) report.added_lun_ids.push_back(lun_id);
+  return report;
+}
+
+Result<void> begin_store_epoch(Runtime& runtime, uint64_t store_epoch,
+                               metadata::StateMachine& state) {
+  proto::Command command;
+  command.set_wall_time_ns(runtime.get_wall_time_ns());
+  command.mutable_begin_store_epoch();
+  RETURN_IF_ERROR(
+      state.apply_command(get_epoch_base(store_epoch), command).result);
+  return {};
+}
+
+// Each server accepts an epoch once, so of two concurrent restores at most one
+// succeeds on all of them.
+Task<Result<void>> reserve_store_epoch(AdminContext context,
+                                       uint64_t store_epoch) {
+  proto::BlockRequest request;
+  request.set_reserve_store_epoch(store_epoch);
+  for (const BlockServerConfig& server : context.config.block_servers) {
+    CO_RETURN_IF_ERROR(co_await call_block_server(context, server, request));
+  }
+  co_return {};
+}
+
+Task<Result<void>> create_replica(AdminContext context,
+                                  raft::ReplicaRestorer& restorer,
+                                  const metadata::StateMachine& state,
+                                  bool force) {
+  const uint64_t base = state.get_applied_index();
+  const raft::LogPosition position{base, base};
+  metadata_server::StateSnapshotSource source(state);
+  CO_RETURN_IF_ERROR(co_await restorer.write_snapshot(source, position, force));
+  // Loading and writing a large state leaves time for a replica to return.
+  CO_RETURN_IF_ERROR(co_await check_store_stopped(context));
+  CO_RETURN_IF_ERROR(
+      co_await reserve_store_epoch(context, get_store_epoch(base)));
+  // No leader can wait for the leases of members that joined after the backup.
+  co_await context.runtime.sleep_for(metadata_server::add_drift_margin(
+      context.config.timers.membership_lease));
+  co_return co_await restorer.publish_snapshot();
+}
+
+}  // namespace
+
+Task<Result<RestoreReport>> restore_backup(AdminContext context,
+                                           RestoreOptions options) {
+  CO_ASSIGN_OR_RETURN(
+      const raft::ReplicaOptions replica_options,
+      find_replica_options(context.config, options.replica_name));
+  CO_RETURN_IF_ERROR(co_await check_store_stopped(context));
+  CO_RETURN_IF_ERROR(co_await raft::check_replica_formattable(
+      context.runtime, replica_options, options.force));
+  CO_ASSIGN_OR_RETURN(LunEpochs luns, co_await fetch_lun_epochs(context));
+  CO_ASSIGN_OR_RETURN(
+      Backup backup,
+      co_await load_backup(context.runtime.get_storage(), options.backup_path));
+  if (backup.header.volume_id() != context.config.volume_id) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        R"(the backup belongs to another volume: expected="{}" actual="{}")",
+        context.config.volume_id, backup.header.volume_id());
+  }
+  CO_ASSIGN_OR_RETURN(RestoreReport report,
+                      plan_restore(backup, std::move(luns)));
+  CO_RETURN_IF_ERROR(
+      begin_store_epoch(context.runtime, report.store_epoch, backup.state));
+
+  raft::ReplicaRestorer restorer(context.runtime, replica_options);
+  const Result<void> created =
+      co_await create_replica(context, restorer, backup.state, options.force);
+  if (created.has_error()) {
+    std::ignore = co_await restorer.discard_snapshot();
+    co_return created.get_error();
+  }
+  co_return std::move(report);
+}
+
+Task<Result<uint64_t>> adopt_lun(AdminContext context,
+                                 const BlockServerConfig& server,
+                                 LunId lun_id) {
+  proto::BlockRequest request;
+  request.set_adopt_lun_id(to_integer(lun_id));
+  CO_ASSIGN_OR_RETURN(const proto::BlockResponse response,
+                      co_await call_block_server(context, server, request));
+  co_return response.store_epoch();
+}
+
+}  // namespace arenafs::backup

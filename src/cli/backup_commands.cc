@@ -1,0 +1,237 @@
+#include <absl/time/clock.h>
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <memory>
+#include <set>
+
+#include "backup/backup_file.h"
+#include "backup/create.h"
+#include "backup/restore.h"
+#include "base/store_epoch.h"
+#include "cli/admin_client.h"
+#include "cli/commands.h"
+#include "scrubber/admin_access.h"
+
+namespace arenafs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The names of the backups in a directory. They sort by time.
+constexpr const char* kNameFormat = "metadata-%Y-%m-%dT%H%M%E3SZ.backup";
+
+struct BackupArguments {
+  std::string path;
+  bool is_json = false;
+  // Zero keeps every backup.
+  uint32_t keep_count = 0;
+  backup::RestoreOptions restore;
+  std::vector<uint32_t> lun_ids;
+};
+
+backup::AdminContext make_context(AdminClient& client) {
+  return {client.get_runtime(), client.get_config(), client.get_credentials()};
+}
+
+Json describe_backup(const std::string& path, const proto::BackupHeader& header,
+                     uint64_t file_size) {
+  return {{"path", path},
+          {"file_size", file_size},
+          {"volume_id", header.volume_id()},
+          {"time", format_timestamp(header.time())},
+          {"store_epoch", get_store_epoch(header.log_index())},
+          {"log_index", header.log_index()}};
+}
+
+void print_report(const Json& report, bool is_json) {
+  if (is_json) return fmt::print("{}\n", format_json(report));
+  for (const auto& field : report.items()) {
+    fmt::print("{:<14}{}\n", field.key(), format_json(field.value()));
+  }
+}
+
+bool is_generated_name(std::string name) {
+  if (name.ends_with(backup::kPartialSuffix)) {
+    name.resize(name.size() - backup::kPartialSuffix.size());
+  }
+  absl::Time time;
+  return absl::ParseTime(kNameFormat, name, &time, nullptr);
+}
+
+// Removes all but the newest `keep_count` backups beside `new_path`, which
+// stays even if the clock has gone back, and the partial files before them.
+Task<Result<void>> remove_old_backups(Storage& storage, fs::path new_path,
+                                      uint32_t keep_count) {
+  const fs::path directory = new_path.parent_path();
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> names,
+                      co_await storage.list_directory(directory));
+  std::ranges::reverse(names);
+  uint32_t kept_count = 1;
+  for (const std::string& name : names) {
+    if (!is_generated_name(name) || name == new_path.filename()) continue;
+    if (kept_count >= keep_count) {
+      CO_RETURN_IF_ERROR(co_await storage.remove_file(directory / name));
+    } else if (!name.ends_with(backup::kPartialSuffix)) {
+      ++kept_count;
+    }
+  }
+  co_return {};
+}
+
+Task<Result<backup::CreatedBackup>> stream_backup(AdminClient& client,
+                                                  std::string path) {
+  scrubber::AdminAccess access(client.get_runtime(), client.get_config(),
+                               client.get_credentials());
+  co_return co_await backup::create_backup(access, std::move(path));
+}
+
+Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
+  fs::path path = arguments.path;
+  if (fs::is_directory(path)) {
+    path /= absl::FormatTime(kNameFormat, absl::Now(), absl::UTCTimeZone());
+  } else if (arguments.keep_count > 0 || !path.has_filename()) {
+    return make_error(ErrorCode::kNotDirectory, "{} is not a directory",
+                      arguments.path);
+  }
+  // Fails early, and describes the replicas, if there is no leader.
+  proto::MetadataRequest request;
+  request.mutable_scrub()->mutable_get_status();
+  RETURN_IF_ERROR(client.call_leader(request));
+
+  SystemRuntime& runtime = client.get_runtime();
+  ASSIGN_OR_RETURN(const backup::CreatedBackup created,
+                   runtime.run(stream_backup(client, path)));
+  print_report(describe_backup(path, created.header, created.file_size),
+               arguments.is_json);
+  if (arguments.keep_count == 0) return {};
+  return runtime.run(
+      remove_old_backups(runtime.get_storage(), path, arguments.keep_count));
+}
+
+Result<void> run_verify(const BackupArguments& arguments) {
+  SystemRuntime runtime;
+  ASSIGN_OR_RETURN(
+      const backup::Backup loaded,
+      runtime.run(backup::load_backup(runtime.get_storage(), arguments.path)));
+  const proto::ClusterStatus status = loaded.state.get_status();
+  const std::vector<std::string> violations = loaded.state.check_invariants();
+  Json report =
+      describe_backup(arguments.path, loaded.header, loaded.file_size);
+  report["inode_count"] = status.usage().inode_count();
+  report["used_bytes"] =
+      status.usage().capacity_bytes() - status.usage().free_bytes();
+  report["lun_count"] = status.luns_size();
+  report["violations"] = violations;
+  print_report(report, arguments.is_json);
+  if (violations.empty()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} is intact, but its metadata has violation_count={}",
+                    arguments.path, violations.size());
+}
+
+Result<void> run_restore(AdminClient& client,
+                         const backup::RestoreOptions& options) {
+  ASSIGN_OR_RETURN(const backup::RestoreReport report,
+                   client.get_runtime().run(
+                       backup::restore_backup(make_context(client), options)));
+  fmt::print("Restored the metadata of {} to {} as store epoch {}\n",
+             format_timestamp(report.header.time()), options.replica_name,
+             report.store_epoch);
+  for (const LunId lun_id : report.added_lun_ids) {
+    fmt::print("LUN {} is not in the backup, and will count as empty\n",
+               lun_id);
+  }
+  for (const LunId lun_id : report.missing_lun_ids) {
+    fmt::print(stderr,
+               "arenafs: LUN {} is in the backup, but on no block server\n",
+               lun_id);
+  }
+  fmt::print(
+      "Start every metadata server, then open the LUNs with "
+      "`arenafs backup adopt --all`\n");
+  return {};
+}
+
+// An empty `lun_ids` selects every LUN.
+Result<void> run_adopt(AdminClient& client,
+                       const std::vector<uint32_t>& lun_ids) {
+  std::set<uint32_t> unknown_ids(lun_ids.begin(), lun_ids.end());
+  std::vector<std::pair<const BlockServerConfig*, LunId>> targets;
+  for (const BlockServerConfig& server : client.get_config().block_servers) {
+    for (const LunConfig& lun : server.luns) {
+      if (lun_ids.empty() || unknown_ids.erase(to_integer(lun.id)) == 1) {
+        targets.emplace_back(&server, lun.id);
+      }
+    }
+  }
+  if (!unknown_ids.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the configuration has no LUN {}",
+                      fmt::join(unknown_ids, ", "));
+  }
+  for (const auto& [server, lun_id] : targets) {
+    ASSIGN_OR_RETURN(const uint64_t store_epoch,
+                     client.get_runtime().run(backup::adopt_lun(
+                         make_context(client), *server, lun_id)));
+    fmt::print("LUN {} is in store epoch {}\n", lun_id, store_epoch);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<BackupArguments>();
+  CLI::App& group =
+      *app.add_subcommand("backup", "Back up and restore the metadata");
+  require_one_subcommand(group);
+
+  CLI::App& create = *group.add_subcommand(
+      "create", "Write the metadata of the running cluster to a file");
+  set_admin_action(create, [arguments](AdminClient& client) {
+    return run_create(client, *arguments);
+  });
+  create
+      .add_option("PATH", arguments->path,
+                  "A file, or a directory in which to create one")
+      ->required();
+  create
+      .add_option("--keep", arguments->keep_count,
+                  "Remove all but the newest COUNT backups in the directory")
+      ->type_name("COUNT")
+      ->check(CLI::Range(1, 1'000'000).description(""));
+  create.add_flag("--json", arguments->is_json, "Print JSON");
+
+  CLI::App& verify = *group.add_subcommand(
+      "verify", "Check the checksums and the metadata of a backup, offline");
+  set_action(verify, [arguments] { return run_verify(*arguments); });
+  verify.add_option("FILE", arguments->path, "The backup")->required();
+  verify.add_flag("--json", arguments->is_json, "Print JSON");
+
+  CLI::App& restore = *group.add_subcommand(
+      "restore", "Replace a lost metadata store with a backup");
+  set_admin_action(restore, [arguments](AdminClient& client) {
+    return run_restore(client, arguments->restore);
+  });
+  restore.add_option("FILE", arguments->restore.backup_path, "The backup")
+      ->required();
+  add_name_option(restore, "--name", arguments->restore.replica_name,
+                  "The replica on this machine. The others copy its state");
+  restore.add_flag("--force", arguments->restore.force,
+                   "Erase a replica that the directory holds");
+
+  CLI::App& adopt = *group.add_subcommand(
+      "adopt", "Open LUNs for the restored metadata store");
+  set_admin_action(adopt, [arguments](AdminClient& client) {
+    return run_adopt(client, arguments->lun_ids);
+  });
+  CLI::App& selection = *adopt.add_option_group("LUNs");
+  selection.add_option("--lun", arguments->lun_ids, "The ids of the LUNs")
+      ->type_name("ID");
+  selection.add_flag("--all")->description("Every LUN of the configuration");
+  selection.require_option(1);
+}
+
+}  // namespace arenafs

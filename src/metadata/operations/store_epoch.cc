@@ -1,0 +1,55 @@
+// Turns the state of a backup into the first state of a new store epoch.
+#include "base/store_epoch.h"
+
+#include <vector>
+
+#include "metadata/members.h"
+#include "metadata/operations/operations.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// Returns a copy, so that the caller can change the table.
+template <typename TableType>
+auto list_keys(const TableType& table) {
+  std::vector<typename TableType::Key> keys;
+  keys.reserve(table.get_rows().size());
+  for (const auto& [key, row] : table.get_rows()) keys.push_back(key);
+  return keys;
+}
+
+}  // namespace
+
+Result<void> apply_begin_store_epoch(Context& context) {
+  State& state = context.state;
+  const uint64_t store_epoch = get_store_epoch(context.log_index);
+  const InodeId base_inode_id{store_epoch << kInodeEpochShift};
+  if (context.log_index != get_epoch_base(store_epoch) ||
+      base_inode_id < state.globals.last_inode_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "log_index={} is not the base of an unused store epoch",
+                      context.log_index);
+  }
+  state.globals.last_inode_id = base_inode_id;
+  // A running mount can cache the pages of a later version, which is lost.
+  for (const InodeId inode_id : list_keys(state.inodes)) {
+    state.inodes.edit_row(inode_id).data_version = context.log_index;
+  }
+  for (const LunId lun_id : list_keys(state.luns)) {
+    LunRow& lun = state.luns.edit_row(lun_id);
+    lun.incarnation = 0;
+    lun.awaits_adoption = true;
+  }
+  for (const Generation generation : list_keys(state.members)) {
+    if (find_live_member(state, generation) != nullptr) {
+      fence_member(context, generation, "metadata was restored from a backup");
+    }
+  }
+  // The pass finds the files whose space was reused after the backup.
+  proto::ControlScrub control;
+  control.set_start_pass(true);
+  apply_control_scrub(context, control);
+  return {};
+}
+
+}  // namespace arenafs::metadata

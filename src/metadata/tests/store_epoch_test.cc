@@ -1,0 +1,75 @@
+#include "base/store_epoch.h"
+
+#include "metadata/tests/fixture.h"
+
+namespace arenafs::metadata {
+namespace {
+
+constexpr uint64_t kBase = get_epoch_base(1);
+
+class StoreEpochTest : public StateTest {
+ public:
+  void begin_epoch(uint64_t store_epoch) {
+    machine
+        .apply_command(get_epoch_base(store_epoch),
+                       parse_message<proto::Command>("begin_store_epoch {}"))
+        .result.get_value();
+  }
+
+  ErrorCode register_with_index(uint32_t lun_id, uint64_t highest_seen_index) {
+    return run_command(
+        "register_lun {highest_seen_index: $ lun {lun_id: $ arena_count: 2 "
+        "first_arena_offset: 4096 arena_size: $ server_name: 'array'}}",
+        highest_seen_index, lun_id, kArenaSize);
+  }
+};
+
+TEST_F(StoreEpochTest, FencesEveryMemberAndReusesNoIdentifier) {
+  const LeasedFile file = create_leased_file("frame");
+  const proto::Grant grant = acquire_grant();
+  ASSERT_EQ(write_extent(file, 0, 100, grant.arena_address()), kSuccess);
+  EXPECT_EQ(run_command("begin_store_epoch {}"),
+            ErrorCode::kFailedPrecondition);
+  begin_epoch(1);
+
+  EXPECT_THAT(machine.list_live_members(), IsEmpty());
+  EXPECT_EQ(try_create(kRoot, "late"), ErrorCode::kFenced);
+  EXPECT_EQ(get_attributes(file.inode_id).size(), 100);
+  EXPECT_EQ(get_attributes(file.inode_id).data_version(), kBase);
+  EXPECT_EQ(get_state().globals.scrub.pass_id, kBase);
+  sender = join_member("first");
+  EXPECT_GT(sender, kBase);
+  EXPECT_EQ(create_inode(kRoot, "new"), (uint64_t{1} << kInodeEpochShift) + 1);
+  EXPECT_GT(acquire_grant().epoch(), kBase);
+}
+
+TEST_F(StoreEpochTest, NextEpochSkipsTheInodeIdsOfALongLog) {
+  constexpr uint64_t kIdCount = uint64_t{1} << kInodeEpochShift;
+  EXPECT_EQ(get_next_store_epoch(1'000'000), 1);
+  EXPECT_EQ(get_next_store_epoch(kIdCount - 1), 2);
+  EXPECT_EQ(get_next_store_epoch(get_epoch_base(7) + 3 * kIdCount), 11);
+}
+
+TEST_F(StoreEpochTest, OnlyAdoptedAndUnusedLunsRegister) {
+  const uint64_t incarnation = machine.find_lun(LunId{0})->incarnation();
+  begin_epoch(1);
+  EXPECT_EQ(run_command("confirm_lun {incarnation: $ log_index: $}",
+                        incarnation, kBase),
+            ErrorCode::kFailedPrecondition);
+  // The backup lists LUN 0. LUN 1 was added after it, and LUN 2 is new.
+  for (const uint64_t index : {uint64_t{0}, kBase - 1, get_epoch_base(2)}) {
+    EXPECT_EQ(register_with_index(0, index), ErrorCode::kFailedPrecondition);
+  }
+  EXPECT_EQ(register_with_index(1, 500), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(register_with_index(0, kBase), kSuccess);
+  EXPECT_EQ(register_with_index(1, kBase), kSuccess);
+  EXPECT_EQ(register_with_index(2, 0), kSuccess);
+  EXPECT_EQ(register_with_index(2, 0), kSuccess);
+
+  begin_epoch(3);
+  EXPECT_EQ(register_with_index(0, kBase + 5), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(register_with_index(0, get_epoch_base(3)), kSuccess);
+}
+
+}  // namespace
+}  // namespace arenafs::metadata

@@ -1,0 +1,23 @@
+"""Fixtures for the tests of backup and restore."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+sys.path += [str(Path(__file__).resolve().parents[1] / name) for name in ("faults", "scrub")]
+pytest.register_assert_rewrite("backup_cluster", "farm_load", "fault_cluster", "scrub_cluster",
+                               "stored_files")
+
+from backup_cluster import BackupCluster  # noqa: E402
+
+
+@pytest.fixture
+def cluster(scratch_directory):
+    """A running BackupCluster with 2 mounts and 128 MiB."""
+    cluster = BackupCluster(scratch_directory / "cluster")
+    try:
+        cluster.start(mounts=2, size="128M", arena_size="2M")
+        yield cluster
+    finally:
+        cluster.destroy()
