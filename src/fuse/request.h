@@ -7,6 +7,7 @@
 
 #include "fuse/file_system.h"
 #include "fuse/permissions.h"
+#include "system/event_loop.h"
 
 namespace arenafs::fuse {
 
@@ -30,8 +31,12 @@ class Request {
   Task<bool> reply_with_data(uint64_t byte_count, Function send,
                              Arguments... arguments) const {
     int status = 0;
-    const auto send_reply = [&] { status = send(request_, arguments...); };
-    co_await file_system_.runtime.run_unlocked(byte_count, send_reply);
+    const auto send_reply = [&] {
+      status = send(request_, arguments...);
+      return 0;
+    };
+    co_await file_system_.runtime.get_event_loop().submit_call(
+        estimate_duration(byte_count), send_reply);
     co_return status == 0;
   }
   template <typename Function, typename... Arguments>

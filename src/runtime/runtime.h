@@ -32,6 +32,11 @@ class Runtime : public Scheduler {
   // to another thread first. `function` must outlive the task, so name it.
   virtual Task<void> run_unlocked(uint64_t byte_count,
                                   absl::FunctionRef<void()> function) = 0;
+  // As run_unlocked(), for 5 to 200 microseconds of computation. Under load
+  // another thread calls `function`, while this one continues with other tasks.
+  virtual Task<void> run_in_parallel(absl::FunctionRef<void()> function) {
+    return run_unlocked(/*byte_count=*/0, function);
+  }
 
   uint64_t get_random() {
     uint64_t value = 0;

@@ -10,7 +10,9 @@ void Waiter::await_suspend(std::coroutine_handle<> handle) {
   handle_ = handle;
   if (list_ != nullptr) list_position_ = list_->insert(list_->end(), this);
   if (deadline_ != kNoDeadline) {
-    timer_position_ = scheduler_.timers_.emplace(deadline_, this);
+    // Most deadlines are the latest. Equal ones stay in insertion order.
+    auto& timers = scheduler_.timers_;
+    timer_position_ = timers.emplace_hint(timers.end(), deadline_, this);
   }
 }
 

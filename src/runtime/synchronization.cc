@@ -42,6 +42,12 @@ Task<Semaphore::Permit> Semaphore::acquire() {
   co_return Permit(*this);
 }
 
+std::optional<Semaphore::Permit> Semaphore::try_acquire() {
+  if (available_count_ == 0) return std::nullopt;
+  --available_count_;
+  return Permit(*this);
+}
+
 Task<void> run_all(Scheduler& scheduler, std::vector<Task<void>> tasks) {
   if (tasks.empty()) co_return;
   size_t pending_count = tasks.size() - 1;

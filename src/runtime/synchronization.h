@@ -52,6 +52,8 @@ class Semaphore {
       : available_count_(capacity), released_(scheduler) {}
 
   Task<Permit> acquire();
+  // Returns nothing if acquire() would wait.
+  std::optional<Permit> try_acquire();
 
  private:
   uint64_t available_count_;

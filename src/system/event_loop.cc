@@ -13,7 +13,29 @@ namespace arenafs {
 namespace {
 
 // About the cost of putting a core to sleep and waking it.
-constexpr Duration kSpinDuration = 50us;
+constexpr Duration kSpinDuration = 100us;
+// A helper starts with kSpinDuration, and earns twice the duration of each
+// call.
+constexpr Duration kMaxHelperSpinDuration = 300us;
+// Beyond this count, a thread becomes a helper only if calls are queued.
+constexpr size_t kMaxSpareHelperCount = 2;
+// The lock holder cannot keep more helpers busy.
+constexpr size_t kMaxHelperCount = 8;
+
+// Returns how many queued calls per thread justify waking another helper.
+constexpr uint64_t get_backlog_limit(CallDuration duration) {
+  return duration == CallDuration::kShort ? 6 : 2;
+}
+
+bool add_to_epoll(const Descriptor& epoll, const Descriptor& descriptor,
+                  uint32_t event_mask, uint64_t event_id) {
+  epoll_event event{.events = event_mask, .data = {.u64 = event_id}};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0;
+}
+
+// The events of the standby epoll descriptor.
+constexpr uint64_t kArmedEventId = 0;
+constexpr uint64_t kWakeEventId = 1;
 
 }  // namespace
 
@@ -33,6 +55,27 @@ WatchedDescriptor::~WatchedDescriptor() {
   loop.watched_descriptors_.erase(watch_id);
 }
 
+SubmittedCall::SubmittedCall(EventLoop& loop, CallDuration duration,
+                             absl::FunctionRef<int64_t()> system_call)
+    : loop_(loop),
+      duration_(duration),
+      system_call_(system_call),
+      waiter_(loop.get_scheduler(), nullptr, kNoDeadline) {}
+
+bool SubmittedCall::await_ready() {
+  // A long call stays on this thread, whose CPU cache has its data.
+  if (duration_ != CallDuration::kLong && loop_.should_queue_call()) {
+    return false;
+  }
+  result_ = loop_.call_system(duration_, system_call_);
+  return true;
+}
+
+void SubmittedCall::await_suspend(std::coroutine_handle<> handle) {
+  waiter_.await_suspend(handle);
+  loop_.queue_call(*this);
+}
+
 EventLoop::EventLoop(SystemRuntime& runtime)
     : runtime_(runtime),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
@@ -41,8 +84,9 @@ EventLoop::EventLoop(SystemRuntime& runtime)
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Neither descriptor is read: each write or expiry is a new edge.
   const bool is_created =
-      add_to_epoll(wake_event_, EPOLLIN | EPOLLET, kWakeEventId) &&
-      add_to_epoll(timer_, EPOLLIN | EPOLLET, kTimerEventId);
+      add_to_epoll(standby_epoll_, wake_event_, EPOLLIN | EPOLLET,
+                   kWakeEventId) &&
+      add_to_epoll(epoll_, timer_, EPOLLIN | EPOLLET, kTimerEventId);
   CHECK(is_created, "cannot create the event loop: {}", describe_errno(errno));
   set_standby_events(EPOLL_CTL_ADD, EPOLLIN);
 }
@@ -57,6 +101,7 @@ void EventLoop::run(Task<void> main_task) {
   // No thread starts after `is_stopping_` is set.
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
+  calls_.clear();
   runtime_.destroy_tasks();
 }
 
@@ -90,7 +135,8 @@ Result<std::unique_ptr<WatchedDescriptor>> EventLoop::watch(
                                   : EPOLLIN;
   auto watched =
       std::make_unique<WatchedDescriptor>(*this, std::move(descriptor));
-  if (!add_to_epoll(watched->descriptor, event_mask, watched->watch_id)) {
+  if (!add_to_epoll(epoll_, watched->descriptor, event_mask,
+                    watched->watch_id)) {
     return make_error(ErrorCode::kUnavailable, "epoll_ctl failed: {}",
                       describe_errno(errno));
   }
@@ -99,58 +145,17 @@ Result<std::unique_ptr<WatchedDescriptor>> EventLoop::watch(
 
 void EventLoop::run_worker() {
   while (!is_stopping_) {
-    if (poller_ == std::thread::id()) become_poller();
-    const bool may_spin = should_spin_ && !runtime_.has_ready_task();
-    const bool has_events =
-        is_poller() && poll_events(may_spin ? kSpinDuration : Duration());
+    const bool has_work = claim_poller_role() && poll();
     if (runtime_.has_ready_task()) {
       run_ready_tasks();
-    } else if (!has_events && !is_stopping_) {
-      wait_idle();
+    } else if (!has_work && !is_stopping_) {
+      stand_by();
     }
   }
-  if (is_poller()) poller_ = {};
-  is_standby_armed_ = true;
+  resign_as_poller();
   mutex_.unlock();
   // Each exiting thread wakes the next.
   wake_idle_thread();
-  set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
-}
-
-void EventLoop::become_poller() {
-  poller_ = std::this_thread::get_id();
-  if (std::exchange(is_standby_armed_, false)) {
-    set_standby_events(EPOLL_CTL_MOD, 0);
-  }
-}
-
-bool EventLoop::resign_as_poller() {
-  if (is_poller()) poller_ = {};
-  return poller_ == std::thread::id() &&
-         !std::exchange(is_standby_armed_, true);
-}
-
-void EventLoop::wait_idle() {
-  const bool was_poller = is_poller();
-  const bool should_arm = resign_as_poller();
-  const TimePoint start_time = runtime_.get_time();
-  ++idle_thread_count_;
-  release_lock();
-  if (should_arm) set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
-  epoll_event event{};
-  const int event_count = epoll_wait(standby_epoll_.get(), &event, 1, -1);
-  const Duration idle_duration = runtime_.get_time() - start_time;
-  mutex_.lock();
-  --idle_thread_count_;
-  if (event_count > 0) is_standby_armed_ = false;
-  if (was_poller) should_spin_ = idle_duration < 3 * kSpinDuration;
-}
-
-void EventLoop::set_standby_events(int operation, uint32_t event_mask) {
-  epoll_event event{.events = event_mask | EPOLLONESHOT};
-  const int status =
-      epoll_ctl(standby_epoll_.get(), operation, epoll_.get(), &event);
-  CHECK(status == 0, "epoll_ctl: {}", describe_errno(errno));
 }
 
 void EventLoop::run_ready_tasks() {
@@ -161,30 +166,67 @@ void EventLoop::run_ready_tasks() {
   }
 }
 
-bool EventLoop::poll_events(Duration spin_duration) {
+bool EventLoop::claim_poller_role() {
+  std::thread::id poller = poller_;
+  if (poller != std::thread::id()) return poller == std::this_thread::get_id();
+  return poller_.compare_exchange_strong(poller, std::this_thread::get_id());
+}
+
+void EventLoop::resign_as_poller() {
+  if (is_poller()) poller_ = std::thread::id();
+}
+
+bool EventLoop::poll() {
+  if (is_standby_armed_ && is_standby_armed_.exchange(false)) {
+    set_standby_events(EPOLL_CTL_MOD, 0);
+  }
+  if (is_poller_notified_) is_poller_notified_ = false;
+  const TimePoint spin_deadline = get_spin_deadline();
   std::array<epoll_event, 64> events;
   const int64_t event_count = call_system(CallDuration::kShort, [&] {
-    const TimePoint deadline = runtime_.get_time() + spin_duration;
-    int count = 0;
-    do {
-      count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-    } while (count == 0 && runtime_.get_time() < deadline);
-    return count;
+    if (helper_count_ == 0) {
+      for (uint64_t count = calls_.get_size(); count > 0; --count) {
+        run_queued_call();
+      }
+    }
+    while (true) {
+      const int count =
+          epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+      if (count != 0 || spin_deadline == TimePoint::min() ||
+          is_poller_notified_ || calls_.has_completed()) {
+        return count;
+      }
+      if (runtime_.get_time() >= spin_deadline) {
+        // The helpers may have been preempted.
+        run_queued_call();
+        return 0;
+      }
+    }
   });
   CHECK(event_count >= 0, "epoll_wait: {}", describe_errno(-event_count));
+  resume_completed_calls();
   for (const epoll_event& event : std::span(events).first(event_count)) {
     dispatch_event(event.data.u64, event.events);
   }
+  const TimePoint now = runtime_.get_time();
+  if (wait_start_time_ && (event_count > 0 || runtime_.has_ready_task())) {
+    should_spin_ = now - *wait_start_time_ < 2 * kSpinDuration;
+    wait_start_time_.reset();
+  }
   // After the events, so that a reply wins over a simultaneous timeout.
-  runtime_.fire_timers(runtime_.get_time());
-  return event_count > 0;
+  runtime_.fire_timers(now);
+  return event_count > 0 || is_poller_notified_ || calls_.get_size() > 0;
+}
+
+TimePoint EventLoop::get_spin_deadline() {
+  if (runtime_.has_ready_task()) return TimePoint::min();
+  const TimePoint now = runtime_.get_time();
+  if (!wait_start_time_) wait_start_time_ = now;
+  const bool may_spin = should_spin_ && cpu_load_.has_spare_cpu(now);
+  return may_spin ? *wait_start_time_ + kSpinDuration : now;
 }
 
 void EventLoop::dispatch_event(uint64_t event_id, uint32_t event_mask) {
-  if (event_id == kWakeEventId) {
-    is_wake_pending_ = false;
-    return;
-  }
   if (event_id == kTimerEventId) {
     armed_deadline_ = kNoDeadline;
     return;
@@ -199,19 +241,118 @@ void EventLoop::dispatch_event(uint64_t event_id, uint32_t event_mask) {
   if (is_hang_up || (event_mask & EPOLLOUT) != 0) watched.output.set_ready();
 }
 
+bool EventLoop::should_queue_call() const {
+  const uint64_t size = calls_.get_size();
+  return (runtime_.has_ready_task() || size > 0 || helper_count_ > 0) &&
+         size < CallQueue<SubmittedCall>::kCapacity;
+}
+
+void EventLoop::queue_call(SubmittedCall& call) {
+  calls_.push(&call);
+  const size_t helper_count = helper_count_;
+  if (helper_count < kMaxHelperCount &&
+      calls_.get_size() >=
+          get_backlog_limit(call.duration_) * (helper_count + 1)) {
+    request_helper();
+  }
+}
+
+void EventLoop::request_helper() {
+  if (is_wake_pending_ || is_wake_pending_.exchange(true)) return;
+  if (standby_thread_count_ <= helper_count_) start_thread();
+  wake_idle_thread();
+}
+
+bool EventLoop::run_queued_call() {
+  SubmittedCall* call = calls_.pop();
+  if (call == nullptr) return false;
+  call->result_ = retry_system_call(call->system_call_);
+  calls_.push_completed(call);
+  return true;
+}
+
+void EventLoop::resume_completed_calls() {
+  for (SubmittedCall* call = calls_.take_completed(); call != nullptr;
+       call = call->next_completed) {
+    call->waiter_.wake(/*is_notified=*/true);
+  }
+}
+
+void EventLoop::stand_by() {
+  const bool was_poller = is_poller();
+  resign_as_poller();
+  // A helper that completed a call may have seen this thread as the poller.
+  if (was_poller && calls_.has_completed()) return;
+  const bool should_arm = was_poller && claim_standby_arming();
+  ++standby_thread_count_;
+  release_lock();
+  if (should_arm) set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
+  if (was_poller) wait_idle();
+  wait_for_poller_role();
+}
+
+void EventLoop::wait_for_poller_role() {
+  while (!claim_poller_role()) {
+    run_helper();
+    if (claim_poller_role()) break;
+    wait_idle();
+  }
+  mutex_.lock();
+  --standby_thread_count_;
+}
+
+void EventLoop::run_helper() {
+  TimePoint now = runtime_.get_time();
+  const bool is_needed =
+      ++helper_count_ <= kMaxSpareHelperCount || calls_.get_size() > 0;
+  Duration spin_budget =
+      is_needed && cpu_load_.has_spare_cpu(now) ? kSpinDuration : Duration();
+  do {
+    const bool has_run = run_queued_call();
+    if (!has_run) pause_cpu();
+    const TimePoint start_time = std::exchange(now, runtime_.get_time());
+    spin_budget += has_run ? 2 * (now - start_time) : start_time - now;
+    spin_budget = std::min(spin_budget, kMaxHelperSpinDuration);
+  } while (spin_budget > Duration() && has_poller());
+  --helper_count_;
+}
+
+void EventLoop::wait_idle() {
+  epoll_event event{};
+  if (epoll_wait(standby_epoll_.get(), &event, 1, -1) <= 0) return;
+  (event.data.u64 == kWakeEventId ? is_wake_pending_ : is_standby_armed_) =
+      false;
+}
+
+bool EventLoop::claim_standby_arming() {
+  return helper_count_ == 0 && !has_poller() &&
+         !is_standby_armed_.exchange(true);
+}
+
+void EventLoop::set_standby_events(int operation, uint32_t event_mask) {
+  epoll_event event{.events = event_mask | EPOLLONESHOT,
+                    .data = {.u64 = kArmedEventId}};
+  const int status =
+      epoll_ctl(standby_epoll_.get(), operation, epoll_.get(), &event);
+  CHECK(status == 0, "epoll_ctl: {}", describe_errno(errno));
+}
+
 void EventLoop::start_thread() {
+  if (is_stopping_ || threads_.size() + 1 >= kMaxThreadCount) return;
   try {
     threads_.emplace_back([this] {
-      mutex_.lock();
-      --idle_thread_count_;
+      is_wake_pending_ = false;
+      wait_for_poller_role();
       run_worker();
     });
-    ++idle_thread_count_;
+    ++standby_thread_count_;
   } catch (const std::system_error&) {
     // The existing threads run the tasks when their calls return.
     COUNT_EVENT("system.thread_start_failed");
   }
 }
+
+void EventLoop::wake_idle_thread() { eventfd_write(wake_event_.get(), 1); }
 
 void EventLoop::release_lock() {
   // A later deadline costs no system call, only one early expiry.
@@ -227,24 +368,20 @@ void EventLoop::release_lock() {
 }
 
 void EventLoop::hand_off_and_release_lock() {
-  const bool should_arm = resign_as_poller();
-  const bool should_wake =
-      runtime_.has_ready_task() && !std::exchange(is_wake_pending_, true);
-  if (idle_thread_count_ == 0 && poller_ == std::thread::id() &&
-      !is_stopping_ && threads_.size() + 1 < kMaxThreadCount) {
-    start_thread();
+  resign_as_poller();
+  const bool has_work = runtime_.has_ready_task() || calls_.get_size() > 0 ||
+                        calls_.has_completed();
+  bool should_wake = false;
+  bool should_arm = false;
+  if (has_work) is_poller_notified_ = true;
+  if (standby_thread_count_ == 0 && !has_poller()) start_thread();
+  if (helper_count_ == 0 && !has_poller()) {
+    should_wake = has_work && !is_wake_pending_.exchange(true);
+    should_arm = !is_wake_pending_ && claim_standby_arming();
   }
   release_lock();
   if (should_wake) wake_idle_thread();
   if (should_arm) set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
-}
-
-void EventLoop::wake_idle_thread() { eventfd_write(wake_event_.get(), 1); }
-
-bool EventLoop::add_to_epoll(const Descriptor& descriptor, uint32_t event_mask,
-                             uint64_t event_id) {
-  epoll_event event{.events = event_mask, .data = {.u64 = event_id}};
-  return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) == 0;
 }
 
 }  // namespace arenafs

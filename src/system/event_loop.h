@@ -4,11 +4,14 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "base/result.h"
 #include "runtime/synchronization.h"
+#include "system/call_queue.h"
+#include "system/cpu_load.h"
 #include "system/descriptor.h"
 #include "system/spinning_mutex.h"
 
@@ -20,6 +23,8 @@ class SystemRuntime;
 enum class CallDuration {
   // Shorter than a thread wake-up, so ready tasks wait for the call.
   kShort,
+  // Up to a few wake-ups. As kShort, but a smaller backlog wakes a helper.
+  kMedium,
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
 };
@@ -59,13 +64,39 @@ struct WatchedDescriptor {
 
 enum class Trigger { kEdge, kLevelInput };
 
+// The awaitable of EventLoop::submit_call().
+class [[nodiscard]] SubmittedCall {
+ public:
+  SubmittedCall(EventLoop& loop, CallDuration duration,
+                absl::FunctionRef<int64_t()> system_call);
+
+  // Makes the call at once, unless it is to be queued.
+  bool await_ready();
+  void await_suspend(std::coroutine_handle<> handle);
+  int64_t await_resume() const { return result_; }
+
+  SubmittedCall* next_completed = nullptr;
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  const CallDuration duration_;
+  const absl::FunctionRef<int64_t()> system_call_;
+  int64_t result_ = 0;
+  Waiter waiter_;
+};
+
 // The threads of a SystemRuntime, and the lock under which they run its tasks.
 // Except for run(), call the methods only from tasks.
 //
-// One thread at a time is the poller: it takes events and runs their tasks, and
-// spins briefly between events if they arrive closely. Events wake no other
-// thread meanwhile. The poller resigns before it sleeps or makes a long call,
-// and then the next event wakes an idle thread, which takes over.
+// Waking a thread costs more than most requests, so a thread has three states:
+//   Poller: takes events and runs their tasks, and spins briefly between events
+//           if they arrive closely. Events wake no other thread meanwhile. It
+//           resigns before it sleeps or makes a long call.
+//   Helper: makes queued system calls without the lock, spins briefly between
+//           them, and replaces a poller that resigns.
+//   Idle:   sleeps. An event wakes one if there is neither poller nor helper.
 class EventLoop {
  public:
   // Calls that can block indefinitely must be limited to fewer than this.
@@ -81,6 +112,13 @@ class EventLoop {
   // As call_unlocked(). Returns what retry_system_call() returns.
   int64_t call_system(CallDuration duration,
                       absl::FunctionRef<int64_t()> system_call);
+  // As call_system(), but under load a call that is not kLong is queued, and
+  // can run on any thread in parallel with others. It must not block then.
+  // `system_call` must outlive the co_await expression, so name it.
+  SubmittedCall submit_call(CallDuration duration,
+                            absl::FunctionRef<int64_t()> system_call) {
+    return {*this, duration, system_call};
+  }
   // True now and then. A task whose calls all complete without suspension must
   // yield then, or it would starve the ready queue.
   bool should_yield() { return ++call_count_ % kTasksPerPoll == 0; }
@@ -92,56 +130,85 @@ class EventLoop {
 
  private:
   friend struct WatchedDescriptor;
+  friend class SubmittedCall;
 
   static constexpr uint64_t kTasksPerPoll = 64;
-  static constexpr uint64_t kWakeEventId = 0;
-  static constexpr uint64_t kTimerEventId = 1;
+  static constexpr uint64_t kTimerEventId = 0;
 
   Task<void> run_main_task(Task<void> main_task);
   // Requires the lock, and releases it when the loop stops.
   void run_worker();
   // Returns after kTasksPerPoll tasks at most.
   void run_ready_tasks();
+
   bool is_poller() const { return poller_ == std::this_thread::get_id(); }
-  void become_poller();
+  bool has_poller() const { return poller_ != std::thread::id(); }
+  // Returns whether this thread is the poller now. Needs no lock.
+  bool claim_poller_role();
+  void resign_as_poller();
+  // Queues the tasks of events, completed calls and timers. Returns whether the
+  // poller must poll again even if no task is ready.
+  bool poll();
+  // Returns the time until which the poller waits for an event.
+  TimePoint get_spin_deadline();
+  void dispatch_event(uint64_t event_id, uint32_t event_mask);
+
+  bool should_queue_call() const;
+  void queue_call(SubmittedCall& call);
+  void request_helper();
+  // Runs without the lock. Returns false if the queue is empty.
+  bool run_queued_call();
+  void resume_completed_calls();
+
+  // Resigns as the poller, and returns when there may be work.
+  void stand_by();
+  // These three are called without the lock, and the first acquires it.
+  void wait_for_poller_role();
+  // Returns when there is no poller, or the spin budget is used up.
+  void run_helper();
+  void wait_idle();
   // Returns whether the caller must arm `standby_epoll_`, which it does without
   // the lock, because that can wake a thread.
-  bool resign_as_poller();
-  // Returns false if no event arrived.
-  bool poll_events(Duration spin_duration);
-  // Resigns as the poller, and blocks until an event is pending.
-  void wait_idle();
+  bool claim_standby_arming();
   void set_standby_events(int operation, uint32_t event_mask);
-  void dispatch_event(uint64_t event_id, uint32_t event_mask);
   void start_thread();
+  void wake_idle_thread();
   void release_lock();
   // Makes sure that another thread serves events and the ready queue.
   void hand_off_and_release_lock();
-  void wake_idle_thread();
-  bool add_to_epoll(const Descriptor& descriptor, uint32_t event_mask,
-                    uint64_t event_id);
 
   SystemRuntime& runtime_;
   const Descriptor epoll_;
-  // Idle threads wait here. It watches `epoll_` while there is no poller.
+  // Idle threads wait here. It watches `wake_event_`, and while armed `epoll_`.
   const Descriptor standby_epoll_;
   const Descriptor wake_event_;
   const Descriptor timer_;
 
+  CallQueue<SubmittedCall> calls_;
+  CpuLoad cpu_load_;
+  // The default value means that there is none. A thread that stops being a
+  // helper or idle reads it afterwards, and a poller that resigns reads their
+  // state afterwards, so at least one of them notices the other.
+  ABSL_CACHELINE_ALIGNED std::atomic<std::thread::id> poller_;
+  // A thread has left ready tasks to the poller.
+  std::atomic<bool> is_poller_notified_ = false;
+  std::atomic<size_t> helper_count_ = 0;
+  // Set only under the lock. The thread that the event wakes clears them.
+  std::atomic<bool> is_standby_armed_ = true;
+  std::atomic<bool> is_wake_pending_ = false;
+
   // Guards the following members, the scheduler and the state of every task.
-  SpinningMutex mutex_;
+  ABSL_CACHELINE_ALIGNED SpinningMutex mutex_;
   // An event can arrive after its descriptor is closed, so it carries an ID.
   absl::flat_hash_map<uint64_t, WatchedDescriptor*> watched_descriptors_;
   uint64_t last_watch_id_ = kTimerEventId;
   std::vector<std::thread> threads_;
-  // Threads that are starting or waiting for events.
-  size_t idle_thread_count_ = 0;
-  // The default value means that there is none.
-  std::thread::id poller_;
-  bool is_standby_armed_ = true;
+  // Threads that are starting, helpers or idle.
+  size_t standby_thread_count_ = 0;
+  // When the poller ran out of work, if no event has arrived since.
+  std::optional<TimePoint> wait_start_time_;
   // The latest wait for an event was short enough to be worth spinning.
   bool should_spin_ = false;
-  bool is_wake_pending_ = false;
   bool is_stopping_ = false;
   TimePoint armed_deadline_ = kNoDeadline;
   uint64_t call_count_ = 0;

@@ -46,12 +46,23 @@ class SocketStream final : public Stream {
     if (input.is_ready && loop_.should_yield()) {
       co_await loop_.get_scheduler().yield();
     }
+    const auto call = [&] {
+      return recv(socket_->descriptor.get(), destination.data(),
+                  destination.size(), 0);
+    };
     while (!failure_) {
       if (!input.is_ready) {
         co_await input.changed.wait();
         continue;
       }
-      const int64_t size = receive_bytes(destination);
+      input.is_ready = false;
+      const int64_t size = co_await loop_.submit_call(
+          estimate_duration(destination.size()), call);
+      // A short read has drained the socket, so the next recv would only fail.
+      if (size == std::ssize(destination) ||
+          (size > 0 && socket_->is_hung_up)) {
+        input.is_ready = true;
+      }
       if (size > 0 && !failure_) co_return static_cast<size_t>(size);
       if (size == 0) fail("closed by the peer");
       if (size < 0 && size != -EAGAIN) fail(describe_errno(-size));
@@ -117,7 +128,7 @@ class SocketStream final : public Stream {
         co_await output.changed.wait();
         continue;
       }
-      const int64_t size = loop_.call_system(duration, system_call);
+      const int64_t size = co_await loop_.submit_call(duration, system_call);
       if (size >= 0) {
         output.is_ready = true;
         co_return static_cast<uint64_t>(size);
@@ -145,20 +156,6 @@ class SocketStream final : public Stream {
       setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kReplacement.data(),
                  kReplacement.size());
     }
-  }
-
-  int64_t receive_bytes(MutableByteSpan destination) {
-    socket_->input.is_ready = false;
-    const int64_t size =
-        loop_.call_system(estimate_duration(destination.size()), [&] {
-          return recv(socket_->descriptor.get(), destination.data(),
-                      destination.size(), 0);
-        });
-    // A short read has drained the socket, so the next recv would only fail.
-    if (size == std::ssize(destination) || (size > 0 && socket_->is_hung_up)) {
-      socket_->input.is_ready = true;
-    }
-    return size;
   }
 
   // The descriptor stays open, because another thread may be in a call on it.

@@ -5,7 +5,14 @@
 
 namespace arenafs {
 
-// A mutex that spins for about 10 microseconds before it sleeps. Critical
+// Call it in each iteration of a spin loop.
+inline void pause_cpu() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+// A mutex that spins for about 50 microseconds before it sleeps. Critical
 // sections are shorter than that, and waking a thread takes longer.
 class SpinningMutex {
  public:
@@ -20,16 +27,14 @@ class SpinningMutex {
   }
 
  private:
-  static constexpr int kSpinCount = 400;
+  static constexpr int kSpinCount = 2000;
 
   bool try_lock_spinning() {
     for (int iteration = 0; iteration < kSpinCount; ++iteration) {
       if (!is_locked_.load(std::memory_order_relaxed) && mutex_.try_lock()) {
         return true;
       }
-#if defined(__x86_64__)
-      __builtin_ia32_pause();
-#endif
+      pause_cpu();
     }
     return false;
   }

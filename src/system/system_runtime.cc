@@ -106,6 +106,15 @@ Task<void> SystemRuntime::run_unlocked(uint64_t byte_count,
   return run_function(*event_loop_, estimate_duration(byte_count), function);
 }
 
+Task<void> SystemRuntime::run_in_parallel(absl::FunctionRef<void()> function) {
+  const auto call = [&] {
+    function();
+    return 0;
+  };
+  co_await event_loop_->submit_call(CallDuration::kMedium, call);
+  if (event_loop_->should_yield()) co_await yield();
+}
+
 Task<void> SystemRuntime::run_blocking(absl::FunctionRef<void()> function) {
   return run_function(*event_loop_, CallDuration::kLong, function);
 }

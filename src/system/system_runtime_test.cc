@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csignal>
 #include <future>
+#include <random>
 #include <thread>
 
 namespace arenafs {
@@ -102,6 +103,84 @@ TEST(SystemRuntimeTest, TasksRunUnderTheLockOnSeveralThreads) {
   }
   runtime.run(run_all(runtime, std::move(tasks)));
   EXPECT_EQ(counter, 8000U);
+}
+
+// Completes only if `party_count` calls are in progress at once.
+Task<bool> wait_for_parties(Runtime& runtime, std::atomic<int>& arrival_count,
+                            int party_count) {
+  const TimePoint deadline = runtime.get_time() + 60s;
+  const auto wait = [&] {
+    ++arrival_count;
+    while (arrival_count < party_count && runtime.get_time() < deadline) {
+      std::this_thread::yield();
+    }
+  };
+  co_await runtime.run_in_parallel(wait);
+  co_return runtime.get_time() < deadline;
+}
+
+TEST(SystemRuntimeTest, BacklogOfCallsRunsInParallel) {
+  SystemRuntime runtime;
+  std::atomic<int> arrival_count = 0;
+  std::vector<Task<bool>> tasks;
+  tasks.reserve(32);
+  for (int index = 0; index < 32; ++index) {
+    tasks.push_back(wait_for_parties(runtime, arrival_count, 2));
+  }
+  EXPECT_EQ(runtime.run(collect_all(runtime, std::move(tasks))),
+            std::vector<bool>(32, true));
+}
+
+// Mixes queued calls, hand-offs and sleeps. Nothing else wakes the loop, so a
+// lost wake-up leaves the task suspended.
+Task<void> make_mixed_calls(Runtime& runtime, uint64_t seed, int step_count,
+                            uint64_t& completed_count) {
+  std::minstd_rand random(seed);
+  for (int step = 0; step < step_count; ++step) {
+    const Duration duration = (random() % 4 == 0 ? random() % 150 : 0) * 1us;
+    bool has_run = false;
+    const auto compute = [&] {
+      const TimePoint deadline = runtime.get_time() + duration;
+      while (runtime.get_time() < deadline) {
+      }
+      has_run = true;
+    };
+    const uint64_t choice = random() % 8;
+    if (choice == 0) co_await runtime.sleep_for(duration);
+    Task<void> call = choice == 1 ? runtime.run_unlocked(kMiB, compute)
+                                  : runtime.run_in_parallel(compute);
+    co_await call;
+    completed_count += has_run ? 1 : 0;
+  }
+}
+
+TEST(SystemRuntimeTest, EveryQueuedCallCompletesOnce) {
+  SystemRuntime runtime;
+  // The largest count exceeds the capacity of the queue.
+  for (const int task_count : {1, 2, 3, 5, 16, 2000}) {
+    const int step_count = 6000 / task_count;
+    uint64_t completed_count = 0;
+    std::vector<Task<void>> tasks;
+    tasks.reserve(task_count);
+    for (int index = 0; index < task_count; ++index) {
+      tasks.push_back(
+          make_mixed_calls(runtime, index + 1, step_count, completed_count));
+    }
+    runtime.run(run_all(runtime, std::move(tasks)));
+    EXPECT_EQ(completed_count, task_count * step_count);
+  }
+}
+
+TEST(SystemRuntimeTest, RunEndsWhileCallsAreQueued) {
+  SystemRuntime runtime;
+  uint64_t completed_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    for (int index = 1; index <= 64; ++index) {
+      runtime.spawn(make_mixed_calls(runtime, index, 1 << 30, completed_count));
+    }
+    EXPECT_GE(runtime.run(measure_sleep(runtime, 1ms)), 1ms);
+  }
+  EXPECT_GT(completed_count, 0U);
 }
 
 Task<void> raise_after_delay(Runtime& runtime, bool& is_raised) {

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Key kClusterKey{};
 constexpr const char* kVolumeId = "benchmark";
+// Covers the handshakes, and the growth of the descriptor table.
+constexpr Duration kWarmUpDuration = 300ms;
 constexpr Duration kCaseDuration = 1s;
 
 struct BenchmarkCase {
@@ -38,13 +40,15 @@ Task<void> call_repeatedly(Runtime& runtime, Channel& channel,
                            BufferList payload, uint64_t expected_checksum,
                            std::vector<Duration>& latencies) {
   const proto::Empty request;
-  const TimePoint end_time = runtime.get_time() + kCaseDuration;
+  const TimePoint warm_time = runtime.get_time() + kWarmUpDuration;
+  const TimePoint end_time = warm_time + kCaseDuration;
   while (runtime.get_time() < end_time) {
     const TimePoint start_time = runtime.get_time();
     const auto reply = co_await channel.call<proto::Extent>(
         ServiceId::kBlock, request, start_time + 10s, payload);
     CHECK(reply.get_value().message.root_checksum() == expected_checksum);
-    latencies.push_back(runtime.get_time() - start_time);
+    if (start_time >= warm_time)
+      latencies.push_back(runtime.get_time() - start_time);
   }
 }
 
@@ -66,10 +70,8 @@ void run_case(const std::string& address, BenchmarkCase benchmark_case) {
           call_repeatedly(runtime, channel, {payload}, checksum, latencies));
     }
   }
-  const TimePoint start_time = runtime.get_time();
   runtime.run(run_all(runtime, std::move(tasks)));
-  const double rate =
-      latencies.size() / ((runtime.get_time() - start_time) / 1.0s);
+  const double rate = latencies.size() / (kCaseDuration / 1.0s);
   std::sort(latencies.begin(), latencies.end());
   fmt::print(
       "payload={} connections={} depth={}: {:.0f} calls/s, {:.2f} GB/s, p50 {} "
@@ -94,6 +96,7 @@ void run_benchmark(const std::string& address) {
     for (const BenchmarkCase benchmark_case : {BenchmarkCase{0, 1, 1},
                                                {0, 1, 64},
                                                {0, 64, 1},
+                                               {0, 512, 1},
                                                {kMiB, 1, 1},
                                                {kMiB, 1, 4},
                                                {kMiB, 8, 4}}) {

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/units.h"
+#include "system/descriptor.h"
+
+namespace arenafs {
+
+// Tells whether a spinning thread would take CPU time from another thread.
+// Thread-safe.
+class CpuLoad {
+ public:
+  // `path` has the format of /proc/loadavg.
+  explicit CpuLoad(const char* path = "/proc/loadavg");
+
+  // True if each runnable thread of the machine, the caller included, could
+  // have its own CPU among those that this process may use. The result is up to
+  // 1 ms old, and false if `path` cannot be read.
+  bool has_spare_cpu(TimePoint now);
+
+ private:
+  const Descriptor file_;
+  int cpu_count_ = 0;
+  std::atomic<TimePoint> next_sample_time_ = TimePoint::min();
+  std::atomic<bool> has_spare_cpu_ = false;
+};
+
+}  // namespace arenafs
