@@ -19,10 +19,10 @@ from pathlib import Path
 
 from disk_limits import format_disk_limits, measure_disk_limits
 from summary import Run, format_table, summarize_runs
-from systems import (Arenafs, CommandError, Layout, Relay, System, add_system_arguments,
-                     run_new_cluster)
+from systems import (BUILD_DIRECTORY, Arenafs, CommandError, Layout, Relay, System,
+                     add_system_arguments, run_new_cluster)
 
-DEFAULT_BENCH_PATH = Path(__file__).resolve().parent.parent / "build/release/arenafs-bench"
+DEFAULT_BENCH_PATH = BUILD_DIRECTORY / "arenafs-bench"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 

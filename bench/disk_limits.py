@@ -6,7 +6,6 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from statistics import median
 
 from summary import Figure, format_figure
 from systems import create_temporary_directory
@@ -61,5 +60,5 @@ def measure_disk_limits(log_directory: Path, array_directory: Path | None) -> di
 
 def format_disk_limits(runs: list[dict[str, float]]) -> str:
     rates = {name: [run[name] for run in runs] for name in runs[0]}
-    return "Disks: " + ", ".join(f"{format_figure(Figure(median(values), min(values)))} {name}"
+    return "Disks: " + ", ".join(f"{format_figure(Figure.summarize(values, min))} {name}"
                                  for name, values in rates.items())

@@ -18,9 +18,8 @@ from typing import Any
 
 from compare import get_process_cpu_seconds
 from disk_limits import measure_stream_rates
-from systems import Arenafs, Layout, run_new_cluster
+from systems import BUILD_DIRECTORY, Arenafs, Layout, run_new_cluster
 
-BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release"
 DEFAULT_CAP = 1_500_000_000
 STREAM_COUNT = 4
 

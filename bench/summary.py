@@ -28,6 +28,10 @@ class Figure:
     median: float
     worst: float
 
+    @staticmethod
+    def summarize(values: list[float], select_worst: Callable[[list[float]], float]) -> "Figure":
+        return Figure(median(values), select_worst(values))
+
 
 @dataclass(frozen=True)
 class Row:
@@ -56,7 +60,7 @@ def summarize_cpu_cost(runs: Iterable[Run]) -> Figure | None:
                          for phase in run.get_measured_phases().values())
         if byte_count > 0:
             costs.append(run.cpu_seconds / byte_count * 1e9)
-    return Figure(median(costs), max(costs)) if costs else None
+    return Figure.summarize(costs, max) if costs else None
 
 
 def summarize_phase(phase_name: str, runs: Sequence[Run]) -> Row:
@@ -64,8 +68,7 @@ def summarize_phase(phase_name: str, runs: Sequence[Run]) -> Row:
     phases = [run.report["phases"].get(phase_name, {}) for run in runs]
 
     def summarize_field(name: str, select_worst: Callable[[list[float]], float]) -> Figure:
-        values = [phase.get(name, 0) for phase in phases]
-        return Figure(median(values), select_worst(values))
+        return Figure.summarize([phase.get(name, 0) for phase in phases], select_worst)
 
     return Row(
         workload=runs[0].workload,

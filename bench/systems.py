@@ -13,6 +13,8 @@ from functools import partial
 from pathlib import Path
 from tempfile import mkdtemp
 
+BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release"
+
 
 class CommandError(Exception):
     """A command that the comparison depends on failed."""
@@ -181,6 +183,12 @@ def add_system_arguments(parser: argparse.ArgumentParser) -> None:
                  type=partial(parse_system, Arenafs), help="an arenafs binary; repeatable")
     add_argument("--peer", dest="systems", action="append", metavar="SYSTEM",
                  type=partial(parse_system, Peer), help="a peer's launcher; repeatable")
+    add_layout_arguments(parser)
+
+
+def add_layout_arguments(parser: argparse.ArgumentParser) -> None:
+    """Adds the options that run_new_cluster() reads."""
+    add_argument = parser.add_argument
     add_argument("--size", default="16G", help="of the arenafs volume (default: %(default)s)")
     add_argument("--state-dir", type=Path, default=Path("/var/tmp"),
                  help="directory on a disk, for the metadata (default: %(default)s)")
