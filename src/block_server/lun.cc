@@ -76,14 +76,21 @@ Task<Result<uint64_t>> Lun::write_blocks(std::string_view member_name,
   CO_RETURN_IF_ERROR(check_range(request.address(), data.size()));
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
   CO_RETURN_IF_ERROR(co_await verify_checksums(request, data.get_span()));
+  CO_ASSIGN_OR_RETURN(const uint64_t incarnation,
+                      co_await admit_and_write(claim, std::move(data)));
+  if (request.should_flush()) CO_RETURN_IF_ERROR(co_await flush_disk());
+  co_return incarnation;
+}
+
+Task<Result<uint64_t>> Lun::admit_and_write(const Claim& claim, Buffer data) {
   // Admission follows the queue, so a fence rejects the queued writes and waits
   // only for those that are on the disk.
   CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();
   const uint64_t incarnation = follower_.get_incarnation();
-  CO_RETURN_IF_ERROR(
-      co_await disk_.write(get_lun_offset(request.address()), data.get_span()));
+  CO_RETURN_IF_ERROR(co_await disk_.write(get_lun_offset(claim.write->address),
+                                          data.get_span()));
   co_return incarnation;
 }
 
@@ -132,6 +139,10 @@ Task<Result<void>> Lun::flush_writes(std::string_view member_name,
         "LUN {} restarted after the writes: incarnation={} current={}",
         config_.id, request.incarnation(), follower_.get_incarnation());
   }
+  co_return co_await flush_disk();
+}
+
+Task<Result<void>> Lun::flush_disk() {
   const auto load = load_meter_.track_request();
   co_return co_await disk_.flush(context_.runtime.get_time() +
                                  context_.config.timers.operation_timeout);

@@ -58,6 +58,9 @@ class Lun {
       Claim claim, const proto::LunScrubRequest::DiscardBlocks& request);
   // Returns kInvalidArgument unless the range is aligned and within the arenas.
   Result<void> check_range(uint64_t address, uint64_t length) const;
+  // Returns the incarnation under which the write was admitted.
+  Task<Result<uint64_t>> admit_and_write(const Claim& claim, Buffer data);
+  Task<Result<void>> flush_disk();
   Task<Result<void>> verify_checksums(const proto::WriteBlocks& request,
                                       ByteSpan data);
 

@@ -105,10 +105,16 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
                                      ? get_total_size(payload)
                                      : request.read().ranges(0).length();
   const TimePoint start_time = runtime_.get_time();
+  // The server verifies the checksums of a write, and `payload` keeps its
+  // bytes.
+  const PayloadMode mode =
+      !payload.empty() && transfer_size >= kBulkTransferSize
+          ? PayloadMode::kByReference
+          : PayloadMode::kCopy;
   Result<Reply<proto::BlockResponse>> reply =
       co_await select_channel(lun->second, transfer_size)
           .call<proto::BlockResponse>(ServiceId::kBlock, request, deadline,
-                                      std::move(payload));
+                                      payload, mode);
   if (reply.has_error()) {
     membership_.observe_error(operation.generation, reply.get_error());
     if (is_server_error(reply.get_error()) &&

@@ -44,7 +44,7 @@ struct ClientComponents {
   ExtentReader extents;
   Compactor compactor;
   MemoryBudget write_budget;
-  MemoryBudget readahead_budget;
+  ReadaheadBudget readahead_budget;
   WriterContext writer_context;
   ReaderContext reader_context;
   OpenInodeTable inodes;

@@ -76,6 +76,9 @@ Task<void> ExtentUpload::send(std::shared_ptr<ExtentUpload> upload,
 
 Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
                                                  BufferList payload) {
+  // If every other write is acknowledged, the last one also flushes.
+  const bool should_flush = is_sealed_ && pending_write_count_ == 1;
+  request.set_should_flush(should_flush);
   CO_ASSIGN_OR_RETURN(
       const uint64_t incarnation,
       co_await array_.write_blocks(operation_, std::move(request),
@@ -83,8 +86,10 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
   incarnation_ = std::min(incarnation_, incarnation);
   // A failed write never decrements the count, so no flush follows it.
   if (--pending_write_count_ > 0 || !is_sealed_) co_return {};
-  CO_RETURN_IF_ERROR(co_await array_.flush_lun(
-      operation_, get_lun_id(extent_.address()), incarnation_, timeout_));
+  if (!should_flush || incarnation != incarnation_) {
+    CO_RETURN_IF_ERROR(co_await array_.flush_lun(
+        operation_, get_lun_id(extent_.address()), incarnation_, timeout_));
+  }
   outcome_.emplace();
   settled_->notify_all();
   co_return {};

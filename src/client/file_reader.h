@@ -14,7 +14,7 @@ struct ReaderContext {
   MetadataClient& metadata;
   Session& session;
   ExtentReader& extents;
-  MemoryBudget& readahead_budget;
+  ReadaheadBudget& readahead_budget;
 };
 
 // Reads the committed contents of a file for one handle.

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/counter.h"
+
 namespace arenafs {
 namespace {
 
 constexpr uint64_t kMaxPieceSize = kMiB;
 constexpr uint64_t kMaxReadahead = 4 * kMiB;
+// A window that is not read for this long can lose its pieces to other windows.
+constexpr Duration kIdleTimeout = 200ms;
 // Bounds the requests of one readahead in a fragmented file.
 constexpr size_t kMaxPieceCount = 64;
 // Shorter random reads, such as texture tiles, are worth caching.
@@ -72,19 +76,22 @@ ReadWindow::PieceList ReadWindow::start_read(
   sequential_length_ += end - start;
   next_offset_ = end;
 
+  last_read_time_ = runtime_.get_time();
+  const uint64_t share = is_streaming ? claim_readahead_share() : 0;
+
   const uint64_t limit = std::min(attributes.size(), map.end_offset());
   // Without readahead, short reads would fetch each block repeatedly.
-  const bool should_cache = !is_streaming || (budget_.is_exhausted() &&
+  const bool should_cache = !is_streaming || (budget_.memory.is_exhausted() &&
                                               end - start < kChecksumBlockSize);
   while (end_ < end) {
     add_piece(operation, cut_piece(map, end_, end, limit), should_cache);
   }
   // Refilling only at half of the target keeps the requests large.
-  const uint64_t readahead = std::min(2 * sequential_length_, kMaxReadahead);
+  const uint64_t readahead = std::min(2 * sequential_length_, share);
   if (is_sequential && is_streaming && end_ - end <= readahead / 2) {
     const uint64_t target = std::min(end + readahead, limit);
     while (end_ < target && pieces_.size() < kMaxPieceCount &&
-           !budget_.is_exhausted()) {
+           !budget_.memory.is_exhausted()) {
       add_piece(operation, cut_piece(map, end_, target, limit),
                 /*should_cache=*/false);
     }
@@ -98,24 +105,50 @@ ReadWindow::PieceList ReadWindow::start_read(
   while (!pieces_.empty() && get_file_end(pieces_.front()->slice) <= end) {
     pieces_.pop_front();
   }
-  // The rest of a partly read piece is readahead that the budget did not admit.
-  if (budget_.is_exhausted() && pieces_.size() == 1 &&
-      pieces_.front()->slice.file_offset() < end) {
+  // The rest of a partly read piece is in the cache, or is readahead that the
+  // budget did not admit.
+  if (((should_cache && !is_in_window) || budget_.memory.is_exhausted()) &&
+      pieces_.size() == 1 && pieces_.front()->slice.file_offset() < end) {
     pieces_.clear();
   }
+  update_holders();
   return pieces;
 }
 
 void ReadWindow::clear() {
   pieces_.clear();
   next_offset_ = UINT64_MAX;
+  update_holders();
+}
+
+uint64_t ReadWindow::claim_readahead_share() {
+  const auto get_share = [this] {
+    return budget_.limit /
+           (budget_.holders.size() + (holder_position_ ? 0 : 1));
+  };
+  update_holders();
+  while (!budget_.holders.empty() &&
+         (get_share() < kMaxReadahead || budget_.memory.is_exhausted())) {
+    ReadWindow& oldest = *budget_.holders.front();
+    if (last_read_time_ - oldest.last_read_time_ < kIdleTimeout) break;
+    COUNT_EVENT("client.readahead_discarded");
+    oldest.clear();
+  }
+  return std::min(get_share(), kMaxReadahead);
+}
+
+void ReadWindow::update_holders() {
+  if (holder_position_) budget_.holders.erase(*holder_position_);
+  holder_position_.reset();
+  if (pieces_.empty()) return;
+  holder_position_ = budget_.holders.insert(budget_.holders.end(), this);
 }
 
 void ReadWindow::add_piece(Operation operation, const proto::Slice& slice,
                            bool should_cache) {
   const bool is_hole = !slice.has_extent();
   const uint64_t size = is_hole ? 0 : slice.length() + kChecksumBlockSize;
-  auto piece = std::make_shared<Piece>(runtime_, budget_, slice, size);
+  auto piece = std::make_shared<Piece>(runtime_, budget_.memory, slice, size);
   if (is_hole) {
     piece->result = BufferList{get_zeros(slice.length())};
   } else {

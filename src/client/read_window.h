@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -9,6 +10,19 @@
 #include "client/memory_budget.h"
 
 namespace arenafs {
+
+class ReadWindow;
+
+// The readahead memory of one client, which its windows share equally.
+struct ReadaheadBudget {
+  ReadaheadBudget(Scheduler& scheduler, uint64_t memory_limit)
+      : limit(memory_limit), memory(scheduler, memory_limit) {}
+
+  const uint64_t limit;
+  MemoryBudget memory;
+  // The windows that hold pieces, least recently read first.
+  std::list<ReadWindow*> holders;
+};
 
 // The fetches of one handle's current read, and its readahead.
 class ReadWindow {
@@ -29,8 +43,11 @@ class ReadWindow {
   };
   using PieceList = std::vector<std::shared_ptr<Piece>>;
 
-  ReadWindow(Runtime& runtime, ExtentReader& reader, MemoryBudget& budget)
+  ReadWindow(Runtime& runtime, ExtentReader& reader, ReadaheadBudget& budget)
       : runtime_(runtime), reader_(reader), budget_(budget) {}
+  ReadWindow(const ReadWindow&) = delete;
+  ReadWindow& operator=(const ReadWindow&) = delete;
+  ~ReadWindow() { clear(); }
 
   // Returns pieces that cover [start, end), in progress or complete. The range
   // must lie within the file's size and within `map`. If access is sequential,
@@ -43,6 +60,11 @@ class ReadWindow {
   void clear();
 
  private:
+  // Returns the length that this window may fetch ahead. If the budget is
+  // short, first discards the pieces of idle windows.
+  uint64_t claim_readahead_share();
+  // Makes `budget_.holders` reflect `pieces_`.
+  void update_holders();
   void add_piece(Operation operation, const proto::Slice& slice,
                  bool should_cache);
   static Task<void> fetch(ExtentReader& reader, Operation operation,
@@ -50,7 +72,9 @@ class ReadWindow {
 
   Runtime& runtime_;
   ExtentReader& reader_;
-  MemoryBudget& budget_;
+  ReadaheadBudget& budget_;
+  std::optional<std::list<ReadWindow*>::iterator> holder_position_;
+  TimePoint last_read_time_;
 
   uint64_t data_version_ = 0;
   // Contiguous, ending at `end_`.

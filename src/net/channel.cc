@@ -145,7 +145,8 @@ class Channel::Implementation {
 
   // The task must be awaited before any other task runs.
   Task<Result<Reply<Buffer>>> call(ServiceId service_id, const Buffer& request,
-                                   BufferList payload, TimePoint deadline) {
+                                   BufferList payload, PayloadMode payload_mode,
+                                   TimePoint deadline) {
     const Result<void> validity =
         check_frame_sizes(request.size(), get_total_size(payload));
     if (validity.has_error()) return fail_call(validity.get_error());
@@ -162,9 +163,11 @@ class Channel::Implementation {
     }
     const FrameHeader header{.service_id = to_integer(service_id),
                              .request_id = ++last_request_id_};
-    return CallerConnection::call(
-        std::move(connection),
-        encode_frame(header, request.get_span(), std::move(payload)), deadline);
+    EncodedFrame frame =
+        encode_frame(header, request.get_span(), std::move(payload));
+    frame.payload_mode = payload_mode;
+    return CallerConnection::call(std::move(connection), std::move(frame),
+                                  deadline);
   }
 
   void disconnect() {
@@ -193,9 +196,10 @@ void Channel::disconnect() { implementation_->disconnect(); }
 Task<Result<Reply<Buffer>>> Channel::call_serialized(ServiceId service_id,
                                                      Buffer request,
                                                      BufferList payload,
+                                                     PayloadMode payload_mode,
                                                      TimePoint deadline) {
   return implementation_->call(service_id, request, std::move(payload),
-                               deadline);
+                               payload_mode, deadline);
 }
 
 }  // namespace arenafs

@@ -26,11 +26,12 @@ class Channel {
   template <typename Response>
   Task<Result<Reply<Response>>> call(
       ServiceId service_id, const google::protobuf::MessageLite& request,
-      TimePoint deadline, BufferList payload = {}) {
+      TimePoint deadline, BufferList payload = {},
+      PayloadMode payload_mode = PayloadMode::kCopy) {
     CO_ASSIGN_OR_RETURN(
         Reply<Buffer> serialized,
         co_await call_serialized(service_id, serialize_message(request),
-                                 std::move(payload), deadline));
+                                 std::move(payload), payload_mode, deadline));
     Reply<Response> reply;
     reply.payload = std::move(serialized.payload);
     CO_RETURN_IF_ERROR(
@@ -47,6 +48,7 @@ class Channel {
   Task<Result<Reply<Buffer>>> call_serialized(ServiceId service_id,
                                               Buffer request,
                                               BufferList payload,
+                                              PayloadMode payload_mode,
                                               TimePoint deadline);
 
   std::shared_ptr<Implementation> implementation_;

@@ -44,6 +44,7 @@ struct EncodedFrame {
   // Optional. Precedes `payload`.
   std::shared_ptr<PinnedBytes> pinned_payload;
   BufferList payload;
+  PayloadMode payload_mode = PayloadMode::kCopy;
 
   uint64_t get_payload_size() const {
     return (pinned_payload ? pinned_payload->get_size() : 0) +

@@ -13,6 +13,7 @@ namespace {
 // received it, while it is in the CPU cache.
 constexpr uint64_t kMaxFramesPerYield = 32;
 constexpr uint64_t kMaxBytesPerYield = 64 * kKiB;
+constexpr uint64_t kMinBulkPayloadSize = 128 * kKiB;
 
 Result<void> check_header(const FrameHeader& header, FrameLimits limits) {
   if (header.version != kWireVersion) {
@@ -58,13 +59,34 @@ Task<Result<ReceivedFrame>> FrameReader::read_frame(FrameLimits limits) {
                          frame.header.request_id);
   }
 
+  ++frames_since_yield_;
+  bytes_since_yield_ += frame.message.size() + frame.header.payload_size;
+  if (frame.header.payload_size >= kMinBulkPayloadSize) {
+    CO_ASSIGN_OR_RETURN(frame.payload, co_await receive_bulk_payload(
+                                           frame.header.payload_size));
+    co_return std::move(frame);
+  }
   frame.payload = Buffer::allocate(frame.header.payload_size);
   missing = take_buffered_bytes(frame.payload.get_span());
   if (!missing.empty()) CO_RETURN_IF_ERROR(co_await receive_exactly(missing));
-
-  ++frames_since_yield_;
-  bytes_since_yield_ += frame.message.size() + frame.payload.size();
   co_return std::move(frame);
+}
+
+Task<Result<Buffer>> FrameReader::receive_bulk_payload(size_t payload_size) {
+  const Buffer storage = Buffer::allocate(payload_size + kBlockSize);
+  MutableByteSpan unfilled = take_buffered_bytes(storage.get_span());
+  while (unfilled.size() > kBlockSize) {
+    CO_ASSIGN_OR_RETURN(const size_t size,
+                        co_await stream_.read_some(unfilled));
+    received_byte_count_ += size;
+    unfilled = unfilled.subspan(size);
+  }
+  const size_t surplus_size = kBlockSize - unfilled.size();
+  std::copy_n(storage.data() + payload_size, surplus_size, buffer_.data());
+  buffered_bytes_ = std::span(buffer_).first(surplus_size);
+  // The next read waits for input, which lets the consumers run.
+  if (surplus_size == 0) bytes_since_yield_ = 0;
+  co_return storage.get_slice(0, payload_size);
 }
 
 MutableByteSpan FrameReader::take_buffered_bytes(MutableByteSpan destination) {

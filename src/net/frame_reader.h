@@ -29,6 +29,9 @@ class FrameReader {
   MutableByteSpan take_buffered_bytes(MutableByteSpan destination);
   // Requires an empty buffer.
   Task<Result<void>> receive_exactly(MutableByteSpan destination);
+  // Also asks for the bytes after the payload: a short read then shows that the
+  // stream is drained, and the next frame needs no other thread.
+  Task<Result<Buffer>> receive_bulk_payload(size_t payload_size);
 
   Scheduler& scheduler_;
   Stream& stream_;

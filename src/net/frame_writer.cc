@@ -45,6 +45,12 @@ Task<Result<void>> FrameWriter::write_frames(Stream& stream) {
         CO_RETURN_IF_ERROR(co_await stream.write_pinned(batch, *pinned));
         batch.clear();
       }
+      if (frame.payload_mode == PayloadMode::kByReference) {
+        CO_RETURN_IF_ERROR(
+            co_await stream.write_by_reference(batch, frame.payload));
+        batch.clear();
+        continue;
+      }
       std::move(frame.payload.begin(), frame.payload.end(),
                 std::back_inserter(batch));
     }

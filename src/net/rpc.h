@@ -23,6 +23,13 @@ enum class ServiceId : uint8_t {
 inline constexpr uint64_t kMaxMessageSize = 16 * kMiB;
 inline constexpr uint64_t kMaxPayloadSize = 8 * kMiB;
 
+enum class PayloadMode {
+  kCopy,
+  // The caller keeps the bytes unchanged until the call ends. After a failed
+  // call the peer can receive other bytes, so the service must verify them.
+  kByReference,
+};
+
 // A message with optional bulk data. The transport checksums the message but
 // not the payload, whose checksums belong to the service.
 template <typename Message>

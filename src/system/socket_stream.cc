@@ -17,6 +17,15 @@ constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
 
+std::vector<iovec> make_vectors(const BufferList& buffers) {
+  std::vector<iovec> vectors;
+  vectors.reserve(buffers.size());
+  for (const Buffer& buffer : buffers) {
+    if (!buffer.empty()) vectors.push_back({buffer.data(), buffer.size()});
+  }
+  return vectors;
+}
+
 // Removes the first `byte_count` bytes from `vectors`.
 void consume_vectors(std::span<iovec>& vectors, size_t byte_count) {
   while (!vectors.empty() && byte_count >= vectors.front().iov_len) {
@@ -31,8 +40,8 @@ void consume_vectors(std::span<iovec>& vectors, size_t byte_count) {
 
 class SocketStream final : public Stream {
  public:
-  explicit SocketStream(std::unique_ptr<WatchedDescriptor> socket)
-      : socket_(std::move(socket)), loop_(socket_->loop) {
+  SocketStream(std::unique_ptr<WatchedDescriptor> socket, PipePool& pipes)
+      : socket_(std::move(socket)), loop_(socket_->loop), pipes_(pipes) {
     set_option(IPPROTO_TCP, TCP_NODELAY, 1);
     set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
@@ -80,11 +89,7 @@ class SocketStream final : public Stream {
     CO_RETURN_IF_ERROR(co_await send_buffers(prefix, MSG_MORE));
     auto& pipe = static_cast<PipePool::Pipe&>(bytes);
     while (pipe.size > 0) {
-      const auto call = [&] {
-        return splice(pipe.descriptors.read_end.get(), nullptr,
-                      socket_->descriptor.get(), nullptr, pipe.size,
-                      SPLICE_F_NONBLOCK);
-      };
+      const auto call = [&] { return splice_to_socket(pipe, /*flags=*/0); };
       CO_ASSIGN_OR_RETURN(
           const uint64_t size,
           co_await send_some(estimate_duration(pipe.size), call));
@@ -93,15 +98,37 @@ class SocketStream final : public Stream {
     co_return {};
   }
 
+  Task<Result<void>> write_by_reference(const BufferList& prefix,
+                                        const BufferList& payload) override {
+    const std::unique_ptr<PipePool::Pipe> pipe = pipes_.acquire_pipe();
+    if (!pipe) co_return co_await Stream::write_by_reference(prefix, payload);
+    CO_RETURN_IF_ERROR(co_await send_buffers(prefix, MSG_MORE));
+    std::vector<iovec> vectors = make_vectors(payload);
+    std::span<iovec> unpinned = vectors;
+    const auto call = [&] {
+      if (pipe->size == 0) {
+        const ssize_t size = vmsplice(
+            pipe->descriptors.write_end.get(), unpinned.data(),
+            std::min<size_t>(unpinned.size(), IOV_MAX), SPLICE_F_NONBLOCK);
+        if (size < 0) return size;
+        pipe->size = size;
+        consume_vectors(unpinned, size);
+      }
+      return splice_to_socket(*pipe, unpinned.empty() ? 0 : SPLICE_F_MORE);
+    };
+    while (pipe->size > 0 || !unpinned.empty()) {
+      CO_ASSIGN_OR_RETURN(const uint64_t size,
+                          co_await send_some(CallDuration::kLong, call));
+      pipe->size -= size;
+    }
+    co_return {};
+  }
+
   void close() override { fail("the stream is closed"); }
 
  private:
   Task<Result<void>> send_buffers(const BufferList& buffers, int flags) {
-    std::vector<iovec> vectors;
-    vectors.reserve(buffers.size());
-    for (const Buffer& buffer : buffers) {
-      if (!buffer.empty()) vectors.push_back({buffer.data(), buffer.size()});
-    }
+    std::vector<iovec> vectors = make_vectors(buffers);
     std::span<iovec> unsent = vectors;
     const CallDuration duration = estimate_duration(get_total_size(buffers));
     while (!unsent.empty()) {
@@ -138,6 +165,12 @@ class SocketStream final : public Stream {
     co_return *failure_;
   }
 
+  ssize_t splice_to_socket(const PipePool::Pipe& pipe, unsigned flags) const {
+    return splice(pipe.descriptors.read_end.get(), nullptr,
+                  socket_->descriptor.get(), nullptr, pipe.size,
+                  SPLICE_F_NONBLOCK | flags);
+  }
+
   void set_option(int level, int name, int value) {
     // Fails only for a connection that is already reset.
     setsockopt(socket_->descriptor.get(), level, name, &value, sizeof(value));
@@ -169,14 +202,15 @@ class SocketStream final : public Stream {
 
   const std::unique_ptr<WatchedDescriptor> socket_;
   EventLoop& loop_;
+  PipePool& pipes_;
   std::optional<Error> failure_;
 };
 
 }  // namespace
 
 std::unique_ptr<Stream> make_socket_stream(
-    std::unique_ptr<WatchedDescriptor> socket) {
-  return std::make_unique<SocketStream>(std::move(socket));
+    std::unique_ptr<WatchedDescriptor> socket, PipePool& pipes) {
+  return std::make_unique<SocketStream>(std::move(socket), pipes);
 }
 
 }  // namespace arenafs

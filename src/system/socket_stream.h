@@ -2,11 +2,12 @@
 
 #include "runtime/network.h"
 #include "system/event_loop.h"
+#include "system/pipe.h"
 
 namespace arenafs {
 
 // Returns the stream of the connected TCP socket `socket`.
 std::unique_ptr<Stream> make_socket_stream(
-    std::unique_ptr<WatchedDescriptor> socket);
+    std::unique_ptr<WatchedDescriptor> socket, PipePool& pipes);
 
 }  // namespace arenafs

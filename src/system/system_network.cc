@@ -57,8 +57,8 @@ bool is_self_connection(const Descriptor& socket, const addrinfo& target) {
 
 class SocketListener final : public Listener {
  public:
-  explicit SocketListener(std::unique_ptr<WatchedDescriptor> socket)
-      : socket_(std::move(socket)) {}
+  SocketListener(std::unique_ptr<WatchedDescriptor> socket, PipePool& pipes)
+      : socket_(std::move(socket)), pipes_(pipes) {}
 
   Task<Result<std::unique_ptr<Stream>>> accept() override {
     EventLoop& loop = socket_->loop;
@@ -75,7 +75,7 @@ class SocketListener final : public Listener {
       if (result >= 0) {
         CO_ASSIGN_OR_RETURN(std::unique_ptr<WatchedDescriptor> accepted,
                             loop.watch(Descriptor(result)));
-        co_return make_socket_stream(std::move(accepted));
+        co_return make_socket_stream(std::move(accepted), pipes_);
       }
       // EMFILE, for example. The connection stays in the backlog.
       COUNT_EVENT("system.accept_retried");
@@ -85,6 +85,7 @@ class SocketListener final : public Listener {
 
  private:
   const std::unique_ptr<WatchedDescriptor> socket_;
+  PipePool& pipes_;
 };
 
 class SystemNetwork final : public Network {
@@ -121,7 +122,7 @@ class SystemNetwork final : public Network {
     }
     ASSIGN_OR_RETURN(std::unique_ptr<WatchedDescriptor> watched,
                      loop_.watch(std::move(descriptor)));
-    return std::make_unique<SocketListener>(std::move(watched));
+    return std::make_unique<SocketListener>(std::move(watched), pipes_);
   }
 
  private:
@@ -155,11 +156,12 @@ class SystemNetwork final : public Network {
       result = -ECONNREFUSED;
     }
     if (result < 0) co_return make_socket_error("connect to", address, -result);
-    co_return make_socket_stream(std::move(watched));
+    co_return make_socket_stream(std::move(watched), pipes_);
   }
 
   EventLoop& loop_;
   Semaphore resolver_calls_;
+  PipePool pipes_;
 };
 
 }  // namespace
