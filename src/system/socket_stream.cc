@@ -5,7 +5,6 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <climits>
 
 #include "system/pipe.h"
@@ -47,7 +46,6 @@ class SocketStream final : public Stream {
     set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
     set_option(IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
-    avoid_paced_congestion_control();
   }
 
   Task<Result<size_t>> read_some(MutableByteSpan destination) override {
@@ -174,21 +172,6 @@ class SocketStream final : public Stream {
   void set_option(int level, int name, int value) {
     // Fails only for a connection that is already reset.
     setsockopt(socket_->descriptor.get(), level, name, &value, sizeof(value));
-  }
-
-  // BBR paces bursts at the average rate, with a timer per segment. Any user
-  // may select Reno. Other defaults, such as DCTCP, stay. See
-  // journal/threading.md.
-  void avoid_paced_congestion_control() {
-    constexpr std::string_view kReplacement = "reno";
-    const int number = socket_->descriptor.get();
-    std::array<char, 16> name{};
-    socklen_t length = name.size();
-    getsockopt(number, IPPROTO_TCP, TCP_CONGESTION, name.data(), &length);
-    if (std::string_view(name.data(), name.size()).starts_with("bbr")) {
-      setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kReplacement.data(),
-                 kReplacement.size());
-    }
   }
 
   // The descriptor stays open, because another thread may be in a call on it.

@@ -1,6 +1,7 @@
 #include "system/system_network.h"
 
 #include <netdb.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -53,6 +54,20 @@ bool is_self_connection(const Descriptor& socket, const addrinfo& target) {
   getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local), &length);
   return length == target.ai_addrlen &&
          std::memcmp(&local, target.ai_addr, length) == 0;
+}
+
+// BBR paces bursts with a timer per segment, and a socket that has started with
+// it stays paced, so this must precede connect() and listen(). Any user may
+// select Reno. Other defaults, such as DCTCP, stay. See journal/data-copies.md.
+void avoid_paced_congestion_control(int number) {
+  constexpr std::string_view kReplacement = "reno";
+  std::array<char, 16> name{};
+  socklen_t length = name.size();
+  getsockopt(number, IPPROTO_TCP, TCP_CONGESTION, name.data(), &length);
+  if (std::string_view(name.data(), name.size()).starts_with("bbr")) {
+    setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kReplacement.data(),
+               kReplacement.size());
+  }
 }
 
 class SocketListener final : public Listener {
@@ -112,6 +127,7 @@ class SystemNetwork final : public Network {
     ASSIGN_OR_RETURN(const AddressList list, resolve_address(address));
     Descriptor descriptor(
         socket(list->ai_family, SOCK_STREAM | kSocketFlags, 0));
+    avoid_paced_congestion_control(descriptor.get());
     const int enable = 1;
     if (descriptor.get() < 0 ||
         setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enable,
@@ -140,6 +156,7 @@ class SystemNetwork final : public Network {
         socket(target.ai_family, SOCK_STREAM | kSocketFlags, 0));
     const int number = descriptor.get();
     if (number < 0) co_return make_socket_error("connect to", address, errno);
+    avoid_paced_congestion_control(number);
     // A repeated call returns the state of the first.
     const auto call_connect = [&] {
       return ::connect(number, target.ai_addr, target.ai_addrlen);
