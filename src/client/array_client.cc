@@ -162,7 +162,19 @@ Channel& ArrayClient::select_channel(const proto::Lun& lun,
   return *channel;
 }
 
+Error ArrayClient::explain_write_error(Error error) const {
+  if (error.code != ErrorCode::kTimeout ||
+      runtime_.get_time() >= no_space_expiry_)
+    return error;
+  return make_error(ErrorCode::kNoSpace,
+                    "the storage that backs a LUN is full: {}", error.message);
+}
+
 void ArrayClient::suspend_lun(LunId lun_id, const Error& error) {
+  if (error.code == ErrorCode::kNoSpace) {
+    // Outlasts the suspension, after which a write is tried again.
+    no_space_expiry_ = runtime_.get_time() + 3 * kDiskErrorDelay;
+  }
   const bool is_disk_error =
       error.code == ErrorCode::kIoError || error.code == ErrorCode::kNoSpace;
   if (!luns_.contains(lun_id) || (!is_disk_error && !is_server_error(error))) {

@@ -36,6 +36,9 @@ class ArrayClient {
 
   // The LUNs that take no new writes until they answer a probe.
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
+  // Returns kNoSpace in place of the kTimeout of a write, if a LUN has recently
+  // lacked backing storage, as a sparse file on a full file system does.
+  Error explain_write_error(Error error) const;
 
  private:
   // The first connection carries small requests, so that they never queue
@@ -65,6 +68,7 @@ class ArrayClient {
   // By address.
   std::map<std::string, Connections> connections_;
   std::set<LunId> suspended_luns_;
+  TimePoint no_space_expiry_ = TimePoint::min();
 };
 
 }  // namespace arenafs

@@ -107,6 +107,7 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
                                                    offset, std::move(data));
   }
   if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge)) {
+    result = components_->array.explain_write_error(result.get_error());
     handle->write_error = result.get_error();
   }
   co_return std::move(result);

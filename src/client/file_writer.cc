@@ -293,7 +293,8 @@ Task<Result<void>> FileWriter::wait_for_progress(Operation operation,
   Result<void> result =
       co_await context_.membership.wait_for_change(*changed_, operation);
   if (lease.failure) co_return *lease.failure;
-  co_return std::move(result);
+  if (!result.has_error()) co_return {};
+  co_return context_.array.explain_write_error(result.get_error());
 }
 
 Task<void> FileWriter::run_uploads([[maybe_unused]] std::shared_ptr<void> owner,

@@ -60,16 +60,41 @@ Task<std::string> read_to_end(Stream& stream) {
   }
 }
 
-TEST_F(SystemNetworkTest, TransfersMoreThanTheSocketBuffersHold) {
-  open_streams();
-  BufferList buffers;
+// Appends 30 MB of random bytes to `buffers`, and returns them.
+std::string add_random_buffers(Runtime& runtime, BufferList& buffers) {
   std::string expected;
   for (size_t index = 0; index < 3000; ++index) {
     buffers.push_back(Buffer::allocate(index * 7));
-    runtime_.fill_random(buffers.back().get_span());
+    runtime.fill_random(buffers.back().get_span());
     expected += to_string_view(buffers.back().get_span());
   }
+  return expected;
+}
+
+TEST_F(SystemNetworkTest, TransfersMoreThanTheSocketBuffersHold) {
+  open_streams();
+  BufferList buffers;
+  const std::string expected = add_random_buffers(runtime_, buffers);
   runtime_.spawn(write_and_close(*caller_, buffers));
+  EXPECT_TRUE(runtime_.run(read_to_end(*accepted_)) == expected);
+}
+
+Task<void> write_by_reference_and_close(Stream& stream,
+                                        const BufferList& payload) {
+  BufferList prefix(1, Buffer::copy_from(to_bytes("prefix")));
+  const Result<void> result =
+      co_await stream.write_by_reference(prefix, payload);
+  EXPECT_FALSE(result.has_error());
+  // The prefix is copied, so it can change now.
+  *prefix.front().data() = std::byte{0};
+  stream.close();
+}
+
+TEST_F(SystemNetworkTest, TransfersMoreByReferenceThanAPipeHolds) {
+  open_streams();
+  BufferList buffers;
+  const std::string expected = "prefix" + add_random_buffers(runtime_, buffers);
+  runtime_.spawn(write_by_reference_and_close(*caller_, buffers));
   EXPECT_TRUE(runtime_.run(read_to_end(*accepted_)) == expected);
 }
 

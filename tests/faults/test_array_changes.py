@@ -1,5 +1,6 @@
 """Running mounts outlast changes to the array's addresses and backing storage."""
 
+import errno
 import os
 import re
 import signal
@@ -54,8 +55,9 @@ def test_full_host_of_sparse_luns_delays_writes_and_loses_none(host_directory, s
     filler_path = host_directory / "filler"
     filler_path.write_bytes(bytes((os.statvfs(host_directory).f_bavail - 300) * 4096))
 
-    with pytest.raises(OSError):
+    with pytest.raises(OSError) as failure:
         (cluster.get_mount_path(0) / "new").write_bytes(data)
+    assert failure.value.errno == errno.ENOSPC
     wait_until(lambda: [event["path"] for event in cluster.get_events()] == ["/new"],
                "the failed close was listed")
     assert (cluster.get_mount_path(1) / "old").read_bytes() == data

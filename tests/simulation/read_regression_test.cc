@@ -1,6 +1,8 @@
 // Scripted races between a read or a stat and a change to the same file.
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "base/counter.h"
 #include "protocol/extent_format.h"
 #include "tests/simulation/scenario.h"
@@ -219,6 +221,44 @@ TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
   network_.get_options().bit_flip_probability = 0;
   EXPECT_GT(get_counter("client.read_repeated"), repeated_count);
   EXPECT_EQ(get_counter("client.damage_found"), damage_count);
+}
+
+// The readahead budget is 1 MiB, and each idle handle has fetched some of it.
+TEST(ReadaheadTest, IdleHandlesYieldTheBudget) {
+  constexpr uint64_t kFileSize = 2 * kMiB;
+  constexpr uint64_t kReadSize = kChecksumBlockSize;
+  ClusterOptions options{.block_server_count = 1};
+  options.arena_size = 4 * kMiB;
+  options.mount.memory_limit = 8 * kMiB;
+  Scenario scenario(options);
+  Node& reader = *scenario.clients[1];
+  ASSERT_FALSE(
+      scenario.publish(*scenario.clients[0], "plate", kFileSize).has_error());
+  const InodeId inode_id{
+      scenario.look_up(reader, "plate").get_value().inode_id()};
+  std::deque<OpenFile> files;
+  const auto open_and_read = [&](uint64_t length) {
+    OpenFile& file = files.emplace_back(
+        scenario.cluster
+            .run_task(reader, reader.client->open_file(inode_id, {}))
+            .get_value());
+    for (uint64_t offset = 0; offset < length; offset += kReadSize) {
+      EXPECT_FALSE(
+          scenario.cluster
+              .run_task(reader, reader.client->read(file, offset, kReadSize))
+              .has_error());
+    }
+  };
+  for (int index = 0; index < 20; ++index) open_and_read(4 * kReadSize);
+  scenario.simulation.advance_clock(1s);
+
+  const uint64_t request_count = get_counter("client.array_read");
+  open_and_read(kFileSize);
+  EXPECT_LT(get_counter("client.array_read") - request_count,
+            kFileSize / kReadSize / 3);
+  for (const OpenFile& file : files)
+    EXPECT_FALSE(scenario.close_file(reader, file).has_error());
+  EXPECT_EQ(scenario.finish_run(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadRegressionTest,

@@ -162,6 +162,20 @@ TEST_P(WriteRegressionTest, FlushAfterBlockServerRestartResendsData) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+// The extent's last write starts before the others are acknowledged, so it
+// cannot flush them.
+TEST_P(WriteRegressionTest, ExtentOfOverlappingWritesSurvivesPowerLoss) {
+  options_.arena_size = 4 * kMiB;
+  Scenario scenario(options_);
+  Node& writer = *scenario.clients[0];
+  Node& server = *scenario.block_servers[0];
+  ASSERT_FALSE(
+      scenario.publish(writer, "frame", 3 * kMiB + kBlockSize).has_error());
+  scenario.simulation.lose_power(server.name);
+  scenario.cluster.start_node(server);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
 TEST_P(WriteRegressionTest, LeaveCommitsPendingWritesOfEveryFile) {
   Scenario scenario(options_);
   Node& writer = *scenario.clients[0];
