@@ -19,7 +19,6 @@ namespace {
 
 constexpr uint64_t kMaxDiskCallCount = EventLoop::kMaxThreadCount - 12;
 constexpr uint64_t kMaxCallCountPerFile = 24;
-constexpr ssize_t kMinWritebackSize = 256 * kKiB;
 constexpr mode_t kFileMode = 0600;
 
 using SystemCall = absl::FunctionRef<int64_t()>;
@@ -71,7 +70,6 @@ class SystemFile final : public File {
         path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         is_block_device_(is_block_device),
-        starts_writeback_(options.bulk_writes && !options.direct),
         mapping_(options.bulk_writes
                      ? FileMapping::map_if_in_memory(descriptor_)
                      : nullptr),
@@ -199,13 +197,7 @@ class SystemFile final : public File {
       // After a failure, pwrite names the cause.
       if (const size_t size = mapping_->write(offset, source)) return size;
     }
-    const ssize_t size =
-        pwrite(descriptor_.get(), source.data(), source.size(), offset);
-    if (starts_writeback_ && size >= kMinWritebackSize) {
-      // Without a WAIT flag this consumes no error, so fdatasync reports it.
-      sync_file_range(descriptor_.get(), offset, size, SYNC_FILE_RANGE_WRITE);
-    }
-    return size;
+    return pwrite(descriptor_.get(), source.data(), source.size(), offset);
   }
 
   Task<Result<uint64_t>> run_call(const char* operation,
@@ -220,8 +212,6 @@ class SystemFile final : public File {
   const std::string path_;
   const Descriptor descriptor_;
   const bool is_block_device_;
-  // The disk then works while later writes arrive, and a sync has little left.
-  const bool starts_writeback_;
   // Null unless writes go through it.
   const std::unique_ptr<FileMapping> mapping_;
   Semaphore calls_;
