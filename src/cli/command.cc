@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include <CLI/CLI.hpp>
@@ -9,6 +11,26 @@
 #include "config/values.h"
 
 namespace arenafs {
+namespace {
+
+// Maps the control and bidirectional characters that JSON allows in a string to
+// their escape sequences.
+std::vector<std::pair<std::string, std::string>> list_unsafe_characters() {
+  std::vector<std::pair<std::string, std::string>> characters;
+  for (const auto& [first, last] : {std::pair(0x7f, 0x9f),
+                                    {0x61c, 0x61c},
+                                    {0x200e, 0x200f},
+                                    {0x2028, 0x202e},
+                                    {0x2066, 0x2069}}) {
+    for (int code = first; code <= last; ++code) {
+      const std::string escape = fmt::format("\\u{:04x}", code);
+      characters.emplace_back(Json::parse('"' + escape + '"'), escape);
+    }
+  }
+  return characters;
+}
+
+}  // namespace
 
 void set_action(CLI::App& command, std::function<Result<void>()> action) {
   command.callback([action = std::move(action)] {
@@ -78,8 +100,18 @@ std::string format_timestamp(const proto::Timestamp& timestamp) {
 }
 
 std::string format_json(const Json& value) {
-  return value.dump(/*indent=*/2, ' ', /*ensure_ascii=*/false,
-                    Json::error_handler_t::replace);
+  static const auto kUnsafeCharacters = list_unsafe_characters();
+  return absl::StrReplaceAll(
+      value.dump(/*indent=*/2, ' ', /*ensure_ascii=*/false,
+                 Json::error_handler_t::replace),
+      kUnsafeCharacters);
+}
+
+void set_path_field(Json& object, const std::string& key,
+                    const std::string& path) {
+  object[key] = path;
+  if (Json::parse(format_json(path)) != path)
+    object[key + "_base64"] = absl::Base64Escape(path);
 }
 
 }  // namespace arenafs

@@ -49,7 +49,12 @@ CLI::Validator make_size_transformer();
 // Returns the time in RFC 3339 format, in UTC.
 std::string format_timestamp(const proto::Timestamp& timestamp);
 
-// Returns valid UTF-8: bytes of strings that are not become U+FFFD.
+// Returns valid UTF-8: bytes of strings that are not become U+FFFD. Characters
+// that control a terminal or the direction of text are escaped.
 std::string format_json(const Json& value);
+
+// Sets `key` of `object`. If `path` is not UTF-8, also sets KEY_base64.
+void set_path_field(Json& object, const std::string& key,
+                    const std::string& path);
 
 }  // namespace arenafs

@@ -12,6 +12,9 @@ void add_format_command(CLI::App& app);
 // `metadata-server`, `block-server`, `mount` and `scrubber`.
 void add_role_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_top_command(CLI::App& app);
+void add_info_command(CLI::App& app);
+void add_status_page_command(CLI::App& app);
 void add_fence_command(CLI::App& app);
 void add_events_command(CLI::App& app);
 void add_scrub_commands(CLI::App& app);

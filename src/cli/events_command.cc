@@ -1,61 +1,31 @@
-#include <absl/strings/ascii.h>
-
 #include <memory>
 
-#include "cli/admin_client.h"
+#include "cli/cluster_report.h"
 #include "cli/commands.h"
 
 namespace arenafs {
 namespace {
 
-std::string get_kind_name(const proto::Event& event) {
-  return absl::AsciiStrToLower(proto::Event::Kind_Name(event.kind()));
-}
-
-Json describe_event(const proto::Event& event) {
-  Json json = {{"kind", get_kind_name(event)},
-               {"time", format_timestamp(event.time())},
-               {"member", event.member_name()},
-               {"generation", event.generation()},
-               {"cause", event.cause()}};
-  if (event.kind() != proto::Event::FENCE) {
-    json["path"] = event.path();
-  } else if (event.has_confirmation_time()) {
-    json["confirmation_time"] = format_timestamp(event.confirmation_time());
-  } else {
-    json["confirmation_time"] = nullptr;
-  }
-  return json;
-}
-
 // Members supply the cause and the path, so control characters are escaped.
-void print_event(const proto::Event& event) {
-  std::string detail = "path=" + format_json(event.path());
-  if (event.kind() == proto::Event::FENCE) {
-    detail = "confirmed=" + (event.has_confirmation_time()
-                                 ? format_timestamp(event.confirmation_time())
-                                 : "no");
-  }
-  fmt::print("{} {} {} generation={} cause={} {}\n",
-             format_timestamp(event.time()), get_kind_name(event),
-             event.member_name(), event.generation(),
-             format_json(event.cause()), detail);
+void print_event(const Json& event) {
+  const auto get_text = [&](const char* key) {
+    return event.at(key).is_null() ? "no" : event.at(key).get<std::string>();
+  };
+  fmt::print("{} {} {} generation={} cause={} {}\n", get_text("time"),
+             get_text("kind"), get_text("member"),
+             event.at("generation").dump(), format_json(event.at("cause")),
+             event.contains("path")
+                 ? "path=" + format_json(event.at("path"))
+                 : "confirmed=" + get_text("confirmation_time"));
 }
 
 Result<void> run_events(AdminClient& client, bool is_json) {
-  proto::MetadataRequest request;
-  request.mutable_list_events();
-  ASSIGN_OR_RETURN(const proto::MetadataResponse response,
-                   client.call_leader(request));
-  const auto& events = response.events().events();
-  if (!is_json) {
+  ASSIGN_OR_RETURN(const Json events, fetch_events(client));
+  if (is_json) {
+    fmt::print("{}\n", format_json(events));
+  } else {
     std::for_each(events.begin(), events.end(), print_event);
-    return {};
   }
-  Json list = Json::array();
-  std::transform(events.begin(), events.end(), std::back_inserter(list),
-                 describe_event);
-  fmt::print("{}\n", format_json(list));
   return {};
 }
 

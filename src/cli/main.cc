@@ -40,6 +40,9 @@ int run_command_line(int argument_count, char** arguments) {
   add_format_command(app);
   add_role_commands(app);
   add_status_command(app);
+  add_top_command(app);
+  add_info_command(app);
+  add_status_page_command(app);
   add_fence_command(app);
   add_events_command(app);
   add_scrub_commands(app);

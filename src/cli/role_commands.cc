@@ -8,6 +8,7 @@
 #include "cli/key_file.h"
 #include "fuse/mount.h"
 #include "metadata_server/metadata_server.h"
+#include "monitoring/monitor.h"
 #include "scrubber/scrubber.h"
 #include "system/system_runtime.h"
 
@@ -32,6 +33,8 @@ Result<void> run_server(const Config& config, const std::string& name) {
   ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
   SystemRuntime runtime;
   RoleServer server(runtime, config, name, cluster_key);
+  ASSIGN_OR_RETURN(const auto monitor,
+                   start_monitor(runtime, config, name, server));
   return runtime.run(serve_until_stop_signal(runtime, server, name));
 }
 
@@ -100,6 +103,9 @@ void add_scrubber_command(CLI::App& app) {
                      load_member_credentials(config, *principal));
     SystemRuntime runtime;
     Scrubber scrubber(runtime, config, credentials);
+    ASSIGN_OR_RETURN(
+        const auto monitor,
+        start_monitor(runtime, config, *principal, scrubber.get_membership()));
     return runtime.run(
         scrub_until_stop_signal(runtime, scrubber, principal->name));
   });

@@ -1,13 +1,14 @@
 #include "cli/scrub_status.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
 #include <cmath>
 #include <tuple>
+
+#include "cli/text_output.h"
 
 namespace arenafs {
 namespace {
@@ -17,34 +18,20 @@ std::string get_state_name(const proto::ScrubStatus& status) {
   return status.pass_id() == status.completed_pass_id() ? "idle" : "running";
 }
 
-std::string format_byte_count(uint64_t byte_count) {
-  auto value = static_cast<double>(byte_count);
-  const char* unit = "B";
-  for (const char* larger_unit : {"kB", "MB", "GB", "TB", "PB"}) {
-    if (value < 1000) break;
-    value /= 1000;
-    unit = larger_unit;
-  }
-  return fmt::format("{:.4g} {}", value, unit);
-}
-
 Json describe_time(bool is_present, const proto::Timestamp& time) {
   return is_present ? Json(format_timestamp(time)) : Json();
 }
 
 Json describe_finding(const proto::Finding& finding) {
   Json json = {
-      {"path", finding.path()},
+      {"path", nullptr},
       {"offset", finding.offset()},
       {"length", finding.length()},
       {"kind", absl::AsciiStrToLower(proto::DamageKind_Name(finding.kind()))},
       {"time", format_timestamp(finding.time())},
       {"lun_id", to_integer(get_lun_id(finding.address()))},
       {"lun_offset", get_lun_offset(finding.address())}};
-  // format_json() replaces the bytes that are not UTF-8.
-  if (Json::parse(format_json(json["path"])) != json["path"]) {
-    json["path_base64"] = absl::Base64Escape(finding.path());
-  }
+  set_path_field(json, "path", finding.path());
   return json;
 }
 

@@ -158,13 +158,7 @@ void read_monitoring_options(TableReader& root, MonitoringConfig& monitoring) {
                      "block_server_port", "mount_port", "scrubber_port"});
   reader.read_boolean("enabled", monitoring.is_enabled);
   reader.read_string("host", monitoring.host);
-  if (parse_address(monitoring.host + ":1").has_error()) {
-    reader.report_error(
-        "host",
-        fmt::format("'{}' is not a host: expected a name, an IPv4 address or "
-                    "an IPv6 address in brackets, without a port",
-                    monitoring.host));
-  }
+  reader.check_result("host", validate_host(monitoring.host));
   const auto read_port = [&](const std::string& key, uint16_t& port) {
     uint64_t value = port;
     reader.read_integer(key, UINT16_MAX, value);

@@ -77,19 +77,27 @@ Result<Duration> parse_duration(std::string_view text) {
   return absl::ToChronoNanoseconds(duration);
 }
 
-Result<Endpoint> parse_address(std::string_view text) {
+Result<Endpoint> parse_address(std::string_view text, uint16_t min_port) {
   const std::string normalized = absl::AsciiStrToLower(std::string(text));
   std::smatch match;
   uint32_t port = 0;
   if (!match_pattern(normalized, R"(([\w.-]+|\[[\w:.%]+\]):(\d+))", match) ||
-      !absl::SimpleAtoi(match.str(2), &port) || port == 0 ||
+      !absl::SimpleAtoi(match.str(2), &port) || port < min_port ||
       port > UINT16_MAX) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' is not an address: expected HOST:PORT with a port "
-                      "between 1 and 65535",
-                      text);
+                      "between {} and 65535",
+                      text, min_port);
   }
   return Endpoint{match.str(1), static_cast<uint16_t>(port)};
+}
+
+Result<void> validate_host(std::string_view host) {
+  if (!parse_address(fmt::format("{}:1", host)).has_error()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "'{}' is not a host: expected a name, an IPv4 address or "
+                    "an IPv6 address in brackets, without a port",
+                    host);
 }
 
 Result<void> validate_name(std::string_view name) {

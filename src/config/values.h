@@ -27,7 +27,10 @@ struct Endpoint {
 };
 
 // Parses "host:port" or "[IPv6 address]:port".
-Result<Endpoint> parse_address(std::string_view text);
+Result<Endpoint> parse_address(std::string_view text, uint16_t min_port = 1);
+
+// Checks an address without its port.
+Result<void> validate_host(std::string_view host);
 
 // Checks the name of a server or a member, which is also used in file names.
 Result<void> validate_name(std::string_view name);

@@ -6,6 +6,7 @@
 
 #include "fuse/kernel_session.h"
 #include "fuse/request_reader.h"
+#include "monitoring/monitor.h"
 
 namespace arenafs {
 namespace {
@@ -34,6 +35,8 @@ class Mount {
         file_system_(runtime, client_),
         reader_(runtime.get_event_loop()),
         flags_(std::move(flags)) {}
+
+  Membership& get_membership() { return client_.get_membership(); }
 
   Task<Result<void>> run(std::string mount_point, Duration join_timeout) {
     CO_RETURN_IF_ERROR(
@@ -89,6 +92,9 @@ Result<void> run_mount(const Config& config, const Credentials& credentials,
                    resolve_mount_point(options.mount_point));
   SystemRuntime runtime;
   Mount mount(runtime, config, credentials, options.flags);
+  ASSIGN_OR_RETURN(const auto monitor,
+                   start_monitor(runtime, config, credentials.principal,
+                                 mount.get_membership()));
   return runtime.run(mount.run(std::move(mount_point), options.join_timeout));
 }
 

@@ -1,0 +1,227 @@
+#include "cli/cluster_report.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <cmath>
+#include <map>
+
+#include "monitoring/activity.h"
+#include "monitoring/role_state.h"
+
+namespace arenafs {
+namespace {
+
+Json describe_counters(
+    const google::protobuf::Map<std::string, uint64_t>& counters) {
+  return std::map<std::string, uint64_t>(counters.begin(), counters.end());
+}
+
+Json describe_address(const std::string& address) {
+  return address.empty() ? Json() : Json(address);
+}
+
+Json describe_replica(const MetadataServerConfig& server,
+                      const Result<proto::ReplicaStatus>& status) {
+  Json json = {{"name", server.name},
+               {"address", server.address},
+               {"state", get_replica_state(status)},
+               {"problem", get_replica_problem(status)}};
+  if (status.has_error()) return json;
+  json["metrics_address"] =
+      describe_address(status.get_value().metrics_address());
+  json["term"] = status.get_value().term();
+  json["applied_index"] = status.get_value().applied_index();
+  json["counters"] = describe_counters(status.get_value().counters());
+  return json;
+}
+
+Json describe_block_server(const BlockServerConfig& server,
+                           const Result<proto::BlockServerStatus>& result) {
+  Json json = {{"name", server.name}, {"address", server.address}};
+  if (result.has_error()) {
+    json["state"] = "unreachable";
+    json["problem"] = result.get_error().message;
+    return json;
+  }
+  const proto::BlockServerStatus& status = result.get_value();
+  const std::set<uint32_t> open_lun_ids(status.open_lun_ids().begin(),
+                                        status.open_lun_ids().end());
+  std::vector<uint32_t> closed_lun_ids;
+  for (const LunConfig& lun : server.luns) {
+    if (!open_lun_ids.contains(to_integer(lun.id))) {
+      closed_lun_ids.push_back(to_integer(lun.id));
+    }
+  }
+  json["state"] = closed_lun_ids.empty() ? "open" : "closed";
+  json["problem"] =
+      closed_lun_ids.empty()
+          ? ""
+          : fmt::format("closed LUNs: {}", fmt::join(closed_lun_ids, ", "));
+  json["lun_problems"] = describe_lun_problems(status);
+  json["metrics_address"] = describe_address(status.metrics_address());
+  json["open_lun_ids"] = open_lun_ids;
+  json["rejected_write_count"] = status.rejected_write_count();
+  json["counters"] = describe_counters(status.counters());
+  return json;
+}
+
+// A malformed report counts as an empty one.
+proto::MemberActivity parse_activity(const proto::MemberStatus& member) {
+  proto::MemberActivity activity;
+  if (!activity.ParseFromString(member.activity()) ||
+      !std::ranges::all_of(activity.metrics_address(), absl::ascii_isgraph)) {
+    activity.Clear();
+  }
+  return activity;
+}
+
+Json describe_member(const proto::ClusterStatus& status,
+                     const proto::MemberStatus& member) {
+  const uint64_t lease_ns = status.membership_lease_ns();
+  const uint64_t remaining_ns =
+      member.state() == proto::MemberStatus::LIVE
+          ? lease_ns - std::min(lease_ns, member.renewal_age_ns())
+          : 0;
+  return {{"name", member.name()},
+          {"role", get_role_name(Role{member.role()})},
+          {"state", get_member_state_name(member.state())},
+          {"generation", member.generation()},
+          {"lease_remaining_seconds", std::round(remaining_ns / 1e6) / 1e3},
+          {"arena_count", member.arena_count()},
+          {"write_lease_count", member.write_lease_count()},
+          {"locked_inode_count", member.locked_inode_count()},
+          {"metrics_address",
+           describe_address(parse_activity(member).metrics_address())}};
+}
+
+Json describe_quantile(const ActivityRates::Latencies& latencies,
+                       double fraction) {
+  const std::optional<double> seconds = estimate_quantile(latencies, fraction);
+  return seconds ? Json(std::round(*seconds * 1e6) / 1e6) : Json();
+}
+
+Json describe_rates(const ActivityRates& rates) {
+  const auto round_rate = [](double rate) {
+    return std::round(rate * 10) / 10;
+  };
+  return {{"read_bytes_per_second", round_rate(rates.read_bytes)},
+          {"written_bytes_per_second", round_rate(rates.written_bytes)},
+          {"operations_per_second", round_rate(rates.operation_count)},
+          {"cache_hits_per_second", round_rate(rates.cache_hit_count)},
+          {"queries_per_second", round_rate(rates.query_count)},
+          {"mutations_per_second", round_rate(rates.mutation_count)},
+          {"metadata_p50_seconds",
+           describe_quantile(rates.metadata_latencies, 0.5)},
+          {"metadata_p99_seconds",
+           describe_quantile(rates.metadata_latencies, 0.99)},
+          {"data_p50_seconds", describe_quantile(rates.data_latencies, 0.5)},
+          {"data_p99_seconds", describe_quantile(rates.data_latencies, 0.99)}};
+}
+
+Json describe_event(const proto::Event& event) {
+  Json json = {
+      {"kind", absl::AsciiStrToLower(proto::Event::Kind_Name(event.kind()))},
+      {"time", format_timestamp(event.time())},
+      {"member", event.member_name()},
+      {"generation", event.generation()},
+      {"cause", event.cause()}};
+  if (event.kind() != proto::Event::FENCE) {
+    set_path_field(json, "path", event.path());
+  } else if (event.has_confirmation_time()) {
+    json["confirmation_time"] = format_timestamp(event.confirmation_time());
+  } else {
+    json["confirmation_time"] = nullptr;
+  }
+  return json;
+}
+
+}  // namespace
+
+Result<proto::ClusterStatus> fetch_cluster_status(AdminClient& client) {
+  proto::MetadataRequest request;
+  request.mutable_get_status();
+  ASSIGN_OR_RETURN(proto::MetadataResponse response,
+                   client.call_leader(request));
+  return std::move(*response.mutable_status());
+}
+
+Json describe_store(const proto::ClusterStatus& status) {
+  Json json = {{"leader", status.leader()},
+               {"term", status.term()},
+               {"capacity_bytes", status.usage().capacity_bytes()},
+               {"free_bytes", status.usage().free_bytes()},
+               {"inode_count", status.usage().inode_count()},
+               {"fence_count", status.fence_count()},
+               {"failed_close_count", status.failed_close_count()},
+               {"members", Json::array()},
+               {"luns", Json::array()}};
+  for (const proto::MemberStatus& member : status.members()) {
+    json["members"].push_back(describe_member(status, member));
+  }
+  for (const proto::Lun& lun : status.luns()) {
+    json["luns"].push_back({{"id", lun.lun_id()},
+                            {"server", lun.server_name()},
+                            {"arena_size", lun.arena_size()},
+                            {"arena_count", lun.arena_count()},
+                            {"incarnation", lun.incarnation()}});
+  }
+  return json;
+}
+
+Json describe_servers(AdminClient& client) {
+  const ServerStatuses statuses = client.probe_servers();
+  const Config& config = client.get_config();
+  Json report;
+  for (size_t index = 0; index < statuses.replicas.size(); ++index) {
+    report["metadata_servers"].push_back(describe_replica(
+        config.metadata_servers[index], statuses.replicas[index]));
+  }
+  uint64_t rejected_write_count = 0;
+  for (size_t index = 0; index < statuses.block_servers.size(); ++index) {
+    const Json server = describe_block_server(config.block_servers[index],
+                                              statuses.block_servers[index]);
+    rejected_write_count += server.value("rejected_write_count", uint64_t{0});
+    report["block_servers"].push_back(server);
+  }
+  report["rejected_write_count"] = rejected_write_count;
+  return report;
+}
+
+Json describe_activity(const proto::ClusterStatus& status) {
+  ActivityRates mount_rates;
+  ActivityRates scrubber_rates;
+  Json members = Json::array();
+  for (const proto::MemberStatus& member : status.members()) {
+    const proto::MemberActivity activity = parse_activity(member);
+    ActivityRates rates;
+    // A member renews at least twice per lease, so this one has fallen silent.
+    if (member.renewal_age_ns() < status.membership_lease_ns() / 3 * 2) {
+      rates.add_activity(activity);
+      (Role{member.role()} == Role::kScrubber ? scrubber_rates : mount_rates)
+          .add_activity(activity);
+    }
+    Json json = describe_member(status, member);
+    json.update(describe_rates(rates));
+    json["total_read_bytes"] = activity.total_read_bytes();
+    json["total_written_bytes"] = activity.total_written_bytes();
+    members.push_back(std::move(json));
+  }
+  Json totals = describe_rates(mount_rates);
+  totals["scrubbed_bytes_per_second"] = std::round(scrubber_rates.read_bytes);
+  return {{"totals", std::move(totals)}, {"members", std::move(members)}};
+}
+
+Result<Json> fetch_events(AdminClient& client) {
+  proto::MetadataRequest request;
+  request.mutable_list_events();
+  ASSIGN_OR_RETURN(const proto::MetadataResponse response,
+                   client.call_leader(request));
+  Json list = Json::array();
+  for (const proto::Event& event : response.events().events()) {
+    list.push_back(describe_event(event));
+  }
+  return list;
+}
+
+}  // namespace arenafs

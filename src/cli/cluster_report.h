@@ -1,0 +1,23 @@
+// The JSON forms that `status`, `top`, `events` and the status page share. See
+// docs/commands.md for the fields.
+#pragma once
+
+#include "cli/admin_client.h"
+
+namespace arenafs {
+
+Result<proto::ClusterStatus> fetch_cluster_status(AdminClient& client);
+
+// Returns the leader's part of `status --json`.
+Json describe_store(const proto::ClusterStatus& status);
+// Probes the servers, and returns their part of `status --json`.
+Json describe_servers(AdminClient& client);
+
+// Returns {"totals", "members"}. Each member has the fields of describe_store()
+// and its rates.
+Json describe_activity(const proto::ClusterStatus& status);
+
+// Returns the list of `events --json`.
+Result<Json> fetch_events(AdminClient& client);
+
+}  // namespace arenafs

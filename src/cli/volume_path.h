@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "cli/admin_client.h"
+
+namespace arenafs {
+
+// Asks the leader about `path`, which is a local path inside a mount of
+// arenafs, or else starts at the root of the file system. Follows symbolic
+// links, except in the last component. Does not access the mount, so it works
+// while that is suspended or dead. The result has the first page of slices.
+Result<proto::InodeInfo> inspect_path(AdminClient& client,
+                                      const std::string& path);
+
+// Sends one request for `volume_path`, which starts at the root.
+Result<proto::InodeInfo> fetch_inode_info(AdminClient& client,
+                                          const std::string& volume_path,
+                                          uint64_t offset);
+
+}  // namespace arenafs
