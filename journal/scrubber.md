@@ -55,7 +55,22 @@ busy volume discards only the arenas that a whole pass has left idle. This rule 
 - The queue of new extents is in the leader's memory. A stored one would add a row to every commit, and at 25 GB/s of
   traffic the budget covers only a few percent of it anyway.
 
-## Open
+## Yielding to the farm
 
-On a disk that delivered 0.9 to 1.8 GB/s under other load, the default cap took most of it, and the p99 of `farm` rose by 67%.
-A rate that backs off while foreground requests queue would fix that, but would give up the fixed pass time.
+On a 2 GB/s disk the default cap took three quarters of the bandwidth. `bench/scrub_rates.py --disk-dir` with 4 mounts, on a
+quiet 32-core virtual machine; each figure is the change of `farm`'s p99 in one run of two 6 s pairs.
+
+| Variant | Change of the p99 |
+|---|---|
+| A fixed cap | +107%, +59%, +98% |
+| Each LUN that is 25% busy slows to 16 MiB/s per job (`9e44956`, replaced by `abea109`) | +54%, +73%, +53% |
+| Any LUN that is 5% busy slows everything, discards included, to 32 MiB/s | -12%, +10%, 0% |
+
+The first two ran alternately. The third ran on another machine of that type, whose disk gave 3.3 GB/s.
+
+Pacing each LUN was a wrong guess. Eight LUNs shared the disk, so few reached the threshold, and sixteen lower bounds added
+up to 270 MB/s. The scrubber cannot know which LUNs share hardware, so it treats the array as one.
+
+A rate proportional to the farm's traffic was considered, and gives no bound on the pass time. The slowed rate instead
+follows the stored bytes: it is the default cap at 400 TB, where that is 6% of the studio's array. The cost is that a busy
+small volume verifies few of its new frames until it is idle.
