@@ -7,6 +7,7 @@ import stat
 import subprocess
 import sys
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from systems import CommandError
 MODULES_PER_PACKAGE = 20
 BUILD_JOB_COUNT = 8
 TIMEOUT_SECONDS = 300
+# CephFS can take seconds for the first lookup of each file that another mount has written.
+CHECK_THREAD_COUNT = 64
 ATTRIBUTE_NAMES = ("user.shot", "system.posix_acl_access", "system.posix_acl_default")
 # Excludes the user's Git configuration and Python settings, such as PYTHONDONTWRITEBYTECODE.
 ENVIRONMENT = {"PATH": os.environ["PATH"], "GIT_CONFIG_NOSYSTEM": "1", "LC_ALL": "C"}
@@ -145,9 +148,13 @@ def check_tree(actual_root: Path, expected_root: Path, with_metadata: bool = Fal
     """Compares names, types and data; with `with_metadata`, also links, mtimes, modes and ACLs."""
     paths = list_tree(expected_root)
     check_equal("missing or surplus paths", set(list_tree(actual_root)) ^ set(paths), set())
-    for path in paths:
+
+    def check_entry(path: str) -> None:
         check_equal(path, describe_entry(actual_root / path, with_metadata),
                     describe_entry(expected_root / path, with_metadata))
+
+    with ThreadPoolExecutor(CHECK_THREAD_COUNT) as executor:
+        list(executor.map(check_entry, paths))
 
 
 def list_programs(inputs: Inputs) -> list[Program]:

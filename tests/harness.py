@@ -117,6 +117,14 @@ class Cluster:
     def load_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())
 
+    def add_config_table(self, table_name: str, **values: str) -> None:
+        """Restarts the cluster with a new table in its configuration."""
+        self.stop()
+        with open(self.config_path, "a") as config:
+            config.write(f"\n[{table_name}]\n")
+            config.writelines(f'{name} = "{value}"\n' for name, value in values.items())
+        self.start()
+
     def get_mount_path(self, index: int) -> Path:
         return self.directory / "mnt" / str(index)
 

@@ -21,6 +21,18 @@ Task<Result<SharedQueryResult>> read_entry(ClientComponents& client,
   co_return co_await client.session.read(operation, std::move(query));
 }
 
+Task<Result<InodeId>> resolve_entry(ClientComponents& client,
+                                    Operation operation, uint64_t parent_id,
+                                    std::string name) {
+  if (const auto inode_id = client.session.find_entry(parent_id, name)) {
+    co_return *inode_id;
+  }
+  CO_ASSIGN_OR_RETURN(
+      const SharedQueryResult entry,
+      co_await read_entry(client, operation, parent_id, std::move(name)));
+  co_return InodeId{entry->attributes().inode_id()};
+}
+
 Task<Result<SharedQueryResult>> read_metadata(ClientComponents& client,
                                               proto::Query query) {
   CO_ASSIGN_OR_RETURN(const Operation operation,
@@ -47,10 +59,9 @@ Task<Result<void>> commit_writes_to_entry(ClientComponents& client,
                                           uint64_t parent_id,
                                           std::string name) {
   CO_ASSIGN_OR_RETURN(
-      const SharedQueryResult entry,
-      co_await read_entry(client, operation, parent_id, std::move(name)));
-  co_return co_await client.commit_pending_writes(
-      operation, InodeId{entry->attributes().inode_id()});
+      const InodeId inode_id,
+      co_await resolve_entry(client, operation, parent_id, std::move(name)));
+  co_return co_await client.commit_pending_writes(operation, inode_id);
 }
 
 // Commits the pending writes of every file, also across a suspension. Returns
@@ -104,6 +115,7 @@ Task<Result<void>> Client::leave() {
                       client.membership.begin_operation());
   client.membership.stop();
   client.session.reset();
+  co_await client.session.complete_recalls();
   proto::Mutation mutation;
   mutation.mutable_leave();
   const Result<proto::MutationResult> result =
@@ -120,6 +132,18 @@ Membership& Client::get_membership() { return components_->membership; }
 
 Generation Client::get_generation() const {
   return components_->membership.get_generation();
+}
+
+void Client::set_external_cache(ExternalCache& cache) {
+  components_->session.set_external_cache(cache);
+}
+
+TimePoint Client::get_lease_expiry(const proto::Attributes& attributes) {
+  const std::shared_ptr<OpenInode> inode =
+      components_->inodes.find(InodeId{attributes.inode_id()});
+  // A pending write changes the attributes without a recall.
+  if (inode && inode->writer) return TimePoint::min();
+  return components_->session.get_lease_expiry(attributes);
 }
 
 Task<Result<proto::Attributes>> Client::look_up(InodeId parent_id,
@@ -140,6 +164,15 @@ Task<Result<proto::Attributes>> Client::look_up(InodeId parent_id,
     co_return co_await client.read_attributes(operation, inode_id);
   }
   co_return result->attributes();
+}
+
+Task<Result<InodeId>> Client::resolve_name(InodeId parent_id,
+                                           std::string name) {
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  co_return co_await resolve_entry(client, operation, to_integer(parent_id),
+                                   std::move(name));
 }
 
 Task<Result<proto::Attributes>> Client::create_node(proto::Create request) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "client/external_cache.h"
 #include "config/config.h"
 #include "net/credentials.h"
 #include "protocol/metadata.pb.h"
@@ -62,8 +63,16 @@ class Client {
   // For monitoring.
   Membership& get_membership();
 
+  // `cache` must outlive the client's tasks.
+  void set_external_cache(ExternalCache& cache);
+  // Returns until when no other member can change `attributes` without a recall
+  // of the external cache, or a past time if they may be outdated.
+  TimePoint get_lease_expiry(const proto::Attributes& attributes);
+
   // Names.
   Task<Result<proto::Attributes>> look_up(InodeId parent_id, std::string name);
+  // As look_up(), without the attributes. Returns zero for an absent name.
+  Task<Result<InodeId>> resolve_name(InodeId parent_id, std::string name);
   Task<Result<proto::Attributes>> create_node(proto::Create request);
   Task<Result<proto::Attributes>> create_link(proto::Link request);
   // Links the file that create_file() opened with `is_unnamed`, unless its

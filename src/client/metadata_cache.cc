@@ -12,11 +12,12 @@ uint64_t estimate_heap_size(const proto::QueryResult& result) {
 
 SharedQueryResult MetadataCache::find(const proto::Query& query) {
   if (query.has_lookup()) {
-    const uint64_t* inode_id =
-        entries_.find({query.lookup().parent_id(), query.lookup().name()});
-    if (inode_id == nullptr) return nullptr;
-    return *inode_id == 0 ? absent_entry_
-                          : find_part(*inode_id, Part::kAttributes);
+    const std::optional<InodeId> inode_id =
+        find_entry(query.lookup().parent_id(), query.lookup().name());
+    if (!inode_id) return nullptr;
+    return *inode_id == InodeId{}
+               ? absent_entry_
+               : find_part(to_integer(*inode_id), Part::kAttributes);
   }
   if (query.has_list_directory()) {
     return find_part(query.list_directory().inode_id(), Part::kListing);
@@ -28,6 +29,13 @@ SharedQueryResult MetadataCache::find(const proto::Query& query) {
                    query.get_inode().with_extended_attributes()
                        ? Part::kExtendedAttributes
                        : Part::kAttributes);
+}
+
+std::optional<InodeId> MetadataCache::find_entry(uint64_t parent_id,
+                                                 const std::string& name) {
+  const uint64_t* inode_id = entries_.find({parent_id, name});
+  if (inode_id == nullptr) return std::nullopt;
+  return InodeId{*inode_id};
 }
 
 void MetadataCache::insert(const proto::Query& query,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/identifiers.h"
@@ -20,6 +21,9 @@ class MetadataCache {
   // Returns a result that answers `query`, or null. A listing can start before
   // the requested cookie.
   SharedQueryResult find(const proto::Query& query);
+  // Returns zero for a name that is cached as absent.
+  std::optional<InodeId> find_entry(uint64_t parent_id,
+                                    const std::string& name);
   // Stores the leased parts of `result`.
   void insert(const proto::Query& query, const SharedQueryResult& result);
   void erase(const proto::CacheKey& key);

@@ -19,11 +19,31 @@ void Session::start(Delegate& delegate) {
 
 void Session::reset() {
   cache_.clear();
+  if (external_cache_ != nullptr) external_cache_->recall_all();
   id_ = 0;
   processed_sequence_ = 0;
+  acknowledged_sequence_ = 0;
   last_recall_sequence_ = 0;
   cache_expiry_ = TimePoint::min();
   closed_inode_ids_.clear();
+}
+
+TimePoint Session::get_lease_expiry(const proto::Attributes& attributes) {
+  const SharedQueryResult cached =
+      cache_.find(make_inode_query(InodeId{attributes.inode_id()}));
+  const bool is_current = cached && use_cache() &&
+                          cached->attributes().SerializeAsString() ==
+                              attributes.SerializeAsString();
+  return is_current ? cache_expiry_ : TimePoint::min();
+}
+
+Task<void> Session::complete_recalls() {
+  const uint64_t session_id = id_;
+  const uint64_t sequence = processed_sequence_;
+  if (external_cache_ != nullptr) co_await external_cache_->wait_for_recalls();
+  if (id_ == session_id) {
+    acknowledged_sequence_ = std::max(acknowledged_sequence_, sequence);
+  }
 }
 
 Task<Result<uint64_t>> Session::wait_for_id(Operation operation) {
@@ -36,10 +56,7 @@ Task<Result<uint64_t>> Session::wait_for_id(Operation operation) {
 
 Task<Result<SharedQueryResult>> Session::read(Operation operation,
                                               proto::Query query) {
-  is_active_ = true;
-  if (runtime_.get_time() >= cache_expiry_) {
-    if (id_ != 0) membership_.request_renewal();
-  } else if (metadata_.is_settled()) {
+  if (use_cache()) {
     if (SharedQueryResult result = cache_.find(query)) {
       COUNT_EVENT("client.cache_hit");
       co_return std::move(result);
@@ -47,6 +64,12 @@ Task<Result<SharedQueryResult>> Session::read(Operation operation,
     query.set_has_cache_lease(true);
   }
   co_return co_await fetch(operation, std::move(query));
+}
+
+std::optional<InodeId> Session::find_entry(uint64_t parent_id,
+                                           const std::string& name) {
+  if (!use_cache()) return std::nullopt;
+  return cache_.find_entry(parent_id, name);
 }
 
 Task<Result<SharedQueryResult>> Session::fetch(Operation operation,
@@ -73,7 +96,7 @@ void Session::report_closed(InodeId inode_id) {
 void Session::prepare_renewal(proto::Renew& request) {
   if (!std::exchange(is_active_, false)) return;
   request.set_session_id(id_);
-  request.set_acknowledged_sequence(processed_sequence_);
+  request.set_acknowledged_sequence(acknowledged_sequence_);
 }
 
 void Session::complete_renewal(const proto::Renew& request,
@@ -88,9 +111,20 @@ void Session::complete_renewal(const proto::Renew& request,
   cache_expiry_ = send_time + Duration(response.cache_lease_ns());
 }
 
+bool Session::use_cache() {
+  is_active_ = true;
+  if (runtime_.get_time() < cache_expiry_) return metadata_.is_settled();
+  if (id_ != 0) membership_.request_renewal();
+  return false;
+}
+
 Task<void> Session::run() {
   while (true) {
     Result<void> result = co_await membership_.wait_until_live(kNoDeadline);
+    const uint64_t session_id = id_;
+    // A poll acknowledges recalls, and a new session those of the last one.
+    co_await complete_recalls();
+    if (id_ != session_id) continue;
     const Operation operation = membership_.begin_background_operation();
     if (!result.has_error() && id_ == 0) {
       result = co_await open_session(operation);
@@ -136,7 +170,7 @@ Task<Result<void>> Session::poll(Operation operation) {
   proto::Poll& poll = *request.mutable_poll();
   poll.set_generation(to_integer(operation.generation));
   poll.set_session_id(id_);
-  poll.set_acknowledged_sequence(processed_sequence_);
+  poll.set_acknowledged_sequence(acknowledged_sequence_);
   // If the request is lost, the leader asks about these inodes again.
   poll.mutable_closed_inode_ids()->Add(closed_inode_ids_.begin(),
                                        closed_inode_ids_.end());
@@ -173,6 +207,9 @@ void Session::process_notices(
       last_recall_sequence_ = notice.sequence();
       for (const proto::CacheKey& key : notice.recall().keys()) {
         cache_.erase(key);
+        if (external_cache_ != nullptr && key.name().empty()) {
+          external_cache_->recall_inode(InodeId{key.inode_id()});
+        }
       }
     } else {
       delegate_->handle_notice(notice);

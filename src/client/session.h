@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/external_cache.h"
 #include "client/metadata_cache.h"
 #include "client/metadata_client.h"
 
@@ -32,13 +33,23 @@ class Session : public Membership::Observer {
   // Drops the cache. A new session follows.
   void reset();
 
+  void set_external_cache(ExternalCache& cache) { external_cache_ = &cache; }
+  // See Client::get_lease_expiry().
+  TimePoint get_lease_expiry(const proto::Attributes& attributes);
+  // Waits for the external cache, so that the processed notices can be
+  // acknowledged.
+  Task<void> complete_recalls();
+
   // Zero between sessions.
   uint64_t get_id() const { return id_; }
   Task<Result<uint64_t>> wait_for_id(Operation operation);
 
   // A linearizable read, from the cache or else from the leader.
   Task<Result<SharedQueryResult>> read(Operation operation, proto::Query query);
-  // The same, always from the leader.
+  // Returns nothing unless the cache can resolve the name. Zero is absent.
+  std::optional<InodeId> find_entry(uint64_t parent_id,
+                                    const std::string& name);
+  // As read(), always from the leader.
   Task<Result<SharedQueryResult>> fetch(Operation operation,
                                         proto::Query query);
 
@@ -51,6 +62,8 @@ class Session : public Membership::Observer {
                         TimePoint send_time) override;
 
  private:
+  // Returns whether the cache may answer now. Keeps its lease renewed.
+  bool use_cache();
   Task<void> run();
   Task<void> run_closed_reporter();
   Task<Result<void>> open_session(Operation operation);
@@ -68,9 +81,12 @@ class Session : public Membership::Observer {
   Delegate* delegate_ = nullptr;
 
   MetadataCache cache_;
+  ExternalCache* external_cache_ = nullptr;
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;
   uint64_t processed_sequence_ = 0;
+  // Trails `processed_sequence_` while the external cache is being recalled.
+  uint64_t acknowledged_sequence_ = 0;
   uint64_t last_recall_sequence_ = 0;
   TimePoint cache_expiry_ = TimePoint::min();
   // The cache was consulted since the last renewal.

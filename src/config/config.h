@@ -43,9 +43,22 @@ struct TimerConfig {
   Duration commit_interval = 1s;
 };
 
+// What the kernel may cache. See journal/kernel-cache.md.
+enum class KernelCacheMode {
+  kNone,
+  // The entries of directories. Safe through any pause.
+  kDirectories,
+  // Also other entries, absent names and attributes, so that a repeated stat
+  // sends no request. Off by default: after a suspend or a pause of the whole
+  // machine, calls can return stale results for up to 250 ms. Turn it on for
+  // machines that are never suspended, migrated or starved of CPU time.
+  kAll,
+};
+
 struct MountConfig {
   // Bounds write buffers and caches together.
   uint64_t memory_limit = 512 * kMiB;
+  KernelCacheMode kernel_cache = KernelCacheMode::kDirectories;
 };
 
 // Where each role serves /metrics and /health. Port 0 selects a free port.

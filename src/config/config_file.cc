@@ -141,8 +141,23 @@ void read_timers(TableReader& root, TimerConfig& timers) {
   }
 }
 
+void read_kernel_cache_mode(TableReader& reader, KernelCacheMode& mode) {
+  std::string name = "directories";
+  reader.read_string("kernel_cache", name);
+  if (name == "none") {
+    mode = KernelCacheMode::kNone;
+  } else if (name == "all") {
+    mode = KernelCacheMode::kAll;
+  } else if (name != "directories") {
+    reader.report_error("kernel_cache",
+                        R"(expected "none", "directories" or "all")");
+  }
+}
+
 void read_mount_options(TableReader& root, MountConfig& mount) {
-  TableReader reader = root.read_table("mount", {"memory_limit"});
+  TableReader reader =
+      root.read_table("mount", {"memory_limit", "kernel_cache"});
+  read_kernel_cache_mode(reader, mount.kernel_cache);
   reader.read_size("memory_limit", mount.memory_limit);
   if (mount.memory_limit < kMinMemoryLimit) {
     reader.report_error("memory_limit",

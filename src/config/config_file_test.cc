@@ -27,6 +27,7 @@ luns = [{ id = 2, path = "/dev/sdb" }]
 cache_lease = "500ms"
 [mount]
 memory_limit = 1073741824
+kernel_cache = "all"
 )";
 
 void expect_sample_servers(const Config& config) {
@@ -51,6 +52,7 @@ TEST(ConfigFileTest, ParsesWithByteOrderMarkAndCarriageReturns) {
     EXPECT_EQ(config.timers.cache_lease, 500ms);
     EXPECT_EQ(config.timers.membership_lease, 6s);
     EXPECT_EQ(config.mount.memory_limit, kGiB);
+    EXPECT_EQ(config.mount.kernel_cache, KernelCacheMode::kAll);
   }
 }
 
@@ -98,6 +100,7 @@ TEST(ConfigFileTest, ErrorsNameFileLineAndKey) {
        "17: timers.membership_lease: 500ms must be at least twice"},
       {"1073741824", "-1", "19: mount.memory_limit: '-1' is not a size"},
       {"1073741824", "512", "19: mount.memory_limit: 512B is below"},
+      {"\"all\"", "\"yes\"", "20: mount.kernel_cache: expected"},
       {"[mount]", "[monitoring]\nhost = 'a:80'\n[mount]",
        "19: monitoring.host: 'a:80' is not a host"},
       {"[mount]", "[monitoring]\nmount_port = 65536\n[mount]",

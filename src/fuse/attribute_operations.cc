@@ -1,6 +1,12 @@
 // Requests for the attributes of an inode and of the file system.
+#include <linux/fuse.h>
+
+#include <cstring>
+
 #include "fuse/conversion.h"
+#include "fuse/guarded_reply.h"
 #include "fuse/operations.h"
+#include "fuse/request_reader.h"
 #include "protocol/limits.h"
 
 namespace arenafs::fuse {
@@ -70,10 +76,46 @@ Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
   co_return std::move(result);
 }
 
-Task<Result<void>> get_attributes(Request request, fuse_ino_t inode,
-                                  fuse_file_info info) {
-  co_return co_await request.reply_attributes(read_attributes(
-      request.get_file_system(), get_inode_id(inode), info.fh != 0));
+// `request_id` is the `unique` field of the request's header.
+Task<Result<void>> get_attributes(Request request, uint64_t request_id,
+                                  InodeId inode_id, bool has_handle) {
+  FileSystem& file_system = request.get_file_system();
+  const pid_t thread_id = request.get_context().pid;
+  file_system.timeouts.observe_request(thread_id);
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await read_attributes(file_system, inode_id, has_handle));
+  const bool is_directory = S_ISDIR(attributes.mode());
+  if (is_directory && file_system.entry_cache.observe_directory(attributes)) {
+    CO_RETURN_IF_ERROR(co_await file_system.entry_cache.check_directory(
+        inode_id, attributes.data_version()));
+  }
+  const struct stat status = request.make_entry(attributes).attr;
+  AttributeCache::Grant grant;
+  // The pages of an open file depend on the request that precedes each read.
+  if (request.can_grant_timeout() &&
+      (is_directory || !file_system.is_open(inode_id))) {
+    grant = file_system.attribute_cache.grant_timeout(attributes, thread_id);
+  }
+  if (grant.timeout.duration == Duration::zero()) {
+    co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+    co_return {};
+  }
+  const GuardedReply reply{file_system.device_descriptor, request_id, status,
+                           grant.timeout.duration, grant.reply_deadline};
+  co_await request.reply(send_guarded_reply, &reply);
+  file_system.timeouts.mark_sent(grant.timeout);
+  co_return {};
+}
+
+void dispatch_get_attributes(fuse_req_t raw_request, fuse_ino_t inode,
+                             fuse_file_info* info) {
+  fuse_in_header header{};
+  std::memcpy(&header, BorrowedRequest().get_bytes().data(), sizeof(header));
+  const Request request(raw_request);
+  request.start_handler(get_attributes(request, header.unique,
+                                       get_inode_id(inode),
+                                       info != nullptr && info->fh != 0));
 }
 
 Task<Result<void>> set_attributes(Request request, fuse_ino_t inode,
@@ -104,7 +146,7 @@ Task<Result<void>> get_usage(Request request, fuse_ino_t /*inode*/) {
 }  // namespace
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = dispatch<get_attributes>;
+  operations.getattr = dispatch_get_attributes;
   operations.setattr = dispatch<set_attributes>;
   operations.readlink = dispatch<read_symlink>;
   operations.statfs = dispatch<get_usage>;

@@ -8,6 +8,8 @@
 #include "base/units.h"
 #include "client/client.h"
 #include "client/lru_cache.h"
+#include "fuse/attribute_cache.h"
+#include "fuse/entry_cache.h"
 #include "fuse/lookup_tracker.h"
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
@@ -36,9 +38,13 @@ inline OpenHandle& get_handle(const fuse_file_info& info) {
 // The state that the requests of one mount share. Only tasks may use it.
 class FileSystem {
  public:
-  FileSystem(SystemRuntime& system_runtime, Client& cluster_client)
+  FileSystem(SystemRuntime& system_runtime, Client& cluster_client,
+             KernelCacheMode cache_mode)
       : runtime(system_runtime),
         client(cluster_client),
+        timeouts(system_runtime),
+        entry_cache(system_runtime, cluster_client, timeouts, cache_mode),
+        attribute_cache(system_runtime, cluster_client, timeouts, cache_mode),
         pages(system_runtime, cluster_client),
         requests_completed_(system_runtime) {}
 
@@ -60,6 +66,9 @@ class FileSystem {
     return fifo_attributes_.find(inode_id);
   }
 
+  bool is_open(InodeId inode_id) const {
+    return open_inodes_.contains(inode_id);
+  }
   // These require an open handle of `inode_id`.
   // Whether the mode that the kernel knows has set-user-ID or set-group-ID.
   bool has_privilege_bits(InodeId inode_id) const;
@@ -73,6 +82,11 @@ class FileSystem {
 
   SystemRuntime& runtime;
   Client& client;
+  // The session's descriptor of /dev/fuse.
+  int device_descriptor = -1;
+  TimeoutTracker timeouts;
+  EntryCache entry_cache;
+  AttributeCache attribute_cache;
   LookupTracker lookups;
   NodeTable nodes;
   // The handles of O_TMPFILE, until they are closed or their file is linked.

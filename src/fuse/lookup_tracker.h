@@ -7,14 +7,16 @@
 #include <string>
 #include <utility>
 
+#include "base/units.h"
+
 namespace arenafs::fuse {
 
 // Remembers the last two names that each calling thread looked up.
 //
 // After a successful rmdir or rename, the kernel marks the directory that it
 // looked up as dead, even if another node has moved it away and the call
-// removed a different one. The requests do not name that directory. With zero
-// entry timeouts, it is the result of the same thread's preceding lookup. A
+// removed a different one. The requests do not name that directory. Unless the
+// entry was cached, it is the result of the same thread's preceding lookup. A
 // rename looks up two names.
 class LookupTracker {
  public:
@@ -23,6 +25,7 @@ class LookupTracker {
     std::string name;
     // Zero unless the name referred to a directory.
     uint64_t directory_id = 0;
+    TimePoint reply_time;
   };
 
   void record_lookup(pid_t thread_id, Lookup lookup) {
@@ -37,20 +40,19 @@ class LookupTracker {
     last = std::move(lookup);
   }
 
-  // Returns zero unless the thread's last lookup of this name found a
-  // directory.
-  uint64_t get_directory_id(pid_t thread_id, uint64_t parent_id,
+  // Returns the thread's last lookup of this name, or null.
+  const Lookup* find_lookup(pid_t thread_id, uint64_t parent_id,
                             const std::string& name) const {
     for (const auto* lookups : {&recent_lookups_, &older_lookups_}) {
       const auto found = lookups->find(thread_id);
       if (found == lookups->end()) continue;
       for (const Lookup& lookup : found->second) {
         if (lookup.parent_id == parent_id && lookup.name == name) {
-          return lookup.directory_id;
+          return &lookup;
         }
       }
     }
-    return 0;
+    return nullptr;
   }
 
  private:

@@ -32,7 +32,7 @@ class Mount {
         const Credentials& credentials, std::vector<std::string> flags)
       : runtime_(runtime),
         client_(runtime, config, credentials),
-        file_system_(runtime, client_),
+        file_system_(runtime, client_, config.mount.kernel_cache),
         reader_(runtime.get_event_loop()),
         flags_(std::move(flags)) {}
 

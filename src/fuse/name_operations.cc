@@ -7,45 +7,66 @@
 namespace arenafs::fuse {
 namespace {
 
-Task<Result<proto::Attributes>> look_up_and_record(Request request,
-                                                   fuse_ino_t parent,
-                                                   std::string name) {
-  Result<proto::Attributes> result =
-      co_await request.get_client().look_up(get_inode_id(parent), name);
-  const bool is_directory =
-      !result.has_error() && S_ISDIR(result.get_value().mode());
-  request.get_file_system().lookups.record_lookup(
-      request.get_context().pid,
-      {parent, std::move(name),
-       is_directory ? result.get_value().inode_id() : 0});
-  co_return result;
-}
-
+// Returns the directory that the caller's kernel has under `name`, or zero.
 uint64_t get_looked_up_directory(const Request& request, fuse_ino_t parent,
                                  const std::string& name) {
-  return request.get_file_system().lookups.get_directory_id(
-      request.get_context().pid, parent, name);
+  FileSystem& file_system = request.get_file_system();
+  const LookupTracker::Lookup* lookup =
+      file_system.lookups.find_lookup(request.get_context().pid, parent, name);
+  const EntryCache::CachedDirectory cached =
+      file_system.entry_cache.get_cached_directory(get_inode_id(parent), name);
+  return lookup != nullptr && lookup->reply_time >= cached.reply_time
+             ? lookup->directory_id
+             : to_integer(cached.inode_id);
 }
 
 Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                            std::string name) {
+  FileSystem& file_system = request.get_file_system();
+  const pid_t thread_id = request.get_context().pid;
+  file_system.timeouts.observe_request(thread_id);
   // The kernel looks up every name before it uses it.
   if (name.size() > kMaxNameLength) {
     co_return make_error(ErrorCode::kNameTooLong, "name of {} bytes",
                          name.size());
   }
-  co_return co_await request.reply_entry(
-      parent, look_up_and_record(request, parent, std::move(name)));
+  EntryCache::Lookup lookup{.parent_id = get_inode_id(parent),
+                            .name = std::move(name),
+                            .epoch = file_system.entry_cache.get_epoch()};
+  const Result<proto::Attributes> result =
+      co_await file_system.client.look_up(lookup.parent_id, lookup.name);
+  // Node ID zero is an absent name.
+  fuse_entry_param entry{};
+  if (!result.has_error()) {
+    entry = request.make_entry(parent, lookup.name, result.get_value());
+    lookup.inode_id = get_inode_id(entry.ino);
+    lookup.is_directory = S_ISDIR(entry.attr.st_mode);
+  }
+  const bool is_resolved =
+      !result.has_error() || result.has_error(ErrorCode::kNotFound);
+  const TimeoutGrant grant =
+      is_resolved && request.can_grant_timeout()
+          ? file_system.entry_cache.grant_timeout(lookup, thread_id)
+          : TimeoutGrant();
+  file_system.lookups.record_lookup(
+      thread_id, {parent, std::move(lookup.name),
+                  lookup.is_directory ? to_integer(lookup.inode_id) : 0,
+                  file_system.runtime.get_time()});
+  if (!is_resolved) co_return result.get_error();
+  entry.entry_timeout = std::chrono::duration<double>(grant.duration).count();
+  co_await request.reply(fuse_reply_entry, &entry);
+  file_system.timeouts.mark_sent(grant);
+  co_return {};
 }
 
 Task<Result<void>> make_node(Request request, fuse_ino_t parent,
                              std::string name, mode_t mode, dev_t device) {
-  CO_ASSIGN_OR_RETURN(
-      proto::Create create,
-      co_await make_create(request, parent, std::move(name), mode));
+  CO_ASSIGN_OR_RETURN(proto::Create create,
+                      co_await make_create(request, parent, name, mode));
   create.set_device_number(device);
   co_return co_await request.reply_entry(
-      parent, request.get_client().create_node(std::move(create)));
+      parent, std::move(name),
+      request.get_client().create_node(std::move(create)));
 }
 
 Task<Result<void>> make_directory(Request request, fuse_ino_t parent,
@@ -55,13 +76,14 @@ Task<Result<void>> make_directory(Request request, fuse_ino_t parent,
 
 Task<Result<void>> make_symlink(Request request, std::string target,
                                 fuse_ino_t parent, std::string name) {
-  CO_ASSIGN_OR_RETURN(proto::Create create,
-                      co_await make_create(request, parent, std::move(name),
-                                           S_IFLNK | ACCESSPERMS));
+  CO_ASSIGN_OR_RETURN(
+      proto::Create create,
+      co_await make_create(request, parent, name, S_IFLNK | ACCESSPERMS));
   create.clear_umask();
   create.set_symlink_target(std::move(target));
   co_return co_await request.reply_entry(
-      parent, request.get_client().create_node(std::move(create)));
+      parent, std::move(name),
+      request.get_client().create_node(std::move(create)));
 }
 
 Task<Result<proto::Attributes>> link_inode(FileSystem& file_system,
@@ -83,9 +105,10 @@ Task<Result<void>> make_link(Request request, fuse_ino_t inode,
   proto::Link link;
   link.set_inode_id(to_integer(get_inode_id(inode)));
   link.set_parent_id(to_integer(get_inode_id(parent)));
-  link.set_name(std::move(name));
+  link.set_name(name);
   co_return co_await request.reply_entry(
-      parent, link_inode(request.get_file_system(), std::move(link)));
+      parent, std::move(name),
+      link_inode(request.get_file_system(), std::move(link)));
 }
 
 // Applies a Remove or a Rename. The store repeats the kernel's sticky bit check
@@ -117,6 +140,21 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
       apply_removal(request, &Client::remove_entry, std::move(remove)));
 }
 
+Task<Result<void>> apply_rename(Request request, proto::Rename rename) {
+  EntryCache& cache = request.get_file_system().entry_cache;
+  const EntryCache::Move source(cache, InodeId{rename.source_parent_id()},
+                                rename.source_name());
+  CO_RETURN_IF_ERROR(co_await source.wait_for_expiry());
+  std::optional<EntryCache::Move> target;
+  if (rename.exchange()) {
+    target.emplace(cache, InodeId{rename.target_parent_id()},
+                   rename.target_name());
+    CO_RETURN_IF_ERROR(co_await target->wait_for_expiry());
+  }
+  co_return co_await apply_removal(request, &Client::rename_entry,
+                                   std::move(rename));
+}
+
 Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
                                 std::string source_name,
                                 fuse_ino_t target_parent,
@@ -132,20 +170,21 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
       get_looked_up_directory(request, target_parent, target_name)};
   rename.set_expected_directory_id(to_integer(target_directory_id));
   rename.set_source_parent_id(to_integer(get_inode_id(source_parent)));
-  rename.set_source_name(std::move(source_name));
+  rename.set_source_name(source_name);
   rename.set_target_parent_id(to_integer(get_inode_id(target_parent)));
-  rename.set_target_name(std::move(target_name));
+  rename.set_target_name(target_name);
   rename.set_no_replace((flags & RENAME_NOREPLACE) != 0);
   rename.set_exchange((flags & RENAME_EXCHANGE) != 0);
-  CO_RETURN_IF_ERROR(co_await apply_removal(request, &Client::rename_entry,
-                                            std::move(rename)));
+  CO_RETURN_IF_ERROR(co_await apply_rename(request, std::move(rename)));
 
   NodeTable& nodes = request.get_file_system().nodes;
+  const NodeTable::Location source{source_parent, source_name};
+  const NodeTable::Location target{target_parent, target_name};
   if (source_directory_id != InodeId{}) {
-    nodes.record_move(source_directory_id, source_parent, target_parent);
+    nodes.record_move(source_directory_id, source, target);
   }
   if (target_directory_id != InodeId{} && (flags & RENAME_EXCHANGE) != 0) {
-    nodes.record_move(target_directory_id, target_parent, source_parent);
+    nodes.record_move(target_directory_id, target, source);
   }
   co_await request.reply(fuse_reply_err, 0);
   co_return {};

@@ -2,6 +2,10 @@
 
 #include <fuse_lowlevel.h>
 
+#include <string>
+#include <string_view>
+#include <utility>
+
 #include "base/identifiers.h"
 #include "base/units.h"
 #include "client/lru_cache.h"
@@ -18,22 +22,25 @@ inline InodeId get_inode_id(fuse_ino_t node) {
 
 // Chooses the node IDs by which the kernel knows directories.
 //
-// If a lookup returns a node that the kernel has cached under another parent,
-// the kernel must move it, and fails with ESTALE if any rename holds its locks.
-// A node ID therefore depends on the parent's node ID: a directory that another
-// member has moved becomes a new node.
+// If a lookup returns a node that the kernel has cached under another name, the
+// kernel moves that entry with its timeout, and fails with ESTALE if any rename
+// holds its locks. A node ID therefore depends on the name and on the parent's
+// node ID: a directory that another member has renamed becomes a new node.
 class NodeTable {
  public:
-  fuse_ino_t get_node(fuse_ino_t parent, InodeId directory_id);
+  // The parent's node ID, and a name in it.
+  using Location = std::pair<fuse_ino_t, std::string_view>;
+
+  fuse_ino_t get_node(Location location, InodeId directory_id);
   // Records a rename through this mount, in which the directory keeps its node.
-  void record_move(InodeId directory_id, fuse_ino_t old_parent,
-                   fuse_ino_t new_parent);
+  void record_move(InodeId directory_id, Location source, Location target);
 
  private:
   struct Move {
     fuse_ino_t parent = 0;
+    std::string name;
     fuse_ino_t node = 0;
-    // Keeps the old parent from yielding `node` again.
+    // Keeps the old location from yielding `node` again.
     uint64_t salt = 0;
   };
 

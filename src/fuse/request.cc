@@ -30,13 +30,10 @@ Task<Result<void>> Request::reply_attributes(
 }
 
 Task<Result<void>> Request::reply_entry(
-    fuse_ino_t parent, Task<Result<proto::Attributes>> operation) const {
+    fuse_ino_t parent, std::string name,
+    Task<Result<proto::Attributes>> operation) const {
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
-  fuse_entry_param entry = make_entry(attributes);
-  if (S_ISDIR(attributes.mode())) {
-    entry.ino =
-        file_system_.nodes.get_node(parent, InodeId{attributes.inode_id()});
-  }
+  const fuse_entry_param entry = make_entry(parent, name, attributes);
   co_await reply(fuse_reply_entry, &entry);
   co_return {};
 }
@@ -64,6 +61,17 @@ fuse_entry_param Request::make_entry(
     const proto::Attributes& attributes) const {
   file_system_.record_attributes(attributes);
   return {.ino = attributes.inode_id(), .attr = convert_to_stat(attributes)};
+}
+
+fuse_entry_param Request::make_entry(
+    fuse_ino_t parent, const std::string& name,
+    const proto::Attributes& attributes) const {
+  fuse_entry_param entry = make_entry(attributes);
+  if (S_ISDIR(attributes.mode())) {
+    entry.ino = file_system_.nodes.get_node({parent, name},
+                                            InodeId{attributes.inode_id()});
+  }
+  return entry;
 }
 
 }  // namespace arenafs::fuse

@@ -44,13 +44,25 @@ class Request {
     return reply_with_data(/*byte_count=*/0, send, arguments...);
   }
 
-  // These await `operation`, and reply to a success or return the error. Kernel
-  // timeouts are zero, so every system call consults the client's cache.
+  // These await `operation`, and reply to a success or return the error. They
+  // give the kernel no timeout.
   Task<Result<void>> reply_status(Task<Result<void>> operation) const;
   Task<Result<void>> reply_attributes(
       Task<Result<proto::Attributes>> operation) const;
   Task<Result<void>> reply_entry(
-      fuse_ino_t parent, Task<Result<proto::Attributes>> operation) const;
+      fuse_ino_t parent, std::string name,
+      Task<Result<proto::Attributes>> operation) const;
+
+  // Returns the reply that gives the kernel `attributes`, without timeouts.
+  fuse_entry_param make_entry(const proto::Attributes& attributes) const;
+  // The same for the inode that `name` in `parent` refers to.
+  fuse_entry_param make_entry(fuse_ino_t parent, const std::string& name,
+                              const proto::Attributes& attributes) const;
+  // Returns whether the reply may carry a timeout.
+  bool can_grant_timeout() const {
+    return file_system_.timeouts.can_track(get_context().pid,
+                                           get_context().uid);
+  }
 
   // Passes `opened` to the kernel, or closes it if the request was aborted.
   Task<void> reply_open(const OpenedFile& opened, fuse_file_info info,
@@ -60,8 +72,6 @@ class Request {
   void start_handler(Task<Result<void>> handler) const;
 
  private:
-  fuse_entry_param make_entry(const proto::Attributes& attributes) const;
-
   fuse_req_t request_;
   FileSystem& file_system_;
 };

@@ -63,6 +63,7 @@ InodeRow& touch_parent(Context& context, const EntrySlot& slot) {
       {slot.key.parent_id, std::string(slot.name)});
   InodeRow& parent = touch_inode(context, slot.key.parent_id);
   parent.modification_time = context.time;
+  parent.data_version = context.log_index;
   return parent;
 }
 

@@ -51,11 +51,7 @@ class FaultCluster(Cluster):
 
     def set_timers(self, **timers):
         """Restarts the cluster with durations such as brake_hold="3s"."""
-        self.stop()
-        with open(self.config_path, "a") as config:
-            config.write("\n[timers]\n")
-            config.writelines(f'{name} = "{value}"\n' for name, value in timers.items())
-        self.start()
+        self.add_config_table("timers", **timers)
 
     def restart_mounts(self, mount_indexes, config_path=None):
         """Replaces the daemons without a fence, which empties their caches."""

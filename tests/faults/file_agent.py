@@ -4,6 +4,7 @@ A test cannot hold a descriptor of a faulty mount itself: each of its subprocess
 an inherited copy, which flushes the file and blocks while the mount is paused.
 """
 
+import contextlib
 import dataclasses
 import fcntl
 import json
@@ -48,10 +49,18 @@ def sync_and_unmap_file(descriptor):
         mapping.flush()
 
 
+def poll_status(path, flag_path):
+    """Repeats stat(path). Returns the first result that began after `flag_path` was created."""
+    while not os.path.exists(flag_path):
+        with contextlib.suppress(OSError):
+            os.stat(path)
+    return os.stat(path)
+
+
 def serve_calls():
     functions = vars(os) | {function.__name__: function for function in
                             [write_data, read_data, map_file, write_mapping, sync_and_unmap_file,
-                             fcntl.flock]}
+                             poll_status, fcntl.flock]}
     print(flush=True)
     for line in sys.stdin:
         name, *arguments = json.loads(line)

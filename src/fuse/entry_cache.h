@@ -1,0 +1,126 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "client/client.h"
+#include "fuse/timeout_policy.h"
+#include "fuse/timeout_tracker.h"
+
+namespace arenafs::fuse {
+
+// Keeps the kernel's directory entries coherent, through a pause of any length.
+//
+// With default_permissions, the kernel reads a directory's attributes before it
+// uses any entry in it. check_directory() delays that reply until each entry
+// that has changed has expired. Nothing is invalidated: that would need the
+// directory's lock, which the delayed caller can hold. See
+// journal/kernel-cache.md.
+class EntryCache {
+ public:
+  // The result of one lookup.
+  struct Lookup {
+    InodeId parent_id{};
+    std::string name;
+    // Zero for an absent name.
+    InodeId inode_id{};
+    bool is_directory = false;
+    // From get_epoch(), before the lookup began.
+    uint64_t epoch = 0;
+  };
+
+  // The directory that the kernel was last allowed to cache under a name.
+  struct CachedDirectory {
+    // Zero if the entry was no directory.
+    InodeId inode_id{};
+    TimePoint reply_time = TimePoint::min();
+  };
+
+  // A rename moves the kernel's entry together with its timeout. This prevents
+  // new timeouts for the entry while it exists.
+  class Move {
+   public:
+    Move(EntryCache& cache, InodeId parent_id, std::string name);
+    Move(const Move&) = delete;
+    Move& operator=(const Move&) = delete;
+    ~Move();
+
+    Task<Result<void>> wait_for_expiry() const {
+      return cache_.wait_for_expiry(parent_id_, name_, UINT64_MAX);
+    }
+
+   private:
+    EntryCache& cache_;
+    InodeId parent_id_;
+    std::string name_;
+  };
+
+  EntryCache(Runtime& runtime, Client& client, TimeoutTracker& timeouts,
+             KernelCacheMode mode)
+      : runtime_(runtime), client_(client), timeouts_(timeouts), mode_(mode) {}
+
+  uint64_t get_epoch() const { return epoch_; }
+  // Returns the entry timeout for the reply to `thread_id`.
+  TimeoutGrant grant_timeout(const Lookup& lookup, pid_t thread_id);
+  CachedDirectory get_cached_directory(InodeId parent_id,
+                                       const std::string& name) const;
+
+  // Records the current attributes of a directory. Returns whether the kernel
+  // may receive them only after check_directory().
+  bool observe_directory(const proto::Attributes& attributes);
+  // Completes when the kernel has no valid entry in the directory that was
+  // already outdated at its data version `version`.
+  Task<Result<void>> check_directory(InodeId inode_id, uint64_t version);
+
+ private:
+  struct Entry {
+    InodeId inode_id{};
+    // The name referred to `inode_id` at this version or a later one.
+    uint64_t version = 0;
+    TimeoutPolicy policy;
+    // Null before the first timeout.
+    std::shared_ptr<KernelTimeout> timeout;
+    CachedDirectory cached_directory;
+    uint32_t move_count = 0;
+
+    bool is_cached() const {
+      return timeout && !TimeoutTracker::has_expired(*timeout);
+    }
+    bool is_cached_before(uint64_t later_version) const {
+      return version < later_version && is_cached();
+    }
+  };
+
+  struct Directory {
+    // The highest data version that was observed, or zero.
+    uint64_t version = 0;
+    // No cached entry has a lower version.
+    uint64_t checked_version = 0;
+    // A lookup that began in an earlier epoch can be older than `version`.
+    uint64_t epoch = 0;
+    TimePoint change_time;
+    absl::flat_hash_map<std::string, Entry> entries;
+  };
+
+  Duration get_max_timeout(const Lookup& lookup) const;
+  Entry* find_entry(InodeId parent_id, const std::string& name);
+  Entry& add_entry(InodeId parent_id, const std::string& name);
+  Task<Result<void>> check_entry(InodeId parent_id, std::string name,
+                                 uint64_t version);
+  // Completes when the entry is not cached, or has at least `version`.
+  Task<Result<void>> wait_for_expiry(InodeId parent_id, std::string name,
+                                     uint64_t version);
+  Task<void> run_eviction();
+
+  Runtime& runtime_;
+  Client& client_;
+  TimeoutTracker& timeouts_;
+  const KernelCacheMode mode_;
+  absl::flat_hash_map<InodeId, Directory> directories_;
+  uint64_t entry_count_ = 0;
+  uint64_t epoch_ = 0;
+  bool is_eviction_running_ = false;
+};
+
+}  // namespace arenafs::fuse

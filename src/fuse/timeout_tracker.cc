@@ -1,0 +1,177 @@
+#include "fuse/timeout_tracker.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kPollInterval = 2ms;
+constexpr Duration kSampleInterval = 50ms;
+// One sample can show a sleep that the reply has already ended, or CPU time
+// that was charged for a pause of the machine.
+constexpr int kRequiredProgressCount = 2;
+// The kernel rounds a timeout up, honours it through its last tick, and updates
+// the coarse clock out of phase with its tick count.
+constexpr int kRoundingTickCount = 3;
+// In /proc/PID/stat, counted from the state.
+constexpr size_t kUserTimeFieldIndex = 11;
+
+Duration convert_to_duration(const timespec& time) {
+  return absl::ToChronoNanoseconds(absl::DurationFromTimespec(time));
+}
+
+// Unlike the runtime's clock, both clocks stop with the kernel's tick count
+// during a suspend. CLOCK_MONOTONIC_COARSE is never ahead of that count.
+Duration read_clock(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return convert_to_duration(time);
+}
+
+Duration get_tick_length() {
+  timespec resolution{};
+  clock_getres(CLOCK_MONOTONIC_COARSE, &resolution);
+  return convert_to_duration(resolution);
+}
+
+bool has_own_proc() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) ==
+         std::to_string(getpid());
+}
+
+}  // namespace
+
+std::optional<ThreadSample> sample_thread(pid_t thread_id) {
+  std::stringstream stream;
+  stream << std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id))
+                .rdbuf();
+  const std::string text = stream.str();
+  // The name in parentheses can contain any byte.
+  const std::vector<std::string> fields =
+      absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+  ThreadSample sample;
+  if (fields.size() > kUserTimeFieldIndex &&
+      absl::SimpleAtoi(fields[kUserTimeFieldIndex], &sample.user_tick_count)) {
+    // A thread in state D can be between its wake-up and the timeout's start.
+    sample.is_idle = fields[0] != "R" && fields[0] != "D";
+    return sample;
+  }
+  if (kill(thread_id, 0) != 0 && errno == ESRCH) return ThreadSample{true};
+  return std::nullopt;
+}
+
+TimeoutTracker::TimeoutTracker(SystemRuntime& runtime)
+    : runtime_(runtime),
+      rounding_margin_(kRoundingTickCount * get_tick_length()),
+      has_own_proc_(has_own_proc()),
+      own_uid_(geteuid()) {}
+
+// A caller outside the daemon's PID namespace has ID zero, and the hidepid
+// option of /proc can hide another user's threads.
+bool TimeoutTracker::can_track(pid_t thread_id, uid_t uid) const {
+  return has_own_proc_ && thread_id != 0 && (own_uid_ == 0 || own_uid_ == uid);
+}
+
+TimeoutGrant TimeoutTracker::add_reply(pid_t thread_id,
+                                       std::shared_ptr<KernelTimeout> timeout,
+                                       Duration duration) {
+  observe_request(thread_id);
+  ++timeout->pending_count;
+  pending_replies_[thread_id] = {++last_reply_id_, std::move(timeout),
+                                 duration};
+  if (!std::exchange(is_sampler_running_, true)) runtime_.spawn(run_sampler());
+  return {duration, thread_id, last_reply_id_};
+}
+
+void TimeoutTracker::mark_sent(const TimeoutGrant& grant) {
+  const auto reply = pending_replies_.find(grant.thread_id);
+  if (reply != pending_replies_.end() && reply->second.id == grant.reply_id) {
+    reply->second.is_sent = true;
+  }
+}
+
+void TimeoutTracker::observe_request(pid_t thread_id) {
+  const auto reply = pending_replies_.find(thread_id);
+  if (reply == pending_replies_.end()) return;
+  KernelTimeout& timeout = *reply->second.timeout;
+  --timeout.pending_count;
+  timeout.expiry =
+      std::max(timeout.expiry, read_clock(CLOCK_MONOTONIC) +
+                                   reply->second.duration + rounding_margin_);
+  pending_replies_.erase(reply);
+}
+
+bool TimeoutTracker::has_expired(const KernelTimeout& timeout) {
+  return timeout.pending_count == 0 &&
+         read_clock(CLOCK_MONOTONIC_COARSE) >= timeout.expiry;
+}
+
+TimePoint TimeoutTracker::get_poll_time(const KernelTimeout& timeout) {
+  Duration delay = kPollInterval;
+  if (timeout.pending_count > 0) {
+    sample_requested_.notify_all();
+  } else {
+    delay = std::max(delay, timeout.expiry - read_clock(CLOCK_MONOTONIC));
+  }
+  return runtime_.get_time() + delay;
+}
+
+Task<void> TimeoutTracker::run_sampler() {
+  while (!pending_replies_.empty()) {
+    co_await runtime_.sleep_for(kPollInterval);
+    co_await sample_requested_.wait(runtime_.get_time() + kSampleInterval);
+    co_await sample_threads();
+  }
+  is_sampler_running_ = false;
+}
+
+Task<void> TimeoutTracker::sample_threads() {
+  struct Target {
+    pid_t thread_id;
+    uint64_t reply_id;
+    std::optional<ThreadSample> sample;
+  };
+  std::vector<Target> targets;
+  for (const auto& [thread_id, reply] : pending_replies_) {
+    // Until the reply is written, the thread sleeps in its request.
+    if (reply.is_sent) targets.push_back({thread_id, reply.id});
+  }
+  if (targets.empty()) co_return;
+  const auto read_samples = [&] {
+    for (Target& target : targets) {
+      target.sample = sample_thread(target.thread_id);
+    }
+  };
+  co_await runtime_.run_blocking(read_samples);
+  for (const auto& [thread_id, reply_id, sample] : targets) {
+    if (sample) apply_sample(thread_id, reply_id, *sample);
+  }
+}
+
+void TimeoutTracker::apply_sample(pid_t thread_id, uint64_t reply_id,
+                                  ThreadSample sample) {
+  const auto position = pending_replies_.find(thread_id);
+  if (position == pending_replies_.end() || position->second.id != reply_id) {
+    return;
+  }
+  Reply& reply = position->second;
+  const bool has_progress =
+      sample.is_idle || (reply.user_tick_count &&
+                         sample.user_tick_count > *reply.user_tick_count);
+  reply.user_tick_count = sample.user_tick_count;
+  if (has_progress && ++reply.progress_count == kRequiredProgressCount) {
+    observe_request(thread_id);
+  }
+}
+
+}  // namespace arenafs::fuse

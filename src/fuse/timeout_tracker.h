@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/synchronization.h"
+#include "system/system_runtime.h"
+
+namespace arenafs::fuse {
+
+// The timeouts that replies have set on one item of the kernel's cache.
+struct KernelTimeout {
+  // The replies whose timeout may not have started yet.
+  uint64_t pending_count = 0;
+  // When the others have expired, on CLOCK_MONOTONIC.
+  Duration expiry{};
+};
+
+// The progress of one thread, from /proc.
+struct ThreadSample {
+  // In an interruptible sleep, stopped or gone.
+  bool is_idle = false;
+  uint64_t user_tick_count = 0;
+};
+
+// Can block. Returns nothing if the thread exists, but /proc does not show it.
+std::optional<ThreadSample> sample_thread(pid_t thread_id);
+
+// The timeout of one reply. The default is no timeout.
+struct TimeoutGrant {
+  Duration duration{};
+  pid_t thread_id = 0;
+  uint64_t reply_id = 0;
+};
+
+// Determines when the kernel's timeouts have certainly expired.
+//
+// The kernel starts a timeout when the calling thread wakes, which can be any
+// time after the reply. A timeout is therefore pending until that thread sends
+// another request, or until /proc shows that it has slept or run in user mode.
+class TimeoutTracker {
+ public:
+  explicit TimeoutTracker(SystemRuntime& runtime);
+
+  // Returns whether a reply to this caller may carry a timeout.
+  bool can_track(pid_t thread_id, uid_t uid) const;
+  // Call it before a reply to `thread_id` that sets `duration` on an item.
+  TimeoutGrant add_reply(pid_t thread_id,
+                         std::shared_ptr<KernelTimeout> timeout,
+                         Duration duration);
+  // Call it once that reply has been written.
+  void mark_sent(const TimeoutGrant& grant);
+  // Starts the timeout of the last reply to `thread_id`. Only for synchronous
+  // requests: a background request can be older than that reply.
+  void observe_request(pid_t thread_id);
+
+  static bool has_expired(const KernelTimeout& timeout);
+  // Returns when to call has_expired() again. Speeds up the samples.
+  TimePoint get_poll_time(const KernelTimeout& timeout);
+
+  // The longest time by which the kernel extends a timeout.
+  Duration get_rounding_margin() const { return rounding_margin_; }
+
+ private:
+  struct Reply {
+    uint64_t id = 0;
+    std::shared_ptr<KernelTimeout> timeout;
+    Duration duration{};
+    bool is_sent = false;
+    std::optional<uint64_t> user_tick_count;
+    // The samples that have shown the thread idle or advancing.
+    int progress_count = 0;
+  };
+
+  Task<void> run_sampler();
+  Task<void> sample_threads();
+  void apply_sample(pid_t thread_id, uint64_t reply_id, ThreadSample sample);
+
+  SystemRuntime& runtime_;
+  const Duration rounding_margin_;
+  // Whether /proc uses the thread IDs of the requests.
+  const bool has_own_proc_;
+  const uid_t own_uid_;
+  // A thread has one request at a time, so it has at most one pending reply.
+  absl::flat_hash_map<pid_t, Reply> pending_replies_;
+  uint64_t last_reply_id_ = 0;
+  bool is_sampler_running_ = false;
+  Condition sample_requested_{runtime_};
+};
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,166 @@
+"""Names and attributes that A has used so often that its kernel caches them."""
+
+import errno
+import os
+import stat
+import sys
+import time
+from subprocess import PIPE
+
+import pytest
+
+from system_calls import (RENAME_EXCHANGE, expect_errno, open_descriptor, rename_with_flags,
+                          repeat_in_background, requires_root, run_in_parallel, run_program,
+                          run_unprivileged)
+
+# Other entries than directories are cached once their directory has been constant for 1 s.
+WARMUP_SECONDS = {"directories": 0.2, "all": 1.2}
+
+
+@pytest.fixture(params=["directories", "all"])
+def kernel_cache(request, cluster):
+    cluster.add_config_table("mount", kernel_cache=request.param)
+    return request.param
+
+
+def describe_path(path):
+    try:
+        status = os.stat(path)
+        return status.st_ino, status.st_mode, status.st_nlink, status.st_size, status.st_mtime_ns
+    except OSError as error:
+        return error.errno
+
+
+def fill_cache(kernel_cache, paths):
+    end_time = time.monotonic() + WARMUP_SECONDS[kernel_cache]
+    while time.monotonic() < end_time:
+        for path in paths:
+            describe_path(path)
+        time.sleep(0.002)
+
+
+def replace_symlink(root):
+    (root / "staged").symlink_to("other")
+    (root / "staged").rename(root / "latest")
+
+
+def recreate_directory(root):
+    (root / "empty").rmdir()
+    (root / "empty").mkdir()
+
+
+CHANGES = [
+    lambda root: (root / "shot").rename(root / "moved"),
+    lambda root: (root / "shot").rename(root / "other/moved"),
+    lambda root: (root / "shot").rename(root / "empty"),
+    lambda root: rename_with_flags(root / "shot", root / "other", RENAME_EXCHANGE),
+    lambda root: (root / "empty").rmdir(),
+    lambda root: (root / "moved").mkdir(),
+    lambda root: (root / "shot/frame").unlink(),
+    lambda root: (root / "shot/frame").rename(root / "moved"),
+    lambda root: (root / "shot/frame").write_text("frame"),
+    lambda root: (root / "shot/frame").chmod(0o600),
+    lambda root: (root / "shot").chmod(0o700),
+    recreate_directory, replace_symlink]
+OBSERVED_PATHS = ["shot/frame", "latest/frame", "other/frame", "empty/frame", "moved/frame",
+                  "other/moved/frame", "shot", "other", "empty", "moved", "."]
+
+
+@pytest.mark.parametrize("writer_index", [0, 1], ids=["local", "remote"])
+def test_next_call_sees_each_change(cluster, mounts, kernel_cache, writer_index):
+    def list_paths(mount_path, index):
+        return [mount_path / str(index) / path for path in OBSERVED_PATHS]
+
+    indexes = range(len(CHANGES))
+    for index in indexes:
+        root = mounts[1] / str(index)
+        for name in ("shot", "other", "empty"):
+            (root / name).mkdir(parents=True)
+        (root / "shot/frame").touch()
+        (root / "other/frame").touch()
+        (root / "latest").symlink_to("shot")
+    fill_cache(kernel_cache, [path for index in indexes for path in list_paths(mounts[0], index)])
+    for index, change in enumerate(CHANGES):
+        cached_paths = list_paths(mounts[0], index)
+        fill_cache("directories", cached_paths)
+        old_results = list(map(describe_path, cached_paths))
+        change(mounts[writer_index] / str(index))
+        results = list(map(describe_path, cached_paths))
+        assert results != old_results, index
+        assert results == list(map(describe_path, list_paths(mounts[1], index))), index
+
+
+def test_directory_that_a_rename_has_moved_is_not_stale(mounts, kernel_cache):
+    """The kernel keeps the timeout of an entry that it renames."""
+    (mounts[0] / "shot").mkdir()
+    fill_cache(kernel_cache, [mounts[0] / "shot"])
+    (mounts[0] / "shot").rename(mounts[0] / "moved")
+    (mounts[1] / "moved").rename(mounts[1] / "again")
+    with expect_errno(errno.ENOENT):
+        (mounts[0] / "moved").stat()
+
+
+@pytest.mark.parametrize("ending", ["time.sleep(1000)", "while True: pass", "os._exit(0)"])
+def test_caller_that_sends_no_further_request_delays_no_walk(cluster, mounts, ending):
+    """The last request of open(O_PATH) is the lookup that starts the timeout."""
+    (mounts[0] / "shot").mkdir()
+    for _ in range(10):
+        (mounts[0] / "shot").stat()
+        time.sleep(0.05)
+    time.sleep(0.2)
+    script = f"import os, sys, time\nos.open(sys.argv[1], os.O_PATH)\nprint(flush=True)\n{ending}"
+    cluster.start_child(sys.executable, "-c", script, mounts[0] / "shot",
+                        stdout=PIPE).stdout.readline()
+    (mounts[1] / "shot").rename(mounts[1] / "moved")
+    with expect_errno(errno.ENOENT):
+        (mounts[0] / "shot").stat()
+
+
+@requires_root
+def test_revoked_search_permission_applies_at_once(mounts, kernel_cache):
+    (mounts[0] / "show/shot").mkdir(parents=True)
+    assert run_unprivileged("stat", mounts[0] / "show/shot") == 0
+    with repeat_in_background(lambda _: fill_cache("directories", [mounts[0] / "show/shot"])):
+        fill_cache(kernel_cache, [])
+        (mounts[1] / "show").chmod(0o700)
+        assert run_unprivileged("stat", mounts[0] / "show/shot") != 0
+
+
+@requires_root
+def test_working_directory_and_bind_mount_survive_changes(cluster, mounts, kernel_cache):
+    shot = mounts[0] / "show/shot"
+    (shot / "scratch").mkdir(parents=True)
+    (cluster.directory / "local/marker").mkdir(parents=True)
+    run_program("mount", "--bind", cluster.directory / "local", shot / "scratch")
+    try:
+        with open_descriptor(shot, os.O_PATH) as descriptor:
+            for change in [lambda: (mounts[1] / "show/other").mkdir(),
+                           lambda: (mounts[1] / "show/shot").chmod(0o750),
+                           lambda: cluster.kill(cluster.get_leader())]:
+                fill_cache("directories", [shot / "scratch"])
+                change()
+                os.utime(mounts[1] / "show")
+                assert (shot / "scratch/marker").is_dir()
+                assert os.readlink(f"/proc/self/fd/{descriptor}") == str(shot)
+    finally:
+        run_program("umount", shot / "scratch")
+
+
+def test_renames_of_cached_directories_on_both_mounts_do_not_deadlock(mounts, kernel_cache):
+    """Each rename and each create holds the lock of a directory whose entries are changing."""
+    def walk_paths(mount_path):
+        for name in "xy":
+            assert stat.S_ISDIR((mount_path / name / "frames").stat().st_mode)
+        (mount_path / "file").touch()
+
+    def exchange_directories(mount_path):
+        with repeat_in_background(lambda _: walk_paths(mount_path)):
+            for _ in range(15):
+                rename_with_flags(mount_path / "x", mount_path / "y", RENAME_EXCHANGE)
+                time.sleep(0.05)
+
+    for name in "xy":
+        (mounts[0] / name / "frames").mkdir(parents=True)
+    inode_id = (mounts[0] / "x").stat().st_ino
+    run_in_parallel(exchange_directories, mounts)
+    assert [(mount_path / "x").stat().st_ino for mount_path in mounts] == [inode_id] * 2
