@@ -19,6 +19,14 @@ Buffer allocate_receive_buffer() {
       .get_slice(kBlockSize - kHeaderSize, kHeaderSize + kMaxTransferSize);
 }
 
+// A libfuse 3.18 that was built without statx(2), as conda-forge's is, never
+// answers FUSE_STATX. It answers an unknown opcode with ENOSYS, after which the
+// kernel sends GETATTR instead.
+void disable_statx(fuse_in_header& header) {
+  constexpr uint32_t kStatxOpcode = 52;
+  if (header.opcode == kStatxOpcode) header.opcode = 0;
+}
+
 }  // namespace
 
 BorrowedRequest::BorrowedRequest() : buffer_(current_buffer) {}
@@ -46,6 +54,7 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
       process_metrics.fuse_requests.count_kind(
           static_cast<const fuse_in_header*>(request.mem)->opcode);
       current_buffer = std::move(buffer);
+      disable_statx(*static_cast<fuse_in_header*>(request.mem));
       fuse_session_process_buf(session, &request);
       current_buffer = {};
     }

@@ -72,3 +72,8 @@ def test_program_is_linked_on_one_mount_and_runs_on_another(mounts):
     run_program("g++", "-c", "main.cc", cwd=mounts[1])
     run_program("g++", "main.o", "-o", "main", cwd=mounts[0])
     assert run_program(mounts[1] / "main") == "frame\n"
+
+
+def test_stat_command_that_requests_the_birth_time(paths):
+    paths[0].write_text("frame")
+    assert run_program("stat", "--format", "%s %w", paths[1]) == "5 -\n"
