@@ -1,11 +1,14 @@
 #include "block_server/block_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 
 #include "base/counter.h"
 #include "base/store_epoch.h"
 #include "block_server/lun.h"
+#include "config/config_file.h"
 #include "net/server.h"
 #include "protocol/limits.h"
 #include "protocol/request_metrics.h"
@@ -39,6 +42,20 @@ bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
   }
 }
 
+Task<Result<Config>> reload_config(Storage& storage, std::string path) {
+  const OpenOptions options;
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                      co_await storage.open_file(path, options));
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
+  if (size > kMaxConfigFileSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} exceeds {} bytes",
+                         path, kMaxConfigFileSize);
+  }
+  const Buffer text = Buffer::allocate(size);
+  CO_RETURN_IF_ERROR(co_await file->read(0, text.get_span()));
+  co_return parse_config(to_string_view(text.get_span()), path);
+}
+
 }  // namespace
 
 class BlockServer::Implementation {
@@ -53,22 +70,18 @@ class BlockServer::Implementation {
                                    {Role::kBlockServer, name_}),
                 config_.metadata_servers),
         watermark_written_(runtime),
+        attachment_mutex_(runtime, 1),
         server_(runtime, cluster_key, config.volume_id) {}
 
   Task<Result<void>> start() {
-    const auto server = std::ranges::find(config_.block_servers, name_,
-                                          &BlockServerConfig::name);
-    if (server == config_.block_servers.end() || server->luns.empty()) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "the configuration has no block server \"{}\" "
-                           "with at least one LUN",
-                           name_);
+    CO_ASSIGN_OR_RETURN(server_config_, find_server_config(config_));
+    for (const LunConfig& lun : server_config_.luns) {
+      CO_RETURN_IF_ERROR(co_await open_lun(lun, server_config_.luns.size()));
     }
-    CO_RETURN_IF_ERROR(co_await open_luns(*server));
     server_.add_service<proto::BlockRequest, proto::BlockResponse>(
         ServiceId::kBlock,
         std::bind_front(&Implementation::handle_request, this));
-    CO_RETURN_IF_ERROR(server_.listen(server->address));
+    CO_RETURN_IF_ERROR(server_.listen(server_config_.address));
     for (auto& [lun_id, lun] : luns_) lun.spawn_tasks();
     co_return {};
   }
@@ -89,23 +102,84 @@ class BlockServer::Implementation {
     return status;
   }
 
- private:
-  Task<Result<void>> open_luns(const BlockServerConfig& server) {
-    const Lun::Context context{runtime_, config_, server, leader_,
-                               watermark_written_};
-    const uint64_t max_call_count = std::max(
-        kMaxDiskCallCount / server.luns.size(), kMinDiskCallCountPerLun);
-    for (const LunConfig& config : server.luns) {
-      Lun& lun = luns_.try_emplace(config.id, context, config, max_call_count)
-                     .first->second;
-      const Result<void> result = co_await lun.open_storage();
-      if (result.has_error()) {
-        co_return make_error(result.get_error().code,
-                             "cannot open LUN {} ({}): {}", config.id,
-                             config.path, result.get_error().message);
-      }
+  Task<void> stop() {
+    const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
+    std::vector<Task<void>> releases;
+    for (auto& [lun_id, lun] : luns_) {
+      releases.push_back(release_lun(lun_id, lun, deadline));
     }
+    co_await run_all(runtime_, std::move(releases));
+  }
+
+ private:
+  Result<BlockServerConfig> find_server_config(const Config& config) const {
+    const auto server = std::ranges::find(config.block_servers, name_,
+                                          &BlockServerConfig::name);
+    if (server != config.block_servers.end() && !server->luns.empty())
+      return *server;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the configuration has no block server \"{}\" "
+                      "with at least one LUN",
+                      name_);
+  }
+
+  // Requests find the LUN only after its storage is open.
+  Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count) {
+    const Lun::Context context{runtime_, config_, server_config_, leader_,
+                               watermark_written_};
+    const uint64_t max_call_count =
+        std::max(kMaxDiskCallCount / lun_count, kMinDiskCallCountPerLun);
+    std::map<LunId, Lun> opened_luns;
+    Lun& lun =
+        opened_luns.try_emplace(config.id, context, config, max_call_count)
+            .first->second;
+    const Result<void> result = co_await lun.open_storage();
+    if (result.has_error()) {
+      co_return make_error(result.get_error().code,
+                           "cannot open LUN {} ({}): {}", config.id,
+                           config.path, result.get_error().message);
+    }
+    luns_.merge(opened_luns);
     co_return {};
+  }
+
+  // Only the server's own file can assign a LUN, so a restart serves it too.
+  Task<Result<void>> attach_lun(LunId lun_id) {
+    const Semaphore::Permit permit = co_await attachment_mutex_.acquire();
+    if (luns_.contains(lun_id)) co_return {};
+    CO_ASSIGN_OR_RETURN(
+        const Config config,
+        co_await reload_config(runtime_.get_storage(), config_.path));
+    CO_ASSIGN_OR_RETURN(const BlockServerConfig server,
+                        find_server_config(config));
+    const auto lun = std::ranges::find(server.luns, lun_id, &LunConfig::id);
+    if (lun == server.luns.end()) {
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{} on the machine of {} does not assign LUN {} to it", config_.path,
+          name_, lun_id);
+    }
+    CO_RETURN_IF_ERROR(co_await open_lun(*lun, server.luns.size()));
+    spdlog::info("attached LUN {} ({})", lun_id, lun->path);
+    luns_.at(lun_id).spawn_tasks();
+    co_return {};
+  }
+
+  Task<Result<proto::LunAttachment>> inspect_lun(
+      const proto::InspectLun& request) {
+    const LunId lun_id{request.lun_id()};
+    if (request.attach()) CO_RETURN_IF_ERROR(co_await attach_lun(lun_id));
+    if (!luns_.contains(lun_id)) co_return proto::LunAttachment();
+    co_return luns_.at(lun_id).get_follower().describe_attachment();
+  }
+
+  static Task<void> release_lun(LunId lun_id, Lun& lun, TimePoint deadline) {
+    const Result<void> result =
+        co_await lun.get_follower().release_lun(deadline);
+    if (result.has_error()) {
+      spdlog::warn("LUN {} is not released: {}", lun_id,
+                   result.get_error().message);
+    }
   }
 
   Task<Result<BlockReply>> handle_request(const Principal& principal,
@@ -153,6 +227,9 @@ class BlockServer::Implementation {
     } else if (request.has_adopt_lun_id()) {
       CO_RETURN_IF_ERROR(co_await adopt_lun(LunId{request.adopt_lun_id()}));
       reply.message.set_store_epoch(get_reserved_epoch());
+    } else if (request.has_inspect_lun()) {
+      CO_ASSIGN_OR_RETURN(*reply.message.mutable_attachment(),
+                          co_await inspect_lun(request.inspect_lun()));
     } else if (request.has_get_status()) {
       *reply.message.mutable_status() = get_status();
     } else {
@@ -208,11 +285,23 @@ class BlockServer::Implementation {
                            "cannot reserve store epoch {} after {}",
                            store_epoch, get_reserved_epoch());
     }
+    co_await acquire_luns();
     co_return co_await raise_watermark_to_base(store_epoch);
+  }
+
+  // After a restore, the configuration file decides which server owns a LUN.
+  // One that cannot be acquired counts as failed when the watermark is raised.
+  Task<void> acquire_luns() {
+    std::vector<Task<Result<void>>> acquisitions;
+    for (auto& [lun_id, lun] : luns_) {
+      acquisitions.push_back(lun.get_reserved_area().acquire_ownership());
+    }
+    std::ignore = co_await collect_all(runtime_, std::move(acquisitions));
   }
 
   Task<Result<void>> adopt_lun(LunId lun_id) {
     CO_ASSIGN_OR_RETURN(Lun* const lun, find_lun(lun_id));
+    co_await acquire_luns();
     // The LUN can have been absent during the reservation.
     CO_RETURN_IF_ERROR(co_await raise_watermark_to_base(get_reserved_epoch()));
     co_return co_await lun->get_follower().adopt_reserved_epoch();
@@ -243,12 +332,14 @@ class BlockServer::Implementation {
     co_return {};
   }
 
-  // A LUN whose writes fail counts as already lost.
+  // A LUN whose writes fail counts as already lost. So does one of another
+  // server, or the store could come to depend on a server that cannot write.
   bool is_watermark_durable(const Watermark& watermark) {
     uint64_t copy_count = 0;
     bool has_pending_copy = false;
     for (auto& [lun_id, lun] : luns_) {
-      const block::ReservedArea& area = lun.get_reserved_area();
+      block::ReservedArea& area = lun.get_reserved_area();
+      if (area.get_ownership().is_foreign()) continue;
       const Watermark durable = area.get_durable_watermark();
       if (merge_watermarks(durable, watermark) == durable) {
         ++copy_count;
@@ -289,6 +380,9 @@ class BlockServer::Implementation {
   const std::string name_;
   LeaderChannel leader_;
   Condition watermark_written_;
+  Semaphore attachment_mutex_;
+  // As at the start.
+  BlockServerConfig server_config_;
   std::map<LunId, Lun> luns_;
   uint64_t rejected_write_count_ = 0;
   Server server_;
@@ -306,5 +400,6 @@ Task<Result<void>> BlockServer::start() { return implementation_->start(); }
 proto::BlockServerStatus BlockServer::get_status() const {
   return implementation_->get_status();
 }
+Task<void> BlockServer::stop() { return implementation_->stop(); }
 
 }  // namespace arenafs

@@ -38,6 +38,9 @@ class BlockServer {
   // metadata store: each LUN opens when it has obtained the current grants.
   // Call it once.
   Task<Result<void>> start();
+  // Drains, flushes and releases each LUN, for at most 2 s. Call it after
+  // start(), before the process exits.
+  Task<void> stop();
 
   proto::BlockServerStatus get_status() const;
 

@@ -83,7 +83,8 @@ TEST(FencingTest, FenceRejectsWritesQueuedBehindStalledDisk) {
     writes.push_back(cluster.start_write(grant, index * kBlockSize, 'a'));
   }
   cluster.simulation.advance_clock(3s);
-  EXPECT_EQ(cluster.disk.get_pending_call_count(), 16);
+  // Each of the two LUNs is also reading its owner record.
+  EXPECT_EQ(cluster.disk.get_pending_call_count(), 16 + 2);
   EXPECT_THAT(cluster.write_block(grant, 0, 'b'),
               FailsWith(ErrorCode::kUnavailable, "stalled"));
   const uint64_t index = cluster.store.fence_generation(grant.generation());

@@ -15,7 +15,8 @@ Lun::Lun(const Context& context, const LunConfig& config,
     : context_(context),
       config_(config),
       disk_(context.runtime, config, max_call_count),
-      reserved_area_(context.runtime, config, context.watermark_written),
+      reserved_area_(context.runtime, context.server, config,
+                     context.watermark_written),
       follower_(context.runtime, context.leader, context.server, reserved_area_,
                 disk_) {}
 
@@ -35,6 +36,7 @@ Task<Result<void>> Lun::open_storage() {
 
 void Lun::spawn_tasks() {
   context_.runtime.spawn(reserved_area_.run_writer());
+  context_.runtime.spawn(reserved_area_.get_ownership().run_monitor());
   follower_.spawn_tasks();
 }
 

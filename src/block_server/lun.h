@@ -65,7 +65,7 @@ class Lun {
                                       ByteSpan data);
 
   const Context context_;
-  const LunConfig& config_;
+  const LunConfig config_;
   Disk disk_;
   LoadMeter load_meter_{context_.runtime};
   ReservedArea reserved_area_;

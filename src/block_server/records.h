@@ -3,6 +3,7 @@
 //   0        LunLabel
 //   64 KiB   LogProgress with an even sequence
 //   128 KiB  LogProgress with an odd sequence
+//   192 KiB  LunOwner
 //   2 MiB    arenas
 //
 // Each record is one block: a magic number, a checksum of the rest of the
@@ -19,6 +20,7 @@
 namespace arenafs::block {
 
 inline constexpr uint64_t kLabelOffset = 0;
+inline constexpr uint64_t kOwnerOffset = 192 * kKiB;
 // One huge page, so that arenas share no page with the records.
 inline constexpr uint64_t kReservedAreaSize = 2 * kMiB;
 

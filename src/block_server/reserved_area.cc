@@ -11,15 +11,17 @@ namespace {
 
 constexpr Duration kSeenIndexWriteInterval = 1s;
 constexpr Duration kWriteRetryInterval = 1s;
+constexpr Duration kOwnershipRetryInterval = 100ms;
 
 }  // namespace
 
-ReservedArea::ReservedArea(Runtime& runtime, LunConfig config,
-                           Condition& write_completed)
+ReservedArea::ReservedArea(Runtime& runtime, const BlockServerConfig& server,
+                           LunConfig config, Condition& write_completed)
     : runtime_(runtime),
       config_(std::move(config)),
       write_completed_(write_completed),
-      watermark_raised_(runtime) {}
+      watermark_raised_(runtime),
+      ownership_(runtime, server) {}
 
 Task<Result<void>> ReservedArea::open(std::string volume_id) {
   const OpenOptions options{.direct = config_.direct_io, .synchronous = true};
@@ -27,11 +29,19 @@ Task<Result<void>> ReservedArea::open(std::string volume_id) {
       file_, co_await runtime_.get_storage().open_file(config_.path, options));
   CO_RETURN_IF_ERROR(co_await read_label(volume_id));
   CO_RETURN_IF_ERROR(co_await read_progress());
-  watermark_ = get_durable_watermark();
-  highest_seen_index_ = durable_progress_.highest_seen_index();
+  CO_RETURN_IF_ERROR(co_await ownership_.open(config_.path, label_.uuid()));
+  if (ownership_.is_foreign()) co_return {};
   // The previous process may have left this copy in the page cache only. A torn
   // write of identical bytes does no harm.
   co_return co_await write_progress(durable_progress_);
+}
+
+Task<Result<void>> ReservedArea::acquire_ownership() {
+  needs_reload_ |= ownership_.is_foreign();
+  CO_RETURN_IF_ERROR(co_await ownership_.acquire());
+  if (needs_reload_) CO_RETURN_IF_ERROR(co_await read_progress());
+  needs_reload_ = false;
+  co_return {};
 }
 
 Task<Result<void>> ReservedArea::read_label(const std::string& volume_id) {
@@ -94,6 +104,8 @@ Task<Result<void>> ReservedArea::read_progress() {
       durable_progress_ = copy->get_value();
     }
   }
+  watermark_ = merge_watermarks(watermark_, get_durable_watermark());
+  raise_seen_index(durable_progress_.highest_seen_index());
   co_return {};
 }
 
@@ -112,6 +124,13 @@ Task<void> ReservedArea::run_writer() {
     }
     if (watermark_ == get_durable_watermark() &&
         highest_seen_index_ == durable_progress_.highest_seen_index()) {
+      continue;
+    }
+    const Result<void> ownership = co_await ownership_.wait_until_held();
+    if (ownership.has_error() || needs_reload_) {
+      has_write_error_ = true;
+      write_completed_.notify_all();
+      co_await runtime_.sleep_for(kOwnershipRetryInterval);
       continue;
     }
     // A failed write is repeated on the same copy, so the other stays valid.

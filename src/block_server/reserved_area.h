@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "block_server/ownership.h"
 #include "block_server/records.pb.h"
 #include "config/config.h"
 #include "raft/watermark.h"
@@ -12,12 +13,14 @@ namespace arenafs::block {
 
 using raft::Watermark;
 
-// The label and the log progress of one LUN. It has its own descriptor with
-// synchronous writes, so a record never waits for a flush of file data.
+// The label, the owner and the log progress of one LUN. It has its own
+// descriptor with synchronous writes, so a record never waits for a flush of
+// file data.
 class ReservedArea {
  public:
   // `write_completed` is notified after each attempt to write the progress.
-  ReservedArea(Runtime& runtime, LunConfig config, Condition& write_completed);
+  ReservedArea(Runtime& runtime, const BlockServerConfig& server,
+               LunConfig config, Condition& write_completed);
 
   // Reads and checks the records. The caller holds the LUN's lock.
   Task<Result<void>> open(std::string volume_id);
@@ -25,6 +28,9 @@ class ReservedArea {
   Task<void> run_writer();
 
   const proto::LunLabel& get_label() const { return label_; }
+  Ownership& get_ownership() { return ownership_; }
+  // As Ownership::acquire(). Also reads what the previous owner has written.
+  Task<Result<void>> acquire_ownership();
 
   // Starts a write at once, if either field of `watermark` is the highest.
   void raise_watermark(const Watermark& watermark);
@@ -50,12 +56,15 @@ class ReservedArea {
   const LunConfig config_;
   Condition& write_completed_;
   Condition watermark_raised_;
+  Ownership ownership_;
   std::unique_ptr<File> file_;
   proto::LunLabel label_;
   proto::LogProgress durable_progress_;
   Watermark watermark_;
   uint64_t highest_seen_index_ = 0;
   bool has_write_error_ = false;
+  // The progress in memory can be older than another owner's.
+  bool needs_reload_ = false;
 };
 
 }  // namespace arenafs::block

@@ -155,6 +155,8 @@ class ScriptedStore {
     } else if (request.has_watch_lun()) {
       CO_ASSIGN_OR_RETURN(*reply.message.mutable_lun_changes(),
                           co_await watch_lun(request.watch_lun()));
+    } else if (request.has_release_lun()) {
+      luns[request.release_lun().lun_id()].set_is_released(true);
     } else {
       const proto::ConfirmLun& confirmation = request.confirm_lun();
       CO_RETURN_IF_ERROR(

@@ -58,7 +58,7 @@ Task<Result<void>> StoreFollower::adopt_reserved_epoch() {
     changes.set_log_index(base_index);
     changes.set_is_complete(true);
     table_.apply_changes(changes);
-    is_open_ = is_registered_ = false;
+    close_lun();
   }
   while (table_.get_drained_index() < base_index) {
     const bool is_notified = co_await confirmation_possible_.wait(deadline);
@@ -74,12 +74,17 @@ Task<Result<void>> StoreFollower::adopt_reserved_epoch() {
 
 Result<AdmissionTable::Admission> StoreFollower::admit_request(
     const Claim& claim) {
+  RETURN_IF_ERROR(reserved_area_.get_ownership().check_held());
   if (is_open()) return table_.admit_request(claim);
   return make_error(ErrorCode::kUnavailable, "LUN {} is closed",
                     reserved_area_.get_label().lun_id());
 }
 
 Task<Result<void>> StoreFollower::check_claim(const Claim& claim) {
+  Ownership& ownership = reserved_area_.get_ownership();
+  if (ownership.check_held().has_error()) {
+    CO_RETURN_IF_ERROR(co_await ownership.wait_until_held());
+  }
   const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
   while (is_open() && admit_request(claim).has_error(ErrorCode::kUnavailable)) {
     COUNT_EVENT("block.catch_up_waited");
@@ -108,8 +113,52 @@ Task<void> StoreFollower::back_off(Error error) {
   if (needs_delay) co_await runtime_.sleep_for(kRetryInterval);
 }
 
+proto::LunAttachment StoreFollower::describe_attachment() const {
+  proto::LunAttachment attachment;
+  attachment.set_is_attached(true);
+  attachment.set_uuid(reserved_area_.get_label().uuid());
+  attachment.set_is_open(is_open());
+  if (!is_open()) attachment.set_problem(describe_closure());
+  attachment.set_is_refused(is_refused_);
+  attachment.set_server_address(server_.address);
+  return attachment;
+}
+
+Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
+  const bool was_open = is_open();
+  is_stopping_ = true;
+  reserved_area_.get_ownership().release();
+  close_lun();
+  if (!was_open) co_return {};
+  // An empty state removes every generation, which starts to drain them.
+  proto::LunChanges empty_state;
+  empty_state.set_log_index(table_.get_log_index() + 1);
+  empty_state.set_is_complete(true);
+  table_.apply_changes(empty_state);
+  while (table_.get_drained_index() < empty_state.log_index()) {
+    const bool is_notified = co_await confirmation_possible_.wait(deadline);
+    if (!is_notified) {
+      co_return Error{ErrorCode::kTimeout, "requests are still on the disk"};
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await disk_.flush(deadline));
+  proto::MetadataRequest request;
+  request.mutable_release_lun()->set_lun_id(
+      reserved_area_.get_label().lun_id());
+  request.mutable_release_lun()->set_incarnation(incarnation_);
+  CO_RETURN_IF_ERROR(co_await leader_.call(request, deadline));
+  co_return {};
+}
+
+void StoreFollower::close_lun() {
+  is_open_ = false;
+  is_registered_ = false;
+  table_changed_.notify_all();
+}
+
 Task<void> StoreFollower::run_watcher() {
-  while (true) {
+  while (!is_stopping_) {
+    if (reserved_area_.get_ownership().is_foreign()) close_lun();
     Task<Result<void>> step = is_registered_ ? watch_changes() : register_lun();
     const Result<void> result = co_await step;
     if (result.has_error()) co_await back_off(result.get_error());
@@ -132,9 +181,13 @@ Task<Result<void>> StoreFollower::register_lun() {
   lun.set_arena_count(label.arena_count());
   lun.set_server_name(server_.name);
   lun.set_server_address(server_.address);
-  CO_ASSIGN_OR_RETURN(const proto::MetadataResponse response,
-                      co_await call_store(request));
-  incarnation_ = response.lun().incarnation();
+  const auto response = co_await call_store(request);
+  is_refused_ =
+      response.has_error() && !is_transport_error(response.get_error());
+  if (response.has_error()) co_return response.get_error();
+  last_error_message_.clear();
+  incarnation_ = response.get_value().lun().incarnation();
+  CO_RETURN_IF_ERROR(co_await reserved_area_.acquire_ownership());
   is_registered_ = true;
   co_return {};
 }
@@ -149,11 +202,10 @@ Task<Result<void>> StoreFollower::watch_changes() {
   const auto response = co_await call_store(request);
   if (response.has_error(ErrorCode::kFailedPrecondition)) {
     COUNT_EVENT("block.incarnation_superseded");
-    is_open_ = false;
-    is_registered_ = false;
-    table_changed_.notify_all();
+    close_lun();
   }
   if (response.has_error()) co_return response.get_error();
+  if (is_stopping_) co_return {};
 
   const proto::LunChanges& changes = response.get_value().lun_changes();
   const uint64_t minimum_index =

@@ -24,6 +24,12 @@ class StoreFollower {
   bool is_open() const;
   std::string describe_closure() const;
   uint64_t get_incarnation() const { return incarnation_; }
+  proto::LunAttachment describe_attachment() const;
+
+  // Closes the LUN for good, waits for the admitted requests, flushes, and
+  // tells the store, so that another host may serve the LUN without an
+  // attestation.
+  Task<Result<void>> release_lun(TimePoint deadline);
 
   // As AdmissionTable::admit_request(), and kUnavailable while closed.
   Result<AdmissionTable::Admission> admit_request(const Claim& claim);
@@ -38,6 +44,7 @@ class StoreFollower {
  private:
   // Returns the first log index of the reserved store epoch.
   uint64_t get_base_index() const;
+  void close_lun();
   Task<void> run_watcher();
   Task<Result<void>> register_lun();
   Task<Result<void>> watch_changes();
@@ -59,6 +66,9 @@ class StoreFollower {
   AdmissionTable table_;
   bool is_open_ = false;
   bool is_registered_ = false;
+  bool is_stopping_ = false;
+  // The store has refused the last registration.
+  bool is_refused_ = false;
   // Zero until the first registration.
   uint64_t incarnation_ = 0;
   // The store awaits a confirmation of some change up to this index.

@@ -200,8 +200,9 @@ class TestCluster {
 inline TestCluster::PendingCall start_slow_write(TestCluster& cluster,
                                                  const proto::Grant& grant,
                                                  Duration latency) {
-  // Lets the highest seen index reach the disk first.
-  cluster.simulation.advance_clock(3s);
+  // Lets the highest seen index reach the disk first, and ends between two
+  // reads of the owner records.
+  cluster.simulation.advance_clock(3250ms);
   const DiskOptions options = cluster.disk.get_options();
   cluster.disk.get_options() = {.min_latency = latency, .max_latency = latency};
   auto call = cluster.start_write(grant, 0, 's');

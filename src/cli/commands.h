@@ -22,5 +22,10 @@ void add_fsck_command(CLI::App& app);
 // A hidden command that prints the commands for the manual page.
 void add_manual_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);
+// `replica` and `transfer-leadership`.
+void add_replica_commands(CLI::App& app);
+void add_lun_commands(CLI::App& app);
+void add_member_commands(CLI::App& app);
+void add_wait_healthy_command(CLI::App& app);
 
 }  // namespace arenafs

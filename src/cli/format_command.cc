@@ -12,8 +12,9 @@ namespace arenafs {
 namespace {
 
 struct FormatArguments {
-  // Empty selects every server.
+  // If both are empty, every server is selected.
   std::vector<std::string> names;
+  std::vector<uint32_t> lun_ids;
   bool force = false;
 };
 
@@ -24,19 +25,30 @@ struct Targets {
 };
 
 Result<Targets> select_targets(const Config& config,
-                               const std::vector<std::string>& names) {
+                               const FormatArguments& arguments) {
+  const std::vector<std::string>& names = arguments.names;
+  std::set<uint32_t> unknown_ids(arguments.lun_ids.begin(),
+                                 arguments.lun_ids.end());
   std::set<std::string> unknown_names(names.begin(), names.end());
   const auto select = [&](const std::string& name) {
-    return names.empty() || unknown_names.erase(name) == 1;
+    return (names.empty() && arguments.lun_ids.empty()) ||
+           unknown_names.erase(name) == 1;
   };
   Targets targets;
   for (const MetadataServerConfig& server : config.metadata_servers) {
     if (select(server.name)) targets.replicas.push_back(server);
   }
   for (const BlockServerConfig& server : config.block_servers) {
-    if (!select(server.name)) continue;
-    targets.luns.insert(targets.luns.end(), server.luns.begin(),
-                        server.luns.end());
+    const bool is_selected = select(server.name);
+    for (const LunConfig& lun : server.luns) {
+      if (unknown_ids.erase(to_integer(lun.id)) == 1 || is_selected)
+        targets.luns.push_back(lun);
+    }
+  }
+  if (!unknown_ids.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the configuration has no LUN {}",
+                      fmt::join(unknown_ids, ", "));
   }
   if (!unknown_names.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -94,8 +106,7 @@ Task<Result<void>> format_targets(Runtime& runtime, const Config& config,
 
 Result<void> run_format(const Config& config,
                         const FormatArguments& arguments) {
-  ASSIGN_OR_RETURN(const Targets targets,
-                   select_targets(config, arguments.names));
+  ASSIGN_OR_RETURN(const Targets targets, select_targets(config, arguments));
   RETURN_IF_ERROR(check_distinct_paths(targets));
   SystemRuntime runtime;
   RETURN_IF_ERROR(
@@ -116,6 +127,10 @@ void add_format_command(CLI::App& app) {
       .add_option("--name", arguments->names,
                   "A server on this machine. Default: every server")
       ->type_name("NAME");
+  command
+      .add_option("--lun", arguments->lun_ids,
+                  "A single LUN on this machine, for `lun add`")
+      ->type_name("ID");
   command.add_flag("--force", arguments->force, "Destroy existing data");
 }
 

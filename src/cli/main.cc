@@ -49,6 +49,10 @@ int run_command_line(int argument_count, char** arguments) {
   add_fsck_command(app);
   add_manual_command(app);
   add_backup_commands(app);
+  add_lun_commands(app);
+  add_replica_commands(app);
+  add_member_commands(app);
+  add_wait_healthy_command(app);
   require_one_subcommand(app);
 
   try {

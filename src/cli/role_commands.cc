@@ -25,6 +25,7 @@ Task<Result<void>> serve_until_stop_signal(SystemRuntime& runtime,
   spdlog::info("{} started", name);
   co_await runtime.wait_for_stop_signal();
   spdlog::info("{} is stopping", name);
+  co_await server.stop();
   co_return {};
 }
 

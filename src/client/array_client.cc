@@ -27,11 +27,8 @@ ArrayClient::ArrayClient(Runtime& runtime, const Config& config,
     : runtime_(runtime),
       credentials_(std::move(credentials)),
       membership_(membership),
-      metadata_(metadata) {
-  for (const BlockServerConfig& server : config.block_servers) {
-    configured_addresses_[server.name] = server.address;
-  }
-}
+      metadata_(metadata),
+      addresses_(config.block_servers) {}
 
 Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
                                               proto::ReadBlocks request) {
@@ -118,7 +115,6 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
   if (reply.has_error()) {
     membership_.observe_error(operation.generation, reply.get_error());
     if (is_server_error(reply.get_error()) &&
-        !configured_addresses_.contains(lun->second.server_name()) &&
         !std::exchange(is_reloading_luns_, true)) {
       runtime_.spawn(reload_luns());
     }
@@ -146,10 +142,8 @@ Task<void> ArrayClient::reload_luns() {
 
 Channel& ArrayClient::select_channel(const proto::Lun& lun,
                                      uint64_t transfer_size) {
-  const auto configured = configured_addresses_.find(lun.server_name());
-  const std::string& address = configured == configured_addresses_.end()
-                                   ? lun.server_address()
-                                   : configured->second;
+  const std::string& address =
+      addresses_.resolve_address(lun.server_name(), lun.server_address());
   Connections& connections = connections_[address];
   const size_t index =
       transfer_size < kBulkTransferSize

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/metadata_client.h"
+#include "config/address_overrides.h"
 #include "net/channel.h"
 #include "protocol/block.pb.h"
 
@@ -49,7 +50,7 @@ class ArrayClient {
   };
 
   Task<Result<void>> load_luns(Operation operation);
-  // Finds the new address of a server that has moved.
+  // Finds the new server or address of a LUN that has moved.
   Task<void> reload_luns();
   Channel& select_channel(const proto::Lun& lun, uint64_t transfer_size);
   void suspend_lun(LunId lun_id, const Error& error);
@@ -59,9 +60,7 @@ class ArrayClient {
   Credentials credentials_;
   Membership& membership_;
   MetadataClient& metadata_;
-  // By server name. The configuration overrides the registered address, for
-  // nodes that reach a server through another network.
-  std::map<std::string, std::string> configured_addresses_;
+  AddressOverrides addresses_;
 
   std::map<LunId, proto::Lun> luns_;
   bool is_reloading_luns_ = false;

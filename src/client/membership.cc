@@ -27,7 +27,8 @@ void Membership::start(Observer& observer, std::function<void()> on_fence) {
 Task<Result<void>> Membership::wait_until_live(TimePoint deadline) {
   while (!is_live()) {
     if (runtime_.get_time() >= deadline ||
-        last_error_.code == ErrorCode::kUnauthenticated) {
+        last_error_.code == ErrorCode::kUnauthenticated ||
+        last_error_.code == ErrorCode::kNotPermitted) {
       co_return last_error_;
     }
     co_await state_changed_.wait(deadline);

@@ -73,6 +73,8 @@ struct MonitoringConfig {
 
 // The contents of arenafs.toml, validated, with absolute paths.
 struct Config {
+  // The file itself.
+  std::string path;
   // Any string that is unique to the file system. Labels and logs record it.
   std::string volume_id;
   // Holds cluster.key on servers, and NAME.key on members.

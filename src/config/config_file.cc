@@ -12,7 +12,6 @@
 namespace arenafs {
 namespace {
 
-constexpr uint64_t kMaxConfigFileSize = 4 * kMiB;
 constexpr uint64_t kMaxVolumeIdLength = 128;
 constexpr uint64_t kMinMemoryLimit = 32 * kMiB;
 
@@ -212,6 +211,7 @@ Result<Config> parse_config(std::string_view text,
   root.require_keys({"volume_id", "metadata_servers", "block_servers"});
 
   Config config;
+  config.path = path;
   root.read_string("volume_id", config.volume_id);
   if (config.volume_id.size() > kMaxVolumeIdLength) {
     root.report_error("volume_id",

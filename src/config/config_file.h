@@ -9,6 +9,8 @@
 
 namespace arenafs {
 
+inline constexpr uint64_t kMaxConfigFileSize = 4 * kMiB;
+
 // Parses and validates `text`, the contents of the file at the absolute `path`.
 // An error is kInvalidArgument and starts with "PATH:LINE: KEY:".
 Result<Config> parse_config(std::string_view text,

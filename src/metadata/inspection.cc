@@ -163,6 +163,7 @@ proto::ClusterStatus StateMachine::get_status() const {
     if (find_latest_generation(*state_, name) != generation) continue;
     const Indexes& indexes = state_->indexes;
     const MemberRow& row = state_->members.get_row(generation);
+    if (row.is_name_retired) continue;
     proto::MemberStatus& member = *status.add_members();
     member.set_name(name);
     member.set_state(get_member_state(row));

@@ -41,9 +41,12 @@ void retire_if_finished(State& state, Generation generation) {
   }
   absl::btree_set<Generation>& retired = state.indexes.retired_generations;
   retired.insert(generation);
-  if (retired.size() > kMaxRetiredMemberCount) {
-    erase_retired_member(state, *retired.begin());
-  }
+  if (retired.size() <= kMaxRetiredMemberCount) return;
+  const auto oldest =
+      std::find_if(retired.begin(), retired.end(), [&](Generation candidate) {
+        return !state.members.get_row(candidate).is_name_retired;
+      });
+  if (oldest != retired.end()) erase_retired_member(state, *oldest);
 }
 
 void begin_fence(Context& context, Generation generation) {
@@ -77,6 +80,16 @@ std::optional<Generation> find_latest_generation(const State& state,
                     {name, Generation{kMaxUint64}});
   if (generations.empty()) return std::nullopt;
   return std::prev(generations.end())->second;
+}
+
+Result<void> check_name_not_retired(const State& state,
+                                    const std::string& name) {
+  const std::optional<Generation> latest = find_latest_generation(state, name);
+  if (!latest || !state.members.get_row(*latest).is_name_retired) return {};
+  return make_error(
+      ErrorCode::kNotPermitted,
+      "member {} is retired: `arenafs member allow {}` lets it join again",
+      name, name);
 }
 
 Generation insert_member(Context& context, MemberRow member) {

@@ -8,17 +8,23 @@
 #include <string>
 #include <string_view>
 
+#include "base/result.h"
 #include "metadata/context.h"
 
 namespace arenafs::metadata {
 
-// Beyond this count, the oldest retired generations are forgotten.
+// Beyond this count, the oldest retired generations are forgotten, except
+// those that keep a name from joining.
 inline constexpr size_t kMaxRetiredMemberCount = 4096;
 
 // Returns null unless `generation` is live.
 const MemberRow* find_live_member(const State& state, Generation generation);
 std::optional<Generation> find_latest_generation(const State& state,
                                                  const std::string& name);
+
+// Returns kNotPermitted if an administrator has retired `name`.
+Result<void> check_name_not_retired(const State& state,
+                                    const std::string& name);
 
 // Adds a live member under a new generation, after the previous one of its name
 // has been fenced.

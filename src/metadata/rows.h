@@ -245,14 +245,17 @@ struct LunRow {
   GrantEpoch last_grant_epoch{};
   // The LUN has not registered since a restore.
   bool awaits_adoption = false;
+  // The server of `incarnation` has stopped cleanly.
+  bool is_released = false;
+  bool has_moved = false;
 
   static constexpr auto get_fields() {
-    return std::tuple(&LunRow::uuid, &LunRow::first_arena_offset,
-                      &LunRow::arena_size, &LunRow::arena_count,
-                      &LunRow::server_name, &LunRow::server_address,
-                      &LunRow::incarnation, &LunRow::confirmed_index,
-                      &LunRow::touched_arena_count, &LunRow::last_grant_epoch,
-                      &LunRow::awaits_adoption);
+    return std::tuple(
+        &LunRow::uuid, &LunRow::first_arena_offset, &LunRow::arena_size,
+        &LunRow::arena_count, &LunRow::server_name, &LunRow::server_address,
+        &LunRow::incarnation, &LunRow::confirmed_index,
+        &LunRow::touched_arena_count, &LunRow::last_grant_epoch,
+        &LunRow::awaits_adoption, &LunRow::is_released, &LunRow::has_moved);
   }
 };
 
@@ -296,6 +299,8 @@ struct MemberRow {
   bool has_left = false;
   bool is_released = false;
   bool is_confirmed = false;
+  // The name may not join again. Only in its latest generation.
+  bool is_name_retired = false;
 
   static constexpr auto get_fields() {
     return std::tuple(
@@ -304,7 +309,8 @@ struct MemberRow {
         &MemberRow::first_pending_sequence, &MemberRow::barrier_sequence,
         &MemberRow::retry_record_count, &MemberRow::fence_index,
         &MemberRow::fence_event_id, &MemberRow::has_left,
-        &MemberRow::is_released, &MemberRow::is_confirmed);
+        &MemberRow::is_released, &MemberRow::is_confirmed,
+        &MemberRow::is_name_retired);
   }
 };
 

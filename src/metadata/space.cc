@@ -236,6 +236,7 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
   description.set_server_name(lun.server_name);
   description.set_server_address(lun.server_address);
   description.set_incarnation(lun.incarnation);
+  description.set_is_released(lun.is_released);
   return description;
 }
 

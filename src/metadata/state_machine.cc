@@ -68,6 +68,18 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kConfirmLun:
       RETURN_IF_ERROR(apply_confirm_lun(context, command.confirm_lun()));
       break;
+    case proto::Command::kReleaseLun:
+      RETURN_IF_ERROR(apply_release_lun(context, command.release_lun()));
+      break;
+    case proto::Command::kMoveLun:
+      RETURN_IF_ERROR(apply_move_lun(context, command.move_lun()));
+      break;
+    case proto::Command::kRetireMember:
+      RETURN_IF_ERROR(apply_retire_member(context, command.retire_member()));
+      break;
+    case proto::Command::kAllowMember:
+      RETURN_IF_ERROR(apply_allow_member(context, command.allow_member()));
+      break;
     case proto::Command::kControlScrub:
       apply_control_scrub(context, command.control_scrub());
       break;

@@ -29,25 +29,35 @@ struct ArrayWatermarkStore::Raise {
 };
 
 ArrayWatermarkStore::ArrayWatermarkStore(
-    Runtime& runtime, const Credentials& credentials,
+    Runtime& runtime, Credentials credentials,
     const std::vector<BlockServerConfig>& servers)
-    : runtime_(runtime) {
-  for (const BlockServerConfig& server : servers) {
-    servers_.push_back(
-        {server.name,
-         std::make_unique<Channel>(runtime, credentials, server.address)});
+    : runtime_(runtime),
+      credentials_(std::move(credentials)),
+      addresses_(servers) {}
+
+ArrayWatermarkStore::BlockServer& ArrayWatermarkStore::get_server(
+    const raft::GroupMember& witness) {
+  const std::string& address =
+      addresses_.resolve_address(witness.name, witness.address);
+  BlockServer& server = servers_[{witness.name, address}];
+  if (server.channel == nullptr) {
+    server = {witness.name,
+              std::make_unique<Channel>(runtime_, credentials_, address)};
   }
+  return server;
 }
 
 Task<Result<void>> ArrayWatermarkStore::raise_watermark(
-    raft::Watermark watermark, TimePoint deadline) {
+    raft::Watermark watermark, std::vector<raft::GroupMember> witnesses,
+    TimePoint deadline) {
   const auto raise = std::make_shared<Raise>(runtime_);
   proto::Watermark& message = *raise->request.mutable_raise_watermark();
   message.set_term(watermark.position.term);
   message.set_index(watermark.position.index);
   message.set_claimed_term(watermark.claimed_term);
   raise->deadline = deadline;
-  for (BlockServer& server : servers_) {
+  for (const raft::GroupMember& witness : witnesses) {
+    BlockServer& server = get_server(witness);
     if (server.pending_raise_count == kMaxPendingRaiseCount) continue;
     ++server.pending_raise_count;
     ++raise->pending_count;
@@ -58,10 +68,11 @@ Task<Result<void>> ArrayWatermarkStore::raise_watermark(
 }
 
 Task<Result<raft::Watermark>> ArrayWatermarkStore::read_watermark(
-    TimePoint deadline) {
+    std::vector<raft::GroupMember> witnesses, TimePoint deadline) {
   std::vector<Task<Result<raft::Watermark>>> reads;
-  reads.reserve(servers_.size());
-  for (BlockServer& server : servers_) {
+  reads.reserve(witnesses.size());
+  for (const raft::GroupMember& witness : witnesses) {
+    BlockServer& server = get_server(witness);
     reads.push_back(read_from_server(server, deadline));
   }
   const std::vector<Result<raft::Watermark>> answers =

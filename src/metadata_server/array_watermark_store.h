@@ -1,8 +1,10 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "config/address_overrides.h"
 #include "config/config.h"
 #include "net/channel.h"
 #include "raft/watermark_store.h"
@@ -13,12 +15,15 @@ namespace arenafs::metadata_server {
 // `runtime`, because a raise continues on the slower servers after it returns.
 class ArrayWatermarkStore final : public raft::WatermarkStore {
  public:
-  ArrayWatermarkStore(Runtime& runtime, const Credentials& credentials,
+  // `servers` supplies AddressOverrides.
+  ArrayWatermarkStore(Runtime& runtime, Credentials credentials,
                       const std::vector<BlockServerConfig>& servers);
 
   Task<Result<void>> raise_watermark(raft::Watermark watermark,
+                                     std::vector<raft::GroupMember> witnesses,
                                      TimePoint deadline) override;
-  Task<Result<raft::Watermark>> read_watermark(TimePoint deadline) override;
+  Task<Result<raft::Watermark>> read_watermark(
+      std::vector<raft::GroupMember> witnesses, TimePoint deadline) override;
 
  private:
   struct BlockServer {
@@ -28,13 +33,17 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   };
   struct Raise;
 
+  BlockServer& get_server(const raft::GroupMember& witness);
   static Task<void> raise_on_server(BlockServer& server,
                                     std::shared_ptr<Raise> raise);
   static Task<Result<raft::Watermark>> read_from_server(BlockServer& server,
                                                         TimePoint deadline);
 
   Runtime& runtime_;
-  std::vector<BlockServer> servers_;
+  Credentials credentials_;
+  AddressOverrides addresses_;
+  // By name and address.
+  std::map<std::pair<std::string, std::string>, BlockServer> servers_;
 };
 
 }  // namespace arenafs::metadata_server

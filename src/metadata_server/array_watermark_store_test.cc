@@ -14,6 +14,7 @@ class ArrayWatermarkStoreTest : public testing::Test {
     std::vector<BlockServerConfig> servers;
     for (const std::string name : {"first", "second"}) {
       servers.push_back({.name = name, .address = name + ":1"});
+      witnesses_.push_back({name, name + ":1"});
       SimulatedProcess& block = simulation_.start_process(name);
       block.create_object<WatermarkServer>(block, Key{}, "volume", name + ":1");
     }
@@ -25,13 +26,15 @@ class ArrayWatermarkStoreTest : public testing::Test {
 
   Result<void> raise_watermark(raft::Watermark watermark) {
     return simulation_.run_task(
-        process_, store_->raise_watermark(watermark, process_.get_time() + 1s));
+        process_, store_->raise_watermark(watermark, witnesses_,
+                                          process_.get_time() + 1s));
   }
   Result<raft::Watermark> read_watermark() {
     return simulation_.run_task(
-        process_, store_->read_watermark(process_.get_time() + 1s));
+        process_, store_->read_watermark(witnesses_, process_.get_time() + 1s));
   }
 
+  std::vector<raft::GroupMember> witnesses_;
   Simulation simulation_;
   SimulatedProcess& process_ = simulation_.start_process("meta");
   ArrayWatermarkStore* store_ = nullptr;

@@ -84,6 +84,8 @@ Task<Response> serve_block_server(LeaderTerm& term, const Principal& principal,
       return serve_register_lun(term, principal, request.register_lun());
     case Request::kWatchLun:
       return serve_watch_lun(term, principal, request.watch_lun());
+    case Request::kReleaseLun:
+      return serve_release_lun(term, principal, request.release_lun());
     case Request::kConfirmLun:
       return serve_confirm_lun(term, principal, request.confirm_lun());
     default:
@@ -98,6 +100,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_get_status(term);
     case Request::kFenceMember:
       return serve_fence_member(term, request.fence_member());
+    case Request::kMaintenance:
+      return serve_maintenance(term, request.maintenance());
     case Request::kListEvents:
       return serve_list_events(term);
     case Request::kInspect:

@@ -18,13 +18,12 @@ Result<void> check_incarnation(const LeaderTerm& term,
                                const Principal& principal, LunId lun_id,
                                uint64_t incarnation) {
   const std::optional<proto::Lun> lun = term.state.find_lun(lun_id);
-  if (lun.has_value()) RETURN_IF_ERROR(check_server_name(principal, *lun));
   if (!lun.has_value() || lun->incarnation() != incarnation) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "incarnation={} is not the latest of lun_id={}",
                       incarnation, lun_id);
   }
-  return {};
+  return check_server_name(principal, *lun);
 }
 
 // Returns the changes up to the applied index, or nothing if the watcher needs
@@ -47,6 +46,21 @@ Result<void> check_watch(const LeaderTerm& term, const Principal& principal,
                       request.after_index(), term.state.get_applied_index());
   }
   return {};
+}
+
+Task<Response> execute_for_incarnation(LeaderTerm& term,
+                                       const Principal& principal, LunId lun_id,
+                                       uint64_t incarnation,
+                                       proto::Command command) {
+  // A deposed leader does not know the latest incarnation.
+  if (check_incarnation(term, principal, lun_id, incarnation).has_error()) {
+    CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+    CO_RETURN_IF_ERROR(check_incarnation(term, principal, lun_id, incarnation));
+  }
+  CO_ASSIGN_OR_RETURN(
+      AppliedCommand applied,
+      co_await term.proposer.execute_command(std::move(command)));
+  co_return std::move(applied.result);
 }
 
 }  // namespace
@@ -93,20 +107,18 @@ Task<Response> serve_watch_lun(LeaderTerm& term, const Principal& principal,
 
 Task<Response> serve_confirm_lun(LeaderTerm& term, const Principal& principal,
                                  const proto::ConfirmLun& request) {
-  const LunId lun_id{request.lun_id()};
-  // A deposed leader does not know the latest incarnation.
-  if (check_incarnation(term, principal, lun_id, request.incarnation())
-          .has_error()) {
-    CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
-    CO_RETURN_IF_ERROR(
-        check_incarnation(term, principal, lun_id, request.incarnation()));
-  }
   proto::Command command;
   *command.mutable_confirm_lun() = request;
-  CO_ASSIGN_OR_RETURN(
-      AppliedCommand applied,
-      co_await term.proposer.execute_command(std::move(command)));
-  co_return std::move(applied.result);
+  return execute_for_incarnation(term, principal, LunId{request.lun_id()},
+                                 request.incarnation(), std::move(command));
+}
+
+Task<Response> serve_release_lun(LeaderTerm& term, const Principal& principal,
+                                 const proto::ReleaseLun& request) {
+  proto::Command command;
+  *command.mutable_release_lun() = request;
+  return execute_for_incarnation(term, principal, LunId{request.lun_id()},
+                                 request.incarnation(), std::move(command));
 }
 
 }  // namespace arenafs::metadata_server

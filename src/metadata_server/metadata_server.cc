@@ -8,6 +8,7 @@
 
 #include "base/counter.h"
 #include "base/metrics.h"
+#include "metadata/members.h"
 #include "metadata/scrub_queries.h"
 #include "metadata_server/array_watermark_store.h"
 #include "metadata_server/checkpoint_table.h"
@@ -20,6 +21,9 @@ namespace arenafs {
 namespace {
 
 using metadata_server::LeaderTerm;
+
+// Covers two attempts to transfer the leadership.
+constexpr Duration kResignationTimeout = 1500ms;
 
 Result<MetadataServerConfig> find_server_config(const Config& config,
                                                 const std::string& name) {
@@ -38,6 +42,9 @@ raft::ReplicaOptions make_replica_options(const Config& config,
                                .directory = server.directory};
   for (const MetadataServerConfig& member : config.metadata_servers) {
     options.members.push_back({member.name, member.address});
+  }
+  for (const BlockServerConfig& witness : config.block_servers) {
+    options.witnesses.push_back({witness.name, witness.address});
   }
   return options;
 }
@@ -75,6 +82,10 @@ class MetadataServer::Implementation final : public raft::Application {
         std::bind_front(&Implementation::handle_request, this));
     CO_RETURN_IF_ERROR(co_await replica_->start());
     co_return server_.listen(server_config.address);
+  }
+
+  Task<void> stop() {
+    return replica_->resign(runtime_.get_time() + kResignationTimeout);
   }
 
   raft::ReplicaStatus get_replica_status() const {
@@ -140,6 +151,7 @@ class MetadataServer::Implementation final : public raft::Application {
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
                                          state_, options_.max_keys_per_session);
     term_->start_tasks();
+    runtime_.spawn(metadata_server::run_witness_updates(term_));
   }
 
   void on_leadership_lost() override {
@@ -157,6 +169,11 @@ class MetadataServer::Implementation final : public raft::Application {
       *reply.message.mutable_replica_status() = describe_replica(principal);
       co_return std::move(reply);
     }
+    // Joins, and the reads of a scrubber, name no generation.
+    if (request.has_join() || request.has_scrub() ||
+        request.has_read_checkpoint()) {
+      CO_RETURN_IF_ERROR(check_not_retired(principal));
+    }
     if (request.has_read_checkpoint()) {
       CO_ASSIGN_OR_RETURN(*reply.message.mutable_checkpoint_chunk(),
                           co_await checkpoints_.read_checkpoint(
@@ -171,7 +188,14 @@ class MetadataServer::Implementation final : public raft::Application {
     CO_ASSIGN_OR_RETURN(
         reply.message,
         co_await metadata_server::dispatch_request(*term, principal, request));
+    reply.message.set_group_version(replica_->get_configuration().version());
     co_return std::move(reply);
+  }
+
+  Result<void> check_not_retired(const Principal& principal) const {
+    if (principal.role == Role::kAdministrator) return {};
+    return metadata::check_name_not_retired(*state_.get_state(),
+                                            principal.name);
   }
 
   proto::ReplicaStatus describe_replica(const Principal& principal) const {
@@ -182,6 +206,7 @@ class MetadataServer::Implementation final : public raft::Application {
     status.set_is_leader(replica_status.role == raft::ReplicaRole::kLeader);
     status.set_recovery_reason(replica_status.recovery_reason);
     status.set_applied_index(replica_status.applied_index);
+    *status.mutable_group() = replica_->get_configuration();
     // Every search for the leader sends this request.
     if (principal.role != Role::kAdministrator) return status;
     status.set_metrics_address(process_metrics.address);
@@ -245,6 +270,7 @@ Task<Result<void>> MetadataServer::start() { return implementation_->start(); }
 ReplicaReport MetadataServer::get_report() const {
   return implementation_->get_report();
 }
+Task<void> MetadataServer::stop() { return implementation_->stop(); }
 
 raft::ReplicaStatus MetadataServer::get_replica_status() const {
   return implementation_->get_replica_status();

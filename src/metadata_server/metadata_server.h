@@ -78,6 +78,10 @@ class MetadataServer {
   // not wait for a leader. kInvalidArgument if `name` is not configured.
   Task<Result<void>> start();
 
+  // Hands over the leadership, if this replica has it. Call it after start(),
+  // before the process exits.
+  Task<void> stop();
+
   // Requires that start() has been called with a configured name.
   raft::ReplicaStatus get_replica_status() const;
   ReplicaReport get_report() const;

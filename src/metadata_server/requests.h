@@ -45,6 +45,8 @@ Task<Response> serve_watch_lun(LeaderTerm& term, const Principal& principal,
                                const proto::WatchLun& request);
 Task<Response> serve_confirm_lun(LeaderTerm& term, const Principal& principal,
                                  const proto::ConfirmLun& request);
+Task<Response> serve_release_lun(LeaderTerm& term, const Principal& principal,
+                                 const proto::ReleaseLun& request);
 
 // Administrators: admin_requests.cc.
 
@@ -60,6 +62,13 @@ void record_activity(LeaderTerm& term, const proto::Renew& request);
 proto::ClusterStatus describe_cluster(const LeaderTerm& term);
 Task<Response> serve_inspect(LeaderTerm& term,
                              const proto::InspectRequest& request);
+// Administrators: maintenance_requests.cc.
+
+Task<Response> serve_maintenance(LeaderTerm& term,
+                                 const proto::MaintenanceRequest& request);
+// Keeps the witnesses of the Raft group equal to the block servers that serve
+// LUNs, until the term ends.
+Task<void> run_witness_updates(std::shared_ptr<LeaderTerm> term);
 
 // Administrators and scrubbers: scrub_requests.cc.
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/counter.h"
+#include "config/address_overrides.h"
 #include "net/channel.h"
 #include "protocol/limits.h"
 #include "runtime/synchronization.h"
@@ -30,6 +31,8 @@ constexpr Duration kOutageDelay = 10s;
 constexpr Duration kLowerTermDelay = 3s;
 
 constexpr size_t kLaneCount = 2;
+// Bounds the current and former replicas that one channel knows.
+constexpr size_t kMaxReplicaCount = 256;
 
 // WatchLun is a long poll too, but counts as an ordinary request: block servers
 // are few, and new grants are unusable until they follow the new leader.
@@ -43,6 +46,7 @@ struct Replica {
   Replica(Runtime& runtime, const Credentials& credentials,
           const MetadataServerConfig& server)
       : name(server.name),
+        address(server.address),
         lanes{Channel(runtime, credentials, server.address),
               Channel(runtime, credentials, server.address)},
         probe_channel(runtime, credentials, server.address) {}
@@ -52,6 +56,9 @@ struct Replica {
   }
 
   std::string name;
+  std::string address;
+  // A leader has reported a group without it.
+  bool is_removed = false;
   std::array<Channel, kLaneCount> lanes;
   Channel probe_channel;
   bool is_probe_pending = false;
@@ -67,7 +74,11 @@ class LeaderChannel::Implementation
  public:
   Implementation(Runtime& runtime, const Credentials& credentials,
                  const std::vector<MetadataServerConfig>& servers)
-      : runtime_(runtime), search_progressed_(runtime), probe_due_(runtime) {
+      : runtime_(runtime),
+        credentials_(credentials),
+        addresses_(servers),
+        search_progressed_(runtime),
+        probe_due_(runtime) {
     for (const MetadataServerConfig& server : servers) {
       replicas_.emplace_back(runtime, credentials, server);
     }
@@ -90,7 +101,13 @@ class LeaderChannel::Implementation
     Result<Reply<proto::MetadataResponse>> reply =
         co_await self->leader_->lanes[lane].call<proto::MetadataResponse>(
             ServiceId::kMetadata, request, deadline);
-    if (!reply.has_error()) co_return std::move(reply.get_value().message);
+    if (!reply.has_error()) {
+      if (reply.get_value().message.group_version() != self->group_version_ &&
+          leader_epoch == self->leader_epoch_) {
+        self->start_probe(*self->leader_);
+      }
+      co_return std::move(reply.get_value().message);
+    }
 
     const bool is_leader_failure =
         (is_transport_error(reply.get_error()) ||
@@ -118,6 +135,15 @@ class LeaderChannel::Implementation
 
   TimePoint get_time() const { return runtime_.get_time(); }
 
+  std::vector<MetadataServerConfig> list_replicas() const {
+    std::vector<MetadataServerConfig> servers;
+    for (const Replica& replica : replicas_) {
+      if (!replica.is_removed)
+        servers.push_back({replica.name, replica.address});
+    }
+    return servers;
+  }
+
  private:
   Task<Result<void>> wait_for_leader(TimePoint deadline, size_t lane) {
     const uint64_t cancellation_count = cancellation_counts_[lane];
@@ -144,12 +170,13 @@ class LeaderChannel::Implementation
 
   bool is_refused_by_majority() const {
     return 2 * count_probe_errors(ErrorCode::kUnauthenticated) >
-           replicas_.size();
+           list_replicas().size();
   }
 
   Error make_search_error() const {
     std::vector<std::string> reasons;
     for (const Replica& replica : replicas_) {
+      if (replica.is_removed) continue;
       reasons.push_back(replica.name + ": " + replica.probe_error.message);
     }
     const bool is_refused =
@@ -192,15 +219,20 @@ class LeaderChannel::Implementation
   // A replica has at most one probe pending, so a dead one delays no round.
   void start_probe_round() {
     for (Replica& replica : replicas_) {
-      if (&replica != leader_ &&
-          !std::exchange(replica.is_probe_pending, true)) {
-        runtime_.spawn(probe_replica(shared_from_this(), replica));
-      }
+      // A restored store can consist of replicas that were removed.
+      const bool is_candidate =
+          !replica.is_removed || get_search_duration() >= kLowerTermDelay;
+      if (&replica != leader_ && is_candidate) start_probe(replica);
     }
     Duration interval = leader_ != nullptr ? kOverdueInterval : kSearchInterval;
     if (get_search_duration() >= kOutageDelay) interval = kOutageInterval;
     const Duration jitter(runtime_.get_random() % (interval.count() / 2));
     next_round_time_ = get_time() + interval - jitter;
+  }
+
+  void start_probe(Replica& replica) {
+    if (std::exchange(replica.is_probe_pending, true)) return;
+    runtime_.spawn(probe_replica(shared_from_this(), replica));
   }
 
   static Task<void> probe_replica(std::shared_ptr<Implementation> self,
@@ -224,6 +256,33 @@ class LeaderChannel::Implementation
     }
   }
 
+  // Only the leader's group removes replicas: that of another can be obsolete.
+  void learn_replicas(const proto::GroupConfiguration& group,
+                      bool is_from_leader) {
+    if (is_from_leader && !group.replicas().empty()) {
+      group_version_ = group.version();
+      for (Replica& replica : replicas_) replica.is_removed = true;
+    }
+    for (const proto::GroupConfiguration::Replica& member : group.replicas()) {
+      if (member.name().empty()) continue;
+      const MetadataServerConfig server{
+          member.name(),
+          addresses_.resolve_address(member.name(), member.address())};
+      const auto known = std::find_if(
+          replicas_.begin(), replicas_.end(), [&](const Replica& replica) {
+            return replica.name == server.name &&
+                   replica.address == server.address;
+          });
+      if (known == replicas_.end()) {
+        if (replicas_.size() == kMaxReplicaCount) continue;
+        COUNT_EVENT("net.replica_learned");
+        replicas_.emplace_back(runtime_, credentials_, server);
+      } else if (is_from_leader || group.version() > group_version_) {
+        known->is_removed = false;
+      }
+    }
+  }
+
   void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
     replica.probe_error = make_error(
         ErrorCode::kNotLeader, "{} in term {}",
@@ -235,6 +294,8 @@ class LeaderChannel::Implementation
         status.term() > leader_term_ ||
         (leader_ == nullptr && (status.term() == leader_term_ ||
                                 get_search_duration() >= kLowerTermDelay));
+    learn_replicas(status.group(), status.is_leader() &&
+                                       (is_acceptable || &replica == leader_));
     if (!status.is_leader() || !is_acceptable) return;
 
     COUNT_EVENT("net.leader_found");
@@ -257,7 +318,11 @@ class LeaderChannel::Implementation
   }
 
   Runtime& runtime_;
+  const Credentials credentials_;
+  AddressOverrides addresses_;
   std::deque<Replica> replicas_;
+  // Of the group that a leader has last reported.
+  uint64_t group_version_ = 0;
   // Null during a search.
   Replica* leader_ = nullptr;
   uint64_t leader_term_ = 0;
@@ -301,6 +366,10 @@ Task<Result<proto::MetadataResponse>> LeaderChannel::call(
       co_return std::move(response);
     }
   }
+}
+
+std::vector<MetadataServerConfig> LeaderChannel::list_replicas() const {
+  return implementation_->list_replicas();
 }
 
 void LeaderChannel::cancel_calls(Lane lane) {

@@ -12,7 +12,8 @@ namespace arenafs {
 
 // Calls whichever metadata server leads. While a call is unanswered for a
 // fraction of a second, it probes all replicas, and moves to a leader with a
-// higher term, so a paused or unreachable leader costs no timeout.
+// higher term, so a paused or unreachable leader costs no timeout. `servers`
+// are the first replicas that it knows: it learns of others from their replies.
 class LeaderChannel {
  public:
   // Each lane has its own connection, so that renewals never queue behind
@@ -34,6 +35,10 @@ class LeaderChannel {
   // idempotent requests.
   Task<Result<proto::MetadataResponse>> call(
       const proto::MetadataRequest& request, TimePoint deadline);
+
+  // Returns the voters and learners that the last leader has reported, without
+  // directories. Before that, it returns `servers`.
+  std::vector<MetadataServerConfig> list_replicas() const;
 
   // Fails every attempt in progress on `lane` at once, with kUnavailable.
   void cancel_calls(Lane lane);

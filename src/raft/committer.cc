@@ -13,8 +13,10 @@ Committer::Committer(CoreState& state, Followers& followers)
       raised_index_(first_index_ - 1) {}
 
 void Committer::advance_state() {
-  commit_through(
-      followers_.get_quorum_value(state_.member_count, &Progress::match_index));
+  if (!state_.get_configuration().is_transitional()) {
+    commit_through(followers_.get_quorum_value(state_.voter_count,
+                                               &Progress::match_index));
+  }
   commit_witnessed_entries();
 
   const uint64_t majority_index = followers_.get_quorum_value(
@@ -66,7 +68,8 @@ void Committer::commit_witnessed_entries() {
 // A member that is down, or still lacks an entry that outlasted its grace
 // period, gets no further one.
 bool Committer::is_lag_expected() const {
-  for (size_t index = 0; index < state_.member_count; ++index) {
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
+    if (!state_.is_voter(index)) continue;
     const Progress& progress = followers_.get_progress(index);
     if (!progress.is_reachable || progress.match_index < lagging_index_) {
       return true;
@@ -78,8 +81,7 @@ bool Committer::is_lag_expected() const {
 void Committer::raise_watermark(uint64_t index) {
   raise_time_ = kNoDeadline;
   refresh_time_ = state_.now + state_.timing.watermark_interval;
-  state_.outbox.watermark_requests.push_back(
-      {state_.activity_id, Watermark{state_.term, {state_.term, index}}});
+  state_.add_watermark_request(Watermark{state_.term, {state_.term, index}});
 }
 
 void Committer::complete_raise(const Watermark& watermark, bool is_successful) {

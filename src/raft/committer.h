@@ -8,12 +8,15 @@
 namespace arenafs::raft {
 
 // Advances a leader's commit index. An entry of the leader's term is committed
-// once every member holds it durably, or once these have happened in order:
+// once every voter holds it durably, or once these have happened in order:
 //
 // 1. A majority holds it, so that some log can always reach the watermark.
 // 2. The watermark has reached it.
 // 3. A majority of its holders has answered a round that began after step 2,
 //    so any election without them reads the watermark after step 2.
+//
+// Under a transitional configuration only the second way applies, so the
+// watermark reveals the change to a candidate with an earlier configuration.
 class Committer {
  public:
   // The leader's first entry is the last of the log.

@@ -15,20 +15,35 @@ constexpr int kPauseIntervalCount = 3;
 Core::Core(const CoreOptions& options, StoredState stored_state, TimePoint now)
     : options_(options),
       state_{.timing = options.timing,
-             .member_count = options.member_count,
-             .self_index = options.self_index,
+             .name = options.name,
+             .listed_members = options.members,
              .self = {options.incarnation, true, stored_state.is_incomplete},
              .log = Log(std::move(stored_state.terms)),
+             .configurations = std::move(stored_state.configurations),
              .term = stored_state.term,
              .durable_term = stored_state.term,
              .commit_index = stored_state.snapshot_position.index},
       random_(options.incarnation),
       last_real_time_(now),
       applied_index_(state_.commit_index) {
+  add_base_configuration(state_.commit_index,
+                         stored_state.snapshot_configuration);
+  if (state_.self.is_incomplete) wait_reason_ = kIncompleteWaitReason;
   // Zero stands for "never" in the times of the core.
   state_.now += 1h;
   election_time_ =
       state_.now + state_.timing.heartbeat_interval * state_.self_index / 4;
+}
+
+void Core::add_base_configuration(
+    uint64_t index, const std::optional<Configuration>& configuration) {
+  if (configuration) {
+    state_.configurations.add_base(index, *configuration);
+  } else {
+    state_.configurations.add_base(
+        0, make_founding_configuration(options_.members, options_.witnesses));
+  }
+  state_.update_membership();
 }
 
 uint64_t Core::get_backlog_size() const {
@@ -38,11 +53,11 @@ uint64_t Core::get_backlog_size() const {
 
 std::string Core::get_recovery_reason() const {
   if (!state_.self.is_recovering) return "";
-  if (leader_index_ && recovery_index_) {
+  if (!leader_name_.empty() && recovery_index_) {
     return fmt::format("catching up from the leader: index={} of {}",
                        get_match_index(), *recovery_index_);
   }
-  if (leader_index_) {
+  if (!leader_name_.empty()) {
     return "waiting for the leader to confirm a majority without this replica";
   }
   const LogPosition last = state_.log.get_last();
@@ -97,7 +112,7 @@ void Core::reset_election_timer() {
 void Core::become_follower(uint64_t term) {
   if (election_ || leadership_) reset_election_timer();
   if (term > state_.term || leadership_) {
-    leader_index_.reset();
+    leader_name_.clear();
     recovery_index_.reset();
     accepted_index_ = 0;
   }
@@ -107,9 +122,9 @@ void Core::become_follower(uint64_t term) {
   leadership_.reset();
 }
 
-void Core::record_contact(size_t member_index) {
+void Core::record_contact(const std::string& name) {
   become_follower(state_.term);
-  contact_index_ = member_index;
+  contact_name_ = name;
   contact_time_ = state_.now;
   reset_election_timer();
 }
@@ -117,7 +132,7 @@ void Core::record_contact(size_t member_index) {
 // Shorter than the election timeout, because the followers of a failed leader
 // received their last messages at different times.
 bool Core::has_recent_contact() const {
-  return contact_index_ &&
+  return !contact_name_.empty() &&
          state_.now - contact_time_ < state_.timing.election_timeout * 4 / 5;
 }
 
@@ -127,14 +142,19 @@ bool Core::can_campaign() const {
       get_store_epoch(state_.log.get_last().term)) {
     return false;
   }
-  return !is_stopped_ && state_.log.get_last() >= state_.watermark.position &&
+  // Its configuration file does not define an existing group.
+  if (state_.self.is_incomplete &&
+      state_.configurations.get_latest_index() == 0)
+    return false;
+  return !is_stopped_ && state_.is_voter(state_.self_index) &&
+         state_.log.get_last() >= state_.watermark.position &&
          (!state_.write_start_time || state_.now - *state_.write_start_time <
                                           state_.timing.election_timeout);
 }
 
 void Core::start_election(bool skip_pre_vote) {
   reset_election_timer();
-  leader_index_.reset();
+  leader_name_.clear();
   if (can_campaign()) election_.emplace(state_, skip_pre_vote);
 }
 
@@ -145,7 +165,7 @@ void Core::advance_election() {
     COUNT_EVENT("raft.election_won");
     leadership_.emplace(state_, election_->get_quorum());
     election_.reset();
-    leader_index_ = state_.self_index;
+    leader_name_ = state_.name;
     recovery_index_ = accepted_index_ = leadership_->get_first_index();
   } else if (election_->get_phase() == Election::Phase::kLost) {
     // After a real defeat, another member gets the time to campaign.
@@ -168,18 +188,28 @@ void Core::finish_recovery() {
   }
 }
 
-wire::Response Core::handle_request(size_t sender_index,
+bool Core::accepts_sender(const std::string& sender_name,
+                          const wire::Request& request) const {
+  const Configuration& committed =
+      *state_.configurations.get_configuration(state_.commit_index);
+  return state_.configurations.get_latest_index() == 0 ||
+         find_member(state_.get_configuration(), sender_name).has_value() ||
+         request.configuration_version() > committed.version() ||
+         find_member(committed, sender_name).has_value();
+}
+
+wire::Response Core::handle_request(const std::string& sender_name,
                                     wire::Request& request) {
   wire::Response response;
   if (request.vote().is_pre_vote()) {
-    if (grant_pre_vote(sender_index, request)) {
+    if (grant_pre_vote(sender_name, request)) {
       response.set_outcome(wire::Response::ACCEPTED);
     }
   } else if (request.term() >= state_.term) {
     if (request.term() > state_.term) become_follower(request.term());
     if (!request.has_vote()) {
-      handle_leader_request(sender_index, request, response);
-    } else if (grant_vote(sender_index, request.vote())) {
+      handle_leader_request(sender_name, request, response);
+    } else if (grant_vote(sender_name, request.vote())) {
       response.set_outcome(wire::Response::PENDING);
     }
   }
@@ -205,15 +235,16 @@ void Core::refresh_response(const wire::Request& request,
   response.set_match_index(get_match_index());
 }
 
-bool Core::grant_pre_vote(size_t sender_index, const wire::Request& request) {
+bool Core::grant_pre_vote(const std::string& sender_name,
+                          const wire::Request& request) {
   const bool supports_another =
       leadership_ || (election_ && election_->is_collecting_votes()) ||
-      (has_recent_contact() && contact_index_ != sender_index);
+      (has_recent_contact() && contact_name_ != sender_name);
   return !supports_another && request.term() > state_.term &&
          decode_position(request.vote().last()) >= state_.log.get_last();
 }
 
-bool Core::grant_vote(size_t sender_index, const wire::Vote& vote) {
+bool Core::grant_vote(const std::string& sender_name, const wire::Vote& vote) {
   // Only one member campaigns in a term, but a rollback can make it repeat one.
   const bool is_term_unused = state_.voted_incarnation == 0 &&
                               state_.term > state_.durable_term &&
@@ -225,14 +256,15 @@ bool Core::grant_vote(size_t sender_index, const wire::Vote& vote) {
   if (decode_position(vote.last()) < state_.log.get_last()) return false;
   state_.voted_incarnation = vote.candidate_incarnation();
   state_.voted_term = state_.term;
-  record_contact(sender_index);
+  record_contact(sender_name);
   return true;
 }
 
-void Core::handle_leader_request(size_t sender_index, wire::Request& request,
+void Core::handle_leader_request(const std::string& sender_name,
+                                 wire::Request& request,
                                  wire::Response& response) {
-  record_contact(sender_index);
-  leader_index_ = sender_index;
+  record_contact(sender_name);
+  leader_name_ = sender_name;
   followed_term_ = state_.term;
   response.set_outcome(wire::Response::ACCEPTED);
   if (request.has_append()) handle_append(*request.mutable_append(), response);
@@ -282,8 +314,14 @@ void Core::handle_append(wire::EntryBatch& batch, wire::Response& response) {
     if (index <= log.get_last().index) {
       COUNT_EVENT("raft.log_truncated");
       log.truncate_after(index - 1);
+      state_.configurations.truncate_after(index - 1);
+      state_.update_membership();
     }
     log.append_entry(entry.term(), std::move(*entry.mutable_command()));
+    if (entry.has_configuration()) {
+      state_.configurations.add_configuration(index, entry.configuration());
+      state_.update_membership();
+    }
   }
   accepted_index_ = std::max(accepted_index_, index);
   response.set_outcome(wire::Response::PENDING);
@@ -334,6 +372,7 @@ wire::LogRecord Core::begin_write() {
   wire::LogRecord record;
   record.set_term(written_term_ = state_.term);
   state_.log.begin_write(*record.mutable_batch());
+  state_.configurations.annotate_entries(*record.mutable_batch());
   state_.write_start_time = state_.now;
   return record;
 }
@@ -351,12 +390,15 @@ void Core::record_applied_index(uint64_t index) {
   applied_index_ = index;
 }
 
-bool Core::restore_snapshot(LogPosition position) {
+bool Core::restore_snapshot(LogPosition position,
+                            const std::optional<Configuration>& configuration) {
   state_.commit_index = std::max(state_.commit_index, position.index);
   const bool replaces_log = !state_.log.matches(position);
   if (replaces_log) {
     become_follower(state_.term);
     state_.log.reset_to(position);
+    state_.configurations = {};
+    add_base_configuration(position.index, configuration);
     applied_index_ = position.index;
   }
   // A snapshot is committed, so it matches the log of every later leader.
@@ -368,13 +410,14 @@ uint64_t Core::compact_log(uint64_t index) {
   Log& log = state_.log;
   log.compact_through(
       std::min({index, applied_index_, log.get_durable_index()}));
+  state_.configurations.compact_through(log.get_terms().get_base().index);
   return log.get_terms().get_base().index;
 }
 
 void Core::stop_participating() {
   is_stopped_ = true;
   become_follower(state_.term);
-  leader_index_.reset();
+  leader_name_.clear();
 }
 
 }  // namespace arenafs::raft

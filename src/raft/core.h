@@ -13,8 +13,10 @@ namespace arenafs::raft {
 
 struct CoreOptions {
   Timing timing;
-  size_t member_count = 1;
-  size_t self_index = 0;
+  // See ReplicaOptions.
+  std::string name;
+  std::vector<GroupMember> members;
+  std::vector<GroupMember> witnesses;
   // Random and not zero. It also seeds the election timeouts.
   uint64_t incarnation = 1;
   uint64_t log_cache_size = UINT64_MAX / 2;
@@ -34,7 +36,8 @@ class Core {
   // Null unless this replica leads.
   Leadership* get_leadership() { return leadership_ ? &*leadership_ : nullptr; }
   bool is_candidate() const { return election_.has_value(); }
-  std::optional<size_t> get_leader_index() const { return leader_index_; }
+  // Empty if unknown.
+  const std::string& get_leader_name() const { return leader_name_; }
   uint64_t get_applied_index() const { return applied_index_; }
   uint64_t get_backlog_size() const;
   // Empty once the replica has recovered.
@@ -48,9 +51,14 @@ class Core {
   Duration get_next_timeout() const;
   Outbox take_outbox() { return std::exchange(state_.outbox, {}); }
 
+  // False for a replica that a committed configuration excludes. One with a
+  // later configuration can have been added without this replica's knowledge.
+  bool accepts_sender(const std::string& sender_name,
+                      const wire::Request& request) const;
   // A PENDING response can be sent at once, or after refresh_response() has
   // changed its outcome. For a snapshot chunk, this checks only the term.
-  wire::Response handle_request(size_t sender_index, wire::Request& request);
+  wire::Response handle_request(const std::string& sender_name,
+                                wire::Request& request);
   void refresh_response(const wire::Request& request,
                         wire::Response& response) const;
   // `response` is null after a failure.
@@ -68,17 +76,22 @@ class Core {
   void record_applied_index(uint64_t index);
   // Adopts a durable snapshot from a leader. Returns true if it replaces the
   // log, and the driver must then install its state.
-  bool restore_snapshot(LogPosition position);
+  bool restore_snapshot(LogPosition position,
+                        const std::optional<Configuration>& configuration);
   // Drops the durable and applied entries up to `index`, and returns the base.
   uint64_t compact_log(uint64_t index);
 
+  // Never starts another election, because the process is stopping.
+  void stop_campaigning() { is_stopped_ = true; }
   // Steps down and never campaigns again, because the storage has failed.
   void stop_participating();
 
  private:
+  void add_base_configuration(
+      uint64_t index, const std::optional<Configuration>& configuration);
   void reset_election_timer();
   void become_follower(uint64_t term);
-  void record_contact(size_t member_index);
+  void record_contact(const std::string& name);
   bool has_recent_contact() const;
   bool can_campaign() const;
   void start_election(bool skip_pre_vote);
@@ -86,10 +99,11 @@ class Core {
   void finish_recovery();
   uint64_t get_match_index() const;
 
-  bool grant_pre_vote(size_t sender_index, const wire::Request& request);
-  bool grant_vote(size_t sender_index, const wire::Vote& vote);
-  void handle_leader_request(size_t sender_index, wire::Request& request,
-                             wire::Response& response);
+  bool grant_pre_vote(const std::string& sender_name,
+                      const wire::Request& request);
+  bool grant_vote(const std::string& sender_name, const wire::Vote& vote);
+  void handle_leader_request(const std::string& sender_name,
+                             wire::Request& request, wire::Response& response);
   void handle_append(wire::EntryBatch& batch, wire::Response& response);
   bool is_backlog_full() const;
 
@@ -105,7 +119,7 @@ class Core {
   std::string_view wait_reason_ = "waiting for a leader";
 
   // The leader or the candidate that this replica last supported.
-  std::optional<size_t> contact_index_;
+  std::string contact_name_;
   TimePoint contact_time_;
 
   // The last term in which a leader was seen.
@@ -114,7 +128,7 @@ class Core {
   uint64_t written_term_ = 0;
 
   // These refer to the leader of the current term.
-  std::optional<size_t> leader_index_;
+  std::string leader_name_;
   uint64_t accepted_index_ = 0;
   std::optional<uint64_t> recovery_index_;
 };

@@ -11,14 +11,17 @@
 
 namespace arenafs::raft {
 
-inline constexpr size_t kMaxMemberCount = 7;
-
 // The driver sends each request and reports its response or failure once.
 //
 // For a snapshot request it streams its newest snapshot, and reports the last
 // response. If `load_limit` is not zero, it first adds entries from the disk,
 // up to that index, to the append request.
 struct PeerRequest {
+  const Configuration::Replica& get_member() const {
+    return configuration->replicas(member_index);
+  }
+
+  ConfigurationPointer configuration;
   size_t member_index = 0;
   // Identifies the election or the leadership that sent the request.
   uint64_t activity_id = 0;
@@ -29,6 +32,7 @@ struct PeerRequest {
 };
 
 struct WatermarkRequest {
+  ConfigurationPointer configuration;
   uint64_t activity_id = 0;
   // Empty for a read.
   std::optional<Watermark> raised_value;
@@ -47,25 +51,56 @@ struct Voter {
 };
 
 struct CoreState {
-  size_t get_majority() const { return member_count / 2 + 1; }
+  size_t get_majority() const { return voter_count / 2 + 1; }
+  const Configuration& get_configuration() const {
+    return *configurations.get_latest();
+  }
+  bool is_voter(size_t member_index) const {
+    return raft::is_voter(get_configuration(), member_index);
+  }
+  // Call after each change of `configurations`.
+  void update_membership() {
+    voter_count = count_voters(get_configuration());
+    self_index =
+        find_member(get_configuration(), name).value_or(kMaxMemberCount);
+  }
+  // Appends a leader's entry, which takes effect at once.
+  void append_configuration(const Configuration& configuration) {
+    log.append_entry(term, "");
+    configurations.add_configuration(log.get_last().index, configuration);
+    update_membership();
+  }
+
+  void add_watermark_request(std::optional<Watermark> raised_value) {
+    outbox.watermark_requests.push_back(
+        {configurations.get_latest(), activity_id, raised_value});
+  }
 
   // Returns the request, which is valid until the next call.
   PeerRequest& add_request(size_t member_index, uint64_t sequence) {
-    PeerRequest& request = outbox.peer_requests.emplace_back(
-        PeerRequest{member_index, activity_id, sequence});
+    PeerRequest& request = outbox.peer_requests.emplace_back(PeerRequest{
+        configurations.get_latest(), member_index, activity_id, sequence});
     request.message.set_term(term);
     request.message.set_commit_index(commit_index);
+    request.message.set_configuration_version(get_configuration().version());
+    request.message.set_receiver_name(request.get_member().name());
     return request;
   }
 
   Timing timing;
-  size_t member_count;
-  size_t self_index;
+  std::string name;
+  // The replicas that the configuration file lists.
+  std::vector<GroupMember> listed_members;
   Voter self;
   Log log;
+  ConfigurationHistory configurations;
   uint64_t term;
   uint64_t durable_term;
   uint64_t commit_index;
+
+  // From the latest configuration. A non-member has the index kMaxMemberCount.
+  size_t voter_count = 0;
+  size_t self_index = 0;
 
   // Stands still while this process is paused.
   TimePoint now{};

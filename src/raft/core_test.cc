@@ -7,8 +7,14 @@
 #include <functional>
 #include <memory>
 
+#include "raft/membership_change.h"
+
 namespace arenafs::raft {
 namespace {
+
+GroupMember make_member(size_t index) {
+  return {std::to_string(index), fmt::format("{}:1", index)};
+}
 
 struct Member {
   const CoreState& get_state() const { return core->get_state(); }
@@ -29,6 +35,9 @@ class CoreTest : public testing::Test {
  protected:
   void create_group(size_t member_count) {
     members_.resize(member_count);
+    listed_members_.clear();
+    for (size_t index = 0; index < member_count; ++index)
+      listed_members_.push_back(make_member(index));
     for (size_t index = 0; index < member_count; ++index) start_member(index);
   }
   // Member 0 has the earliest timer.
@@ -39,8 +48,9 @@ class CoreTest : public testing::Test {
   }
   void start_member(size_t index) {
     members_[index].core =
-        std::make_unique<Core>(CoreOptions{.member_count = members_.size(),
-                                           .self_index = index,
+        std::make_unique<Core>(CoreOptions{.name = make_member(index).name,
+                                           .members = listed_members_,
+                                           .witnesses = {{"first", "first:1"}},
                                            .incarnation = ++incarnation_},
                                members_[index].disk, now_);
   }
@@ -54,6 +64,30 @@ class CoreTest : public testing::Test {
     const uint64_t log_index = leadership.append_command("").get_value().index;
     run_until_idle();
     return log_index;
+  }
+  Result<void> start_change(size_t leader_index, const ChangeStep& step) {
+    return members_[leader_index].core->get_leadership()->change_configuration(
+        *step.get_value());
+  }
+  const Configuration& get_configuration(size_t index) const {
+    return members_[index].get_state().get_configuration();
+  }
+  // Starts the next member with an empty directory, and adds it as a learner.
+  void add_learner() {
+    const size_t index = members_.size();
+    members_.push_back({.disk = {.is_incomplete = true}});
+    listed_members_.push_back(make_member(index));
+    start_member(index);
+    start_change(
+        0, plan_replica_addition(get_configuration(0), make_member(index)))
+        .get_value();
+    advance_time(200ms);
+  }
+  Result<void> promote_learner(size_t index) {
+    Result<void> result = start_change(
+        0, plan_replica_addition(get_configuration(0), make_member(index)));
+    advance_time(200ms);
+    return result;
   }
   uint64_t get_commit_index(size_t index) const {
     return members_[index].get_state().commit_index;
@@ -90,6 +124,8 @@ class CoreTest : public testing::Test {
   }
 
   std::deque<Member> members_;
+  // The configuration file of the members that start.
+  std::vector<GroupMember> listed_members_;
   Watermark watermark_;
   bool is_array_available_ = true;
   // Returns whether a request between connected members is delivered.
@@ -119,6 +155,8 @@ class CoreTest : public testing::Test {
     core.complete_write();
     member.disk.term = core.get_state().durable_term;
     member.disk.terms = core.get_state().log.get_terms();
+    member.disk.configurations = core.get_state().configurations;
+    member.disk.is_incomplete = core.get_state().self.is_incomplete;
     return true;
   }
 
@@ -137,7 +175,7 @@ class CoreTest : public testing::Test {
 
   void deliver_request(size_t sender_index, PeerRequest& request) {
     Member& sender = members_[sender_index];
-    Member& receiver = members_[request.member_index];
+    Member& receiver = members_[std::stoul(request.get_member().name())];
     if (!sender.is_connected || !receiver.is_connected ||
         (filter_ && !filter_(sender_index, request))) {
       sender.core->handle_response(request, nullptr);
@@ -147,9 +185,10 @@ class CoreTest : public testing::Test {
       wire::EntryBatch& batch = *request.message.mutable_append();
       batch.add_entries()->set_term(
           sender.disk.terms.get_position(batch.previous().index() + 1).term);
+      sender.disk.configurations.annotate_entries(batch);
     }
     wire::Response response =
-        receiver.core->handle_request(sender_index, request.message);
+        receiver.core->handle_request(sender.get_state().name, request.message);
     write_log(receiver);
     receiver.core->refresh_response(request.message, response);
     sender.core->handle_response(request, &response);
@@ -381,6 +420,109 @@ TEST_F(CoreTest, LeaderStepsDownIfOnlyItsAppendsAreAnswered) {
   }
   EXPECT_FALSE(members_[0].is_leader());
   EXPECT_EQ(members_[0].get_state().term, term);
+}
+
+TEST_F(CoreTest, LearnerCountsInNoQuorumAndIsPromotedOnlyAfterCatchingUp) {
+  create_led_group(3);
+  add_learner();
+  EXPECT_EQ(get_commit_index(3), get_commit_index(0));
+  members_[3].is_connected = false;
+  advance_time(100ms);
+  EXPECT_TRUE(promote_learner(3).has_error(ErrorCode::kBusy));
+
+  members_[3].is_connected = true;
+  members_[1].is_connected = members_[2].is_connected = false;
+  const uint64_t index = propose_command(0);
+  advance_time(5s);
+  EXPECT_LT(get_commit_index(0), index);
+  EXPECT_FALSE(find_connected_leader());
+}
+
+TEST_F(CoreTest, ChangeIsRefusedWithoutAvailableMajorityAndDuringAnother) {
+  create_led_group(3);
+  members_[2].is_connected = false;
+  advance_time(100ms);
+  EXPECT_TRUE(start_change(0, plan_replica_removal(get_configuration(0), "1"))
+                  .has_error(ErrorCode::kWouldBlock));
+  ASSERT_FALSE(start_change(0, plan_replica_removal(get_configuration(0), "2"))
+                   .has_error());
+  EXPECT_TRUE(start_change(0, plan_replica_removal(get_configuration(0), "1"))
+                  .has_error(ErrorCode::kBusy));
+}
+
+// Member 1 could roll back, and elect a leader with the removed member.
+TEST_F(CoreTest, ChangeDoesNotCommitWithoutWatermark) {
+  create_led_group(3);
+  is_array_available_ = false;
+  start_change(0, plan_replica_removal(get_configuration(0), "2")).get_value();
+  const uint64_t index = propose_command(0);
+  advance_time(200ms);
+  EXPECT_LT(get_commit_index(0), index - 1);
+  is_array_available_ = true;
+  advance_time(200ms);
+  EXPECT_GT(get_commit_index(0), index);
+  EXPECT_FALSE(get_configuration(0).is_transitional());
+}
+
+TEST_F(CoreTest, UncommittedRemovalAllowsNoElectionWithoutWatermark) {
+  create_led_group(3);
+  const StoredState old_disk = members_[1].disk;
+  members_[0].is_connected = false;
+  start_change(0, plan_replica_removal(get_configuration(0), "2")).get_value();
+  advance_time(2s);
+  ASSERT_TRUE(find_connected_leader());
+
+  // Members 0 and 1 are all voters in the log of member 0, and lack a term.
+  members_[0].is_connected = true;
+  members_[2].is_connected = false;
+  is_array_available_ = false;
+  listed_members_.pop_back();
+  start_member(0);
+  roll_back_member(1, old_disk);
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+}
+
+TEST_F(CoreTest, FounderThatRollsBackDoesNotLeadAlone) {
+  create_led_group(1);
+  const StoredState old_disk = members_[0].disk;
+  for (const size_t index : {1, 2}) {
+    add_learner();
+    ASSERT_FALSE(promote_learner(index).has_error());
+  }
+  ASSERT_EQ(members_[0].get_state().voter_count, 3);
+  members_[0].is_connected = false;
+  for (const bool is_array_available : {false, true}) {
+    is_array_available_ = is_array_available;
+    roll_back_member(0, old_disk);
+    for (int count = 0; count < 100; ++count) {
+      advance_time(50ms);
+      ASSERT_FALSE(members_[0].is_leader());
+    }
+  }
+}
+
+TEST_F(CoreTest, WitnessIsReadBeforeItIsRaisedAndUntilItsRemovalIsCommitted) {
+  create_led_group(3);
+  const auto list_names = [&](bool is_raise) {
+    std::string names;
+    for (const GroupMember& witness :
+         list_witnesses(get_configuration(0), is_raise))
+      names += witness.name + " ";
+    return names;
+  };
+  const GroupMember second{"second", "second:1"};
+  start_change(0, plan_witness_change(get_configuration(0), {second}, false))
+      .get_value();
+  EXPECT_EQ(list_names(/*is_raise=*/true), "first ");
+  EXPECT_EQ(list_names(/*is_raise=*/false), "first second ");
+  advance_time(100ms);
+  start_change(0, plan_witness_change(get_configuration(0), {second}, true))
+      .get_value();
+  EXPECT_EQ(list_names(/*is_raise=*/true), "second ");
+  EXPECT_EQ(list_names(/*is_raise=*/false), "first second ");
+  advance_time(100ms);
+  EXPECT_EQ(list_names(/*is_raise=*/false), "second ");
 }
 
 TEST_F(CoreTest, AppendsInFlightAreBounded) {

@@ -16,8 +16,8 @@ constexpr const char* kIdentityName = "identity";
 constexpr const char* kCompleteName = "complete";
 
 std::string describe_identity(const wire::IdentityRecord& identity) {
-  return fmt::format("volume_id={} name={} members={}", identity.volume_id(),
-                     identity.name(), fmt::join(identity.member_names(), ","));
+  return fmt::format("volume_id={} name={}", identity.volume_id(),
+                     identity.name());
 }
 
 std::string get_parent_path(std::string_view path) {
@@ -29,25 +29,12 @@ std::string get_parent_path(std::string_view path) {
 
 }  // namespace
 
-std::vector<std::string> get_member_names(const ReplicaOptions& options) {
-  std::vector<std::string> names;
-  names.reserve(options.members.size());
-  for (const GroupMember& member : options.members) {
-    names.push_back(member.name);
-  }
-  std::ranges::sort(names);
-  return names;
-}
-
 Directory::Directory(Storage& storage, const ReplicaOptions& options)
     : storage_(storage),
       path_(options.directory),
       volume_checksum_(compute_checksum(to_bytes(options.volume_id))) {
   identity_.set_volume_id(options.volume_id);
   identity_.set_name(options.name);
-  for (const std::string& name : get_member_names(options)) {
-    identity_.add_member_names(name);
-  }
 }
 
 std::string Directory::get_path(std::string_view name) const {

@@ -14,10 +14,6 @@ namespace arenafs::raft {
 inline constexpr std::string_view kSegmentPrefix = "log-";
 inline constexpr std::string_view kSnapshotName = "snapshot";
 
-// Returns the names of `options.members`, sorted. A member's index is its
-// position in this list.
-std::vector<std::string> get_member_names(const ReplicaOptions& options);
-
 // A replica's directory: its lock, its identity, and the marker that says that
 // no state is known to be lost. Every change is durable when it returns.
 class Directory {

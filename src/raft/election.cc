@@ -34,7 +34,7 @@ bool is_eligible_quorum(const Votes& votes, size_t majority) {
 // Each member has its own residue class of terms, so votes never split.
 uint64_t choose_term(const CoreState& state) {
   uint64_t term = std::max(state.term, state.watermark.claimed_term) + 1;
-  while (term % state.member_count != state.self_index) ++term;
+  while (term % kMaxMemberCount != state.self_index) ++term;
   return term;
 }
 
@@ -59,16 +59,15 @@ std::string_view Election::get_wait_reason() const {
            "replicas";
   }
   if (count_votes(exclude_votes(votes_, &Voter::is_incomplete)) == 0) {
-    return "the directory is empty or damaged: waiting for a replica with a "
-           "complete log";
+    return kIncompleteWaitReason;
   }
   return "waiting for a leader, or for the votes of a majority";
 }
 
 void Election::enter_phase(Phase phase) {
   phase_ = phase;
-  peers_.assign(state_.member_count, {});
-  votes_.assign(state_.member_count, std::nullopt);
+  peers_.assign(kMaxMemberCount, {});
+  votes_.assign(kMaxMemberCount, std::nullopt);
   votes_[state_.self_index] = state_.self;
 }
 
@@ -105,12 +104,25 @@ void Election::advance_state() {
 void Election::advance_vote() {
   if (!is_validated_) is_validated_ = validate_votes();
   if (!is_validated_) return;
-  if (is_claimed_ || count_votes(votes_) == state_.member_count) {
+  if (is_claimed_ || is_unanimous()) {
     quorum_[state_.self_index] = state_.self;
     enter_phase(Phase::kConfirm);
   } else {
     request_watermark(Watermark{.claimed_term = term_});
   }
+}
+
+// A transitional configuration can be uncommitted, and one without a replica of
+// the configuration file can come from a rollback. Other voters can then exist.
+bool Election::is_unanimous() const {
+  const Configuration& configuration = state_.get_configuration();
+  const auto has_voted = [&](const GroupMember& member) {
+    const std::optional<size_t> index = find_member(configuration, member.name);
+    return index && votes_[*index];
+  };
+  return count_votes(votes_) == state_.voter_count &&
+         !configuration.is_transitional() &&
+         std::ranges::all_of(state_.listed_members, has_voted);
 }
 
 bool Election::validate_votes() {
@@ -131,9 +143,9 @@ bool Election::validate_votes() {
     return false;
   }
   // The most complete log of all wins, unless a majority may have lost entries.
-  if (has_watermark_failed_ && count_votes(votes_) == state_.member_count &&
+  if (has_watermark_failed_ && is_unanimous() &&
       count_votes(exclude_votes(votes_, &Voter::is_incomplete)) >
-          state_.member_count - majority) {
+          state_.voter_count - majority) {
     COUNT_EVENT("raft.election_validated_by_all_votes");
     quorum_ = votes_;
     return true;
@@ -149,8 +161,7 @@ void Election::request_watermark(std::optional<Watermark> raised_value) {
   TimePoint& request_time = raised_value ? claim_time_ : read_time_;
   if (state_.now < request_time) return;
   request_time = kNoDeadline;
-  state_.outbox.watermark_requests.push_back(
-      {state_.activity_id, raised_value});
+  state_.add_watermark_request(raised_value);
 }
 
 void Election::complete_watermark_request(const WatermarkRequest& request,
@@ -170,15 +181,15 @@ bool Election::has_lost_majority() const {
       std::ranges::count(peers_, true, &Peer::has_refused);
   return refusal_count > (phase_ == Phase::kConfirm
                               ? 0
-                              : state_.member_count - state_.get_majority());
+                              : state_.voter_count - state_.get_majority());
 }
 
 // A member that has voted is asked again too, which holds back its own timer.
 void Election::send_requests() {
-  for (size_t index = 0; index < state_.member_count; ++index) {
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
     Peer& peer = peers_[index];
-    if (index == state_.self_index || peer.is_in_flight ||
-        state_.now < peer.send_time ||
+    if (index == state_.self_index || !state_.is_voter(index) ||
+        peer.is_in_flight || state_.now < peer.send_time ||
         (phase_ == Phase::kConfirm && !quorum_[index])) {
       continue;
     }

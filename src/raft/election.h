@@ -8,6 +8,10 @@
 
 namespace arenafs::raft {
 
+inline constexpr std::string_view kIncompleteWaitReason =
+    "the directory is empty or damaged: waiting for a replica with a complete "
+    "log";
+
 // Indexed by member. An empty element has not voted.
 using Votes = std::vector<std::optional<Voter>>;
 
@@ -16,8 +20,9 @@ using Votes = std::vector<std::optional<Voter>>;
 // 1. Collect durable votes.
 // 2. Validate them. A majority of recovered voters is enough. Otherwise the
 //    watermark is read, since a voter may have forgotten terms and entries.
-// 3. Unless every member has voted, claim the term in the watermark, so that
-//    forgotten votes cannot elect a later leader in this term or a lower one.
+// 3. Unless every voter of a settled configuration has voted, claim the term in
+//    the watermark, so that forgotten votes cannot elect a later leader in this
+//    term or a lower one.
 // 4. Ask the same incarnations for their votes again, which proves that none
 //    forgot its vote before the claim was stored.
 class Election {
@@ -54,6 +59,7 @@ class Election {
   void enter_phase(Phase phase);
   void enter_term();
   void advance_vote();
+  bool is_unanimous() const;
   bool validate_votes();
   void request_watermark(std::optional<Watermark> raised_value);
   bool has_lost_majority() const;

@@ -13,14 +13,29 @@ constexpr uint64_t kMaxAppendCount = 4;
 Followers::Followers(CoreState& state, const Votes& quorum)
     : state_(state),
       first_index_(state.log.get_last().index),
-      peers_(state.member_count) {
+      peers_(kMaxMemberCount) {
+  update_members();
   for (size_t index = 0; index < peers_.size(); ++index) {
     Peer& peer = peers_[index];
-    peer.sent_index = first_index_ - 1;
     if (!quorum[index]) continue;
     peer.progress.incarnation = quorum[index]->incarnation;
     peer.progress.contact_time = state_.now;
     admit_follower(peer.progress);
+  }
+}
+
+void Followers::update_members() {
+  const Configuration& configuration = state_.get_configuration();
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    Peer& peer = peers_[index];
+    if (!is_member(configuration, index)) {
+      peer = {};
+    } else if (peer.added_version !=
+               configuration.replicas(index).added_version()) {
+      peer = {.added_version = configuration.replicas(index).added_version(),
+              .sent_index = state_.log.get_last().index - 1};
+    }
+    peer.is_voter = is_voter(configuration, index);
   }
 }
 
@@ -69,7 +84,7 @@ void Followers::send_requests() {
   // somewhere that is more complete, or none might reach the watermark.
   const bool can_append = state_.log.get_durable_index() >= first_index_;
   for (size_t index = 0; index < peers_.size(); ++index) {
-    if (index == state_.self_index) continue;
+    if (index == state_.self_index || !peers_[index].added_version) continue;
     send_heartbeat(index);
     while (can_append && send_append(index)) {
     }
@@ -111,6 +126,7 @@ bool Followers::send_append(size_t member_index) {
     request.message.mutable_snapshot();
   } else if (is_pipelined) {
     log.copy_entries(peer.sent_index, *request.message.mutable_append());
+    state_.configurations.annotate_entries(*request.message.mutable_append());
     peer.sent_index = get_last_index(request.message.append());
   } else {
     encode_position(log.get_terms().get_position(peer.sent_index),
@@ -123,6 +139,7 @@ bool Followers::send_append(size_t member_index) {
 void Followers::handle_response(const PeerRequest& request,
                                 const wire::Response* response) {
   Peer& peer = peers_[request.member_index];
+  if (peer.added_version != request.get_member().added_version()) return;
   if (response != nullptr) record_contact(peer, *response);
   if (request.message.has_heartbeat()) {
     peer.is_heartbeat_in_flight = false;

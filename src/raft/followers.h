@@ -11,7 +11,7 @@ namespace arenafs::raft {
 // A leader's view of its followers. It replicates the log to them, and runs the
 // numbered heartbeat rounds that confirm the leadership.
 //
-// Only an admitted follower counts in a quorum. One that has restarted may have
+// Only an admitted voter counts in a quorum. One that has restarted may have
 // forgotten a later term, so it is admitted when it has voted for this leader,
 // or when a majority without it has answered a round that began after it was
 // first seen.
@@ -39,21 +39,24 @@ class Followers {
     return peers_[member_index].progress;
   }
   // Returns the greatest value that `get_value(progress)` reaches for
-  // `member_count` admitted members, or zero.
+  // `voter_count` admitted voters, or zero.
   template <typename Function>
-  auto get_quorum_value(size_t member_count, Function get_value) const {
+  auto get_quorum_value(size_t voter_count, Function get_value) const {
     std::array<std::decay_t<std::invoke_result_t<Function, Progress>>,
                kMaxMemberCount>
         values{};
     for (size_t index = 0; index < peers_.size(); ++index) {
       const Progress& progress = get_progress(index);
-      if (progress.is_admitted) {
+      if (progress.is_admitted && peers_[index].is_voter) {
         values[index] = std::invoke(get_value, progress);
       }
     }
-    std::ranges::nth_element(values, values.end() - member_count);
-    return *(values.end() - member_count);
+    std::ranges::nth_element(values, values.end() - voter_count);
+    return *(values.end() - voter_count);
   }
+
+  // Call after the leader has appended a configuration.
+  void update_members();
 
   // Returns a round that begins after this call.
   uint64_t request_round();
@@ -71,6 +74,9 @@ class Followers {
 
  private:
   struct Peer {
+    bool is_voter = false;
+    // Empty for a vacant index.
+    std::optional<uint64_t> added_version;
     Progress progress;
     uint64_t sent_round = 0;
     bool is_heartbeat_in_flight = false;

@@ -5,8 +5,20 @@
 namespace arenafs::raft {
 namespace {
 
+// A member whose log is this close to the commit index has caught up.
+constexpr uint64_t kMaxLagEntryCount = 16384;
+
 uint64_t append_empty_entry(CoreState& state) {
   state.log.append_entry(state.term, "");
+  return state.log.get_last().index;
+}
+
+// The first leader of a group records the founding configuration.
+uint64_t append_first_entry(CoreState& state) {
+  if (state.configurations.get_latest_index() != 0) {
+    return append_empty_entry(state);
+  }
+  state.append_configuration(state.get_configuration());
   return state.log.get_last().index;
 }
 
@@ -14,7 +26,7 @@ uint64_t append_empty_entry(CoreState& state) {
 
 Leadership::Leadership(CoreState& state, const Votes& quorum)
     : state_(state),
-      first_index_(append_empty_entry(state)),
+      first_index_(append_first_entry(state)),
       followers_(state, quorum),
       committer_(state, followers_),
       commit_time_(state.now) {
@@ -22,7 +34,7 @@ Leadership::Leadership(CoreState& state, const Votes& quorum)
 }
 
 Duration Leadership::get_quorum_silence() const {
-  if (state_.member_count == 1) return {};
+  if (state_.voter_count == 1) return {};
   return state_.now -
          followers_.get_quorum_value(state_.get_majority(),
                                      &Followers::Progress::contact_time);
@@ -36,8 +48,7 @@ bool Leadership::is_disk_stalled() const {
 bool Leadership::must_step_down() const {
   // Nothing is replicated before the first entry is durable.
   const bool cannot_start =
-      state_.member_count > 1 &&
-      state_.log.get_durable_index() < first_index_ &&
+      state_.voter_count > 1 && state_.log.get_durable_index() < first_index_ &&
       state_.now - commit_time_ >= 3 * state_.timing.stall_timeout;
   return cannot_start ||
          get_quorum_silence() >= state_.timing.election_timeout * 3 / 2;
@@ -61,15 +72,19 @@ Result<LogPosition> Leadership::append_command(std::string command) {
 
 bool Leadership::is_transfer_candidate(size_t member_index) const {
   const Followers::Progress& progress = followers_.get_progress(member_index);
-  return member_index != state_.self_index && !progress.is_recovering &&
-         progress.is_reachable &&
+  return member_index != state_.self_index && state_.is_voter(member_index) &&
+         !progress.is_recovering && progress.is_reachable &&
          state_.now - progress.contact_time <=
              state_.timing.election_timeout / 2;
 }
 
 Result<void> Leadership::begin_transfer(std::optional<size_t> target_index) {
+  if (transfer_ && target_index.value_or(transfer_->target_index) ==
+                       transfer_->target_index) {
+    return {};
+  }
   std::optional<size_t> best_index;
-  for (size_t index = 0; index < state_.member_count; ++index) {
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
     if (index == target_index.value_or(index) && is_transfer_candidate(index) &&
         (!best_index || followers_.get_progress(index).match_index >
                             followers_.get_progress(*best_index).match_index)) {
@@ -86,6 +101,72 @@ Result<void> Leadership::begin_transfer(std::optional<size_t> target_index) {
   return {};
 }
 
+bool Leadership::is_configuration_stable() const {
+  return !state_.get_configuration().is_transitional() &&
+         state_.commit_index >=
+             std::max(first_index_, state_.configurations.get_latest_index());
+}
+
+std::string Leadership::get_member_problem(size_t member_index) const {
+  if (member_index == state_.self_index) return "";
+  const Followers::Progress& progress = followers_.get_progress(member_index);
+  if (!progress.is_reachable ||
+      state_.now - progress.contact_time > state_.timing.election_timeout / 2) {
+    return "it does not answer the leader";
+  }
+  if (progress.is_recovering || progress.match_index < first_index_ ||
+      progress.match_index + kMaxLagEntryCount < state_.commit_index) {
+    return fmt::format("it is catching up: index={} of {}",
+                       progress.match_index, state_.commit_index);
+  }
+  return "";
+}
+
+Result<void> Leadership::check_successor(const Configuration& successor) const {
+  size_t changed_count = 0;
+  size_t healthy_count = 0;
+  std::string problems;
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
+    if (is_voter(successor, index) != state_.is_voter(index)) ++changed_count;
+    if (!is_voter(successor, index)) continue;
+    const std::string& name = successor.replicas(index).name();
+    CHECK(find_member(state_.get_configuration(), name) == index);
+    const std::string problem = get_member_problem(index);
+    if (problem.empty()) {
+      ++healthy_count;
+    } else if (!state_.is_voter(index)) {
+      return make_error(ErrorCode::kBusy, "{} cannot vote yet: {}", name,
+                        problem);
+    } else {
+      problems += fmt::format("; {}: {}", name, problem);
+    }
+  }
+  CHECK(changed_count <= 1 && is_voter(successor, state_.self_index));
+  if (2 * healthy_count > count_voters(successor)) return {};
+  return make_error(ErrorCode::kWouldBlock,
+                    "only {} of the resulting {} voters would be available{}",
+                    healthy_count, count_voters(successor), problems);
+}
+
+Result<void> Leadership::change_configuration(Configuration successor) {
+  if (transfer_ || !is_configuration_stable() ||
+      successor.version() != state_.get_configuration().version()) {
+    return Error{ErrorCode::kBusy,
+                 "another change of the replicas or the leader is in progress"};
+  }
+  RETURN_IF_ERROR(check_successor(successor));
+  COUNT_EVENT("raft.configuration_changed");
+  successor.set_version(successor.version() + 1);
+  successor.set_is_transitional(true);
+  append_configuration(successor);
+  return {};
+}
+
+void Leadership::append_configuration(const Configuration& configuration) {
+  state_.append_configuration(configuration);
+  followers_.update_members();
+}
+
 void Leadership::advance_state() {
   const uint64_t old_commit_index = state_.commit_index;
   followers_.update_progress();
@@ -93,6 +174,11 @@ void Leadership::advance_state() {
   if (state_.commit_index > old_commit_index ||
       state_.commit_index == state_.log.get_last().index) {
     commit_time_ = state_.now;
+  }
+  if (state_.get_configuration().is_transitional() && !transfer_ &&
+      state_.commit_index >=
+          std::max(first_index_, state_.configurations.get_latest_index())) {
+    append_configuration(complete_transition(state_.get_configuration()));
   }
   handle_stalled_disk();
   advance_transfer();
@@ -125,7 +211,8 @@ void Leadership::handle_stalled_disk() {
 
 void Leadership::advance_transfer() {
   if (!transfer_) return;
-  if (state_.now >= transfer_->deadline) {
+  if (state_.now >= transfer_->deadline ||
+      !followers_.get_progress(transfer_->target_index).is_reachable) {
     COUNT_EVENT("raft.transfer_timed_out");
     transfer_.reset();
   } else if (!transfer_->is_campaign_requested &&

@@ -9,7 +9,8 @@
 
 namespace arenafs::raft {
 
-// One term as the leader: replication, commits, check-quorum and transfers.
+// One term as the leader: replication, commits, check-quorum, transfers and
+// changes of the configuration.
 class Leadership {
  public:
   // Appends the term's first entry.
@@ -23,8 +24,18 @@ class Leadership {
 
   // Returns kNotLeader during a transfer.
   Result<LogPosition> append_command(std::string command);
-  // An empty `target_index` selects the most complete follower.
+  // An empty `target_index` selects the most complete follower. Repeating the
+  // call does not extend the transfer.
   Result<void> begin_transfer(std::optional<size_t> target_index);
+  // Whether the latest configuration is committed and not transitional, and an
+  // entry of this term is committed. Only then can it change.
+  bool is_configuration_stable() const;
+  // Returns why the member is unreachable or has not caught up, or nothing.
+  std::string get_member_problem(size_t member_index) const;
+  // Appends `successor`, which must be the latest configuration with at most
+  // one voter added or removed, and must keep this replica and an active
+  // witness. For the errors, see Replica::change_configuration().
+  Result<void> change_configuration(Configuration successor);
   // The leader is unhealthy until a majority has answered again.
   void record_pause() { resume_round_ = followers_.request_round(); }
 
@@ -42,6 +53,8 @@ class Leadership {
   Duration get_quorum_silence() const;
   bool is_disk_stalled() const;
   bool is_transfer_candidate(size_t member_index) const;
+  Result<void> check_successor(const Configuration& successor) const;
+  void append_configuration(const Configuration& configuration);
   void handle_stalled_disk();
   void advance_transfer();
 

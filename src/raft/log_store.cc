@@ -57,11 +57,17 @@ void replay_record(const wire::LogRecord& record, StoredState& state) {
   const LogPosition previous = decode_position(record.batch().previous());
   if (state.terms.contains(previous)) {
     state.terms.truncate_after(previous.index);
+    state.configurations.truncate_after(previous.index);
   } else {
     state.terms = TermMap(previous);
+    state.configurations = {};
   }
   for (const wire::Entry& entry : record.batch().entries()) {
     state.terms.append_term(entry.term());
+    const uint64_t index = state.terms.get_last().index;
+    if (entry.has_configuration() && index > state.snapshot_position.index) {
+      state.configurations.add_configuration(index, entry.configuration());
+    }
   }
 }
 
@@ -108,6 +114,7 @@ Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
   }
   if (!state.terms.contains(snapshot_position)) {
     state.terms = TermMap(snapshot_position);
+    state.configurations = {};
   }
   co_return std::move(state);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "raft/application.h"
+#include "raft/configuration.h"
 #include "raft/log_position.h"
 #include "raft/raft.pb.h"
 #include "raft/record.h"
@@ -34,6 +35,10 @@ inline bool is_well_formed(const wire::EntryBatch& batch, uint64_t max_term) {
     if (entry.term() < term || entry.command().size() > kMaxRecordSize) {
       return false;
     }
+    if (entry.has_configuration() &&
+        (!entry.command().empty() || !is_well_formed(entry.configuration()))) {
+      return false;
+    }
     term = entry.term();
   }
   return term <= max_term && max_term < UINT64_MAX / 2 &&
@@ -43,6 +48,8 @@ inline bool is_well_formed(const wire::EntryBatch& batch, uint64_t max_term) {
 // The size includes unknown fields, which are stored with the chunk.
 inline bool is_well_formed(const wire::SnapshotChunk& chunk) {
   return is_in_range(chunk.position()) &&
+         (!chunk.has_configuration() ||
+          is_well_formed(chunk.configuration())) &&
          chunk.ByteSizeLong() <= kMaxRecordPayloadSize;
 }
 

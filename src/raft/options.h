@@ -32,8 +32,10 @@ struct ReplicaOptions {
   // Selects this replica in `members`.
   std::string name;
   std::string directory;
-  // The same names on every replica, in any order.
+  // From the configuration file, in any order. They found a new group; after
+  // that the log defines it. The addresses are used as AddressOverrides.
   std::vector<GroupMember> members;
+  std::vector<GroupMember> witnesses;
 
   Timing timing;
   // A snapshot starts when the log since the last one exceeds both this size

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/counter.h"
+#include "raft/membership_change.h"
 #include "raft/test_group.h"
 
 namespace arenafs::raft {
@@ -52,11 +53,105 @@ ReplicaOptions draw_options(Random random) {
   return options;
 }
 
+// Lets each leader change the replicas and the witnesses at random.
+class Reconfigurer {
+ public:
+  // With `min_voter_count` 1, no replica may lose state.
+  Reconfigurer(TestGroup& group, size_t min_voter_count, bool updates_files)
+      : group_(group),
+        min_voter_count_(min_voter_count),
+        updates_files_(updates_files) {}
+
+  size_t get_min_voter_count() const { return min_voter_count_; }
+  void stop_changes() { is_stopped_ = true; }
+
+  // Whether a loss of the node's state counts towards the limit. That of a
+  // removed replica does, unless its configuration file lists the current
+  // replicas.
+  bool is_loss_counted(const Node& node) const {
+    return !updates_files_ || stable_version_ == 0 ||
+           possible_members_.contains(node.name);
+  }
+
+  Task<void> run_changes(Node node) {
+    Random& random = group_.simulation.get_random();
+    while (true) {
+      co_await node.process->sleep_for(random.get_between(0s, 300ms));
+      if (is_stopped_ || !node.replica->is_leader() ||
+          !node.replica->is_configuration_stable())
+        continue;
+      record_stable_configuration(node.replica->get_configuration());
+      const ChangeStep step = draw_step(node);
+      if (step.has_error() || !step.get_value()) continue;
+      record_members(*step.get_value());
+      std::ignore =
+          co_await node.replica->change_configuration(*step.get_value());
+    }
+  }
+
+ private:
+  void record_members(const Configuration& configuration) {
+    for (const auto& replica : configuration.replicas())
+      possible_members_.insert(replica.name());
+  }
+
+  void record_stable_configuration(const Configuration& configuration) {
+    if (configuration.version() <= stable_version_) return;
+    stable_version_ = configuration.version();
+    possible_members_.clear();
+    record_members(configuration);
+    if (updates_files_) group_.list_all_nodes();
+    if (count_voters(configuration) == 5) COUNT_EVENT("test.group_of_five");
+    if (count_voters(configuration) == 1) COUNT_EVENT("test.group_of_one");
+    if (std::ranges::none_of(configuration.replicas(), [](const auto& replica) {
+          return replica.name().starts_with("meta");
+        })) {
+      COUNT_EVENT("test.all_founders_replaced");
+    }
+  }
+
+  ChangeStep draw_step(const Node& leader) {
+    Random& random = group_.simulation.get_random();
+    const Configuration& configuration = leader.replica->get_configuration();
+    if (random.get_bool(0.2)) {
+      const std::string name = fmt::format("block{}", random.get_below(4));
+      const std::vector<GroupMember> witnesses =
+          list_witnesses(configuration, /*is_raise=*/true);
+      std::vector<GroupMember> servers = {random.pick_element(witnesses)};
+      if (name != servers.front().name) servers.push_back({name, name + ":1"});
+      return plan_witness_change(configuration, servers, random.get_bool());
+    }
+    const std::string& name = random.pick_element(group_.nodes).name;
+    const std::optional<size_t> index = find_member(configuration, name);
+    const bool is_node_voter = index && is_voter(configuration, *index);
+    if (!is_node_voter && count_voters(configuration) < 6 &&
+        random.get_bool(0.9)) {
+      return plan_replica_addition(configuration, {name, name + ":1"});
+    }
+    if (name == leader.name ||
+        (is_node_voter && count_voters(configuration) == min_voter_count_)) {
+      return std::optional<Configuration>();
+    }
+    return plan_replica_removal(configuration, name);
+  }
+
+  TestGroup& group_;
+  size_t min_voter_count_;
+  bool updates_files_;
+  bool is_stopped_ = false;
+  uint64_t stable_version_ = 0;
+  // In the last stable configuration, or in a proposed successor.
+  std::set<std::string> possible_members_;
+};
+
 class FaultRun {
  public:
-  explicit FaultRun(uint64_t seed)
-      : group_(std::array{3, 3, 5, 3, 3, 5, 3, 1}[seed % 8], {.seed = seed},
-               draw_options(Random(seed))),
+  explicit FaultRun(uint64_t seed, bool changes_membership = false)
+      : group_(changes_membership
+                   ? 3
+                   : std::array{3, 3, 5, 3, 3, 5, 3, 1}[seed % 8],
+               {.seed = seed}, draw_options(Random(seed)),
+               changes_membership ? 1 + seed % 3 : 0),
         simulation_(group_.simulation),
         random_(simulation_.get_random()),
         images_(group_.nodes.size()),
@@ -67,6 +162,11 @@ class FaultRun {
       faults_.insert(faults_.end(), random_.get_below(3), fault);
     }
     faults_.insert(faults_.end(), 2, &FaultRun::repair_node);
+    if (changes_membership) {
+      reconfigurer_.emplace(group_, seed % 4 == 0 ? 1 : 3, random_.get_bool());
+      faults_.insert(faults_.end(), 2, &FaultRun::repair_everything);
+      faults_.insert(faults_.end(), 2, &FaultRun::transfer_leadership);
+    }
   }
 
   void run_faults() {
@@ -100,6 +200,7 @@ class FaultRun {
     group_.start_node(node);
     node.process->spawn(run_writer(group_, node, write_interval_));
     node.process->spawn(run_reader(group_, node));
+    if (reconfigurer_) node.process->spawn(reconfigurer_->run_changes(node));
   }
 
   // Many faults fall within an election, whose steps take microseconds.
@@ -120,11 +221,16 @@ class FaultRun {
 
   // Stops the node, unless a majority would then have lost state.
   bool prepare_state_loss(Node& node) {
-    int& has_lost_state = has_lost_state_[get_index(node)];
-    const size_t other_count =
-        std::ranges::count(has_lost_state_, 1) - has_lost_state;
-    if (other_count >= group_.nodes.size() / 2) return false;
-    has_lost_state = 1;
+    const size_t loss_count =
+        std::ranges::count_if(group_.nodes, [&](const Node& other) {
+          return (&other == &node || has_lost_state_[get_index(other)] == 1) &&
+                 (!reconfigurer_ || reconfigurer_->is_loss_counted(other));
+        });
+    const size_t voter_count = reconfigurer_
+                                   ? reconfigurer_->get_min_voter_count()
+                                   : group_.nodes.size();
+    if (loss_count > voter_count / 2) return false;
+    has_lost_state_[get_index(node)] = 1;
     group_.cut_power(node);
     return true;
   }
@@ -228,22 +334,45 @@ class FaultRun {
   void repair_environment(Node& /*node*/) {
     simulation_.get_network().heal();
     simulation_.get_network().get_options() = {};
-    group_.array = {.watermark = group_.array.watermark};
+    group_.array = {.watermarks = group_.array.watermarks};
   }
   void repair_everything(Node& any_node) {
     repair_environment(any_node);
     for (Node& node : group_.nodes) repair_node(node);
   }
 
+  // Stops the nodes that are not voters, and returns the others.
+  std::vector<Node*> stop_other_nodes(const Configuration& configuration) {
+    std::vector<Node*> voters;
+    for (Node& node : group_.nodes) {
+      const std::optional<size_t> index = find_member(configuration, node.name);
+      if (index && is_voter(configuration, *index)) {
+        voters.push_back(&node);
+      } else {
+        group_.kill_node(node);
+      }
+    }
+    return voters;
+  }
+
   // The group must recover, and then survive a restart without one member.
   void check_progress() {
+    if (reconfigurer_) reconfigurer_->stop_changes();
     repair_everything(group_.nodes.front());
     ASSERT_TRUE(group_.commit_command(15s)) << group_.describe_nodes();
+    // A change that has begun ends within this time.
+    if (reconfigurer_) simulation_.advance_clock(3s);
+    ASSERT_TRUE(simulation_.wait_until(
+        [&] { return group_.find_leader() != nullptr; }, 5s));
+    const Configuration configuration =
+        group_.find_leader()->replica->get_configuration();
+    ASSERT_FALSE(configuration.is_transitional());
+    const std::vector<Node*> voters = stop_other_nodes(configuration);
     ASSERT_TRUE(group_.wait_until_converged(15s)) << group_.describe_nodes();
-    const Node& absent_node = random_.pick_element(group_.nodes);
-    for (Node& node : group_.nodes) {
-      group_.cut_power(node);
-      if (&node != &absent_node || group_.nodes.size() == 1) start_node(node);
+    const Node* absent_node = random_.pick_element(voters);
+    for (Node* node : voters) {
+      group_.cut_power(*node);
+      if (node != absent_node || voters.size() < 3) start_node(*node);
     }
     ASSERT_TRUE(group_.commit_command(5s)) << group_.describe_nodes();
     ASSERT_TRUE(group_.wait_until_converged(5s)) << group_.describe_nodes();
@@ -262,6 +391,7 @@ class FaultRun {
       &FaultRun::repair_environment,  &FaultRun::repair_everything};
 
   TestGroup group_;
+  std::optional<Reconfigurer> reconfigurer_;
   Simulation& simulation_;
   Random& random_;
   std::vector<Fault> faults_;
@@ -290,6 +420,23 @@ TEST(RandomFaultTest, KeepsEveryAcknowledgedCommandAndRecovers) {
         "raft.snapshot_corruption_found", "raft.snapshot_installed",
         "raft.stalled_leader_handed_over", "raft.storage_failed",
         "raft.stored_entries_sent", "raft.watermark_raised_for_commit"}) {
+    EXPECT_GT(get_counter(name), 0) << "counter=" << name;
+  }
+}
+
+TEST(RandomFaultTest, KeepsEveryAcknowledgedCommandWhileMembershipChanges) {
+  const std::vector<uint64_t> seeds = get_test_seeds(150);
+  for (const uint64_t seed : seeds) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    ASSERT_NO_FATAL_FAILURE(
+        FaultRun(seed, /*changes_membership=*/true).run_faults());
+  }
+  EXPECT_EQ(get_counter("raft.committed_entry_conflicted"), 0);
+  if (seeds.size() < 150) return;
+  for (const char* name :
+       {"raft.configuration_changed", "raft.non_member_refused",
+        "test.all_founders_replaced", "test.group_of_five",
+        "test.group_of_one"}) {
     EXPECT_GT(get_counter(name), 0) << "counter=" << name;
   }
 }

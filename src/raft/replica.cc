@@ -13,21 +13,17 @@
 namespace arenafs::raft {
 namespace {
 
-std::optional<size_t> find_member(const std::vector<std::string>& member_names,
-                                  const std::string& name) {
-  const auto iterator = std::ranges::find(member_names, name);
-  if (iterator == member_names.end()) return std::nullopt;
-  return iterator - member_names.begin();
-}
+constexpr Duration kResignationCheckInterval = 10ms;
 
 Result<void> check_options(const ReplicaOptions& options) {
-  const std::vector<std::string> names = get_member_names(options);
-  if (!find_member(names, options.name) || names.size() > kMaxMemberCount ||
-      std::ranges::adjacent_find(names) != names.end()) {
+  const Configuration configuration =
+      make_founding_configuration(options.members, options.witnesses);
+  if (!is_well_formed(configuration) ||
+      !find_member(configuration, options.name)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "members={} must be at most {} distinct names that "
+                      "the {} members must be at most {} distinct names that "
                       "include name={}",
-                      fmt::join(names, ","), kMaxMemberCount, options.name);
+                      options.members.size(), kMaxMemberCount, options.name);
   }
   return {};
 }
@@ -64,10 +60,10 @@ class Replica::Implementation {
                  const Key& cluster_key, Server& server,
                  WatermarkStore& watermark_store, Application& application)
       : context(runtime, std::move(options), application),
-        member_names(get_member_names(context.options)),
+        watermark_store(watermark_store),
         applier(context),
         snapshot_manager(context, applier),
-        transport_(context, cluster_key, watermark_store),
+        transport(context, cluster_key, watermark_store),
         write_needed_(runtime),
         write_completed_(runtime) {
     server.add_service<wire::Request, wire::Response>(
@@ -81,8 +77,9 @@ class Replica::Implementation {
     CO_ASSIGN_OR_RETURN(StoredState stored_state, co_await load_directory());
     const CoreOptions core_options{
         .timing = options.timing,
-        .member_count = member_names.size(),
-        .self_index = *find_member(member_names, options.name),
+        .name = options.name,
+        .members = options.members,
+        .witnesses = options.witnesses,
         .incarnation = context.runtime.get_random() | 1,
         .log_cache_size = options.log_cache_size,
         .max_backlog_size = options.max_backlog_size};
@@ -96,9 +93,10 @@ class Replica::Implementation {
   }
 
   ReplicaContext context;
-  const std::vector<std::string> member_names;
+  WatermarkStore& watermark_store;
   Applier applier;
   SnapshotManager snapshot_manager;
+  Transport transport;
 
  private:
   Task<Result<StoredState>> load_directory() {
@@ -109,6 +107,7 @@ class Replica::Implementation {
     CO_ASSIGN_OR_RETURN(
         StoredState state,
         co_await context.log_store.open_log(snapshot_manager.get_position()));
+    state.snapshot_configuration = snapshot_manager.get_loaded_configuration();
     if (state.is_incomplete) {
       CO_RETURN_IF_ERROR(co_await directory.mark_incomplete());
     }
@@ -129,7 +128,7 @@ class Replica::Implementation {
     while (true) {
       core.set_time(context.runtime.get_time());
       core.advance_state();
-      transport_.send_requests(core.take_outbox());
+      transport.send_requests(core.take_outbox());
       if (core.needs_write() || needs_marker()) write_needed_.notify_one();
       applier.wake_waiters();
       co_await context.core_updated.wait(context.runtime.get_time() +
@@ -176,12 +175,10 @@ class Replica::Implementation {
     co_return {};
   }
 
-  Result<size_t> authorize_request(const Principal& principal,
-                                   const wire::Request& request) const {
-    const std::optional<size_t> index =
-        find_member(member_names, principal.name);
-    if (principal.role != Role::kMetadataServer || !index ||
-        principal.name == context.options.name) {
+  Result<void> authorize_request(const Principal& principal,
+                                 const wire::Request& request) const {
+    const std::string& name = context.options.name;
+    if (principal.role != Role::kMetadataServer || principal.name == name) {
       return make_error(ErrorCode::kNotPermitted,
                         "name={} is not another replica of this group",
                         principal.name);
@@ -193,18 +190,29 @@ class Replica::Implementation {
     if (!context.core) {
       return Error{ErrorCode::kUnavailable, "the replica is starting"};
     }
-    return *index;
+    if (!context.core->accepts_sender(principal.name, request)) {
+      COUNT_EVENT("raft.non_member_refused");
+      return make_error(ErrorCode::kNotPermitted,
+                        "{} is not a member of the group: it was removed, or "
+                        "awaits `arenafs replica add`",
+                        principal.name);
+    }
+    if (!request.receiver_name().empty() && request.receiver_name() != name) {
+      return make_error(ErrorCode::kUnavailable, "this is replica {}, not {}",
+                        name, request.receiver_name());
+    }
+    return {};
   }
 
   Task<Result<Reply<wire::Response>>> handle_request(const Principal& principal,
                                                      wire::Request request,
                                                      Buffer /*payload*/) {
-    CO_ASSIGN_OR_RETURN(const size_t sender_index,
-                        authorize_request(principal, request));
+    CO_RETURN_IF_ERROR(authorize_request(principal, request));
+    if (request.has_heartbeat()) transport.clear_exclusion();
     Core& core = context.update_core();
     Reply<wire::Response> reply;
     wire::Response& response = reply.message;
-    response = core.handle_request(sender_index, request);
+    response = core.handle_request(principal.name, request);
     if (request.has_snapshot() &&
         response.outcome() == wire::Response::ACCEPTED) {
       CO_RETURN_IF_ERROR(
@@ -224,7 +232,6 @@ class Replica::Implementation {
     co_return std::move(reply);
   }
 
-  Transport transport_;
   Condition write_needed_;
   Condition write_completed_;
   bool is_marked_complete_ = false;
@@ -288,13 +295,66 @@ uint64_t Replica::get_applied_index() const {
 Result<void> Replica::transfer_leadership(const std::string& target_name) {
   if (!is_leader()) return implementation_->applier.make_not_leader_error();
   const std::optional<size_t> target_index =
-      find_member(implementation_->member_names, target_name);
+      find_member(get_configuration(), target_name);
   if (!target_name.empty() && !target_index) {
     return make_error(ErrorCode::kUnavailable, "name={} is not a replica",
                       target_name);
   }
   Core& core = implementation_->context.update_core();
   return core.get_leadership()->begin_transfer(target_index);
+}
+
+Task<void> Replica::resign(TimePoint deadline) {
+  ReplicaContext& context = implementation_->context;
+  Core& core = *context.core;
+  core.stop_campaigning();
+  if (core.get_leadership() == nullptr) co_return;
+  // The successor's election can need this replica's vote until it has won.
+  while (context.runtime.get_time() < deadline) {
+    if (Leadership* leadership = context.update_core().get_leadership()) {
+      if (leadership->begin_transfer(std::nullopt).has_error()) co_return;
+    } else if (!core.get_leader_name().empty()) {
+      COUNT_EVENT("raft.leader_resigned");
+      spdlog::info("handed the leadership to {}", core.get_leader_name());
+      co_return;
+    }
+    co_await context.runtime.sleep_for(kResignationCheckInterval);
+  }
+}
+
+const Configuration& Replica::get_configuration() const {
+  return implementation_->context.core->get_state().get_configuration();
+}
+
+bool Replica::is_configuration_stable() const {
+  return implementation_->context.core->get_leadership()
+      ->is_configuration_stable();
+}
+
+std::string Replica::get_member_problem(size_t member_index) const {
+  return implementation_->context.core->get_leadership()->get_member_problem(
+      member_index);
+}
+
+Task<Result<void>> Replica::change_configuration(Configuration successor) {
+  ReplicaContext& context = implementation_->context;
+  // Every later entry commits only after a witness has stored the change.
+  std::vector<GroupMember> witnesses =
+      list_witnesses(successor, /*is_raise=*/true);
+  if (!is_leader()) co_return implementation_->applier.make_not_leader_error();
+  const Watermark claim{.claimed_term = context.core->get_state().term};
+  const Result<void> probe =
+      co_await implementation_->watermark_store.raise_watermark(
+          claim, std::move(witnesses),
+          context.runtime.get_time() + context.options.timing.stall_timeout);
+  if (!is_leader()) co_return implementation_->applier.make_not_leader_error();
+  if (probe.has_error()) {
+    co_return make_error(ErrorCode::kWouldBlock,
+                         "the change needs a block server: {}",
+                         probe.get_error().message);
+  }
+  co_return context.update_core().get_leadership()->change_configuration(
+      std::move(successor));
 }
 
 ReplicaStatus Replica::get_status() const {
@@ -313,16 +373,17 @@ ReplicaStatus Replica::get_status() const {
   if (context.is_restoring && status.recovery_reason.empty()) {
     status.recovery_reason = "loading the leader's snapshot";
   }
-  if (core.get_leader_index()) {
-    status.leader_name =
-        implementation_->member_names[*core.get_leader_index()];
-  }
+  status.leader_name = core.get_leader_name();
+  const std::string& exclusion =
+      implementation_->transport.get_exclusion_message();
+  if (!exclusion.empty() && status.leader_name.empty())
+    status.recovery_reason = exclusion;
   if (is_leader()) {
     status.role = ReplicaRole::kLeader;
     status.recovery_reason.clear();
   } else if (status.recovery_reason.empty()) {
     const bool is_candidate =
-        core.is_candidate() || core.get_leader_index() == state.self_index;
+        core.is_candidate() || core.get_leader_name() == state.name;
     status.role =
         is_candidate ? ReplicaRole::kCandidate : ReplicaRole::kFollower;
   }

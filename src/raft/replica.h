@@ -7,6 +7,7 @@
 #include "net/credentials.h"
 #include "net/server.h"
 #include "raft/application.h"
+#include "raft/configuration.h"
 #include "raft/options.h"
 #include "raft/watermark_store.h"
 #include "runtime/runtime.h"
@@ -99,6 +100,26 @@ class Replica {
   // follower if it is empty, and gives up after one election timeout. Errors
   // are kNotLeader, and kUnavailable if the target is not an active follower.
   Result<void> transfer_leadership(const std::string& target_name = "");
+
+  // Never campaigns again. A leader hands over first, if a follower can take
+  // over: this waits until another replica leads, or until `deadline`.
+  Task<void> resign(TimePoint deadline);
+
+  // The last one in the log. Requires a successful start().
+  const Configuration& get_configuration() const;
+  // The following two require is_leader(). See Leadership.
+  bool is_configuration_stable() const;
+  std::string get_member_problem(size_t member_index) const;
+
+  // Appends `successor`, an edit of get_configuration() that one of the
+  // functions of membership_change.h has returned. Does not wait for its
+  // commit.
+  //
+  // Errors:
+  //   kNotLeader:  !is_leader().
+  //   kBusy:       another change is in progress, or a new voter is behind.
+  //   kWouldBlock: too few voters or witnesses are available to commit it.
+  Task<Result<void>> change_configuration(Configuration successor);
 
   ReplicaStatus get_status() const;
 

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "net/channel.h"
+#include "raft/membership_change.h"
 #include "raft/raft.pb.h"
 #include "raft/record.h"
 #include "raft/test_group.h"
@@ -13,6 +14,11 @@ namespace {
 
 using Node = TestGroup::Node;
 using testing::HasSubstr;
+
+Task<bool> resign_leadership(Node node) {
+  co_await node.replica->resign(node.process->get_time() + 1s);
+  co_return true;
+}
 
 class ReplicaTest : public testing::Test {
  protected:
@@ -140,6 +146,60 @@ TEST_F(ReplicaTest, TransfersLeadershipToNamedFollower) {
   EXPECT_EQ(leader.replica->get_status().leader_name, target.name);
 }
 
+TEST_F(ReplicaTest, ResigningLeaderIsSucceededBeforeElectionTimeout) {
+  Node& leader = start_group(3);
+  const Duration start_time = group_->simulation.get_time();
+  group_->simulation.start_task(*leader.process, resign_leadership(leader));
+  group_->simulation.advance_clock(50ms);
+  group_->kill_node(leader);
+  ASSERT_TRUE(group_->commit_command());
+  EXPECT_LT(group_->simulation.get_time() - start_time, 100ms);
+}
+
+TEST_F(ReplicaTest, ConfigurationSurvivesSnapshotsAndRemovedReplicaIsRefused) {
+  group_.emplace(3, SimulationOptions(),
+                 ReplicaOptions{.min_snapshot_log_size = 8 * kKiB,
+                                .segment_size = 4 * kKiB},
+                 /*spare_count=*/1);
+  group_->start_stopped_nodes();
+  commit_commands(1);
+  Node& leader = *group_->find_leader();
+  Node& spare = group_->nodes[3];
+  Node& removed = group_->nodes[&leader == group_->nodes.data() ? 1 : 0];
+  const auto run_step = [&](const ChangeStep& step) {
+    group_->simulation
+        .run_task(*leader.process,
+                  leader.replica->change_configuration(*step.get_value()))
+        .get_value();
+    commit_commands(200);
+    group_->simulation.advance_clock(500ms);
+  };
+  group_->simulation.advance_clock(500ms);
+  for (int count = 0; count < 2; ++count) {
+    run_step(plan_replica_addition(leader.replica->get_configuration(),
+                                   {spare.name, spare.name + ":1"}));
+  }
+  run_step(
+      plan_replica_removal(leader.replica->get_configuration(), removed.name));
+  const std::string expected_configuration =
+      leader.replica->get_configuration().DebugString();
+
+  // Every configuration file still lists the founders.
+  for (Node& node : group_->nodes) group_->cut_power(node);
+  group_->get_disk(spare).wipe();
+  group_->start_stopped_nodes();
+  commit_commands(1);
+  group_->simulation.advance_clock(5s);
+  const uint64_t term = group_->history.get_last_term();
+  group_->simulation.advance_clock(10s);
+  EXPECT_EQ(group_->history.get_last_term(), term);
+  EXPECT_GT(spare.replica->get_status().snapshot_index, 0);
+  EXPECT_EQ(spare.replica->get_configuration().DebugString(),
+            expected_configuration);
+  EXPECT_THAT(removed.replica->get_status().recovery_reason,
+              HasSubstr("not a member"));
+}
+
 TEST_F(ReplicaTest, EmptyDirectoryIsFilledFromSnapshot) {
   Node& leader = start_group(
       3, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 4 * kKiB});
@@ -239,10 +299,9 @@ TEST_F(ReplicaTest, RefusesLockedAndForeignDirectories) {
   EXPECT_TRUE(format_directory(options, true).has_error(ErrorCode::kBusy));
   group_->cut_power(node);
 
-  std::vector<ReplicaOptions> foreign_options(3, options);
+  std::vector<ReplicaOptions> foreign_options(2, options);
   foreign_options[0].volume_id = "other";
   foreign_options[1].name = get_next_node(node).name;
-  foreign_options[2].members = {{node.name, ""}};
   for (const ReplicaOptions& foreign : foreign_options) {
     EXPECT_TRUE(open_directory(node, foreign)
                     .has_error(ErrorCode::kFailedPrecondition));

@@ -47,6 +47,7 @@ Task<Result<void>> SnapshotManager::restore_from_file() {
   CO_RETURN_IF_ERROR(sink->install_state());
   position_ = decode_position(chunk.position());
   size_ = reader.get_offset();
+  if (chunk.has_configuration()) loaded_configuration_ = chunk.configuration();
   co_return {};
 }
 
@@ -88,6 +89,8 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
   const Core& core = *context_.core;
   const LogPosition position =
       core.get_state().log.get_terms().get_position(core.get_applied_index());
+  const ConfigurationPointer configuration =
+      core.get_state().configurations.get_configuration(position.index);
   source_ = context_.application.begin_snapshot();
   SnapshotFileWriter writer(context_.directory, kTakenName);
   wire::SnapshotChunk chunk;
@@ -99,6 +102,7 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
       chunk.set_data(std::move(*data));
     } else {
       chunk.clear_data();
+      *chunk.mutable_configuration() = *configuration;
       source_.reset();
     }
     CO_RETURN_IF_ERROR(co_await writer.write_chunk(chunk));
@@ -129,6 +133,8 @@ Task<Result<void>> SnapshotManager::receive_chunk(
   }
   is_receiving_ = true;
   ++transfer_->chunk_count;
+  if (chunk.has_configuration())
+    transfer_->configuration = chunk.configuration();
   Result<void> result = co_await transfer_->writer.write_chunk(chunk);
   if (result.has_error()) {
     co_await abandon_file(kReceivedName, result.get_error());
@@ -175,7 +181,8 @@ Task<Result<void>> SnapshotManager::replace_snapshot(SnapshotFileWriter& writer,
   const uint64_t older_index = std::exchange(position_, position).index;
   size_ = writer.get_size();
   Core& core = context_.update_core();
-  if (is_received && core.restore_snapshot(position)) {
+  if (is_received &&
+      core.restore_snapshot(position, transfer_->configuration)) {
     COUNT_EVENT("raft.snapshot_installed");
     spdlog::info("installing the leader's snapshot at index={}",
                  position.index);

@@ -17,6 +17,9 @@ class SnapshotManager {
   // is treated as a missing one.
   Task<Result<void>> load_snapshot();
   LogPosition get_position() const { return position_; }
+  const std::optional<Configuration>& get_loaded_configuration() const {
+    return loaded_configuration_;
+  }
 
   // Never completes.
   Task<void> run_snapshot_loop();
@@ -33,6 +36,7 @@ class SnapshotManager {
     LogPosition position;
     SnapshotFileWriter writer;
     uint64_t chunk_count = 0;
+    std::optional<Configuration> configuration;
   };
 
   Task<Result<void>> restore_from_file();
@@ -50,6 +54,7 @@ class SnapshotManager {
   Applier& applier_;
   LogPosition position_;
   uint64_t size_ = 0;
+  std::optional<Configuration> loaded_configuration_;
   Semaphore publish_mutex_;
   // Non-null while take_snapshot() reads the state.
   std::unique_ptr<SnapshotSource> source_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "raft/configuration.h"
 #include "raft/term_map.h"
 
 namespace arenafs::raft {
@@ -11,6 +12,10 @@ struct StoredState {
   TermMap terms{};
   LogPosition snapshot_position;
   bool is_incomplete = false;
+  // Of the entries after the snapshot.
+  ConfigurationHistory configurations;
+  // Empty without a snapshot, and for one that a restore has written.
+  std::optional<Configuration> snapshot_configuration;
 };
 
 }  // namespace arenafs::raft

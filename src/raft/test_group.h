@@ -1,6 +1,7 @@
 // Real replicas on simulated machines, for tests.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,7 +14,8 @@ namespace arenafs::raft {
 
 // Stands for all block servers.
 struct TestArray {
-  Watermark watermark;
+  // By witness. A raise reaches only one of them.
+  std::map<std::string, Watermark> watermarks;
   bool can_raise = true;
   bool can_read = true;
   // A delayed call can take effect after its deadline and its caller's crash.
@@ -26,20 +28,31 @@ class TestWatermarkStore final : public WatermarkStore {
       : simulation_(simulation), runtime_(runtime), array_(array) {}
 
   Task<Result<void>> raise_watermark(Watermark watermark,
+                                     std::vector<GroupMember> witnesses,
                                      TimePoint deadline) override {
     const bool is_available = array_.can_raise;
     const Duration latency = draw_latency();
     if (is_available) {
-      simulation_.schedule_after(latency, [&array = array_, watermark] {
-        array.watermark = merge_watermarks(array.watermark, watermark);
-      });
+      const GroupMember& witness =
+          witnesses.size() == 1
+              ? witnesses.front()
+              : simulation_.get_random().pick_element(witnesses);
+      simulation_.schedule_after(
+          latency, [&array = array_, name = witness.name, watermark] {
+            array.watermarks[name] =
+                merge_watermarks(array.watermarks[name], watermark);
+          });
     }
     // The margin covers the drift of the caller's clock.
     return wait_for_reply(is_available, latency * 11 / 10, deadline);
   }
 
-  Task<Result<Watermark>> read_watermark(TimePoint deadline) override {
-    const Watermark watermark = array_.watermark;
+  Task<Result<Watermark>> read_watermark(std::vector<GroupMember> witnesses,
+                                         TimePoint deadline) override {
+    Watermark watermark;
+    for (const GroupMember& witness : witnesses) {
+      watermark = merge_watermarks(watermark, array_.watermarks[witness.name]);
+    }
     CO_RETURN_IF_ERROR(
         co_await wait_for_reply(array_.can_read, draw_latency(), deadline));
     co_return watermark;
@@ -78,12 +91,14 @@ class TestGroup {
 
   static constexpr Key kClusterKey{1};
 
-  // Formats the replicas and does not start them.
+  // Formats the replicas and does not start them. `spare_count` further nodes
+  // have empty directories and are not members.
   TestGroup(size_t member_count, SimulationOptions simulation_options,
-            ReplicaOptions options = {})
+            ReplicaOptions options = {}, size_t spare_count = 0)
       : simulation(simulation_options), options_(std::move(options)) {
     options_.volume_id = "volume";
     options_.directory = "/raft";
+    options_.witnesses = {{"block0", "block0:1"}};
     for (size_t index = 0; index < member_count; ++index) {
       const std::string name = fmt::format("meta{}", index);
       nodes.push_back({name});
@@ -95,11 +110,25 @@ class TestGroup {
           .get_value();
       process.crash();
     }
+    for (size_t index = 0; index < spare_count; ++index) {
+      nodes.push_back({fmt::format("spare{}", index)});
+    }
+  }
+
+  // Later starts find every node in their configuration file.
+  void list_all_nodes() {
+    options_.members.clear();
+    for (const Node& node : nodes)
+      options_.members.push_back({node.name, node.name + ":1"});
   }
 
   ReplicaOptions get_options(const Node& node) const {
     ReplicaOptions options = options_;
     options.name = node.name;
+    if (std::ranges::count(options.members, node.name, &GroupMember::name) ==
+        0) {
+      options.members.push_back({node.name, node.name + ":1"});
+    }
     return options;
   }
   SimulatedDisk& get_disk(const Node& node) {

@@ -18,17 +18,24 @@ Duration get_call_timeout(const wire::Request& request, const Timing& timing) {
 
 Transport::Transport(ReplicaContext& context, const Key& cluster_key,
                      WatermarkStore& watermark_store)
-    : context_(context), watermark_store_(watermark_store) {
-  const ReplicaOptions& options = context.options;
-  const Credentials credentials = derive_credentials(
-      cluster_key, options.volume_id, {Role::kMetadataServer, options.name});
-  for (const std::string& name : get_member_names(options)) {
-    const std::string& address =
-        std::ranges::find(options.members, name, &GroupMember::name)->address;
-    peers_.push_back(
-        {std::make_unique<Channel>(context.runtime, credentials, address),
-         std::make_unique<Channel>(context.runtime, credentials, address)});
+    : context_(context),
+      watermark_store_(watermark_store),
+      credentials_(
+          derive_credentials(cluster_key, context.options.volume_id,
+                             {Role::kMetadataServer, context.options.name})),
+      addresses_(context.options.members) {}
+
+Transport::Peer& Transport::get_peer(const PeerRequest& request) {
+  const std::string& address = addresses_.resolve_address(
+      request.get_member().name(), request.get_member().address());
+  Peer& peer = peers_[address];
+  if (peer.control_channel == nullptr) {
+    peer.control_channel =
+        std::make_unique<Channel>(context_.runtime, credentials_, address);
+    peer.data_channel =
+        std::make_unique<Channel>(context_.runtime, credentials_, address);
   }
+  return peer;
 }
 
 void Transport::send_requests(Outbox outbox) {
@@ -48,7 +55,7 @@ Task<void> Transport::run_peer_request(PeerRequest request) {
   const Result<wire::Response> response = co_await task;
   if (request.message.has_heartbeat() && !response.has_error()) {
     // After the peer's power loss, calls on the old connection only time out.
-    Peer& peer = peers_[request.member_index];
+    Peer& peer = get_peer(request);
     const uint64_t incarnation = response.get_value().incarnation();
     const uint64_t old_incarnation =
         std::exchange(peer.incarnation, incarnation);
@@ -56,13 +63,18 @@ Task<void> Transport::run_peer_request(PeerRequest request) {
       peer.data_channel->disconnect();
     }
   }
+  if (response.has_error(ErrorCode::kNotPermitted)) {
+    if (exclusion_message_.empty())
+      spdlog::warn("{}", response.get_error().message);
+    exclusion_message_ = response.get_error().message;
+  }
   context_.update_core().handle_response(
       request, response.has_error() ? nullptr : &response.get_value());
 }
 
 Task<Result<wire::Response>> Transport::call_peer(const PeerRequest& request) {
   const wire::Request& message = request.message;
-  Peer& peer = peers_[request.member_index];
+  Peer& peer = get_peer(request);
   Channel& channel = message.has_append() || message.has_snapshot()
                          ? *peer.data_channel
                          : *peer.control_channel;
@@ -120,13 +132,15 @@ Task<void> Transport::run_watermark_request(WatermarkRequest request) {
   const TimePoint deadline =
       context_.runtime.get_time() + context_.options.timing.stall_timeout;
   std::optional<Watermark> stored_value;
+  std::vector<GroupMember> witnesses =
+      list_witnesses(*request.configuration, request.raised_value.has_value());
   if (request.raised_value) {
     const Result<void> result = co_await watermark_store_.raise_watermark(
-        *request.raised_value, deadline);
+        *request.raised_value, std::move(witnesses), deadline);
     if (!result.has_error()) stored_value = request.raised_value;
   } else {
-    const Result<Watermark> result =
-        co_await watermark_store_.read_watermark(deadline);
+    const Result<Watermark> result = co_await watermark_store_.read_watermark(
+        std::move(witnesses), deadline);
     if (!result.has_error()) stored_value = result.get_value();
   }
   if (!stored_value) COUNT_EVENT("raft.watermark_unavailable");

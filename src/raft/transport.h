@@ -1,8 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
-#include <vector>
 
+#include "config/address_overrides.h"
 #include "net/channel.h"
 #include "raft/replica_context.h"
 #include "raft/watermark_store.h"
@@ -17,6 +18,12 @@ class Transport {
 
   // Spawns one task for each request.
   void send_requests(Outbox outbox);
+  // Returns the message of the last replica that has refused this one as a
+  // non-member, if it did so after this replica last followed a leader.
+  const std::string& get_exclusion_message() const {
+    return exclusion_message_;
+  }
+  void clear_exclusion() { exclusion_message_.clear(); }
 
  private:
   // Heartbeats and votes never queue behind entries and snapshots.
@@ -27,6 +34,7 @@ class Transport {
     uint64_t incarnation = 0;
   };
 
+  Peer& get_peer(const PeerRequest& request);
   Task<void> run_peer_request(PeerRequest request);
   Task<void> run_watermark_request(WatermarkRequest request);
   Task<Result<wire::Response>> call_peer(const PeerRequest& request);
@@ -36,8 +44,11 @@ class Transport {
 
   ReplicaContext& context_;
   WatermarkStore& watermark_store_;
-  // Indexed by member.
-  std::vector<Peer> peers_;
+  Credentials credentials_;
+  AddressOverrides addresses_;
+  // By address.
+  std::map<std::string, Peer> peers_;
+  std::string exclusion_message_;
 };
 
 }  // namespace arenafs::raft

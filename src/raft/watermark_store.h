@@ -2,6 +2,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "raft/options.h"
 #include "raft/watermark.h"
 #include "runtime/task.h"
 
@@ -14,13 +15,15 @@ class WatermarkStore {
  public:
   virtual ~WatermarkStore() = default;
 
-  // Succeeds as soon as any one block server has durably merged `watermark`
+  // Succeeds as soon as any one of `witnesses` has durably merged `watermark`
   // into its own. It is on the commit path, so it must not wait for the others.
   virtual Task<Result<void>> raise_watermark(Watermark watermark,
+                                             std::vector<GroupMember> witnesses,
                                              TimePoint deadline) = 0;
 
-  // Succeeds only if every block server answers, and merges the answers.
-  virtual Task<Result<Watermark>> read_watermark(TimePoint deadline) = 0;
+  // Succeeds only if each of `witnesses` answers, and merges the answers.
+  virtual Task<Result<Watermark>> read_watermark(
+      std::vector<GroupMember> witnesses, TimePoint deadline) = 0;
 };
 
 }  // namespace arenafs::raft

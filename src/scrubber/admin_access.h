@@ -16,6 +16,9 @@ class AdminAccess final : public ClusterAccess {
 
   Task<Result<proto::ScrubResponse>> call_leader(
       proto::ScrubRequest request) override;
+  std::vector<MetadataServerConfig> list_replicas() const override {
+    return leader_.list_replicas();
+  }
   Task<Result<proto::LunScrubResponse>> call_lun(
       proto::LunScrubRequest request) override;
 

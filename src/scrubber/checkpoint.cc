@@ -96,7 +96,7 @@ Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
                                          uint64_t log_index,
                                          const ChunkConsumer& consume_chunk) {
   Checkpoint checkpoint{.log_index = log_index};
-  const auto& servers = access.config.metadata_servers;
+  const std::vector<MetadataServerConfig> servers = access.list_replicas();
   std::deque<ReplicaReader> readers;
   std::vector<Task<Result<proto::CheckpointChunk>>> probe_tasks;
   for (const MetadataServerConfig& server : servers) {

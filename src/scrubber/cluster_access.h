@@ -20,6 +20,8 @@ class ClusterAccess {
 
   virtual Task<Result<proto::ScrubResponse>> call_leader(
       proto::ScrubRequest request) = 0;
+  // See LeaderChannel.
+  virtual std::vector<MetadataServerConfig> list_replicas() const = 0;
   // Makes one attempt.
   virtual Task<Result<proto::LunScrubResponse>> call_lun(
       proto::LunScrubRequest request) = 0;

@@ -15,6 +15,9 @@ class Member final : public ClusterAccess, private Session::Delegate {
 
   Task<Result<proto::ScrubResponse>> call_leader(
       proto::ScrubRequest request) override;
+  std::vector<MetadataServerConfig> list_replicas() const override {
+    return leader_.list_replicas();
+  }
   // Uses the current generation unless `request` has one.
   Task<Result<proto::LunScrubResponse>> call_lun(
       proto::LunScrubRequest request) override;

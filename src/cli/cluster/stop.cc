@@ -1,5 +1,6 @@
 #include "cli/cluster/stop.h"
 
+#include <array>
 #include <csignal>
 #include <map>
 
@@ -15,7 +16,7 @@ using ProcessMap = std::map<std::string, Process>;
 
 // The time between SIGTERM and SIGKILL.
 constexpr Duration kTerminationTimeout = 10s;
-// The same for members that have no replica to commit their writes to.
+// The same for the processes that have no replica to report their exit to.
 constexpr Duration kIsolatedTerminationTimeout = 500ms;
 constexpr Duration kKillTimeout = 30s;
 
@@ -59,30 +60,31 @@ std::vector<std::string> list_process_names(const ClusterLayout& layout) {
 
 Result<void> stop_cluster(const ClusterLayout& layout) {
   const std::vector<std::string> names = list_process_names(layout);
-  ProcessMap servers;
+  ProcessMap replicas;
+  ProcessMap block_servers;
   ProcessMap members;
-  bool has_replica = false;
   for (const std::string& name : names) {
     std::optional<Process> process = find_process(layout, name);
     if (!process.has_value()) continue;
     process->send_signal(SIGCONT);
-    const bool is_replica = name.starts_with(kMetadataServerPrefix);
-    has_replica |= is_replica;
-    (is_replica || name.starts_with(kBlockServerPrefix) ? servers : members)
-        .emplace(name, std::move(*process));
+    ProcessMap& processes = name.starts_with(kMetadataServerPrefix) ? replicas
+                            : name.starts_with(kBlockServerPrefix)
+                                ? block_servers
+                                : members;
+    processes.emplace(name, std::move(*process));
   }
 
-  const Result<void> member_result = terminate_processes(
-      members, has_replica ? kTerminationTimeout : kIsolatedTerminationTimeout);
-  const Result<void> server_result =
-      terminate_processes(servers, kTerminationTimeout);
+  const Duration timeout =
+      replicas.empty() ? kIsolatedTerminationTimeout : kTerminationTimeout;
+  const std::array results = {terminate_processes(members, timeout),
+                              terminate_processes(block_servers, timeout),
+                              terminate_processes(replicas, timeout)};
   ASSIGN_OR_RETURN(const std::multiset<fs::path> mount_points,
                    list_fuse_mounts(layout.get_mount_directory()));
   for (const fs::path& mount_point : mount_points) {
     RETURN_IF_ERROR(detach_mount(mount_point));
   }
-  if (member_result.has_error()) return member_result.get_error();
-  if (server_result.has_error()) return server_result.get_error();
+  for (const Result<void>& result : results) RETURN_IF_ERROR(result);
   for (const std::string& name : names) fs::remove(layout.get_pid_path(name));
   return {};
 }

@@ -34,6 +34,33 @@ Result<void> check_description(const proto::Lun& lun) {
   return {};
 }
 
+std::string_view get_host(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
+// The LUN's lock excludes an earlier server only on the same host.
+Result<void> check_same_host(const LunRow& known, const proto::Lun& lun) {
+  if (known.awaits_adoption) return {};
+  if (known.server_name == lun.server_name() &&
+      (known.is_released ||
+       get_host(known.server_address) == get_host(lun.server_address()))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "lun_id={} is assigned to block server {} at {}: see `arenafs lun move`",
+      lun.lun_id(), known.server_name, known.server_address);
+}
+
+Result<void> check_incarnation(const State& state, LunId lun_id,
+                               uint64_t incarnation) {
+  const LunRow* lun = state.luns.find_row(lun_id);
+  if (lun != nullptr && lun->incarnation == incarnation) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "incarnation={} is not the latest of lun_id={}",
+                    incarnation, lun_id);
+}
+
 Result<void> check_same_lun(const LunRow& known,
                             const proto::RegisterLun& request) {
   const proto::Lun& lun = request.lun();
@@ -91,6 +118,7 @@ Result<proto::Lun> apply_register_lun(Context& context,
   }
   RETURN_IF_ERROR(check_adopted(context, request));
   if (const LunRow* known = state.luns.find_row(lun_id)) {
+    RETURN_IF_ERROR(check_same_host(*known, lun));
     RETURN_IF_ERROR(check_same_lun(*known, request));
   } else {
     // A new LUN has never admitted the generations that are already fenced.
@@ -107,6 +135,7 @@ Result<proto::Lun> apply_register_lun(Context& context,
   row.server_address = lun.server_address();
   row.awaits_adoption = false;
   row.incarnation = context.log_index;
+  row.is_released = false;
   return describe_lun(lun_id, row);
 }
 
@@ -114,12 +143,7 @@ Result<void> apply_confirm_lun(Context& context,
                                const proto::ConfirmLun& request) {
   State& state = context.state;
   const LunId lun_id{request.lun_id()};
-  const LunRow* lun = state.luns.find_row(lun_id);
-  if (lun == nullptr || lun->incarnation != request.incarnation()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "incarnation={} is not the latest of lun_id={}",
-                      request.incarnation(), lun_id);
-  }
+  RETURN_IF_ERROR(check_incarnation(state, lun_id, request.incarnation()));
   if (request.log_index() >= context.log_index) {
     return make_error(ErrorCode::kInvalidArgument,
                       "confirmed log_index={} is beyond the log",
@@ -136,6 +160,53 @@ Result<void> apply_confirm_lun(Context& context,
     }
   }
   confirm_fences(context);
+  return {};
+}
+
+Result<void> apply_release_lun(Context& context,
+                               const proto::ReleaseLun& request) {
+  const LunId lun_id{request.lun_id()};
+  RETURN_IF_ERROR(
+      check_incarnation(context.state, lun_id, request.incarnation()));
+  context.state.luns.edit_row(lun_id).is_released = true;
+  return {};
+}
+
+Result<void> apply_move_lun(Context& context, const proto::MoveLun& request) {
+  const LunId lun_id{request.lun_id()};
+  const LunRow* known = context.state.luns.find_row(lun_id);
+  if (known == nullptr) {
+    return make_error(ErrorCode::kNotFound, "the volume has no LUN {}", lun_id);
+  }
+  proto::Lun lun = describe_lun(lun_id, *known);
+  lun.set_server_name(request.server_name());
+  lun.set_server_address(request.server_address());
+  RETURN_IF_ERROR(check_description(lun));
+  if (known->uuid != request.uuid()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has attached other storage as LUN {}: expected "
+                      "uuid={:016x}, actual uuid={:016x}",
+                      request.server_name(), lun_id, known->uuid,
+                      request.uuid());
+  }
+  if (known->server_name == request.server_name() &&
+      known->server_address == request.server_address()) {
+    return {};
+  }
+  if (!known->is_released &&
+      known->incarnation != request.attested_incarnation()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has started to serve LUN {} since the attestation: "
+                      "incarnation={} attested_incarnation={}",
+                      known->server_name, lun_id, known->incarnation,
+                      request.attested_incarnation());
+  }
+  LunRow& row = context.state.luns.edit_row(lun_id);
+  row.server_name = request.server_name();
+  row.server_address = request.server_address();
+  row.incarnation = context.log_index;
+  row.is_released = false;
+  row.has_moved = true;
   return {};
 }
 

@@ -24,6 +24,13 @@ Result<void> check_successor(const MemberRow& latest, const proto::Join& join) {
                     latest.name);
 }
 
+Result<Generation> get_latest_generation(const State& state,
+                                         const std::string& name) {
+  if (const auto generation = find_latest_generation(state, name))
+    return *generation;
+  return make_error(ErrorCode::kNotFound, "no member has name={}", name);
+}
+
 }  // namespace
 
 Result<Generation> apply_join(Context& context,
@@ -35,6 +42,7 @@ Result<Generation> apply_join(Context& context,
                       "name length={} or join_id={} is invalid",
                       request.name().size(), join.join_id());
   }
+  RETURN_IF_ERROR(check_name_not_retired(context.state, request.name()));
   MemberRow member{.name = request.name(),
                    .role = request.role(),
                    .process_id = join.process_id(),
@@ -66,6 +74,23 @@ void apply_fence(Context& context, const proto::Fence& request) {
   if (find_live_member(context.state, generation) != nullptr) {
     fence_member(context, generation, request.cause());
   }
+}
+
+Result<void> apply_retire_member(Context& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const Generation generation,
+                   get_latest_generation(context.state, name));
+  context.state.members.edit_row(generation).is_name_retired = true;
+  if (find_live_member(context.state, generation) != nullptr) {
+    fence_member(context, generation, "retired by an administrator");
+  }
+  return {};
+}
+
+Result<void> apply_allow_member(Context& context, const std::string& name) {
+  ASSIGN_OR_RETURN(const Generation generation,
+                   get_latest_generation(context.state, name));
+  context.state.members.edit_row(generation).is_name_retired = false;
+  return {};
 }
 
 Result<void> apply_release_member(Context& context,

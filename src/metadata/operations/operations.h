@@ -61,6 +61,8 @@ MutationOutcome apply_claim_orphans(
 Result<Generation> apply_join(Context& context,
                               const proto::JoinMember& request);
 void apply_fence(Context& context, const proto::Fence& request);
+Result<void> apply_retire_member(Context& context, const std::string& name);
+Result<void> apply_allow_member(Context& context, const std::string& name);
 Result<void> apply_release_member(Context& context,
                                   const proto::ReleaseMember& request);
 void apply_revoke_write_lease(Context& context,
@@ -70,6 +72,9 @@ Result<proto::Lun> apply_register_lun(Context& context,
                                       const proto::RegisterLun& request);
 Result<void> apply_confirm_lun(Context& context,
                                const proto::ConfirmLun& request);
+Result<void> apply_release_lun(Context& context,
+                               const proto::ReleaseLun& request);
+Result<void> apply_move_lun(Context& context, const proto::MoveLun& request);
 void apply_control_scrub(Context& context, const proto::ControlScrub& request);
 
 // Applied by a restore.

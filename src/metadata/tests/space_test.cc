@@ -124,6 +124,10 @@ TEST_F(SpaceTest, RegistrationIsValidated) {
   proto::RegisterLun& request = *command.mutable_register_lun();
   *request.mutable_lun() = *machine.find_lun(LunId{0});
   request.mutable_lun()->set_server_address("moved");
+  EXPECT_EQ(apply_command(command), kFailedPrecondition);
+  proto::Command release;
+  release.mutable_release_lun()->set_incarnation(request.lun().incarnation());
+  ASSERT_EQ(apply_command(release), kSuccess);
   request.set_require_same_address(true);
   EXPECT_EQ(apply_command(command), kFailedPrecondition);
   request.set_require_same_address(false);

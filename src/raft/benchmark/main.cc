@@ -80,6 +80,7 @@ class BenchmarkNode final : public Application, public WatermarkStore {
   }
 
   Task<Result<void>> raise_watermark(Watermark /*watermark*/,
+                                     std::vector<GroupMember> /*witnesses*/,
                                      TimePoint deadline) override {
     const wire::Position request;
     CO_RETURN_IF_ERROR(co_await watermark_channel_.call<wire::Position>(
@@ -87,7 +88,8 @@ class BenchmarkNode final : public Application, public WatermarkStore {
     co_return {};
   }
   // Only the first election of a new group reads it.
-  Task<Result<Watermark>> read_watermark(TimePoint /*deadline*/) override {
+  Task<Result<Watermark>> read_watermark(std::vector<GroupMember> /*witnesses*/,
+                                         TimePoint /*deadline*/) override {
     co_return Watermark();
   }
 

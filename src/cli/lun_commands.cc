@@ -1,0 +1,215 @@
+#include <algorithm>
+#include <memory>
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/maintenance_client.h"
+#include "config/address_overrides.h"
+
+namespace arenafs {
+namespace {
+
+struct LunArguments {
+  std::vector<uint32_t> lun_ids;
+  // The block servers that the administrator attests to be off.
+  std::vector<std::string> attested_names;
+};
+
+// A LUN, and the block server to which the configuration file assigns it.
+struct Target {
+  uint32_t lun_id;
+  const BlockServerConfig* server;
+  // Empty if the volume does not have the LUN yet.
+  std::optional<proto::Lun> registration;
+};
+
+Result<Target> find_target(const Config& config,
+                           const proto::Topology& topology, uint32_t lun_id) {
+  for (const BlockServerConfig& server : config.block_servers) {
+    if (std::ranges::count(server.luns, LunId{lun_id}, &LunConfig::id) == 0)
+      continue;
+    Target target{lun_id, &server};
+    for (const proto::Lun& lun : topology.luns()) {
+      if (lun.lun_id() == lun_id) target.registration = lun;
+    }
+    return target;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{} has no LUN {}",
+                    config.path, lun_id);
+}
+
+Result<std::vector<Target>> find_targets(MaintenanceClient& client,
+                                         const std::vector<uint32_t>& lun_ids) {
+  ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
+  std::vector<Target> targets;
+  for (const uint32_t lun_id : std::set(lun_ids.begin(), lun_ids.end())) {
+    ASSIGN_OR_RETURN(Target target,
+                     find_target(client.get_config(), topology, lun_id));
+    targets.push_back(std::move(target));
+  }
+  return targets;
+}
+
+Result<proto::LunAttachment> attach_lun(MaintenanceClient& client,
+                                        const Target& target) {
+  proto::LunAttachment attachment;
+  RETURN_IF_ERROR(client.repeat_step([&]() -> Result<void> {
+    ASSIGN_OR_RETURN(
+        attachment,
+        client.inspect_lun(target.server->name, target.server->address,
+                           target.lun_id, /*attach=*/true));
+    return {};
+  }));
+  return attachment;
+}
+
+Result<void> check_open(MaintenanceClient& client, const Target& target) {
+  ASSIGN_OR_RETURN(
+      const proto::LunAttachment attachment,
+      client.inspect_lun(target.server->name, target.server->address,
+                         target.lun_id, /*attach=*/true));
+  if (attachment.is_open()) return {};
+  return make_error(
+      attachment.is_refused() ? ErrorCode::kWouldBlock : ErrorCode::kBusy,
+      "LUN {} on {} is {}", target.lun_id, target.server->name,
+      attachment.problem());
+}
+
+Result<void> wait_until_served(MaintenanceClient& client,
+                               const std::vector<Target>& targets) {
+  for (const Target& target : targets) {
+    RETURN_IF_ERROR(
+        client.repeat_step([&] { return check_open(client, target); }));
+    fmt::print("LUN {} is open on {}\n", target.lun_id, target.server->name);
+  }
+  RETURN_IF_ERROR(
+      client.repeat_request(make_topology_request(), check_current_witnesses));
+  return {};
+}
+
+Result<void> add_luns(MaintenanceClient& client,
+                      const LunArguments& arguments) {
+  ASSIGN_OR_RETURN(const std::vector<Target> targets,
+                   find_targets(client, arguments.lun_ids));
+  for (const Target& target : targets) {
+    if (target.registration &&
+        target.registration->server_name() != target.server->name) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the volume already has LUN {}, on {}: see `arenafs lun move`",
+          target.lun_id, target.registration->server_name());
+    }
+  }
+  return wait_until_served(client, targets);
+}
+
+// Silence proves nothing, but an answer disproves the attestation.
+Result<void> check_attestation(MaintenanceClient& client, const Target& target,
+                               const LunArguments& arguments,
+                               std::set<std::string>& silent_addresses) {
+  const proto::Lun& lun = *target.registration;
+  const std::string& name = lun.server_name();
+  const bool has_same_name = name == target.server->name;
+  if (lun.is_released() ||
+      (has_same_name && lun.server_address() == target.server->address))
+    return {};
+  if (std::ranges::count(arguments.attested_names, name) == 0) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{0} at {1} has not released LUN {2}, and can still write it even if "
+        "it is only paused or cut off. "
+        "Stop it with SIGTERM, or power its host off and pass --attest-off {0}",
+        name, lun.server_address(), target.lun_id);
+  }
+  AddressOverrides overrides(client.get_config().block_servers);
+  const std::string address =
+      has_same_name ? lun.server_address()
+                    : overrides.resolve_address(name, lun.server_address());
+  if (silent_addresses.contains(address)) return {};
+  const Result<proto::LunAttachment> attachment =
+      client.inspect_lun(name, address, target.lun_id);
+  if (attachment.has_error()) {
+    silent_addresses.insert(address);
+  } else if (attachment.get_value().is_attached()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is not off: it answers at {} and has attached LUN {}",
+                      name, address, target.lun_id);
+  }
+  return {};
+}
+
+Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
+                                               const Target& target) {
+  ASSIGN_OR_RETURN(const proto::LunAttachment attachment,
+                   attach_lun(client, target));
+  proto::MaintenanceRequest request;
+  proto::MoveLun& move = *request.mutable_move_lun();
+  move.set_lun_id(target.lun_id);
+  move.set_uuid(attachment.uuid());
+  move.set_server_name(target.server->name);
+  move.set_server_address(attachment.server_address());
+  if (!target.registration->is_released())
+    move.set_attested_incarnation(target.registration->incarnation());
+  return request;
+}
+
+Result<void> move_luns(MaintenanceClient& client,
+                       const LunArguments& arguments) {
+  ASSIGN_OR_RETURN(const std::vector<Target> targets,
+                   find_targets(client, arguments.lun_ids));
+  std::set<std::string> silent_addresses;
+  for (const Target& target : targets) {
+    if (!target.registration) {
+      return make_error(ErrorCode::kNotFound,
+                        "the volume has no LUN {}: see `arenafs lun add`",
+                        target.lun_id);
+    }
+    RETURN_IF_ERROR(
+        check_attestation(client, target, arguments, silent_addresses));
+  }
+  std::vector<proto::MaintenanceRequest> requests;
+  for (const Target& target : targets) {
+    ASSIGN_OR_RETURN(proto::MaintenanceRequest request,
+                     prepare_move(client, target));
+    requests.push_back(std::move(request));
+  }
+  for (const proto::MaintenanceRequest& request : requests)
+    RETURN_IF_ERROR(client.repeat_request(request));
+  return wait_until_served(client, targets);
+}
+
+}  // namespace
+
+void add_lun_commands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand(
+      "lun", "Add LUNs, or move them to another block server");
+  const auto arguments = std::make_shared<LunArguments>();
+  const auto add_command = [&](const char* name, const char* description,
+                               auto* action) -> CLI::App& {
+    CLI::App& command = *group.add_subcommand(name, description);
+    set_maintenance_action(command,
+                           [arguments, action](MaintenanceClient& client) {
+                             return action(client, *arguments);
+                           });
+    command
+        .add_option("ID", arguments->lun_ids,
+                    "The ids of the LUNs in the configuration")
+        ->type_name("")
+        ->required();
+    return command;
+  };
+  add_command("add", "Add formatted LUNs to the volume", add_luns);
+  add_command(
+      "move",
+      "Serve LUNs from the block server that the configuration now names",
+      move_luns)
+      .add_option("--attest-off", arguments->attested_names,
+                  "States that the host of this block server is powered off or "
+                  "cut off from the array. A false statement can destroy data")
+      ->type_name("NAME")
+      ->allow_extra_args(false)
+      ->check(make_name_validator());
+  require_one_subcommand(group);
+}
+
+}  // namespace arenafs

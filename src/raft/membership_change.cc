@@ -1,0 +1,97 @@
+#include "raft/membership_change.h"
+
+#include <algorithm>
+
+namespace arenafs::raft {
+namespace {
+
+ChangeStep make_step(Configuration successor) {
+  if (!is_well_formed(successor)) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "a group has at most {} replicas, at least one voter, and "
+        "names and addresses of a bounded total size",
+        kMaxMemberCount);
+  }
+  return std::optional(std::move(successor));
+}
+
+ChangeStep make_no_step() { return std::optional<Configuration>(); }
+
+}  // namespace
+
+ChangeStep plan_replica_addition(Configuration configuration,
+                                 const GroupMember& member) {
+  if (const auto index = find_member(configuration, member.name)) {
+    Configuration::Replica& replica = *configuration.mutable_replicas(*index);
+    if (replica.address() != member.address) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "replica {} is a member with address={}, not {}",
+                        member.name, replica.address(), member.address);
+    }
+    if (!replica.is_learner()) return make_no_step();
+    replica.set_is_learner(false);
+    return make_step(std::move(configuration));
+  }
+  for (const Configuration::Replica& replica : configuration.replicas()) {
+    if (replica.address() == member.address) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "address={} belongs to replica {}", member.address,
+                        replica.name());
+    }
+  }
+  int index = 0;
+  while (is_member(configuration, index)) ++index;
+  Configuration::Replica& replica = index < configuration.replicas_size()
+                                        ? *configuration.mutable_replicas(index)
+                                        : *configuration.add_replicas();
+  replica.set_name(member.name);
+  replica.set_address(member.address);
+  replica.set_is_learner(true);
+  replica.set_added_version(configuration.version() + 1);
+  return make_step(std::move(configuration));
+}
+
+ChangeStep plan_replica_removal(Configuration configuration,
+                                const std::string& name) {
+  const std::optional<size_t> index = find_member(configuration, name);
+  if (!index) return make_no_step();
+  configuration.mutable_replicas(*index)->Clear();
+  return make_step(std::move(configuration));
+}
+
+ChangeStep plan_witness_change(Configuration configuration,
+                               const std::vector<GroupMember>& servers,
+                               bool removes_others) {
+  auto& witnesses = *configuration.mutable_witnesses();
+  const auto is_obsolete = [&](const Configuration::Witness& witness) {
+    return removes_others && !servers.empty() &&
+           std::ranges::count(servers, witness.name(), &GroupMember::name) == 0;
+  };
+  // Their LUNs, which hold the watermark, have then all moved to `servers`.
+  const bool replaces_all =
+      std::all_of(witnesses.begin(), witnesses.end(), is_obsolete);
+  bool has_changed = false;
+  for (const GroupMember& server : servers) {
+    const auto known = std::find_if(
+        witnesses.begin(), witnesses.end(),
+        [&](const auto& witness) { return witness.name() == server.name; });
+    const bool is_new = known == witnesses.end();
+    if (!is_new && known->address() == server.address) continue;
+    Configuration::Witness& witness = is_new ? *witnesses.Add() : *known;
+    witness.set_name(server.name);
+    witness.set_address(server.address);
+    if (is_new && !replaces_all)
+      witness.set_state(Configuration::Witness::JOINING);
+    has_changed = true;
+  }
+  for (Configuration::Witness& witness : witnesses) {
+    if (is_obsolete(witness)) {
+      witness.set_state(Configuration::Witness::LEAVING);
+      has_changed = true;
+    }
+  }
+  return has_changed ? make_step(std::move(configuration)) : make_no_step();
+}
+
+}  // namespace arenafs::raft
