@@ -11,7 +11,7 @@ namespace arenafs {
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
-  if (size > kMiB / 2 && size <= TransferPool::kSlotSize) {
+  if (TransferPool::is_pooled(size)) {
     const TransferPool::Slot slot = TransferPool::get_instance().acquire_slot();
     const auto release = [index = slot.index](std::byte* /*pointer*/) {
       TransferPool::get_instance().release_slot(index);

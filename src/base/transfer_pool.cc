@@ -31,6 +31,7 @@ TransferPool::Slot TransferPool::acquire_slot() {
     region = regions_.insert(region, {static_cast<std::byte*>(data)});
   }
   const size_t index = std::countr_one(region->acquired_mask);
+  free_resident_count_ -= (region->resident_mask >> index) & 1;
   region->acquired_mask |= 1U << index;
   region->recent_mask |= 1U << index;
   region->resident_mask |= 1U << index;
@@ -42,19 +43,40 @@ void TransferPool::release_slot(size_t index) {
   const std::scoped_lock lock(mutex_);
   regions_[index / kSlotsPerRegion].acquired_mask &=
       ~(1U << index % kSlotsPerRegion);
+  ++free_resident_count_;
 }
 
 void TransferPool::release_idle_memory() {
-  const auto get_end = [](uint32_t slot_mask) {
-    return round_up(std::bit_width(slot_mask) * kSlotSize, kHugePageSize);
-  };
   const std::scoped_lock lock(mutex_);
   for (Region& region : regions_) {
-    const size_t start = get_end(region.recent_mask);
-    const size_t end = get_end(region.resident_mask);
-    if (start < end) madvise(region.data + start, end - start, MADV_DONTNEED);
-    region.resident_mask = region.recent_mask;
+    release_memory(region, region.resident_mask & ~region.recent_mask);
     region.recent_mask = region.acquired_mask;
+  }
+}
+
+void TransferPool::limit_free_memory(uint64_t max_size) {
+  const std::scoped_lock lock(mutex_);
+  for (auto region = regions_.rbegin();
+       free_resident_count_ * kSlotSize > max_size; ++region) {
+    release_memory(*region, region->resident_mask & ~region->acquired_mask);
+  }
+}
+
+void TransferPool::release_memory(Region& region, uint32_t slot_mask) {
+  if (slot_mask == 0) return;
+  free_resident_count_ -= std::popcount(slot_mask);
+  region.resident_mask &= ~slot_mask;
+  // Each call covers a whole run of unused slots, so that few huge pages split.
+  for (size_t first = 0; first < kSlotsPerRegion;) {
+    const size_t end =
+        std::min(first + std::countr_zero(region.resident_mask >> first),
+                 kSlotsPerRegion);
+    const size_t end_offset =
+        end == kSlotsPerRegion ? kRegionSize : end * kSlotSize;
+    if (end > first)
+      madvise(region.data + first * kSlotSize, end_offset - first * kSlotSize,
+              MADV_DONTNEED);
+    first = end + 1;
   }
 }
 

@@ -17,6 +17,11 @@ class TransferPool {
   // Holds 1 MiB of data with its header or checksum table.
   static constexpr size_t kSlotSize = kMiB + 68 * kKiB;
 
+  // Whether Buffer::allocate(size) takes a slot.
+  static constexpr bool is_pooled(size_t size) {
+    return size > kMiB / 2 && size <= kSlotSize;
+  }
+
   TransferPool() = default;
   TransferPool(const TransferPool&) = delete;
   TransferPool& operator=(const TransferPool&) = delete;
@@ -33,9 +38,11 @@ class TransferPool {
   Slot acquire_slot();
   void release_slot(size_t index);
 
-  // Returns to the kernel the memory at the end of each region that no slot has
-  // used since the previous call.
+  // Returns to the kernel the memory of the slots that have been free since the
+  // previous call.
   void release_idle_memory();
+  // Returns to the kernel the memory of free slots beyond `max_size`.
+  void limit_free_memory(uint64_t max_size);
 
  private:
   static constexpr size_t kHugePageSize = 2 * kMiB;
@@ -52,7 +59,11 @@ class TransferPool {
     uint32_t resident_mask = 0;
   };
 
+  // Requires that the slots of `slot_mask` are free and resident.
+  void release_memory(Region& region, uint32_t slot_mask);
+
   std::mutex mutex_;
+  size_t free_resident_count_ = 0;
   std::vector<Region> regions_;
 };
 

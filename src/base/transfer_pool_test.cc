@@ -58,6 +58,22 @@ TEST(TransferPoolTest, ReleasesOnlyIdleMemory) {
   EXPECT_TRUE(is_intact(slots[20]));
 }
 
+TEST(TransferPoolTest, LimitsFreeMemoryAtOnce) {
+  TransferPool pool;
+  const std::vector<TransferPool::Slot> slots = fill_slots(pool, 45);
+  for (const TransferPool::Slot& slot : slots) {
+    if (slot.index != 40) pool.release_slot(slot.index);
+  }
+  pool.limit_free_memory(44 * kSlotSize);
+  EXPECT_TRUE(std::ranges::all_of(slots, is_resident));
+  pool.limit_free_memory(20 * kSlotSize);
+  EXPECT_TRUE(is_resident(slots[0]));
+  EXPECT_FALSE(is_resident(slots[16]));
+  EXPECT_TRUE(is_intact(slots[40]));
+  pool.limit_free_memory(0);
+  EXPECT_FALSE(is_resident(slots[0]));
+}
+
 TEST(TransferPoolTest, BufferReportsTheStorageThatItRetains) {
   EXPECT_EQ(Buffer::allocate(kMiB).get_slice(5, 1).get_storage_size(),
             kSlotSize);

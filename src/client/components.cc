@@ -8,7 +8,8 @@ namespace arenafs {
 
 // The memory limit is divided into 3/8 for uncommitted writes, 2/8 for cached
 // data, 1/8 for readahead and 1/8 for metadata. The rest is slack for requests
-// in flight and for the allocator.
+// in flight and for the allocator. Cached chunks take what writes and readahead
+// leave of 7/16.
 ClientComponents::ClientComponents(Runtime& process_runtime,
                                    const Config& config,
                                    const Credentials& credentials)
@@ -22,7 +23,8 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
               config.mount.memory_limit / 8),
       array(runtime, config, credentials, membership, metadata),
       allocator(runtime, membership, metadata, array),
-      extents(runtime, array, config.mount.memory_limit / 4),
+      chunks(runtime, config.mount.memory_limit / 16 * 7),
+      extents(runtime, array, chunks, config.mount.memory_limit / 4),
       compactor(runtime, membership, metadata, allocator, array, extents),
       write_budget(runtime, config.mount.memory_limit / 8 * 3),
       readahead_budget(runtime, config.mount.memory_limit / 8),
@@ -36,6 +38,12 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
                      session, extents,    readahead_budget},
       inodes(writer_context, session),
       unlock_completed(runtime) {
+  const auto record_usage = [this] {
+    chunks.record_other_usage(write_budget.get_used_size() +
+                              readahead_budget.memory.get_used_size());
+  };
+  write_budget.set_charge_observer(record_usage);
+  readahead_budget.memory.set_charge_observer(record_usage);
   session.start(inodes);
   membership.start(session, [this] {
     session.reset();

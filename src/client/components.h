@@ -41,6 +41,7 @@ struct ClientComponents {
   Session session;
   ArrayClient array;
   Allocator allocator;
+  ChunkCache chunks;
   ExtentReader extents;
   Compactor compactor;
   MemoryBudget write_budget;

@@ -8,6 +8,10 @@
 namespace arenafs {
 namespace {
 
+constexpr uint64_t kMinCachedChunkSize = 256 * kKiB;
+// Fetching a chunk costs about as much as this many short reads.
+constexpr uint32_t kShortReadsPerChunkFetch = 5;
+
 // Returns the part of `data`, which starts at `data_offset`, in [start, end).
 Buffer clip(const Buffer& data, uint64_t data_offset, uint64_t start,
             uint64_t end) {
@@ -24,7 +28,18 @@ Task<Result<BufferList>> ExtentReader::read(Operation operation,
                                             bool should_cache) {
   const ExtentKey key(extent.nonce(), extent.root_checksum());
   const uint64_t end = offset + length;
+  const uint64_t chunk_start = round_down(offset, ChunkCache::kChunkSize);
+  const uint64_t chunk_end = std::min<uint64_t>(
+      chunk_start + ChunkCache::kChunkSize, extent.data_length());
+  const ChunkCache::Key chunk_key(key, chunk_start);
   BufferList buffers;
+  if (const Buffer* chunk =
+          end <= chunk_end ? chunks_.find_chunk(chunk_key) : nullptr) {
+    COUNT_EVENT("client.chunk_cache_hit");
+    buffers.push_back(clip(*chunk, chunk_start, offset, end));
+    co_return std::move(buffers);
+  }
+
   uint64_t start = round_down(offset, kChecksumBlockSize);
   for (; start < end; start += kChecksumBlockSize) {
     const Buffer* block = blocks_.find({key, start});
@@ -38,6 +53,17 @@ Task<Result<BufferList>> ExtentReader::read(Operation operation,
 
   const uint64_t block_end = std::min<uint64_t>(
       round_up(end, kChecksumBlockSize), extent.data_length());
+  if (should_keep_chunk(chunk_key, chunk_end, start, block_end, should_cache)) {
+    const Result<Buffer> chunk =
+        co_await fetch_blocks(operation, extent, chunk_start, chunk_end);
+    if (!chunk.has_error()) {
+      chunks_.insert_chunk(chunk_key, chunk.get_value());
+      buffers.assign(1, clip(chunk.get_value(), chunk_start, offset, end));
+      co_return std::move(buffers);
+    }
+    // The failure can be outside the requested range.
+    chunks_.reset_read_count(chunk_key);
+  }
   CO_ASSIGN_OR_RETURN(
       const Buffer data,
       co_await fetch_blocks(operation, extent, start, block_end));
@@ -52,6 +78,17 @@ Task<Result<BufferList>> ExtentReader::read(Operation operation,
     blocks_.insert({key, position}, std::move(block), heap_size);
   }
   co_return std::move(buffers);
+}
+
+bool ExtentReader::should_keep_chunk(const ChunkCache::Key& key,
+                                     uint64_t chunk_end, uint64_t start,
+                                     uint64_t end, bool is_random) {
+  const uint64_t chunk_start = key.second;
+  if (end > chunk_end || chunk_end - chunk_start < kMinCachedChunkSize)
+    return false;
+  if (start == chunk_start && end == chunk_end)
+    return chunks_.record_miss(key, /*min_read_count=*/2);
+  return is_random && chunks_.record_miss(key, kShortReadsPerChunkFetch);
 }
 
 Task<Result<Buffer>> ExtentReader::fetch_blocks(Operation operation,

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/array_client.h"
+#include "client/chunk_cache.h"
 #include "client/lru_cache.h"
 #include "protocol/extent_format.h"
 
@@ -12,15 +13,18 @@ namespace arenafs {
 // Extents are immutable, so its caches need no invalidation.
 class ExtentReader {
  public:
-  ExtentReader(Runtime& runtime, ArrayClient& array, uint64_t cache_capacity)
+  ExtentReader(Runtime& runtime, ArrayClient& array, ChunkCache& chunks,
+               uint64_t cache_capacity)
       : runtime_(runtime),
         array_(array),
+        chunks_(chunks),
         tables_(cache_capacity / 16),
         blocks_(cache_capacity - cache_capacity / 16) {}
 
   // Returns [offset, offset + length) of the extent's data, and keeps its
-  // blocks if `should_cache`. kChecksumMismatch means that the extent is
-  // damaged, or that it has been freed and its space reused.
+  // blocks if `should_cache`. A chunk that is read often is kept whole.
+  // kChecksumMismatch means that the extent is damaged, or that it has been
+  // freed and its space reused.
   Task<Result<BufferList>> read(Operation operation, proto::Extent extent,
                                 uint64_t offset, uint64_t length,
                                 bool should_cache);
@@ -29,6 +33,10 @@ class ExtentReader {
   // (nonce, root checksum).
   using ExtentKey = std::pair<uint64_t, uint64_t>;
 
+  // Counts a read of [start, end) of a chunk, which no cache holds. Returns
+  // whether to fetch and keep the whole chunk.
+  bool should_keep_chunk(const ChunkCache::Key& key, uint64_t chunk_end,
+                         uint64_t start, uint64_t end, bool is_random);
   // Returns the verified data in [start, end), which are block boundaries or
   // the end of the data.
   Task<Result<Buffer>> fetch_blocks(Operation operation,
@@ -37,6 +45,7 @@ class ExtentReader {
 
   Runtime& runtime_;
   ArrayClient& array_;
+  ChunkCache& chunks_;
   LruCache<ExtentKey, std::shared_ptr<const ChecksumTable>> tables_;
   // By extent and offset.
   LruCache<std::pair<ExtentKey, uint64_t>, Buffer> blocks_;

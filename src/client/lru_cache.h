@@ -28,7 +28,19 @@ class LruCache {
     items_.push_front({key, std::move(value), size});
     index_.emplace(key, items_.begin());
     total_size_ += size;
+    set_capacity(capacity_);
+  }
+
+  void set_capacity(uint64_t capacity) {
+    capacity_ = capacity;
     while (total_size_ > capacity_) erase(items_.back().key);
+  }
+
+  uint64_t get_total_size() const { return total_size_; }
+  uint64_t get_free_size() const { return capacity_ - total_size_; }
+  // Returns the key that would be evicted next, or null.
+  const Key* find_oldest_key() const {
+    return items_.empty() ? nullptr : &items_.back().key;
   }
 
   void erase(const Key& key) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <utility>
 
 #include "runtime/synchronization.h"
@@ -17,6 +18,7 @@ class MemoryBudget {
    public:
     Charge(MemoryBudget& budget, uint64_t size) : budget_(budget), size_(size) {
       budget_.used_size_ += size_;
+      if (budget_.on_charge_) budget_.on_charge_();
     }
     Charge(Charge&& other) noexcept
         : budget_(other.budget_), size_(std::exchange(other.size_, 0)) {}
@@ -55,6 +57,10 @@ class MemoryBudget {
   bool is_exhausted() const {
     return used_size_ + std::min(deducted_size_, limit_ / 4 * 3) >= limit_;
   }
+  uint64_t get_used_size() const { return used_size_ + deducted_size_; }
+  void set_charge_observer(std::function<void()> on_charge) {
+    on_charge_ = std::move(on_charge);
+  }
   // Notified when the budget is no longer exhausted.
   Condition& get_condition() { return available_; }
 
@@ -67,6 +73,7 @@ class MemoryBudget {
   uint64_t deducted_size_ = 0;
   uint64_t used_size_ = 0;
   Condition available_;
+  std::function<void()> on_charge_;
 };
 
 }  // namespace arenafs

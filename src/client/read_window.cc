@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/transfer_pool.h"
 
 namespace arenafs {
 namespace {
 
-constexpr uint64_t kMaxPieceSize = kMiB;
-constexpr uint64_t kMaxReadahead = 4 * kMiB;
+constexpr uint64_t kMaxPieceSize = ChunkCache::kChunkSize;
+constexpr uint64_t kMaxReadahead = 8 * kMiB;
 // A window that is not read for this long can lose its pieces to other windows.
 constexpr Duration kIdleTimeout = 200ms;
 // Bounds the requests of one readahead in a fragmented file.
@@ -39,7 +40,7 @@ proto::Slice cut_piece(const proto::ExtentMap& map, uint64_t start,
   const uint64_t offset = slice->extent_offset() + start - slice->file_offset();
   const uint64_t block_end =
       std::min(round_up(offset + end - start, kChecksumBlockSize),
-               round_down(offset, kChecksumBlockSize) + kMaxPieceSize);
+               round_down(offset, kMaxPieceSize) + kMaxPieceSize);
   piece.set_length(std::min(
       {block_end - offset, get_file_end(*slice) - start, limit - start}));
   *piece.mutable_extent() = slice->extent();
@@ -83,17 +84,26 @@ ReadWindow::PieceList ReadWindow::start_read(
   // Without readahead, short reads would fetch each block repeatedly.
   const bool should_cache = !is_streaming || (budget_.memory.is_exhausted() &&
                                               end - start < kChecksumBlockSize);
+  const uint64_t readahead =
+      is_sequential ? std::min(2 * sequential_length_, share) : 0;
+  // Only whole chunks are cached.
+  const bool reads_whole_chunks =
+      readahead >= kMaxPieceSize &&
+      budget_.memory.get_used_size() + TransferPool::kSlotSize < budget_.limit;
   while (end_ < end) {
-    add_piece(operation, cut_piece(map, end_, end, limit), should_cache);
+    add_piece(operation,
+              cut_piece(map, end_, reads_whole_chunks ? limit : end, limit),
+              should_cache);
   }
   // Refilling only at half of the target keeps the requests large.
-  const uint64_t readahead = std::min(2 * sequential_length_, share);
-  if (is_sequential && is_streaming && end_ - end <= readahead / 2) {
+  if (readahead > 0 && end_ - end <= readahead / 2) {
     const uint64_t target = std::min(end + readahead, limit);
     while (end_ < target && pieces_.size() < kMaxPieceCount &&
            !budget_.memory.is_exhausted()) {
-      add_piece(operation, cut_piece(map, end_, target, limit),
-                /*should_cache=*/false);
+      add_piece(
+          operation,
+          cut_piece(map, end_, reads_whole_chunks ? limit : target, limit),
+          /*should_cache=*/false);
     }
   }
 
@@ -122,8 +132,9 @@ void ReadWindow::clear() {
 }
 
 uint64_t ReadWindow::claim_readahead_share() {
+  // The rest is for the pieces that are being read, and for rounding.
   const auto get_share = [this] {
-    return budget_.limit /
+    return budget_.limit / 4 * 3 /
            (budget_.holders.size() + (holder_position_ ? 0 : 1));
   };
   update_holders();
@@ -147,7 +158,8 @@ void ReadWindow::update_holders() {
 void ReadWindow::add_piece(Operation operation, const proto::Slice& slice,
                            bool should_cache) {
   const bool is_hole = !slice.has_extent();
-  const uint64_t size = is_hole ? 0 : slice.length() + kChecksumBlockSize;
+  uint64_t size = is_hole ? 0 : slice.length() + kChecksumBlockSize;
+  if (TransferPool::is_pooled(size)) size = TransferPool::kSlotSize;
   auto piece = std::make_shared<Piece>(runtime_, budget_.memory, slice, size);
   if (is_hole) {
     piece->result = BufferList{get_zeros(slice.length())};

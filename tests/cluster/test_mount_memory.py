@@ -38,6 +38,23 @@ def test_read_of_short_slices_between_holes(cluster):
     assert get_peak_resident_size(cluster, "mount-1") < MEMORY_LIMIT
 
 
+def test_hot_reads_then_many_dirty_files(cluster):
+    """The chunk cache fills the memory that the write logs then need."""
+    data = os.urandom(40 * MIB)
+    for index in range(7):
+        (cluster.get_mount_path(0) / f"plate.{index}").write_bytes(data)
+    for index in 3 * list(range(7)):
+        is_intact = (cluster.get_mount_path(1) / f"plate.{index}").read_bytes() == data
+        assert is_intact
+    assert get_peak_resident_size(cluster, "mount-1") > 3 * MEMORY_LIMIT // 8
+    with ExitStack() as stack:
+        files = [stack.enter_context(open(cluster.get_mount_path(1) / f"part.{index}", "wb", 0))
+                 for index in range(500)]
+        for file in files:
+            file.write(data[:400 * KIB])
+    assert get_peak_resident_size(cluster, "mount-1") < MEMORY_LIMIT
+
+
 def test_idle_handles_after_one_read_each(cluster):
     handle_count = 900
     data = os.urandom(2 * MIB)

@@ -223,41 +223,47 @@ TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
   EXPECT_EQ(get_counter("client.damage_found"), damage_count);
 }
 
-// The readahead budget is 1 MiB, and each idle handle has fetched some of it.
+// The readahead budget is 1 MiB, and idle handles have fetched all of it.
 TEST(ReadaheadTest, IdleHandlesYieldTheBudget) {
-  constexpr uint64_t kFileSize = 2 * kMiB;
   constexpr uint64_t kReadSize = kChecksumBlockSize;
+  // The last of these reads starts readahead.
+  constexpr uint64_t kPrefixLength = 4 * kReadSize;
   ClusterOptions options{.block_server_count = 1};
   options.arena_size = 4 * kMiB;
   options.mount.memory_limit = 8 * kMiB;
   Scenario scenario(options);
   Node& reader = *scenario.clients[1];
-  ASSERT_FALSE(
-      scenario.publish(*scenario.clients[0], "plate", kFileSize).has_error());
-  const InodeId inode_id{
-      scenario.look_up(reader, "plate").get_value().inode_id()};
   std::deque<OpenFile> files;
-  const auto open_and_read = [&](uint64_t length) {
-    OpenFile& file = files.emplace_back(
+  const auto read_block = [&](uint64_t offset) {
+    return scenario.cluster.run_task(
+        reader, reader.client->read(files.back(), offset, kReadSize));
+  };
+  const auto open_and_read_prefix = [&](const std::string& name) {
+    const InodeId inode_id{
+        scenario.look_up(reader, name).get_value().inode_id()};
+    files.push_back(
         scenario.cluster
             .run_task(reader, reader.client->open_file(inode_id, {}))
             .get_value());
-    for (uint64_t offset = 0; offset < length; offset += kReadSize) {
-      EXPECT_FALSE(
-          scenario.cluster
-              .run_task(reader, reader.client->read(file, offset, kReadSize))
-              .has_error());
+    for (uint64_t offset = 0; offset < kPrefixLength; offset += kReadSize) {
+      EXPECT_FALSE(read_block(offset).has_error());
     }
   };
-  for (int index = 0; index < 20; ++index) open_and_read(4 * kReadSize);
+  for (const char* name : {"idle", "active"}) {
+    ASSERT_FALSE(
+        scenario.publish(*scenario.clients[0], name, kMiB).has_error());
+  }
+  for (int index = 0; index < 20; ++index) open_and_read_prefix("idle");
+  scenario.simulation.advance_clock(1s);
+  open_and_read_prefix("active");
   scenario.simulation.advance_clock(1s);
 
-  const uint64_t request_count = get_counter("client.array_read");
-  open_and_read(kFileSize);
-  EXPECT_LT(get_counter("client.array_read") - request_count,
-            kFileSize / kReadSize / 3);
-  for (const OpenFile& file : files)
+  scenario.block_links(reader, scenario.block_servers);
+  EXPECT_FALSE(read_block(kPrefixLength + 4 * kReadSize).has_error());
+  scenario.simulation.get_network().heal();
+  for (const OpenFile& file : files) {
     EXPECT_FALSE(scenario.close_file(reader, file).has_error());
+  }
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
