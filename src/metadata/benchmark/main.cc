@@ -74,14 +74,19 @@ class Workload {
 
   StateMachine& get_state_machine() { return state_machine_; }
 
-  void publish_files(uint64_t file_count) {
+  void publish_files(uint64_t file_count, uint32_t depth) {
+    uint64_t parent_id = to_integer(kRootInodeId);
+    for (uint32_t level = 1; level < depth; ++level) {
+      parent_id = create_inode(members_[0], parent_id, 0, S_IFDIR)
+                      .attributes()
+                      .inode_id();
+    }
     for (uint64_t index = 0; index < file_count; ++index) {
       Member& member = members_[index % kMemberCount];
       if (index % kFilesPerDirectory == 0) {
-        directory_ids_.push_back(
-            create_inode(member, to_integer(kRootInodeId), index, S_IFDIR)
-                .attributes()
-                .inode_id());
+        directory_ids_.push_back(create_inode(member, parent_id, index, S_IFDIR)
+                                     .attributes()
+                                     .inode_id());
       }
       commit_extent(
           member, create_inode(member, directory_ids_.back(), index, S_IFREG));
@@ -259,9 +264,9 @@ void measure_restore(const StateMachine& state_machine) {
   index_timer.print_summary("finish_loading");
 }
 
-void run_benchmark(uint64_t file_count, bool should_restore) {
+void run_benchmark(uint64_t file_count, uint32_t depth, bool should_restore) {
   Workload workload;
-  workload.publish_files(file_count);
+  workload.publish_files(file_count, depth);
   print_memory(file_count);
   workload.look_up_names("uniform lookup", file_count, /*is_present=*/true);
   workload.look_up_names("absent lookup", file_count, /*is_present=*/false);
@@ -285,9 +290,13 @@ int main(int argument_count, char** arguments) {
   app.add_option("--files", file_count, "Number of files")
       ->capture_default_str()
       ->check(CLI::Range(1, 300'000'000));
+  uint32_t depth = 1;
+  app.add_option("--depth", depth, "Levels of directories above each file")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 100'000));
   bool should_restore = true;
   app.add_flag("!--no-restore", should_restore,
                "Omits the restore, which doubles the memory");
   CLI11_PARSE(app, argument_count, arguments);
-  arenafs::metadata::run_benchmark(file_count, should_restore);
+  arenafs::metadata::run_benchmark(file_count, depth, should_restore);
 }
