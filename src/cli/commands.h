@@ -27,5 +27,7 @@ void add_replica_commands(CLI::App& app);
 void add_lun_commands(CLI::App& app);
 void add_member_commands(CLI::App& app);
 void add_wait_healthy_command(CLI::App& app);
+// `quota` and `du`.
+void add_quota_commands(CLI::App& app);
 
 }  // namespace arenafs

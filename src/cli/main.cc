@@ -53,6 +53,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_replica_commands(app);
   add_member_commands(app);
   add_wait_healthy_command(app);
+  add_quota_commands(app);
   require_one_subcommand(app);
 
   try {

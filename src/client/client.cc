@@ -325,12 +325,23 @@ Task<Result<void>> Client::set_extended_attribute(
   co_return {};
 }
 
-Task<Result<proto::Usage>> Client::get_usage() {
+Task<Result<proto::Usage>> Client::get_usage(InodeId inode_id) {
   proto::Query query;
+  query.set_usage_inode_id(to_integer(inode_id));
   query.mutable_get_usage();
   CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
                       co_await read_metadata(*components_, std::move(query)));
   co_return result->usage();
+}
+
+Task<Result<proto::DirectoryUsage>> Client::get_directory_usage(
+    InodeId inode_id) {
+  proto::Query query;
+  query.set_usage_inode_id(to_integer(inode_id));
+  query.mutable_get_directory_usage();
+  CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
+                      co_await read_metadata(*components_, std::move(query)));
+  co_return result->directory_usage();
 }
 
 }  // namespace arenafs

@@ -98,7 +98,9 @@ class Client {
       InodeId inode_id);
   Task<Result<void>> set_extended_attribute(
       proto::SetExtendedAttribute request);
-  Task<Result<proto::Usage>> get_usage();
+  // Of the volume, with the quotas that cover `inode_id`.
+  Task<Result<proto::Usage>> get_usage(InodeId inode_id = kRootInodeId);
+  Task<Result<proto::DirectoryUsage>> get_directory_usage(InodeId inode_id);
 
   // Opens a regular file or a directory, which then stays usable without links.
   Task<Result<OpenedFile>> open_file(InodeId inode_id, OpenMode mode);

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "client/quota_allowance.h"
 #include "protocol/limits.h"
 #include "protocol/timestamp.h"
 
@@ -26,14 +27,23 @@ struct FileWriter::Lease {
       : operation(context.membership.begin_background_operation()),
         epoch{result.lease_epoch()},
         size(result.attributes().size()),
+        quota(result),
         log(context.budget),
         uploader(context.runtime, context.membership, context.allocator,
                  context.array, log, std::move(changed)) {}
+
+  // Whether the quotas allow the uncommitted writes and one more.
+  bool has_quota_for(uint64_t offset, uint64_t length) const {
+    return quota.has_room(log.get_end() - log.get_start() + length,
+                          std::max(size, offset + length));
+  }
 
   Operation operation;
   LeaseEpoch epoch;
   // Includes the uncommitted writes. Nobody else can change it.
   uint64_t size;
+  // Does not include them.
+  QuotaAllowance quota;
   int64_t modification_time_ns = 0;
   WriteLog log;
   LogUploader uploader;
@@ -149,6 +159,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     request_commit(/*release=*/true);
   } else if (lease_) {
     lease_->size = result.get_value().attributes().size();
+    lease_->quota = QuotaAllowance(result.get_value());
     last_data_version_ = result.get_value().attributes().data_version();
   } else if (mutation.set_attributes().acquire_write_lease() &&
              operation.generation == context_.membership.get_generation()) {
@@ -256,6 +267,20 @@ Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
   }
 }
 
+Task<Result<void>> FileWriter::refresh_quota(Operation operation,
+                                             Lease& lease) {
+  CO_RETURN_IF_ERROR(co_await flush(operation, /*release=*/false));
+  proto::Mutation mutation = make_lease_release(inode_id_, lease.epoch);
+  mutation.mutable_commit()->clear_release_write_lease();
+  const Result<proto::MutationResult> result =
+      co_await context_.metadata.run_mutation(operation, mutation);
+  if (lease.failure) co_return *lease.failure;
+  if (result.has_error(ErrorCode::kStaleWriteLease)) fail(result.get_error());
+  if (result.has_error()) co_return result.get_error();
+  lease.quota = QuotaAllowance(result.get_value());
+  co_return {};
+}
+
 Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
                                                  std::optional<uint64_t> offset,
                                                  Buffer data) {
@@ -267,6 +292,15 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
                          file_offset, data.size());
   }
   CO_RETURN_IF_ERROR(co_await wait_for_memory(operation, *lease));
+  if (!lease->has_quota_for(file_offset, data.size())) {
+    CO_RETURN_IF_ERROR(co_await refresh_quota(operation, *lease));
+    if (!lease->has_quota_for(file_offset, data.size())) {
+      COUNT_EVENT("client.quota_exceeded");
+      co_return make_error(ErrorCode::kQuotaExceeded,
+                           "offset={} length={} exceeds a directory quota",
+                           file_offset, data.size());
+    }
+  }
 
   if (WriteLog::should_adopt(data)) {
     lease->log.adopt(file_offset, data);
@@ -339,6 +373,7 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       break;
     }
     last_data_version_ = result.get_value().attributes().data_version();
+    lease->quota = QuotaAllowance(result.get_value());
     lease->log.trim(end);
     lease->uploader.pop_extents(end);
     release ? end_lease() : changed_->notify_all();

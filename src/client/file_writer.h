@@ -93,6 +93,9 @@ class FileWriter {
   // Whether a write would be accepted without waiting.
   bool can_append() const;
   Task<Result<void>> wait_for_memory(Operation operation, Lease& lease);
+  // Commits every accepted write, and then nothing, to get the latest
+  // allowance.
+  Task<Result<void>> refresh_quota(Operation operation, Lease& lease);
   Task<Result<uint64_t>> append_to_log(Operation operation,
                                        std::optional<uint64_t> offset,
                                        Buffer data);

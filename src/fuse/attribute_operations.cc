@@ -8,6 +8,7 @@
 #include "fuse/operations.h"
 #include "fuse/request_reader.h"
 #include "protocol/limits.h"
+#include "protocol/quota.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -20,6 +21,15 @@ struct statvfs convert_to_statvfs(const proto::Usage& usage) {
   status.f_bfree = status.f_bavail = usage.free_bytes() / kBlockSize;
   status.f_ffree = status.f_favail = status.f_bfree;
   status.f_files = usage.inode_count() + status.f_ffree;
+  if (usage.has_byte_quota()) {
+    status.f_blocks = usage.byte_quota().limit() / kBlockSize;
+    status.f_bfree = get_remaining(usage.byte_quota()) / kBlockSize;
+    status.f_bavail = std::min(status.f_bavail, status.f_bfree);
+  }
+  if (usage.has_inode_quota()) {
+    status.f_files = usage.inode_quota().limit();
+    status.f_ffree = status.f_favail = get_remaining(usage.inode_quota());
+  }
   status.f_namemax = kMaxNameLength;
   return status;
 }
@@ -135,9 +145,10 @@ Task<Result<void>> read_symlink(Request request, fuse_ino_t inode) {
   co_return {};
 }
 
-Task<Result<void>> get_usage(Request request, fuse_ino_t /*inode*/) {
-  CO_ASSIGN_OR_RETURN(const proto::Usage usage,
-                      co_await request.get_client().get_usage());
+Task<Result<void>> get_usage(Request request, fuse_ino_t inode) {
+  CO_ASSIGN_OR_RETURN(
+      const proto::Usage usage,
+      co_await request.get_client().get_usage(get_inode_id(inode)));
   const struct statvfs status = convert_to_statvfs(usage);
   co_await request.reply(fuse_reply_statfs, &status);
   co_return {};

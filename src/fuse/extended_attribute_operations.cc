@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/operations.h"
+#include "protocol/quota.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -35,6 +36,14 @@ Task<void> reply_value(Request request, const std::string& value,
 
 Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
                                  std::string name, size_t capacity) {
+  if (name == kUsageAttributeName) {
+    CO_ASSIGN_OR_RETURN(
+        const proto::DirectoryUsage usage,
+        co_await request.get_client().get_directory_usage(get_inode_id(inode)));
+    const std::string serialized = usage.SerializeAsString();
+    co_await reply_value(request, serialized, capacity);
+    co_return {};
+  }
   CO_RETURN_IF_ERROR(check_name(name));
   CO_ASSIGN_OR_RETURN(const std::string value,
                       co_await read_extended_attribute(

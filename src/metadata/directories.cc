@@ -184,6 +184,16 @@ void unlink_entry(Context& context, const EntrySlot& slot, bool is_replaced) {
   }
 }
 
+LinkRange get_links(const State& state, InodeId inode_id) {
+  return state.links.get_range({inode_id, {}},
+                               {inode_id, {InodeId{kMaxUint64}, kMaxUint64}});
+}
+
+LinkRange get_links(const State& state, InodeId inode_id, InodeId parent_id) {
+  return state.links.get_range({inode_id, {parent_id, 0}},
+                               {inode_id, {parent_id, kMaxUint64}});
+}
+
 std::optional<EntryKey> find_first_link(const State& state, InodeId inode_id) {
   const auto link = state.links.get_rows().lower_bound({inode_id, {}});
   if (link == state.links.get_rows().end() ||

@@ -62,6 +62,11 @@ void erase_entry(Context& context, const EntrySlot& slot);
 // Erases the entry and drops the link of its inode.
 void unlink_entry(Context& context, const EntrySlot& slot, bool is_replaced);
 
+// Return the links of the inode, in all directories or in one.
+using LinkRange =
+    IteratorRange<Table<InodeLink, EmptyRow>::Map::const_iterator>;
+LinkRange get_links(const State& state, InodeId inode_id);
+LinkRange get_links(const State& state, InodeId inode_id, InodeId parent_id);
 // Returns the entry of the inode with the lowest key, if it has one.
 std::optional<EntryKey> find_first_link(const State& state, InodeId inode_id);
 // Returns the absolute path through find_first_link(), if the inode has links.

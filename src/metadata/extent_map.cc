@@ -4,6 +4,7 @@
 #include <iterator>
 #include <limits>
 
+#include "metadata/directory_totals.h"
 #include "metadata/inodes.h"
 #include "metadata/space.h"
 #include "protocol/extent_format.h"
@@ -126,6 +127,10 @@ FileEditor::FileEditor(Context& context, InodeId inode_id)
   inode_.data_version = context.log_index;
 }
 
+FileEditor::~FileEditor() {
+  add_file_bytes(context_.state, inode_id_, added_bytes_);
+}
+
 void FileEditor::erase_range(uint64_t start, uint64_t end) {
   if (inode_.mapped_bytes == 0) return;
   State& state = context_.state;
@@ -135,6 +140,7 @@ void FileEditor::erase_range(uint64_t start, uint64_t end) {
     state.slices.erase_row(key);
     state.extent_owners.erase_row({slice.row.extent_address, key});
     inode_.mapped_bytes -= slice.row.length;
+    added_bytes_ -= slice.row.length;
     state.extents.edit_row(slice.row.extent_address).referenced_length -=
         slice.row.length;
     if (slice.file_offset < start) insert_slice(slice.clip_to(0, start));
@@ -163,6 +169,7 @@ void FileEditor::insert_slice(const FileSlice& slice) {
   context_.state.slices.put_row(key, slice.row);
   context_.state.extent_owners.put_row({slice.row.extent_address, key}, {});
   inode_.mapped_bytes += slice.row.length;
+  added_bytes_ += slice.row.length;
   ExtentRow& extent = context_.state.extents.edit_row(slice.row.extent_address);
   extent.referenced_length += slice.row.length;
   ++extent.reference_count;

@@ -59,6 +59,10 @@ void release_extent(Context& context, uint64_t address);
 class FileEditor {
  public:
   FileEditor(Context& context, InodeId inode_id);
+  FileEditor(const FileEditor&) = delete;
+  FileEditor& operator=(const FileEditor&) = delete;
+  // Updates the totals of the directories.
+  ~FileEditor();
 
   InodeRow& get_inode() { return inode_; }
 
@@ -74,6 +78,8 @@ class FileEditor {
   Context& context_;
   InodeId inode_id_;
   InodeRow& inode_;
+  // The change of `mapped_bytes`, modulo 2^64.
+  uint64_t added_bytes_ = 0;
 };
 
 }  // namespace arenafs::metadata

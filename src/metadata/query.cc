@@ -9,6 +9,7 @@
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/locks.h"
+#include "metadata/quotas.h"
 #include "metadata/space.h"
 #include "metadata/state_machine.h"
 #include "protocol/limits.h"
@@ -143,7 +144,16 @@ Result<proto::QueryResult> dispatch_query(const State& state,
       return result;
     case proto::Query::kGetUsage:
       *result.mutable_usage() = get_usage(state);
+      store_tightest_limits(state, InodeId{query.usage_inode_id()},
+                            *result.mutable_usage());
       return result;
+    case proto::Query::kGetDirectoryUsage: {
+      // No member caches totals, so they depend on no cache key.
+      ASSIGN_OR_RETURN(
+          *result.mutable_directory_usage(),
+          get_directory_usage(state, InodeId{query.usage_inode_id()}));
+      return result;
+    }
     case proto::Query::kListLuns:
       for (const auto& [lun_id, lun] : state.luns.get_rows()) {
         *result.add_luns() = describe_lun(lun_id, lun);

@@ -72,6 +72,50 @@ struct EntryRow {
   }
 };
 
+// The arithmetic is modulo 2^64.
+struct Totals {
+  uint64_t used_bytes = 0;
+  // Every type of inode but directories.
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
+
+  uint64_t get_inode_count() const { return file_count + directory_count; }
+  Totals operator-() const {
+    return {-used_bytes, -file_count, -directory_count};
+  }
+  void operator+=(const Totals& other) {
+    used_bytes += other.used_bytes;
+    file_count += other.file_count;
+    directory_count += other.directory_count;
+  }
+  bool operator==(const Totals&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&Totals::used_bytes, &Totals::file_count,
+                      &Totals::directory_count);
+  }
+};
+
+struct DirectoryRow {
+  // Zero for the root.
+  InodeId parent_id{};
+  // Of the subtree, without the directory itself.
+  Totals totals;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&DirectoryRow::parent_id, &DirectoryRow::totals);
+  }
+};
+
+// At most one of the two is kNoQuotaLimit.
+struct QuotaRow {
+  uint64_t byte_limit = 0;
+  uint64_t inode_limit = 0;
+
+  static constexpr auto get_fields() {
+    return std::tuple(&QuotaRow::byte_limit, &QuotaRow::inode_limit);
+  }
+};
+
 struct AttributeKey {
   InodeId inode_id{};
   std::string name;

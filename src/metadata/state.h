@@ -71,6 +71,12 @@ struct State {
   Table<InodeLink, EmptyRow> links;
   Table<ExtentOwner, EmptyRow> extent_owners;
 
+  // One per directory that has not been removed. See directory_totals.h.
+  Table<InodeId, DirectoryRow> directories;
+  // One per file with several links: the directory whose totals count it.
+  Table<InodeId, InodeId> charged_directories;
+  Table<InodeId, QuotaRow> quotas;
+
   // Each byte of an arena with a row lies in exactly one extent footprint, free
   // range or granted range. Arenas and grants are keyed by arena address.
   Table<LunId, LunRow> luns;
@@ -108,6 +114,9 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.findings);
   visit(state.links);
   visit(state.extent_owners);
+  visit(state.directories);
+  visit(state.charged_directories);
+  visit(state.quotas);
   visit(state.luns);
   visit(state.grants);
   visit(state.arenas);

@@ -27,6 +27,7 @@ Result<void> initialize_state(Context& context, const proto::Command& command) {
   context.state.globals.name_hash_key = command.entropy();
   CHECK(insert_inode(context, {.link_count = 2, .mode = S_IFDIR | 0755}) ==
         kRootInodeId);
+  context.state.directories.put_row(kRootInodeId, {});
   return {};
 }
 
@@ -83,6 +84,11 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kControlScrub:
       apply_control_scrub(context, command.control_scrub());
       break;
+    case proto::Command::kSetQuota: {
+      ASSIGN_OR_RETURN(*response.mutable_quotas(),
+                       apply_set_quota(context, command.set_quota()));
+      break;
+    }
     case proto::Command::kBeginStoreEpoch:
       RETURN_IF_ERROR(apply_begin_store_epoch(context));
       break;

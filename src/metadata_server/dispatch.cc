@@ -102,6 +102,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_fence_member(term, request.fence_member());
     case Request::kMaintenance:
       return serve_maintenance(term, request.maintenance());
+    case Request::kQuota:
+      return serve_quota_request(term, request.quota());
     case Request::kListEvents:
       return serve_list_events(term);
     case Request::kInspect:

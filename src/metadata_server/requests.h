@@ -70,6 +70,11 @@ Task<Response> serve_maintenance(LeaderTerm& term,
 // LUNs, until the term ends.
 Task<void> run_witness_updates(std::shared_ptr<LeaderTerm> term);
 
+// Administrators: quota_requests.cc.
+
+Task<Response> serve_quota_request(LeaderTerm& term,
+                                   const proto::QuotaRequest& request);
+
 // Administrators and scrubbers: scrub_requests.cc.
 
 Task<Response> serve_scrub_request(LeaderTerm& term,

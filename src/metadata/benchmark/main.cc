@@ -74,6 +74,15 @@ class Workload {
 
   StateMachine& get_state_machine() { return state_machine_; }
 
+  // Covers every file with limits that the workload does not reach.
+  void set_root_quota() {
+    proto::Command command;
+    command.mutable_set_quota()->set_inode_id(to_integer(kRootInodeId));
+    command.mutable_set_quota()->set_byte_limit(INT64_MAX);
+    command.mutable_set_quota()->set_inode_limit(INT64_MAX);
+    apply_command(command, other_timer_);
+  }
+
   void publish_files(uint64_t file_count, uint32_t depth) {
     uint64_t parent_id = to_integer(kRootInodeId);
     for (uint32_t level = 1; level < depth; ++level) {
@@ -264,8 +273,10 @@ void measure_restore(const StateMachine& state_machine) {
   index_timer.print_summary("finish_loading");
 }
 
-void run_benchmark(uint64_t file_count, uint32_t depth, bool should_restore) {
+void run_benchmark(uint64_t file_count, uint32_t depth, bool has_quota,
+                   bool should_restore) {
   Workload workload;
+  if (has_quota) workload.set_root_quota();
   workload.publish_files(file_count, depth);
   print_memory(file_count);
   workload.look_up_names("uniform lookup", file_count, /*is_present=*/true);
@@ -294,9 +305,12 @@ int main(int argument_count, char** arguments) {
   app.add_option("--depth", depth, "Levels of directories above each file")
       ->capture_default_str()
       ->check(CLI::Range(1, 100'000));
+  bool has_quota = false;
+  app.add_flag("--quota", has_quota, "Sets a quota on the root");
   bool should_restore = true;
   app.add_flag("!--no-restore", should_restore,
                "Omits the restore, which doubles the memory");
   CLI11_PARSE(app, argument_count, arguments);
-  arenafs::metadata::run_benchmark(file_count, depth, should_restore);
+  arenafs::metadata::run_benchmark(file_count, depth, has_quota,
+                                   should_restore);
 }

@@ -10,6 +10,7 @@ std::vector<std::string> StateMachine::check_invariants() const {
     violations.expect_true(state_->indexes == build_indexes(*state_),
                            "the indexes differ from the tables");
     check_namespace(*state_, violations);
+    check_directory_totals(*state_, violations);
     check_file_data(*state_, violations);
     check_space(*state_, violations);
     check_members(*state_, violations);

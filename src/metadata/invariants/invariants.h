@@ -33,6 +33,8 @@ class Violations {
 
 // Entries against inodes, link counts, reachability and per-inode side tables.
 void check_namespace(const State& state, Violations& violations);
+// The totals of directories against their contents, and quotas.
+void check_directory_totals(const State& state, Violations& violations);
 // Slices against inodes and extents, reference counts and findings.
 void check_file_data(const State& state, Violations& violations);
 // Extents against the free map, grants and each other, and the usage totals.

@@ -134,8 +134,7 @@ void check_namespace(const State& state, Violations& violations) {
       find_reachable_directories(state);
   for (const auto& [inode_id, inode] : state.inodes.get_rows()) {
     check_inode(state, inode_id, inode, violations);
-    const auto links = state.links.get_range(
-        {inode_id, {}}, {inode_id, {InodeId{kMaxUint64}, 0}});
+    const auto links = get_links(state, inode_id);
     const uint64_t name_count = std::distance(links.begin(), links.end());
     if (S_ISDIR(inode.mode)) {
       check_directory(state, inode_id, inode, name_count,

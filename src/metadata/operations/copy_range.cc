@@ -4,15 +4,27 @@
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/quotas.h"
 #include "metadata/write_leases.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
 namespace {
 
+// Returns the bytes of `slices` in [offset, offset + length).
+uint64_t count_mapped_bytes(const std::vector<FileSlice>& slices,
+                            uint64_t offset, uint64_t length) {
+  uint64_t byte_count = 0;
+  for (const FileSlice& slice : slices) {
+    if (slice.file_offset >= offset + length) break;
+    byte_count += slice.clip_to(offset, offset + length).row.length;
+  }
+  return byte_count;
+}
+
 // Requires length > 0. Returns the length that was copied.
-uint64_t share_slices(Context& context, const proto::CopyRange& request,
-                      uint64_t length) {
+Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
+                              uint64_t length) {
   const uint64_t source_offset = request.source_offset();
   const uint64_t target_offset = request.target_offset();
   const std::vector<FileSlice> old_slices =
@@ -27,6 +39,18 @@ uint64_t share_slices(Context& context, const proto::CopyRange& request,
   if (slices.size() > kMaxCommitSliceCount) {
     length = slices.back().file_offset - source_offset;
     slices.pop_back();
+  }
+  const std::optional<uint64_t> remaining_bytes =
+      find_remaining_bytes(context.state, InodeId{request.target_id()});
+  const uint64_t added_bytes =
+      count_mapped_bytes(slices, source_offset, length);
+  const uint64_t erased_bytes =
+      count_mapped_bytes(old_slices, target_offset, length);
+  if (remaining_bytes && added_bytes > erased_bytes &&
+      added_bytes - erased_bytes > *remaining_bytes) {
+    return make_error(ErrorCode::kQuotaExceeded,
+                      "length={} exceeds the quota's remaining_bytes={}",
+                      length, *remaining_bytes);
   }
 
   // The source range is disjoint from the target range, so it keeps its extents
@@ -69,8 +93,10 @@ MutationOutcome apply_copy_range(Context& context,
                       source_offset, target_offset, length);
   }
 
-  const uint64_t copied_length =
-      length == 0 ? 0 : share_slices(context, request, length);
+  uint64_t copied_length = 0;
+  if (length > 0) {
+    ASSIGN_OR_RETURN(copied_length, share_slices(context, request, length));
+  }
   proto::MutationResult result = make_inode_result(context.state, target_id);
   result.set_copied_length(copied_length);
   return result;

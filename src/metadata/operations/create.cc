@@ -7,6 +7,7 @@
 #include "metadata/extended_attributes.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/quotas.h"
 #include "metadata/write_leases.h"
 #include "protocol/limits.h"
 
@@ -111,14 +112,18 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
   if (parent.has_extended_attributes && !is_symlink) {
     default_acl = find_acl(state, {parent_id, kDefaultAclName});
   }
-  const InodeId inode_id =
-      insert_inode(context, make_inode(request, parent, default_acl));
+  const InodeRow inode = make_inode(request, parent, default_acl);
+  Transfer transfer = plan_link(state, InodeId{}, inode, parent_id);
+  if (!request.is_unnamed())
+    RETURN_IF_ERROR(check_transfers(state, {transfer}));
+  const InodeId inode_id = transfer.inode_id = insert_inode(context, inode);
   context.effects.changed_keys.push_back({inode_id});
   if (request.is_unnamed()) {
     state.indexes.unlinked_inode_ids.insert(inode_id);
     context.effects.unlinked_inodes.push_back({inode_id});
   } else {
     insert_entry(context, slot, inode_id, request.mode() & S_IFMT);
+    apply_transfer(state, transfer);
   }
   if (default_acl) inherit_acl(state, inode_id, std::move(*default_acl));
   if (is_symlink) {

@@ -3,6 +3,7 @@
 #include "metadata/directories.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/quotas.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -27,7 +28,11 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
     return make_error(ErrorCode::kTooManyLinks, "inode_id={} has {} links",
                       inode_id, inode->link_count);
   }
+  const Transfer transfer =
+      plan_link(context.state, inode_id, *inode, slot.key.parent_id);
+  RETURN_IF_ERROR(check_transfers(context.state, {transfer}));
 
+  apply_transfer(context.state, transfer);
   if (context.state.indexes.unlinked_inode_ids.erase(inode_id) > 0) {
     context.effects.named_inode_id = inode_id;
   }
@@ -46,6 +51,7 @@ MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
 
   RETURN_IF_ERROR(
       check_removed_directory(request.expected_directory_id(), slot.inode_id));
+  apply_transfer(context.state, plan_move(context.state, slot, InodeId{}));
   unlink_entry(context, slot, /*is_replaced=*/false);
   return make_inode_result(context.state, slot.inode_id);
 }

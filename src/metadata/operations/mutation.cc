@@ -4,6 +4,7 @@
 #include "base/counter.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
+#include "metadata/quotas.h"
 #include "metadata/storage.pb.h"
 
 namespace arenafs::metadata {
@@ -54,6 +55,18 @@ MutationOutcome apply_operation(Context& context,
       break;
   }
   return make_error(ErrorCode::kNotSupported, "unknown mutation");
+}
+
+// Tells the holder of a write lease how much the file may grow.
+void store_remaining_bytes(const State& state, proto::MutationResult& result) {
+  const InodeId inode_id{result.attributes().inode_id()};
+  if (state.quotas.get_rows().empty() ||
+      state.write_leases.find_row(inode_id) == nullptr) {
+    return;
+  }
+  if (const auto remaining_bytes = find_remaining_bytes(state, inode_id)) {
+    result.set_quota_remaining_bytes(*remaining_bytes);
+  }
 }
 
 std::string serialize_outcome(MutationOutcome& outcome,
@@ -154,6 +167,7 @@ MutationOutcome apply_mutation(Context& context,
     range.set_address(context.sparse_start);
     range.set_length(context.sparse_end - context.sparse_start);
   }
+  if (!outcome.has_error()) store_remaining_bytes(state, outcome.get_value());
   deduplicate_keys(context.effects);
   // Only Leave erases member rows, and a fenced member has no retry records.
   if (!mutation.has_leave()) {

@@ -76,6 +76,8 @@ Result<void> apply_release_lun(Context& context,
                                const proto::ReleaseLun& request);
 Result<void> apply_move_lun(Context& context, const proto::MoveLun& request);
 void apply_control_scrub(Context& context, const proto::ControlScrub& request);
+Result<proto::QuotaList> apply_set_quota(Context& context,
+                                         const proto::SetQuota& request);
 
 // Applied by a restore.
 Result<void> apply_begin_store_epoch(Context& context);

@@ -3,6 +3,7 @@
 #include "metadata/directories.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/quotas.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -52,6 +53,27 @@ Result<void> check_removals(Context& context, const proto::Rename& request,
   return check_deletable(context, target, S_ISDIR(source.file_type));
 }
 
+// Moves the charges of both inodes, unless a quota refuses.
+Result<void> transfer_charges(State& state, const proto::Rename& request,
+                              const EntrySlot& source,
+                              const EntrySlot& target) {
+  const Transfer moved = plan_move(state, source, target.key.parent_id);
+  Transfer displaced;
+  if (target.is_present()) {
+    displaced = plan_move(
+        state, target, request.exchange() ? source.key.parent_id : InodeId{});
+  }
+  // The charge of a replaced file can pass to its other link, as in a removal,
+  // which no quota refuses.
+  const bool is_checked =
+      request.exchange() || displaced.target_id == InodeId{};
+  RETURN_IF_ERROR(
+      check_transfers(state, {moved, is_checked ? displaced : Transfer()}));
+  apply_transfer(state, moved);
+  if (target.is_present()) apply_transfer(state, displaced);
+  return {};
+}
+
 }  // namespace
 
 MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
@@ -76,6 +98,7 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
     return make_inode_result(context.state, source.inode_id);
   }
   RETURN_IF_ERROR(check_removals(context, request, source, target));
+  RETURN_IF_ERROR(transfer_charges(context.state, request, source, target));
 
   erase_entry(context, source);
   if (request.exchange()) {

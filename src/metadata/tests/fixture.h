@@ -268,6 +268,12 @@ class StateTest : public ::testing::Test {
     return get_inode(inode_id).attributes();
   }
 
+  proto::DirectoryUsage get_directory_usage(uint64_t inode_id) const {
+    return run_query("get_directory_usage {} usage_inode_id: $", inode_id)
+        .result.get_value()
+        .directory_usage();
+  }
+
   uint64_t get_used_bytes() const {
     const proto::Usage usage =
         run_query("get_usage {}").result.get_value().usage();

@@ -85,6 +85,21 @@ TEST_F(InvariantsTest, EachKindOfDamageIsReported) {
           {"free_bytes",
            [&](State& state) { ++state.arenas.edit_row(address).free_bytes; }},
           {"used_bytes", [](State& state) { ++state.globals.used_bytes; }},
+          {"file_count=1 directory_count=1, expected 100, 1 and 1",
+           [](State& state) {
+             ++state.directories.edit_row(kRootInodeId).totals.used_bytes;
+           }},
+          {"has no totals below",
+           [&](State& state) {
+             state.directories.edit_row(directory).parent_id = directory;
+           }},
+          {"have no directory",
+           [&](State& state) { state.directories.put_row(file, {}); }},
+          {"wrongly charged",
+           [&](State& state) {
+             state.charged_directories.put_row(file, directory);
+           }},
+          {"quota of", [&](State& state) { state.quotas.put_row(file, {}); }},
           {"has no extent",
            [](State& state) { state.findings.put_row({}, {}); }},
           {"no live member",

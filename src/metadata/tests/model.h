@@ -18,12 +18,22 @@ struct ModelInode {
   bool is_directory = false;
   std::map<std::string, uint64_t> entries;
   std::vector<ByteOrigin> bytes;
+  // The directory whose totals count this inode.
+  uint64_t charged_id = 0;
+  uint64_t byte_limit = UINT64_MAX;
+  uint64_t inode_limit = UINT64_MAX;
 
   void write_bytes(uint64_t offset, const std::vector<ByteOrigin>& data) {
     if (data.empty()) return;
     bytes.resize(std::max(bytes.size(), offset + data.size()));
     std::copy(data.begin(), data.end(), &bytes[offset]);
   }
+};
+
+struct ModelTotals {
+  uint64_t used_bytes = 0;
+  uint64_t file_count = 0;
+  uint64_t directory_count = 0;
 };
 
 // The operations return whether they succeed.
@@ -53,6 +63,7 @@ class Model {
     if (!is_insertable(parent_id, name)) return false;
     inodes_[++last_inode_id_].is_directory = is_directory;
     inodes_.at(parent_id).entries[name] = last_inode_id_;
+    inodes_.at(last_inode_id_).charged_id = parent_id;
     return true;
   }
 
@@ -90,10 +101,65 @@ class Model {
     inodes_.at(source_parent_id).entries.erase(source_name);
     if (is_exchange) inodes_.at(source_parent_id).entries[source_name] = target;
     inodes_.at(target_parent_id).entries[target_name] = source;
+    move_charge(source, source_parent_id, target_parent_id);
+    if (is_exchange) move_charge(target, target_parent_id, source_parent_id);
     return true;
   }
 
+  // Passes the charges of removed names to the oldest directory with a name.
+  void settle_charges() {
+    for (auto& [inode_id, inode] : inodes_) {
+      for (const auto& [parent_id, parent] : inodes_) {
+        if (has_name(parent_id, inode_id)) {
+          move_charge(inode_id, inode.charged_id, parent_id);
+        }
+      }
+    }
+  }
+
+  ModelTotals compute_totals(uint64_t directory_id) {
+    ModelTotals totals;
+    for (const auto& [inode_id, inode] : inodes_) {
+      if (inode_id == 1 || count_links(inode_id) == 0 ||
+          !contains_inode(directory_id, inode.charged_id)) {
+        continue;
+      }
+      ++(inode.is_directory ? totals.directory_count : totals.file_count);
+      totals.used_bytes +=
+          inode.bytes.size() - std::ranges::count(inode.bytes, ByteOrigin());
+    }
+    return totals;
+  }
+
+  // Whether a total has risen since `before`, to above its limit.
+  bool exceeds_quota(Model& before) {
+    return std::ranges::any_of(before.inodes_, [&](const auto& element) {
+      const auto& [inode_id, inode] = element;
+      if ((inode.byte_limit & inode.inode_limit) == UINT64_MAX) return false;
+      const ModelTotals old = before.compute_totals(inode_id);
+      const ModelTotals now = compute_totals(inode_id);
+      return now.used_bytes > std::max(old.used_bytes, inode.byte_limit) ||
+             now.file_count + now.directory_count >
+                 std::max(old.file_count + old.directory_count,
+                          inode.inode_limit);
+    });
+  }
+
  private:
+  bool has_name(uint64_t parent_id, uint64_t inode_id) {
+    return std::ranges::any_of(
+        inodes_.at(parent_id).entries,
+        [&](const auto& entry) { return entry.second == inode_id; });
+  }
+
+  // A charge stays while its directory has a name of the inode.
+  void move_charge(uint64_t inode_id, uint64_t source_id, uint64_t target_id) {
+    uint64_t& charged_id = inodes_.at(inode_id).charged_id;
+    if (charged_id == source_id && !has_name(source_id, inode_id)) {
+      charged_id = target_id;
+    }
+  }
+
   bool is_directory(uint64_t inode_id) {
     return inodes_.at(inode_id).is_directory;
   }

@@ -27,30 +27,63 @@ class RandomTest : public SeededStateTest {
     return iterator->first;
   }
 
+  // Applies change(model), unless it fails or a quota refuses it.
+  template <typename Change, typename... Arguments>
+  bool change_model(Change change, const Arguments&... arguments) {
+    Model changed = model;
+    if (!std::invoke(change, changed, arguments...)) return false;
+    if (changed.exceeds_quota(model)) {
+      ++refusal_count;
+      return false;
+    }
+    model = std::move(changed);
+    model.settle_charges();
+    return true;
+  }
+
+  void set_random_quota() {
+    const uint64_t inode_id = draw_inode(true);
+    ModelInode& inode = model.get_inodes().at(inode_id);
+    const uint64_t byte_limit =
+        draw_integer(2) == 0 ? kMaxUint64 : draw_integer(600);
+    const uint64_t inode_limit =
+        draw_integer(2) == 0 ? kMaxUint64 : draw_integer(12);
+    const bool is_valid = inode.is_directory && model.count_links(inode_id) > 0;
+    ASSERT_EQ(
+        run_command("set_quota {inode_id: $ byte_limit: $ inode_limit: $}",
+                    inode_id, byte_limit, inode_limit) == kSuccess,
+        is_valid);
+    if (!is_valid) return;
+    inode.byte_limit = byte_limit;
+    inode.inode_limit = inode_limit;
+  }
+
   void change_namespace() {
     const uint64_t parent_id = draw_inode(true);
     const std::string name = draw_name();
     const bool is_directory = draw_integer(3) == 0;
     const uint64_t kind = draw_integer(8);
     if (kind < 2 && model.get_inodes().size() < kMaxInodeCount) {
-      ASSERT_EQ(try_create(parent_id, name, is_directory ? S_IFDIR : S_IFREG) ==
-                    kSuccess,
-                model.create_inode(parent_id, name, is_directory));
+      ASSERT_EQ(
+          try_create(parent_id, name, is_directory ? S_IFDIR : S_IFREG) ==
+              kSuccess,
+          change_model(&Model::create_inode, parent_id, name, is_directory));
     } else if (kind == 2) {
       const uint64_t inode_id = draw_inode(false);
       ASSERT_EQ(link_inode(inode_id, parent_id, name) == kSuccess,
-                model.link_inode(inode_id, parent_id, name));
+                change_model(&Model::link_inode, inode_id, parent_id, name));
     } else if (kind < 5) {
-      ASSERT_EQ(remove_name(parent_id, name, is_directory) == kSuccess,
-                model.remove_name(parent_id, name, is_directory));
+      ASSERT_EQ(
+          remove_name(parent_id, name, is_directory) == kSuccess,
+          change_model(&Model::remove_name, parent_id, name, is_directory));
     } else {
       const uint64_t target_id = draw_inode(true);
       const std::string target_name = draw_name();
       ASSERT_EQ(
           rename_entry(parent_id, name, target_id, target_name,
                        fmt::format("exchange: {}", kind == 5)) == kSuccess,
-          model.rename_entry(parent_id, name, target_id, target_name,
-                             kind == 5));
+          change_model(&Model::rename_entry, parent_id, name, target_id,
+                       target_name, kind == 5));
     }
   }
 
@@ -69,7 +102,7 @@ class RandomTest : public SeededStateTest {
     inode.write_bytes(offset, data);
   }
 
-  void copy_data(LeasedFile file, ModelInode& inode) {
+  void copy_data(LeasedFile file) {
     const uint64_t source_id = draw_inode(false);
     const uint64_t source_offset = draw_integer(kMaxOffset);
     const uint64_t target_offset = draw_integer(kMaxOffset);
@@ -84,14 +117,18 @@ class RandomTest : public SeededStateTest {
         source_id == file.inode_id &&
         std::max(source_offset, target_offset) <
             std::min(source_offset, target_offset) + data.size();
-    const bool is_valid = !source.is_directory && !overlaps;
+    const auto write_copy = [&](Model& changed) {
+      changed.get_inodes().at(file.inode_id).write_bytes(target_offset, data);
+      return true;
+    };
+    const bool is_valid =
+        !source.is_directory && !overlaps && change_model(write_copy);
     ASSERT_EQ(
         run_mutation("copy_range {source_id: $ source_offset: $ target_id: $ "
                      "target_offset: $ length: $ lease_epoch: $}",
                      source_id, source_offset, file.inode_id, target_offset,
                      length, file.lease_epoch) == kSuccess,
         is_valid);
-    if (is_valid) inode.write_bytes(target_offset, data);
   }
 
   void change_data() {
@@ -116,7 +153,7 @@ class RandomTest : public SeededStateTest {
         inode.write_bytes(offset, std::vector<ByteOrigin>(30));
         break;
       case 2:
-        copy_data(file, inode);
+        copy_data(file);
         break;
       default:
         write_data(file, inode);
@@ -198,6 +235,14 @@ class RandomTest : public SeededStateTest {
     return bytes;
   }
 
+  void compare_totals(uint64_t inode_id) {
+    const proto::DirectoryUsage usage = get_directory_usage(inode_id);
+    const ModelTotals totals = model.compute_totals(inode_id);
+    ASSERT_EQ(usage.used_bytes(), totals.used_bytes);
+    ASSERT_EQ(usage.file_count(), totals.file_count);
+    ASSERT_EQ(usage.directory_count(), totals.directory_count);
+  }
+
   void compare_with_model() {
     ASSERT_EQ(machine.get_status().usage().inode_count(),
               model.get_inodes().size());
@@ -206,6 +251,7 @@ class RandomTest : public SeededStateTest {
       ASSERT_EQ(result.attributes().link_count(), model.count_links(inode_id));
       if (inode.is_directory) {
         ASSERT_EQ(list_entries(inode_id), inode.entries);
+        ASSERT_NO_FATAL_FAILURE(compare_totals(inode_id));
       } else {
         ASSERT_EQ(get_bytes(result), inode.bytes);
       }
@@ -230,6 +276,7 @@ class RandomTest : public SeededStateTest {
   }
 
   Model model;
+  int refusal_count = 0;
   proto::Grant grant;
   std::vector<uint64_t> free_addresses;
 };
@@ -267,6 +314,16 @@ TEST_P(RandomTest, MatchesTheModelAcrossRestores) {
     }
   }
   EXPECT_GT(restored_count, 50);
+}
+
+TEST_P(RandomTest, QuotasRefuseExactlyWhatTheModelDoes) {
+  for (int step = 0; step < kStepCount; ++step) {
+    SCOPED_TRACE(step);
+    ASSERT_NO_FATAL_FAILURE(step % 10 == 0 ? set_random_quota() : run_step());
+    ASSERT_NO_FATAL_FAILURE(compare_with_model());
+    ASSERT_THAT(machine.check_invariants(), IsEmpty());
+  }
+  EXPECT_GT(refusal_count, 10);
 }
 
 TEST_P(RandomTest, ChangedKeysCoverEveryChangedValue) {

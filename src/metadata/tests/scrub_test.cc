@@ -1,3 +1,4 @@
+#include "metadata/directory_totals.h"
 #include "metadata/findings.h"
 #include "metadata/scrub_queries.h"
 #include "metadata/tests/fixture.h"
@@ -90,6 +91,7 @@ TEST_F(ScrubStateTest, ClaimRecoversLeakedSpace) {
   state.slices.erase_row(key);
   state.extent_owners.erase_row({address + kFootprint, key});
   state.inodes.edit_row(key.inode_id).mapped_bytes -= kLength;
+  add_file_bytes(state, key.inode_id, -kLength);
   ASSERT_FALSE(machine.check_invariants().empty());
 
   ASSERT_EQ(

@@ -1,0 +1,107 @@
+#include "metadata/directory_totals.h"
+
+#include <sys/stat.h>
+
+namespace arenafs::metadata {
+namespace {
+
+constexpr InodeId kNoDirectory{};
+
+void add_to_ancestors(State& state, InodeId directory_id,
+                      const Totals& totals) {
+  while (directory_id != kNoDirectory) {
+    DirectoryRow& directory = state.directories.edit_row(directory_id);
+    directory.totals += totals;
+    directory_id = directory.parent_id;
+  }
+}
+
+Totals get_totals(const State& state, InodeId inode_id, const InodeRow& inode) {
+  if (!S_ISDIR(inode.mode)) {
+    return {.used_bytes = inode.mapped_bytes, .file_count = 1};
+  }
+  const DirectoryRow* directory = state.directories.find_row(inode_id);
+  Totals totals = directory == nullptr ? Totals() : directory->totals;
+  ++totals.directory_count;
+  return totals;
+}
+
+// Returns the directory that is charged for a file with several links, once
+// the name `slot` of the charged directory has moved to `parent_id`.
+InodeId choose_directory(const State& state, const EntrySlot& slot,
+                         InodeId parent_id) {
+  const InodeId charged_id = slot.key.parent_id;
+  for (const auto& [link, row] : get_links(state, slot.inode_id, charged_id)) {
+    if (link.entry != slot.key) return charged_id;
+  }
+  if (parent_id != kNoDirectory) return parent_id;
+  for (const auto& [link, row] : get_links(state, slot.inode_id)) {
+    if (link.entry != slot.key) return link.entry.parent_id;
+  }
+  return kNoDirectory;
+}
+
+}  // namespace
+
+Transfer plan_link(const State& state, InodeId inode_id, const InodeRow& inode,
+                   InodeId parent_id) {
+  Transfer transfer{inode_id, get_totals(state, inode_id, inode)};
+  if (inode_id != InodeId{}) {
+    transfer.source_id = find_charged_directory(state, inode_id);
+  }
+  transfer.has_several_links = transfer.source_id != kNoDirectory;
+  transfer.target_id =
+      transfer.has_several_links ? transfer.source_id : parent_id;
+  return transfer;
+}
+
+Transfer plan_move(const State& state, const EntrySlot& slot,
+                   InodeId parent_id) {
+  const InodeRow& inode = state.inodes.get_row(slot.inode_id);
+  Transfer transfer{slot.inode_id, get_totals(state, slot.inode_id, inode),
+                    slot.key.parent_id, parent_id};
+  if (S_ISDIR(inode.mode) || inode.link_count == 1) return transfer;
+  transfer.has_several_links =
+      inode.link_count > 2 || parent_id != kNoDirectory;
+  transfer.source_id = state.charged_directories.get_row(slot.inode_id);
+  transfer.target_id = transfer.source_id == slot.key.parent_id
+                           ? choose_directory(state, slot, parent_id)
+                           : transfer.source_id;
+  return transfer;
+}
+
+void apply_transfer(State& state, const Transfer& transfer) {
+  const InodeId inode_id = transfer.inode_id;
+  if (transfer.source_id != transfer.target_id) {
+    add_to_ancestors(state, transfer.source_id, -transfer.totals);
+    add_to_ancestors(state, transfer.target_id, transfer.totals);
+  }
+  if (transfer.has_several_links) {
+    state.charged_directories.put_row(inode_id, transfer.target_id);
+  } else if (transfer.totals.directory_count == 0) {
+    state.charged_directories.erase_row(inode_id);
+  } else if (transfer.source_id == kNoDirectory) {
+    state.directories.put_row(inode_id, {transfer.target_id});
+  } else if (transfer.target_id == kNoDirectory) {
+    state.directories.erase_row(inode_id);
+    state.quotas.erase_row(inode_id);
+  } else {
+    state.directories.edit_row(inode_id).parent_id = transfer.target_id;
+  }
+}
+
+InodeId find_charged_directory(const State& state, InodeId inode_id) {
+  if (const InodeId* charged = state.charged_directories.find_row(inode_id)) {
+    return *charged;
+  }
+  const std::optional<EntryKey> link = find_first_link(state, inode_id);
+  return link ? link->parent_id : kNoDirectory;
+}
+
+void add_file_bytes(State& state, InodeId inode_id, uint64_t byte_count) {
+  if (byte_count == 0) return;
+  add_to_ancestors(state, find_charged_directory(state, inode_id),
+                   {.used_bytes = byte_count});
+}
+
+}  // namespace arenafs::metadata

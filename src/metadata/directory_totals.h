@@ -1,0 +1,40 @@
+// The totals of each directory's subtree. Every inode with a name is charged to
+// one directory, and counts there and in all its ancestors. The totals are not
+// attributes, so changing them recalls no cache key. See docs/quotas.md.
+#pragma once
+
+#include <cstdint>
+
+#include "metadata/directories.h"
+
+namespace arenafs::metadata {
+
+// The effect of a change of names on the charge of one inode. Plan it before
+// that change.
+struct Transfer {
+  InodeId inode_id{};
+  // The inode, and for a directory also its subtree.
+  Totals totals;
+  // The directories that are charged before and after. Zero means none.
+  InodeId source_id{};
+  InodeId target_id{};
+  // Afterwards.
+  bool has_several_links = false;
+};
+
+// The inode gets a further name in `parent_id`. A new inode may have no id yet.
+Transfer plan_link(const State& state, InodeId inode_id, const InodeRow& inode,
+                   InodeId parent_id);
+// The present name `slot` moves to `parent_id`, or is removed if that is zero.
+Transfer plan_move(const State& state, const EntrySlot& slot,
+                   InodeId parent_id);
+void apply_transfer(State& state, const Transfer& transfer);
+
+// Returns the directory to which an inode is charged: for a directory its
+// parent. Zero for the root and for an inode without links.
+InodeId find_charged_directory(const State& state, InodeId inode_id);
+
+// Adds `byte_count`, modulo 2^64, to the charge of a file.
+void add_file_bytes(State& state, InodeId inode_id, uint64_t byte_count);
+
+}  // namespace arenafs::metadata

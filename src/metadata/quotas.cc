@@ -1,0 +1,166 @@
+#include "metadata/quotas.h"
+
+#include <absl/container/btree_map.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "metadata/inodes.h"
+#include "protocol/quota.h"
+
+namespace arenafs::metadata {
+namespace {
+
+constexpr size_t kListPageSize = 256 * kKiB;
+
+// Calls visit(id, totals, quota) for the directory and each of its ancestors
+// that has a quota, from the inside out. `directory_id` may be zero.
+template <typename Visitor>
+void visit_quotas(const State& state, InodeId directory_id, Visitor visit) {
+  while (directory_id != InodeId{}) {
+    const DirectoryRow& directory = state.directories.get_row(directory_id);
+    if (const QuotaRow* quota = state.quotas.find_row(directory_id)) {
+      visit(directory_id, directory.totals, *quota);
+    }
+    directory_id = directory.parent_id;
+  }
+}
+
+// `change` is modulo 2^64.
+bool exceeds_limit(uint64_t used, uint64_t change, uint64_t limit) {
+  return static_cast<int64_t>(change) > 0 && used + change > limit;
+}
+
+void keep_tighter_limit(uint64_t used, uint64_t limit,
+                        std::optional<proto::QuotaLimit>& tightest) {
+  proto::QuotaLimit candidate;
+  candidate.set_used(used);
+  candidate.set_limit(limit);
+  if (limit != kNoQuotaLimit &&
+      (!tightest || get_remaining(candidate) < get_remaining(*tightest))) {
+    tightest = std::move(candidate);
+  }
+}
+
+// Requires a known inode. Returns the size of the addition.
+size_t append_usage(const State& state, InodeId inode_id,
+                    proto::QuotaList& list) {
+  proto::DirectoryUsage& usage = *list.add_directories() =
+      get_directory_usage(state, inode_id).get_value();
+  usage.set_path(find_path(state, inode_id).value_or(""));
+  return usage.ByteSizeLong();
+}
+
+}  // namespace
+
+Result<void> check_transfers(const State& state,
+                             std::initializer_list<Transfer> transfers) {
+  if (state.quotas.get_rows().empty()) return {};
+  absl::btree_map<InodeId, Totals> changes;
+  const auto add_change = [&](InodeId directory_id, const Totals& change) {
+    visit_quotas(state, directory_id,
+                 [&](InodeId quota_id, const Totals&, const QuotaRow&) {
+                   changes[quota_id] += change;
+                 });
+  };
+  for (const Transfer& transfer : transfers) {
+    if (transfer.source_id == transfer.target_id) continue;
+    add_change(transfer.source_id, -transfer.totals);
+    add_change(transfer.target_id, transfer.totals);
+  }
+  for (const auto& [quota_id, change] : changes) {
+    const Totals& used = state.directories.get_row(quota_id).totals;
+    const QuotaRow& quota = state.quotas.get_row(quota_id);
+    if (exceeds_limit(used.used_bytes, change.used_bytes, quota.byte_limit)) {
+      return make_error(ErrorCode::kQuotaExceeded,
+                        "directory inode_id={} has byte_limit={}", quota_id,
+                        quota.byte_limit);
+    }
+    if (exceeds_limit(used.get_inode_count(), change.get_inode_count(),
+                      quota.inode_limit)) {
+      return make_error(ErrorCode::kQuotaExceeded,
+                        "directory inode_id={} has inode_limit={}", quota_id,
+                        quota.inode_limit);
+    }
+  }
+  return {};
+}
+
+std::optional<uint64_t> find_remaining_bytes(const State& state,
+                                             InodeId inode_id) {
+  if (state.quotas.get_rows().empty()) return std::nullopt;
+  std::optional<proto::QuotaLimit> tightest;
+  visit_quotas(state, find_charged_directory(state, inode_id),
+               [&](InodeId, const Totals& used, const QuotaRow& quota) {
+                 keep_tighter_limit(used.used_bytes, quota.byte_limit,
+                                    tightest);
+               });
+  if (!tightest) return std::nullopt;
+  return get_remaining(*tightest);
+}
+
+void store_tightest_limits(const State& state, InodeId inode_id,
+                           proto::Usage& usage) {
+  if (state.directories.find_row(inode_id) == nullptr) {
+    inode_id = find_charged_directory(state, inode_id);
+  }
+  std::optional<proto::QuotaLimit> bytes;
+  std::optional<proto::QuotaLimit> inodes;
+  visit_quotas(
+      state, inode_id, [&](InodeId, const Totals& used, const QuotaRow& quota) {
+        keep_tighter_limit(used.used_bytes, quota.byte_limit, bytes);
+        keep_tighter_limit(used.get_inode_count(), quota.inode_limit, inodes);
+      });
+  if (bytes) *usage.mutable_byte_quota() = *bytes;
+  if (inodes) *usage.mutable_inode_quota() = *inodes;
+}
+
+Result<proto::DirectoryUsage> get_directory_usage(const State& state,
+                                                  InodeId inode_id) {
+  ASSIGN_OR_RETURN(const InodeRow* inode, find_inode(state, inode_id));
+  proto::DirectoryUsage usage;
+  usage.set_inode_id(to_integer(inode_id));
+  if (!S_ISDIR(inode->mode)) {
+    usage.set_used_bytes(inode->mapped_bytes);
+    usage.set_file_count(1);
+  } else if (const DirectoryRow* row = state.directories.find_row(inode_id)) {
+    usage.set_used_bytes(row->totals.used_bytes);
+    usage.set_file_count(row->totals.file_count);
+    usage.set_directory_count(row->totals.directory_count);
+  }
+  if (const QuotaRow* quota = state.quotas.find_row(inode_id)) {
+    if (quota->byte_limit != kNoQuotaLimit) {
+      usage.set_byte_limit(quota->byte_limit);
+    }
+    if (quota->inode_limit != kNoQuotaLimit) {
+      usage.set_inode_limit(quota->inode_limit);
+    }
+  }
+  return usage;
+}
+
+Result<proto::QuotaList> list_covering_quotas(const State& state,
+                                              InodeId inode_id) {
+  RETURN_IF_ERROR(find_inode(state, inode_id));
+  proto::QuotaList list;
+  append_usage(state, inode_id, list);
+  visit_quotas(state, find_charged_directory(state, inode_id),
+               [&](InodeId quota_id, const Totals&, const QuotaRow&) {
+                 append_usage(state, quota_id, list);
+               });
+  return list;
+}
+
+proto::QuotaList list_quotas(const State& state, InodeId after_id) {
+  const auto& rows = state.quotas.get_rows();
+  proto::QuotaList list;
+  size_t page_size = 0;
+  for (auto row = rows.upper_bound(after_id);
+       row != rows.end() && page_size < kListPageSize; ++row) {
+    page_size += append_usage(state, row->first, list);
+  }
+  return list;
+}
+
+}  // namespace arenafs::metadata

@@ -1,0 +1,36 @@
+// Limits on the totals of directories. See docs/quotas.md.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <optional>
+
+#include "metadata/directory_totals.h"
+#include "protocol/admin.pb.h"
+#include "protocol/quota.pb.h"
+
+namespace arenafs::metadata {
+
+// kQuotaExceeded if the transfers together raise a total, to above its limit.
+Result<void> check_transfers(const State& state,
+                             std::initializer_list<Transfer> transfers);
+
+// Returns the bytes by which a file can grow, if a byte limit covers it.
+std::optional<uint64_t> find_remaining_bytes(const State& state,
+                                             InodeId inode_id);
+
+// Adds the limits with the least room among those that cover the inode, or for
+// a directory its contents.
+void store_tightest_limits(const State& state, InodeId inode_id,
+                           proto::Usage& usage);
+
+// Leaves `path` unset. kStaleInode for an unknown inode.
+Result<proto::DirectoryUsage> get_directory_usage(const State& state,
+                                                  InodeId inode_id);
+
+// Answer proto::QuotaRequest.
+Result<proto::QuotaList> list_covering_quotas(const State& state,
+                                              InodeId inode_id);
+proto::QuotaList list_quotas(const State& state, InodeId after_id);
+
+}  // namespace arenafs::metadata
