@@ -192,6 +192,11 @@ bool Core::accepts_sender(const std::string& sender_name,
                           const wire::Request& request) const {
   const Configuration& committed =
       *state_.configurations.get_configuration(state_.commit_index);
+  // A restore founds a new group.
+  if (get_store_epoch(request.term()) >
+      get_store_epoch(state_.log.get_last().term)) {
+    return true;
+  }
   return state_.configurations.get_latest_index() == 0 ||
          find_member(state_.get_configuration(), sender_name).has_value() ||
          request.configuration_version() > committed.version() ||

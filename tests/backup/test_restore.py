@@ -4,10 +4,12 @@ import errno
 import itertools
 import mmap
 import os
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from administration import choose_address, edit_config, make_replica_entry, pop_server
 from farm_load import FarmLoad
 from fault_cluster import KIB, MIB
 from file_agent import generate_data
@@ -182,3 +184,40 @@ def test_older_backup_after_a_newer_one_supersedes_surviving_replicas(cluster):
     cluster.stop()
     cluster.start()
     assert (root / "new").read_bytes() == b"new"
+
+
+def test_restore_on_a_new_replica_after_luns_were_added_and_moved(cluster):
+    cluster.run_command("scrub", "pause")
+    files = StoredFiles(cluster, {f"/{index}": 3 * MIB for index in range(6)})
+    capacity = cluster.get_status()["capacity_bytes"]
+    path = cluster.create_backup()
+    cluster.kill("block-1", signal_number=signal.SIGTERM)
+    with edit_config(cluster) as config:
+        moved_luns = pop_server(config["block_servers"], "block-1")["luns"]
+        config["block_servers"].append({
+            "name": "block-2", "address": choose_address(cluster, 2),
+            "luns": [*moved_luns, {"id": 20, "path": "luns/20", "size": "34M"}]})
+    cluster.run_command("format", "--lun", 20)
+    cluster.start_process("block-2")
+    wait_until(lambda: 20 in cluster.get_server("block-2").get("open_lun_ids", []), "LUN 20 opened")
+    cluster.run_command("lun", "move", *(lun["id"] for lun in moved_luns))
+    files.get_local_path("/lost").write_bytes(bytes(20 * MIB))
+
+    # The two survivors have never heard of the restored replica.
+    cluster.stop_store()
+    with edit_config(cluster) as config:
+        pop_server(config["metadata_servers"], "metadata-0")
+        config["metadata_servers"].append(make_replica_entry(cluster, 3))
+    assert "LUN 20 is not in the backup" in cluster.restore_backup(path, name="metadata-3").stdout
+    cluster.run_command("backup", "adopt", "--all")
+    for index in (1, 2, 3):
+        cluster.start_process(f"metadata-{index}")
+    cluster.run_command("wait-healthy")
+    cluster.wait_until_writable(1)
+    status = cluster.get_status()
+    assert status["capacity_bytes"] == capacity + 32 * MIB
+    assert {lun["server"] for lun in status["luns"]} == {"block-0", "block-2"}
+    root = cluster.get_mount_path(1)
+    assert {f"/{name}": (root / name).read_bytes() for name in os.listdir(root)} == files.contents
+    (root / "new").write_bytes(bytes(capacity - 8 * MIB))
+    cluster.assert_clean_fsck()
