@@ -25,12 +25,14 @@ get_job_count() {
   echo "${ARENAFS_JOB_COUNT:-$((job_count > 0 ? job_count : 1))}"
 }
 
+run_apt_get() {
+  run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
+}
+
 # install_packages SECTION: installs the missing packages of that section of
 # scripts/packages.txt.
 install_packages() {
   local package missing_packages=()
-  local apt_get=(run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq
-    -o DPkg::Lock::Timeout=300)
   while read -r package; do
     [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
       missing_packages+=("$package")
@@ -38,8 +40,18 @@ install_packages() {
                                  is_selected && /^[^#]/' scripts/packages.txt)
   ((${#missing_packages[@]} > 0)) || return 0
   echo "Installing ${missing_packages[*]}"
-  "${apt_get[@]}" update
-  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}" >/dev/null
+  run_apt_get update
+  run_apt_get install -y --no-install-recommends "${missing_packages[@]}" >/dev/null
+}
+
+# Unpacks `prometheus` and `promtool` of Debian's package into build/tools, because
+# its installation would start a service.
+unpack_prometheus() {
+  [[ ! -x build/tools/usr/bin/promtool ]] || return 0
+  mkdir -p build/tools
+  run_apt_get update
+  (cd build/tools && apt-get -qq -o APT::Sandbox::User="$(id -un)" download prometheus &&
+    dpkg-deb --extract prometheus_*.deb . && rm prometheus_*.deb)
 }
 
 # run_pytest ARGUMENT...: runs the Python tests with one worker per two cores,
@@ -47,6 +59,7 @@ install_packages() {
 # mount and to act as several users, and leave no root-owned file in the checkout.
 run_pytest() {
   local worker_count=$((($(get_job_count 1024) + 1) / 2))
+  command -v promtool >/dev/null || unpack_prometheus
   run_as_root /usr/bin/env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider \
     --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
 }

@@ -105,6 +105,17 @@ void set_admin_action(CLI::App& command,
       });
 }
 
+void set_report_action(
+    CLI::App& command,
+    std::function<Result<void>(AdminClient&, bool is_json)> action) {
+  const auto is_json = std::make_shared<bool>();
+  set_admin_action(command,
+                   [is_json, action = std::move(action)](AdminClient& client) {
+                     return action(client, *is_json);
+                   });
+  command.add_flag("--json", *is_json, "Print JSON");
+}
+
 std::string get_replica_state(const Result<proto::ReplicaStatus>& status) {
   if (status.has_error()) return "unreachable";
   if (!status.get_value().recovery_reason().empty()) return "recovering";

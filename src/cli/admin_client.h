@@ -48,6 +48,11 @@ class AdminClient {
 void set_admin_action(CLI::App& command,
                       std::function<Result<void>(AdminClient&)> action);
 
+// As set_admin_action(). Also adds the flag --json, which `action` receives.
+void set_report_action(
+    CLI::App& command,
+    std::function<Result<void>(AdminClient&, bool is_json)> action);
+
 // Returns "leader", "follower", "recovering" or "unreachable".
 std::string get_replica_state(const Result<proto::ReplicaStatus>& status);
 

@@ -1,13 +1,16 @@
 #include "cli/command.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <memory>
 
 #include "config/config_file.h"
+#include "config/local_file.h"
 #include "config/values.h"
 
 namespace arenafs {
@@ -30,13 +33,30 @@ std::vector<std::pair<std::string, std::string>> list_unsafe_characters() {
   return characters;
 }
 
+Result<void> check_not_empty(const std::string& text) {
+  if (!text.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the value is empty");
+}
+
+Result<void> normalize_integer(std::string& text) {
+  uint64_t value = 0;
+  if (!absl::SimpleAtoi(text, &value)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is not a non-negative integer", text);
+  }
+  text = std::to_string(value);
+  return {};
+}
+
 }  // namespace
 
 void set_action(CLI::App& command, std::function<Result<void>()> action) {
   command.callback([action = std::move(action)] {
-    const Result<void> result = action();
+    Result<void> result = action();
+    if (std::fflush(stdout) != 0 && !result.has_error()) {
+      result = make_errno_error("write", "standard output");
+    }
     if (!result.has_error()) return;
-    std::fflush(stdout);
     fmt::print(stderr, "arenafs: {}\n", result.get_error().message);
     throw CLI::RuntimeError(kFailureExitCode);
   });
@@ -64,6 +84,20 @@ void require_one_subcommand(CLI::App& command) {
   });
 }
 
+void require_strict_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;
+    const std::string description = option->get_type_name();
+    const std::string type = description.substr(0, description.find(':'));
+    const bool is_integer = type == "UINT" || type == "COUNT" || type == "ID";
+    option->transform(is_integer ? make_validator(normalize_integer)
+                                 : make_validator(check_not_empty));
+  }
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) {
+    require_strict_values(*subcommand);
+  }
+}
+
 CLI::Validator make_validator(
     std::function<Result<void>(std::string&)> check_text) {
   return {[check_text = std::move(check_text)](std::string& text) {
@@ -88,6 +122,24 @@ CLI::Validator make_size_transformer() {
   return make_validator([](std::string& text) -> Result<void> {
     ASSIGN_OR_RETURN(const uint64_t size, parse_size(text));
     text = std::to_string(size);
+    return {};
+  });
+}
+
+CLI::Validator make_seconds_transformer(double min_seconds,
+                                        double max_seconds) {
+  return make_validator([=](std::string& text) -> Result<void> {
+    absl::Duration duration;
+    const bool is_parsed = absl::ParseDuration(text, &duration) ||
+                           absl::ParseDuration(text + "s", &duration);
+    const double seconds = absl::ToDoubleSeconds(duration);
+    if (!is_parsed || seconds < min_seconds || seconds > max_seconds) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "'{}' is not between {} and {} seconds: expected a "
+                        "value such as 5, 90s, 10m or 24h",
+                        text, min_seconds, max_seconds);
+    }
+    text = fmt::to_string(seconds);
     return {};
   });
 }

@@ -31,6 +31,11 @@ void set_config_action(CLI::App& command,
 // misspelled subcommand as such.
 void require_one_subcommand(CLI::App& command);
 
+// Makes every flag and argument of `command` and its subcommands refuse an
+// empty value, which CLI11 reads as 0, and read an integer as decimal, where
+// CLI11 reads 010 as 8. An integer has CLI11's type name, "COUNT" or "ID".
+void require_strict_values(CLI::App& command);
+
 // Adapts a check of the text of a flag to CLI11.
 CLI::Validator make_validator(
     std::function<Result<void>(std::string&)> check_text);
@@ -45,6 +50,10 @@ CLI::Validator make_name_validator();
 
 // Converts a size such as "8G" to a byte count. Pass it to transform().
 CLI::Validator make_size_transformer();
+
+// Converts a number of seconds or a duration such as "10m" to seconds, which
+// must lie in [min_seconds, max_seconds]. Pass it to transform().
+CLI::Validator make_seconds_transformer(double min_seconds, double max_seconds);
 
 // Returns the time in RFC 3339 format, in UTC.
 std::string format_timestamp(const proto::Timestamp& timestamp);

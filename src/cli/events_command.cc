@@ -1,5 +1,3 @@
-#include <memory>
-
 #include "cli/cluster_report.h"
 #include "cli/commands.h"
 
@@ -32,13 +30,9 @@ Result<void> run_events(AdminClient& client, bool is_json) {
 }  // namespace
 
 void add_events_command(CLI::App& app) {
-  const auto is_json = std::make_shared<bool>();
-  CLI::App& command =
-      *app.add_subcommand("events", "List recent fences and failed closes");
-  set_admin_action(command, [is_json](AdminClient& client) {
-    return run_events(client, *is_json);
-  });
-  command.add_flag("--json", *is_json, "Print JSON");
+  set_report_action(
+      *app.add_subcommand("events", "List recent fences and failed closes"),
+      run_events);
 }
 
 }  // namespace arenafs

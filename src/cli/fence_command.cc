@@ -6,7 +6,8 @@
 namespace arenafs {
 namespace {
 
-Result<void> run_fence(AdminClient& client, const std::string& name) {
+Result<void> run_fence(AdminClient& client, const std::string& name,
+                       bool is_json) {
   const Duration timeout = client.get_config().timers.operation_timeout;
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   proto::MetadataRequest request;
@@ -18,7 +19,11 @@ Result<void> run_fence(AdminClient& client, const std::string& name) {
     // The member can rejoin meanwhile, and must not be fenced again.
     fence.set_generation(response.fence_progress().generation());
     if (response.fence_progress().is_confirmed()) {
-      fmt::print("Fenced generation {} of {}\n", fence.generation(), name);
+      fmt::print("{}\n", is_json
+                             ? format_json({{"member", name},
+                                            {"generation", fence.generation()}})
+                             : fmt::format("Fenced generation {} of {}",
+                                           fence.generation(), name));
       return {};
     }
   }
@@ -35,8 +40,8 @@ void add_fence_command(CLI::App& app) {
   const auto name = std::make_shared<std::string>();
   CLI::App& command = *app.add_subcommand(
       "fence", "Fence a member and wait until every LUN has confirmed it");
-  set_admin_action(command, [name](AdminClient& client) {
-    return run_fence(client, *name);
+  set_report_action(command, [name](AdminClient& client, bool is_json) {
+    return run_fence(client, *name, is_json);
   });
   add_name_option(command, "NAME", *name, "The member's name")->type_name("");
 }

@@ -23,7 +23,21 @@ Task<Result<scrubber::CheckReport>> check_with_retries(
   }
 }
 
-Result<void> run_fsck(AdminClient& client) {
+void print_report(const Json& report) {
+  const char* separator = "";
+  for (const char* key : {"log_index", "inode_count", "extent_count",
+                          "compared_replica_count", "discardable_bytes"}) {
+    fmt::print("{}{}={}", std::exchange(separator, " "), key,
+               report.at(key).dump());
+  }
+  fmt::print("\n");
+  for (const Json& violation : report.at("violations")) {
+    fmt::print("violation: {}\n", format_json(violation));
+  }
+  if (report.at("is_clean")) fmt::print("clean\n");
+}
+
+Result<void> run_fsck(AdminClient& client, bool is_json) {
   // Fails early, and describes the replicas, if there is no leader.
   proto::MetadataRequest request;
   request.mutable_scrub()->mutable_get_status();
@@ -37,23 +51,28 @@ Result<void> run_fsck(AdminClient& client) {
   for (const scrubber::ArenaOrphans& arena : report.orphans) {
     orphaned_bytes += arena.written_ranges.get_total_length();
   }
-  fmt::print(
-      "log_index={} inode_count={} extent_count={} compared_replica_count={} "
-      "discardable_bytes={}\n",
-      report.log_index, report.inode_count, report.extent_count,
-      client.get_config().metadata_servers.size() -
-          report.skipped_replicas.size(),
-      orphaned_bytes);
   for (const std::string& replica : report.skipped_replicas) {
     fmt::print(stderr, "arenafs: did not compare the replica {}\n", replica);
   }
-  for (const std::string& violation : report.violations) {
-    fmt::print("violation: {}\n", format_json(violation));
+  const bool is_clean =
+      report.violations.empty() && report.data_finding_count == 0;
+  const Json json = {
+      {"is_clean", is_clean},
+      {"log_index", report.log_index},
+      {"inode_count", report.inode_count},
+      {"extent_count", report.extent_count},
+      {"compared_replica_count", client.get_config().metadata_servers.size() -
+                                     report.skipped_replicas.size()},
+      {"skipped_replicas", report.skipped_replicas},
+      {"discardable_bytes", orphaned_bytes},
+      {"violations", report.violations},
+      {"finding_count", report.data_finding_count}};
+  if (is_json) {
+    fmt::print("{}\n", format_json(json));
+  } else {
+    print_report(json);
   }
-  if (report.violations.empty() && report.data_finding_count == 0) {
-    fmt::print("clean\n");
-    return {};
-  }
+  if (is_clean) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "not clean: violation_count={}, and finding_count={} in "
                     "file data (see 'arenafs scrub findings')",
@@ -63,7 +82,7 @@ Result<void> run_fsck(AdminClient& client) {
 }  // namespace
 
 void add_fsck_command(CLI::App& app) {
-  set_admin_action(
+  set_report_action(
       *app.add_subcommand("fsck", "Check the metadata, online and read-only"),
       run_fsck);
 }

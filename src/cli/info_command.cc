@@ -138,9 +138,11 @@ void print_inode(const Json& inode) {
   fmt::print("Inode:         {}, {}, mode {}, uid {}, gid {}, links {}\n",
              get_number("inode"), get_text("type"), get_text("mode"),
              get_number("uid"), get_number("gid"), get_number("link_count"));
-  fmt::print("Size:          {} bytes, {} of data in {} extents\n",
-             get_number("size"), format_byte_count(get_number("mapped_bytes")),
-             inode.at("extents").size());
+  if (get_text("type") == "file") {
+    fmt::print("Size:          {} bytes, {} without holes\n",
+               get_number("size"), get_number("mapped_bytes"));
+    fmt::print("Extents:       {}\n", inode.at("extents").size());
+  }
   fmt::print("Modified:      {}\n", get_text("modification_time"));
   const Json& write_lease = inode.at("write_lease");
   fmt::print("Write lease:   {}\n",
@@ -183,18 +185,16 @@ Result<void> run_info(AdminClient& client, const std::string& path,
 
 void add_info_command(CLI::App& app) {
   const auto path = std::make_shared<std::string>();
-  const auto is_json = std::make_shared<bool>();
   CLI::App& command = *app.add_subcommand(
       "info", "Show the extents, leases and locks of a file");
-  set_admin_action(command, [path, is_json](AdminClient& client) {
-    return run_info(client, *path, *is_json);
+  set_report_action(command, [path](AdminClient& client, bool is_json) {
+    return run_info(client, *path, is_json);
   });
   command
       .add_option("PATH", *path,
                   "Inside a mount, or from the root of the file system")
       ->type_name("")
       ->required();
-  command.add_flag("--json", *is_json, "Print JSON");
 }
 
 }  // namespace arenafs

@@ -55,6 +55,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_wait_healthy_command(app);
   add_quota_commands(app);
   require_one_subcommand(app);
+  require_strict_values(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -1,3 +1,6 @@
+#include <absl/strings/strip.h>
+
+#include <cmath>
 #include <memory>
 #include <thread>
 
@@ -42,7 +45,7 @@ Result<proto::ScrubStatus> send_control(AdminClient& client,
 }
 
 Result<void> print_status(const Result<proto::ScrubStatus>& status,
-                          bool is_json = false) {
+                          bool is_json) {
   if (status.has_error()) return status.get_error();
   fmt::print("{}",
              is_json
@@ -79,8 +82,10 @@ Result<void> print_findings(AdminClient& client, bool is_json) {
 }
 
 // Starts a pass, and returns the status after it or a later one has ended.
+// Prints the progress on `progress_stream`.
 Result<proto::ScrubStatus> run_pass(AdminClient& client,
-                                    const proto::ControlScrub& control) {
+                                    const proto::ControlScrub& control,
+                                    FILE* progress_stream) {
   ASSIGN_OR_RETURN(const auto start_status, send_control(client, control));
   Clock::time_point deadline = Clock::now() + kOutageTimeout;
   Clock::time_point next_print_time = Clock::now();
@@ -99,60 +104,64 @@ Result<proto::ScrubStatus> run_pass(AdminClient& client,
     if (now >= deadline) return status;
     if (now >= next_print_time) {
       next_print_time = now + kProgressInterval;
-      fmt::print("{}\n", status.has_error()
-                             ? status.get_error().message
-                             : format_scrub_progress(status.get_value()));
-      std::fflush(stdout);
+      fmt::print(progress_stream, "{}\n",
+                 status.has_error()
+                     ? status.get_error().message
+                     : format_scrub_progress(status.get_value()));
+      std::fflush(progress_stream);
     }
     std::this_thread::sleep_for(kPollInterval);
   }
 }
 
-Result<void> run_scrub(AdminClient& client, bool should_wait) {
+Result<void> run_scrub(AdminClient& client, bool should_wait, bool is_json) {
   proto::ControlScrub control;
   control.set_start_pass(true);
-  if (!should_wait) return print_status(send_control(client, control));
-  const Result<proto::ScrubStatus> status = run_pass(client, control);
+  if (!should_wait) return print_status(send_control(client, control), is_json);
+  const Result<proto::ScrubStatus> status =
+      run_pass(client, control, is_json ? stderr : stdout);
   if (status.has_error()) {
     fmt::print(stderr, "arenafs: {}\n", status.get_error().message);
     throw CLI::RuntimeError(kIncompleteExitCode);
   }
   const uint64_t finding_count = status.get_value().finding_count();
-  fmt::print("The pass is complete: finding_count={}\n", finding_count);
+  if (is_json) {
+    RETURN_IF_ERROR(print_status(status, is_json));
+  } else {
+    fmt::print("The pass is complete: finding_count={}\n", finding_count);
+  }
   if (finding_count == 0) return {};
   return make_error(ErrorCode::kChecksumMismatch,
                     "findings are open: see 'arenafs scrub findings'");
 }
 
-// Adds a subcommand with one flag, whose value `action` receives.
-void add_flag_command(CLI::App& group, const std::string& name,
-                      const std::string& description, const std::string& flag,
-                      const std::string& flag_description,
-                      Result<void> (*action)(AdminClient&, bool)) {
-  const auto is_set = std::make_shared<bool>();
-  CLI::App& command = *group.add_subcommand(name, description);
-  set_admin_action(command, [is_set, action](AdminClient& client) {
-    return action(client, *is_set);
+void add_run_command(CLI::App& group) {
+  const auto should_wait = std::make_shared<bool>();
+  CLI::App& command = *group.add_subcommand("run", "Start a new pass");
+  set_report_action(command, [should_wait](AdminClient& client, bool is_json) {
+    return run_scrub(client, *should_wait, is_json);
   });
-  command.add_flag(flag, *is_set, flag_description);
+  command.add_flag("--wait", *should_wait,
+                   "Wait for its end, and exit with 1 if findings are open");
 }
 
 void add_pause_command(CLI::App& group, const std::string& name,
                        const std::string& description, bool is_paused) {
   proto::ControlScrub control;
   control.set_is_paused(is_paused);
-  set_admin_action(*group.add_subcommand(name, description),
-                   [control](AdminClient& client) {
-                     return print_status(send_control(client, control));
-                   });
+  set_report_action(*group.add_subcommand(name, description),
+                    [control](AdminClient& client, bool is_json) {
+                      return print_status(send_control(client, control),
+                                          is_json);
+                    });
 }
 
 void add_set_command(CLI::App& group) {
   const auto control = std::make_shared<proto::ControlScrub>();
   CLI::App& command =
       *group.add_subcommand("set", "Change the cap or the interval");
-  set_admin_action(command, [control](AdminClient& client) {
-    return print_status(send_control(client, *control));
+  set_report_action(command, [control](AdminClient& client, bool is_json) {
+    return print_status(send_control(client, *control), is_json);
   });
   CLI::App& settings = *command.add_option_group("Settings");
   settings.require_option();
@@ -162,15 +171,20 @@ void add_set_command(CLI::App& group) {
           [control](uint64_t rate) { control->set_bytes_per_second(rate); },
           "Bytes per second for all scrubbers, such as 1.5GB. 0 is unlimited")
       ->type_name("SIZE")
-      ->transform(make_size_transformer());
+      ->transform(make_size_transformer())
+      ->transform([](const std::string& text) {
+        return std::string(absl::StripSuffix(text, "/s"));
+      });
   settings
-      .add_option_function<uint32_t>(
+      .add_option_function<double>(
           "--interval",
-          [control](uint32_t seconds) {
-            control->set_interval_seconds(seconds);
+          [control](double seconds) {
+            control->set_interval_seconds(std::llround(seconds));
           },
           "The time between the end of a pass and the start of the next")
-      ->type_name("SECONDS");
+      ->type_name("SECONDS")
+      ->transform(make_seconds_transformer(/*min_seconds=*/0,
+                                           /*max_seconds=*/UINT32_MAX));
 }
 
 }  // namespace
@@ -178,16 +192,15 @@ void add_set_command(CLI::App& group) {
 void add_scrub_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("scrub", "Control the scrubbers");
   require_one_subcommand(group);
-  add_flag_command(group, "status", "Show the progress and the settings",
-                   "--json", "Print JSON",
-                   [](AdminClient& client, bool is_json) {
-                     return print_status(fetch_status(client), is_json);
-                   });
-  add_flag_command(group, "run", "Start a new pass", "--wait",
-                   "Wait for its end, and exit with 1 if findings are open",
-                   run_scrub);
-  add_flag_command(group, "findings", "List the damaged ranges of files",
-                   "--json", "Print JSON", print_findings);
+  set_report_action(
+      *group.add_subcommand("status", "Show the progress and the settings"),
+      [](AdminClient& client, bool is_json) {
+        return print_status(fetch_status(client), is_json);
+      });
+  add_run_command(group);
+  set_report_action(
+      *group.add_subcommand("findings", "List the damaged ranges of files"),
+      print_findings);
   add_pause_command(group, "pause", "Stop all scrubbing", /*is_paused=*/true);
   add_pause_command(group, "resume", "Continue after a pause",
                     /*is_paused=*/false);

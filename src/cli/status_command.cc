@@ -1,5 +1,3 @@
-#include <memory>
-
 #include "cli/cluster_report.h"
 #include "cli/commands.h"
 #include "cli/text_output.h"
@@ -51,13 +49,10 @@ Result<void> run_status(AdminClient& client, bool is_json) {
 }  // namespace
 
 void add_status_command(CLI::App& app) {
-  const auto is_json = std::make_shared<bool>();
-  CLI::App& command = *app.add_subcommand(
-      "status", "Show the servers, the members and the free space");
-  set_admin_action(command, [is_json](AdminClient& client) {
-    return run_status(client, *is_json);
-  });
-  command.add_flag("--json", *is_json, "Print JSON");
+  set_report_action(
+      *app.add_subcommand("status",
+                          "Show the servers, the members and the free space"),
+      run_status);
 }
 
 }  // namespace arenafs

@@ -151,15 +151,8 @@ void add_top_command(CLI::App& app) {
       .add_option("--interval", options->interval_seconds,
                   "The time between two updates (default: 2)")
       ->type_name("SECONDS")
-      ->check(make_validator([](std::string& text) -> Result<void> {
-        double seconds = 0;
-        if (absl::SimpleAtod(text, &seconds) && seconds >= 0.1 &&
-            seconds <= 3600)
-          return {};
-        return make_error(
-            ErrorCode::kInvalidArgument,
-            "'{}' is not a number of seconds between 0.1 and 3600", text);
-      }));
+      ->transform(
+          make_seconds_transformer(/*min_seconds=*/0.1, /*max_seconds=*/3600));
   command.add_option("--sort", options->order, "The order (default: bytes)")
       ->type_name("KEY")
       ->check(CLI::IsMember(kSortFields));

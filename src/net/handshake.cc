@@ -39,7 +39,8 @@ Result<void> verify_proof(const std::string& expected,
       sodium_memcmp(actual.data(), expected.data(), expected.size()) != 0) {
     return make_error(ErrorCode::kUnauthenticated,
                       "authentication failed: the key of name=\"{}\" role={} "
-                      "does not derive from the server's cluster key",
+                      "does not derive from the server's cluster key, or was "
+                      "created for another name, role or volume_id",
                       absl::CHexEscape(hello.name()), hello.role());
   }
   return {};

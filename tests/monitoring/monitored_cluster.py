@@ -4,12 +4,13 @@ import http.client
 import json
 import os
 import re
+import shutil
 import subprocess
 
 from prometheus_client.parser import text_string_to_metric_families
 
 from fault_cluster import FaultCluster
-from harness import ARENAFS, TIMEOUT_SECONDS, wait_until
+from harness import ARENAFS, REPOSITORY, TIMEOUT_SECONDS, wait_until
 
 HOSTILE_NAMES = [
     b"<img src=x onerror=document.body.dataset.injected=1>",
@@ -20,6 +21,13 @@ HOSTILE_NAMES = [
     "ショット_שוט_🎬.exr".encode(),
     b"W" * 255,
 ]
+
+
+def find_program(name):
+    """Also searches where scripts/test.sh unpacks Prometheus."""
+    path = shutil.which(name) or shutil.which(name, path=REPOSITORY / "build/tools/usr/bin")
+    assert path, f"{name} is missing: run scripts/test.sh"
+    return path
 
 
 def fetch_response(address, path, headers=None, method="GET"):

@@ -11,7 +11,7 @@ import pytest
 from fault_cluster import MIB
 from file_agent import FileAgent
 from harness import REPOSITORY, wait_until
-from monitored_cluster import fetch_json
+from monitored_cluster import fetch_json, find_program
 
 RULES_PATH = REPOSITORY / "packaging/alerts/arenafs.rules.yml"
 RULES = RULES_PATH.read_text()
@@ -32,7 +32,7 @@ class Prometheus:
                 "refresh_interval": "1s"}]}]}))
         log_path = directory / "log"
         with open(log_path, "w") as log:
-            cluster.start_child("prometheus", "--config.file=prometheus.yml",
+            cluster.start_child(find_program("prometheus"), "--config.file=prometheus.yml",
                                 "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:0",
                                 cwd=directory, stderr=log)
         wait_until(lambda: "Server is ready" in log_path.read_text(), "Prometheus started")
@@ -55,9 +55,15 @@ class Prometheus:
 
 
 def test_rules_pass_promtool():
-    subprocess.run(["promtool", "check", "rules", RULES_PATH], check=True)
-    subprocess.run(["promtool", "test", "rules", RULES_PATH.with_name("arenafs.test.yml")],
-                   check=True)
+    for action, path in [("check", RULES_PATH), ("test", RULES_PATH.with_name("arenafs.test.yml"))]:
+        subprocess.run([find_program("promtool"), action, "rules", path], check=True)
+
+
+def test_each_alert_names_a_heading_of_the_runbook():
+    headings = re.findall(r"^#+ (.+)", (REPOSITORY / "docs/runbook.md").read_text(), re.MULTILINE)
+    anchors = re.findall(r"runbook: docs/runbook.md#(.+)", RULES)
+    assert len(anchors) == RULES.count("- alert:")
+    assert set(anchors) <= {heading.lower().replace(" ", "-") for heading in headings}
 
 
 def fill_volume(cluster):

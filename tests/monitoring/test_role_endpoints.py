@@ -11,7 +11,7 @@ from pathlib import Path
 from fault_cluster import MIB
 from file_agent import FileAgent
 from harness import REPOSITORY, TIMEOUT_SECONDS, expect_failure, wait_until
-from monitored_cluster import fetch_response
+from monitored_cluster import fetch_response, find_program
 from tcp_proxy import FORWARD, HOLD, Direction
 
 
@@ -37,7 +37,8 @@ def test_every_role_serves_documented_metrics_on_loopback(cluster):
         scrape = cluster.scrape_metrics(name)
         assert address == cluster.get_metrics_address(name)
         scrape.get_value("arenafs_is_healthy", name=name, volume=cluster.load_config()["volume_id"])
-        subprocess.run(["promtool", "check", "metrics"], input=scrape.text, text=True, check=True)
+        subprocess.run([find_program("promtool"), "check", "metrics"], input=scrape.text,
+                       text=True, check=True)
         metric_names |= set(re.findall(r"^# TYPE (\w+)", scrape.text, re.MULTILINE))
     manual = (REPOSITORY / "docs/monitoring.md").read_text()
     assert set(re.findall(r"`((?:arenafs|process)_\w+)", manual)) == metric_names

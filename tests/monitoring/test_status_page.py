@@ -5,7 +5,6 @@ import http.server
 import json
 import os
 import random
-import shutil
 import signal
 import threading
 from pathlib import Path
@@ -17,7 +16,7 @@ from selenium.webdriver.common.by import By
 
 from file_agent import FileAgent
 from harness import TIMEOUT_SECONDS, expect_failure, wait_until
-from monitored_cluster import HOSTILE_NAMES, fetch_json, fetch_response
+from monitored_cluster import HOSTILE_NAMES, fetch_json, fetch_response, find_program
 
 EXPECTED_NAME_TEXTS = [
     HOSTILE_NAMES[0].decode(),
@@ -78,7 +77,7 @@ class Page:
 @pytest.fixture
 def page(scratch_directory):
     options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
+    options.binary_location = find_program("chromium")
     for flag in ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
                  "--disable-background-networking", "--disable-component-update", "--disable-sync",
                  "--disable-dev-shm-usage", "--no-proxy-server", "--window-size=1300,900",
@@ -87,7 +86,7 @@ def page(scratch_directory):
                  *["--no-sandbox"] * (os.geteuid() == 0)]:
         options.add_argument(flag)
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with webdriver.Chrome(service=Service(find_program("chromedriver")), options=options) as driver:
         driver.set_script_timeout(TIMEOUT_SECONDS)
         yield Page(driver)
 

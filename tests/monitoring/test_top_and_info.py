@@ -2,6 +2,7 @@
 
 import base64
 import fcntl
+import json
 import os
 import pty
 import re
@@ -10,7 +11,7 @@ import unicodedata
 
 from fault_cluster import KIB, MIB
 from file_agent import FileAgent
-from harness import ARENAFS, expect_failure, wait_until
+from harness import ARENAFS, TIMEOUT_SECONDS, expect_failure, wait_until
 from monitored_cluster import HOSTILE_NAMES
 
 
@@ -195,3 +196,37 @@ def test_reports_keep_hostile_names_as_text(cluster):
         outputs.append(cluster.run_command("info", os.fsdecode(b"/" + name)).stdout)
     assert {character for character in "".join(outputs)
             if unicodedata.category(character) in ("Cc", "Cf")} == {"\n"}
+
+
+def test_every_reporting_command_prints_json(cluster):
+    assert cluster.run_json_command("fsck")["is_clean"]
+    assert cluster.run_json_command("scrub", "pause")["state"] == "paused"
+    assert cluster.run_json_command("scrub", "run")["state"] == "paused"
+    assert cluster.run_json_command("scrub", "resume")["state"] != "paused"
+    assert cluster.run_json_command("scrub", "run", "--wait")["completed_pass_count"] >= 1
+    generation = cluster.get_member("mount-1")["generation"]
+    assert cluster.run_json_command("fence", "mount-1") == {"member": "mount-1",
+                                                            "generation": generation}
+    cluster.write_damaged_file(b"frame")
+    for arguments in [("scrub", "run", "--wait"), ("fsck",)]:
+        result = cluster.run_command(*arguments, "--json", check=False)
+        assert (result.returncode, json.loads(result.stdout)["finding_count"]) == (1, 1)
+    with open("/dev/full", "w") as full_device:
+        process = cluster.start_child(ARENAFS, "events", "--json", "--config", cluster.config_path,
+                                      stdout=full_device)
+    assert process.wait(TIMEOUT_SECONDS) == 1
+
+
+def test_numbers_are_decimal_and_never_empty(cluster):
+    for text, expected_seconds in [("010", 10), ("10m", 600), ("1h30m", 5400), ("0", 0)]:
+        settings = cluster.run_json_command("scrub", "set", "--interval", text, "--cap", "2GB/s")
+        assert settings["interval_seconds"] == expected_seconds
+        assert settings["bytes_per_second"] == 2_000_000_000
+    for *arguments, message in [("scrub", "set", "--interval", "", "empty"),
+                                ("scrub", "set", "--interval", "-5", "not between"),
+                                ("scrub", "set", "--interval", "inf", "not between"),
+                                ("backup", "adopt", "--lun", "", "not a non-negative integer"),
+                                ("backup", "adopt", "--lun", "0x1", "not a non-negative integer")]:
+        expect_failure(*arguments, "--config", cluster.config_path, message=message)
+    expect_failure("cluster", "up", cluster.directory, "--block-servers", "010",
+                   message="--block-servers 10 contradicts")

@@ -24,9 +24,11 @@ const charts = [
     {field: "written_bytes_per_second", label: "Write", colorIndex: 1},
     {field: "scrubbed_bytes_per_second", label: "Scrub", colorIndex: 2},
   ]),
-  new Chart(getElement("charts"), "Metadata operations", formatRate, 10, [
+  new Chart(getElement("charts"), "Operations at the store", formatRate, 10, [
     {field: "queries_per_second", label: "Queries", colorIndex: 0},
     {field: "mutations_per_second", label: "Mutations", colorIndex: 1},
+  ]),
+  new Chart(getElement("charts"), "Answered by the mounts’ caches", formatRate, 10, [
     {field: "cache_hits_per_second", label: "Cache hits", colorIndex: 2},
   ]),
   new Chart(getElement("charts"), "Latency", formatLatency, 0.001, [
