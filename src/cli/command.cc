@@ -89,7 +89,8 @@ void require_strict_values(CLI::App& command) {
     if (option->get_items_expected_max() == 0) continue;
     const std::string description = option->get_type_name();
     const std::string type = description.substr(0, description.find(':'));
-    const bool is_integer = type == "UINT" || type == "COUNT" || type == "ID";
+    const bool is_integer = type == "UINT" || type == "COUNT" || type == "ID" ||
+                            option->get_name() == "ID";
     option->transform(is_integer ? make_validator(normalize_integer)
                                  : make_validator(check_not_empty));
   }

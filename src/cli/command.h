@@ -33,7 +33,8 @@ void require_one_subcommand(CLI::App& command);
 
 // Makes every flag and argument of `command` and its subcommands refuse an
 // empty value, which CLI11 reads as 0, and read an integer as decimal, where
-// CLI11 reads 010 as 8. An integer has CLI11's type name, "COUNT" or "ID".
+// CLI11 reads 010 as 8. An integer has the type name "UINT", "COUNT" or "ID",
+// or is the argument ID.
 void require_strict_values(CLI::App& command);
 
 // Adapts a check of the text of a flag to CLI11.

@@ -167,9 +167,11 @@ def test_server_is_read_only_and_checks_the_host(start_cluster):
         return targets == [sorted(map(cluster.get_metrics_address, names))]
 
     wait_until(lambda: has_targets(cluster.get_names()), "every process was a target")
+    cluster.kill("scrubber-0")
+    cluster.run_command("member", "retire", "--force", "scrubber-0")
     cluster.kill("block-0")
     cluster.kill("mount-0", signal_number=signal.SIGTERM)
-    wait_until(lambda: has_targets(set(cluster.get_names()) - {"mount-0"}), "mount-0 had left")
+    wait_until(lambda: has_targets(["metadata-0", "block-0", "block-1"]), "the members were gone")
 
 
 def enlarge_documents(status):

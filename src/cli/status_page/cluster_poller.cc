@@ -156,17 +156,18 @@ Result<void> ClusterPoller::poll_arenas(const proto::ClusterStatus& status) {
 
 // The format is that of Prometheus's HTTP service discovery.
 void ClusterPoller::publish_targets() {
+  const auto known_addresses = std::exchange(metrics_addresses_, {});
+  std::set<std::string> addresses;
   for (const char* list : {"metadata_servers", "block_servers", "members"}) {
     for (const Json& process : status_.value(list, Json::array())) {
       const std::string key = list + process.at("name").get<std::string>();
-      const Json address = process.value("metrics_address", Json());
-      if (address.is_string()) metrics_addresses_[key] = address;
-      if (process.at("state") == "left") metrics_addresses_.erase(key);
+      Json address = process.value("metrics_address", Json());
+      if (address.is_null() && known_addresses.contains(key))
+        address = known_addresses.at(key);
+      if (address.is_null() || process.at("state") == "left") continue;
+      addresses.insert(metrics_addresses_[key] = address);
     }
   }
-  std::set<std::string> addresses;
-  for (const auto& [key, address] : metrics_addresses_)
-    addresses.insert(address);
   publish_document("/targets", Json::array({Json{{"targets", addresses}}}));
 }
 
