@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 
 #include "base/identifiers.h"
 #include "base/result.h"
@@ -41,6 +42,8 @@ class AdmissionControl {
   Result<Ticket> admit_request(Generation generation);
   // `ticket` must outlive the permit.
   Task<ProposalPermit> acquire_permit(const Ticket& ticket);
+  // Returns nothing if acquire_permit() would wait.
+  std::optional<ProposalPermit> try_acquire_permit(const Ticket& ticket);
   // Existing tickets stay valid.
   void remove_member(Generation generation) { members_.erase(generation); }
 

@@ -59,8 +59,7 @@ BarrierPointer CacheCoherence::get_barrier(
 }
 
 bool CacheCoherence::lease_key(Generation generation, const CacheKey& key) {
-  return !hot_keys_.is_hot(key, scheduler_.get_time()) &&
-         sessions_.lease_key(generation, key);
+  return !is_hot(key) && sessions_.lease_key(generation, key);
 }
 
 void CacheCoherence::expire_leases() {

@@ -34,6 +34,10 @@ class CacheCoherence {
   void recall_early(std::span<const metadata::CacheKey> keys);
   // Returns the barrier of a reply that depends on `read_keys`.
   BarrierPointer get_barrier(std::span<const metadata::CacheKey> read_keys);
+  // Returns whether `key` changes too often to be leased.
+  bool is_hot(const metadata::CacheKey& key) const {
+    return hot_keys_.is_hot(key, scheduler_.get_time());
+  }
   // Returns whether the member may cache `key`.
   bool lease_key(Generation generation, const metadata::CacheKey& key);
 

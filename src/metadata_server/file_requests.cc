@@ -39,7 +39,10 @@ void lease_result(LeaderTerm& term, Generation generation,
       term.sessions.get_notices(generation).get_last_sequence());
   for (const metadata::CacheKey& key : read_keys) {
     if (!key.name.empty()) {
-      result.set_is_entry_leased(term.coherence.lease_key(generation, key));
+      // In a hot directory, an absent name is usually about to be created.
+      result.set_is_entry_leased(
+          (result.has_attributes() || !term.coherence.is_hot({key.inode_id})) &&
+          term.coherence.lease_key(generation, key));
     } else if (key.inode_id == InodeId{attributes.inode_id()} &&
                attributes.link_count() > 0) {
       result.set_is_inode_leased(term.coherence.lease_key(generation, key));
@@ -47,28 +50,16 @@ void lease_result(LeaderTerm& term, Generation generation,
   }
 }
 
-// Reads the state, and records what the member learns from the result.
 metadata::QueryOutcome run_query(LeaderTerm& term,
                                  const proto::Query& request) {
-  const Generation generation{request.generation()};
-  const InodeId inode_id{request.get_inode().inode_id()};
-  if (request.get_inode().is_open() && term.reclaim.is_open_refused(inode_id)) {
+  if (is_open_refused(term, request)) {
     COUNT_EVENT("metadata_server.open_refused");
     return {.result = make_error(ErrorCode::kStaleInode,
-                                 "inode_id={} is being reclaimed", inode_id)};
+                                 "inode_id={} is being reclaimed",
+                                 request.get_inode().inode_id())};
   }
   metadata::QueryOutcome outcome = term.state.run_query(request);
-  if (outcome.result.has_error()) return outcome;
-  proto::QueryResult& result = outcome.result.get_value();
-  const bool is_session_current =
-      use_session(term, generation, request.session_id());
-  if (result.has_attributes()) {
-    term.sessions.reveal_inode(generation,
-                               InodeId{result.attributes().inode_id()});
-  }
-  if (is_session_current) {
-    lease_result(term, generation, outcome.read_keys, result);
-  }
+  record_query_outcome(term, request, outcome);
   return outcome;
 }
 
@@ -158,13 +149,45 @@ Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
 
 }  // namespace
 
+bool needs_confirmation(const LeaderTerm& term, const proto::Query& request) {
+  return !request.has_cache_lease() ||
+         !term.sessions.is_current(Generation{request.generation()},
+                                   request.session_id());
+}
+
+bool is_open_refused(const LeaderTerm& term, const proto::Query& request) {
+  return request.get_inode().is_open() &&
+         term.reclaim.is_open_refused(InodeId{request.get_inode().inode_id()});
+}
+
+void record_query_outcome(LeaderTerm& term, const proto::Query& request,
+                          metadata::QueryOutcome& outcome) {
+  if (outcome.result.has_error()) return;
+  const Generation generation{request.generation()};
+  proto::QueryResult& result = outcome.result.get_value();
+  const bool is_session_current =
+      use_session(term, generation, request.session_id());
+  if (result.has_attributes()) {
+    term.sessions.reveal_inode(generation,
+                               InodeId{result.attributes().inode_id()});
+  }
+  if (is_session_current) {
+    lease_result(term, generation, outcome.read_keys, result);
+  }
+}
+
+Response make_query_response(metadata::QueryOutcome outcome) {
+  proto::MetadataResponse response;
+  ASSIGN_OR_RETURN(*response.mutable_query_result(), std::move(outcome.result));
+  return response;
+}
+
 Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   const Generation generation{request.generation()};
   CO_RETURN_IF_ERROR(check_lease(term, generation));
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
-  if (!request.has_cache_lease() ||
-      !term.sessions.is_current(generation, request.session_id())) {
+  if (needs_confirmation(term, request)) {
     COUNT_EVENT("metadata_server.query_confirmed");
     CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
   }
@@ -181,10 +204,7 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   if (BarrierPointer barrier = term.coherence.get_barrier(outcome.read_keys)) {
     CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(std::move(barrier)));
   }
-  proto::MetadataResponse response;
-  CO_ASSIGN_OR_RETURN(*response.mutable_query_result(),
-                      std::move(outcome.result));
-  co_return response;
+  co_return make_query_response(std::move(outcome));
 }
 
 Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {

@@ -1,3 +1,4 @@
+#include "metadata_server/hot_key_detector.h"
 #include "metadata_server/testing/cluster_fixture.h"
 
 namespace arenafs::metadata_server {
@@ -74,6 +75,16 @@ TEST_F(FileRequestTest, OnlyAQueryUnderACacheLeaseNeedsNoHeartbeatRound) {
   EXPECT_TRUE(leased->has_value() && !(*leased)->has_error());
   EXPECT_FALSE(unleased->has_value());
   EXPECT_FALSE(other_session->has_value());
+}
+
+TEST_F(FileRequestTest, AbsentNameInAHotDirectoryIsNotLeased) {
+  for (int index = 0; index < HotKeyDetector::kHotRecallCount; ++index) {
+    EXPECT_TRUE(look_up_name(second_, "absent").is_entry_leased());
+    ASSERT_FALSE(run_query(second_, "get_inode <inode_id: 1>").has_error());
+    create_file(first_, std::to_string(index));
+  }
+  EXPECT_FALSE(look_up_name(third_, "absent").is_entry_leased());
+  EXPECT_TRUE(look_up_name(third_, "0").is_entry_leased());
 }
 
 TEST_F(FileRequestTest, SilentHolderDelaysOnlyTheRepliesThatRevealTheChange) {

@@ -40,7 +40,6 @@ KeyDigest::KeyDigest(const metadata::CacheKey& key) : KeyDigest(key.inode_id) {
       hash.data(), input.data(), input.size(),
       reinterpret_cast<const unsigned char*>(hash_key.data()));
   std::memcpy(words.data(), hash.data(), sizeof(words));
-  // Zero for an inode.
   words[2] |= 1;
 }
 

@@ -24,6 +24,7 @@ struct KeyDigest {
   KeyDigest(InodeId inode_id);               // NOLINT(google-explicit-*)
   KeyDigest(const metadata::CacheKey& key);  // NOLINT(google-explicit-*)
 
+  bool is_inode() const { return words[2] == 0; }
   bool operator==(const KeyDigest&) const = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const KeyDigest& digest) {

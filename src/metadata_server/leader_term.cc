@@ -75,6 +75,7 @@ void LeaderTerm::start_tasks() {
 void LeaderTerm::abandon_term() {
   is_active_ = false;
   proposer.abandon_commands();
+  direct_mutations.abandon_calls();
   coherence.abandon_barriers();
   space.abandon_waits();
   lun_feed.wake_all_watchers();
@@ -101,10 +102,15 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
       command.has_register_lun()) {
     space.record_free_space(log_index);
   }
-  proposer.complete_command({.log_index = log_index,
-                             .result = std::move(outcome.result),
-                             .barrier = std::move(barrier),
-                             .is_retry = effects.is_retry});
+  AppliedCommand applied{.log_index = log_index,
+                         .result = std::move(outcome.result),
+                         .barrier = std::move(barrier),
+                         .is_retry = effects.is_retry};
+  if (direct_mutations.is_next(log_index)) {
+    direct_mutations.complete_call(std::move(applied));
+  } else {
+    proposer.complete_command(std::move(applied));
+  }
 }
 
 Task<Result<void>> LeaderTerm::confirm_leadership() {

@@ -6,6 +6,7 @@
 #include "metadata/state_machine.h"
 #include "metadata_server/admission_control.h"
 #include "metadata_server/cache_coherence.h"
+#include "metadata_server/direct_mutations.h"
 #include "metadata_server/fence_controller.h"
 #include "metadata_server/lock_wait_graph.h"
 #include "metadata_server/lun_feed.h"
@@ -59,6 +60,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
 
   Proposer proposer;
   AdmissionControl admission;
+  DirectMutations direct_mutations{*this};
   LeaderHealth health;
   FenceController fences;
   SessionTable sessions;

@@ -20,6 +20,13 @@ bool is_live(const LeaderTerm& term, Generation generation) {
   return term.state.find_live_member_name(generation) != nullptr;
 }
 
+// Requires a live `generation`, whose member has `name`.
+bool is_owner(const LeaderTerm& term, const Principal& principal,
+              Generation generation, const std::string& name) {
+  return name == principal.name &&
+         term.member_roles.at(generation) == principal.role;
+}
+
 // A Join fences the live member of its name, which another role must not do.
 Result<void> check_name_owner(const LeaderTerm& term,
                               const Principal& principal) {
@@ -46,8 +53,7 @@ Task<Result<void>> authorize_member(LeaderTerm& term,
   }
   const std::string* name = term.state.find_live_member_name(generation);
   if (name == nullptr) co_return make_fenced_error(generation);
-  if (*name != principal.name ||
-      term.member_roles.at(generation) != principal.role) {
+  if (!is_owner(term, principal, generation, *name)) {
     COUNT_EVENT("metadata_server.access_denied");
     co_return make_error(ErrorCode::kAccessDenied,
                          "generation={} does not belong to name={} role={}",
@@ -66,6 +72,14 @@ Result<void> check_lease(const LeaderTerm& term, Generation generation) {
                       generation);
   }
   return {};
+}
+
+bool is_admissible(const LeaderTerm& term, const Principal& principal,
+                   Generation generation) {
+  if (!term.is_active()) return false;
+  const std::string* name = term.state.find_live_member_name(generation);
+  return name != nullptr && is_owner(term, principal, generation, *name) &&
+         !term.fences.is_expired(generation, term.runtime.get_time());
 }
 
 bool use_session(LeaderTerm& term, Generation generation, uint64_t session_id) {

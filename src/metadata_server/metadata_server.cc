@@ -1,6 +1,7 @@
 #include "metadata_server/metadata_server.h"
 
 #include <google/protobuf/arena.h>
+#include <google/protobuf/io/coded_stream.h>
 #include <spdlog/spdlog.h>
 
 #include <array>
@@ -12,6 +13,7 @@
 #include "metadata/scrub_queries.h"
 #include "metadata_server/array_watermark_store.h"
 #include "metadata_server/checkpoint_table.h"
+#include "metadata_server/query_batcher.h"
 #include "metadata_server/requests.h"
 #include "metadata_server/snapshot_adapters.h"
 #include "net/server.h"
@@ -33,6 +35,14 @@ Result<MetadataServerConfig> find_server_config(const Config& config,
   return make_error(ErrorCode::kInvalidArgument,
                     "the configuration has no metadata server with name={}",
                     name);
+}
+
+int get_first_field_number(ByteSpan message) {
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const uint8_t*>(message.data()),
+      static_cast<int>(message.size()));
+  constexpr int kWireTypeBitCount = 3;
+  return static_cast<int>(input.ReadTag() >> kWireTypeBitCount);
 }
 
 raft::ReplicaOptions make_replica_options(const Config& config,
@@ -80,6 +90,8 @@ class MetadataServer::Implementation final : public raft::Application {
     server_.add_service<proto::MetadataRequest, proto::MetadataResponse>(
         ServiceId::kMetadata,
         std::bind_front(&Implementation::handle_request, this));
+    server_.set_filter(ServiceId::kMetadata,
+                       std::bind_front(&Implementation::route_call, this));
     CO_RETURN_IF_ERROR(co_await replica_->start());
     co_return server_.listen(server_config.address);
   }
@@ -105,8 +117,11 @@ class MetadataServer::Implementation final : public raft::Application {
                                                 runtime_.get_wall_time_ns())};
   }
 
+  Task<void> prepare_to_apply() override { return queries_.wait_for_readers(); }
+
   void apply_command(raft::LogPosition position,
                      std::string_view serialized) override {
+    CHECK(!queries_.has_readers());
     google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
     proto::Command& command =
         *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
@@ -134,6 +149,7 @@ class MetadataServer::Implementation final : public raft::Application {
   }
 
   Task<void> discard_state() override {
+    co_await queries_.wait_for_readers();
     checkpoints_.close_checkpoints();
     std::optional<metadata::StateMachine> discarded = std::exchange(state_, {});
     const auto free_state = [&] { discarded.reset(); };
@@ -160,10 +176,27 @@ class MetadataServer::Implementation final : public raft::Application {
   }
 
  private:
+  // The first tag of a message is only a hint: each path parses all of it.
+  void route_call(ServerCall call) {
+    const int kind = get_first_field_number(call.get_message());
+    process_metrics.metadata_requests.count_kind(kind);
+    const bool is_query = kind == proto::MetadataRequest::kQuery;
+    if (term_ == nullptr || !replica_->is_leader() ||
+        (!is_query && kind != proto::MetadataRequest::kMutation)) {
+      std::move(call).run_handler();
+      return;
+    }
+    call.mark_as_bulk();
+    if (is_query) {
+      queries_.add_call(term_, std::move(call));
+    } else {
+      term_->direct_mutations.add_call(std::move(call));
+    }
+  }
+
   Task<Result<Reply<proto::MetadataResponse>>> handle_request(
       const Principal& principal, proto::MetadataRequest request,
       Buffer /*payload*/) {
-    process_metrics.metadata_requests.count_kind(request.kind_case());
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
       *reply.message.mutable_replica_status() = describe_replica(principal);
@@ -224,6 +257,8 @@ class MetadataServer::Implementation final : public raft::Application {
   metadata::StateMachine state_;
   metadata_server::CheckpointTable checkpoints_{runtime_, state_};
   Server server_;
+  metadata_server::QueryBatcher queries_{runtime_,
+                                         options_.min_parallel_query_count};
   metadata_server::ArrayWatermarkStore watermark_store_;
   std::unique_ptr<raft::Replica> replica_;
   // Null unless the replica leads.

@@ -43,6 +43,8 @@ struct MetadataServerOptions {
   // A cache session that tracks more keys ends, and its member starts another.
   size_t max_keys_per_session =
       metadata_server::SessionLimits().max_keys_per_session;
+  // The smallest batch of queries that another thread answers.
+  size_t min_parallel_query_count = 4;
   // If set, every replica calls it after it applies a command.
   std::function<void(uint64_t log_index, const proto::Command&,
                      const metadata::CommandOutcome&,

@@ -10,7 +10,7 @@ Error make_not_leader_error() {
 
 Task<Result<AppliedCommand>> Proposer::execute_command(proto::Command command) {
   Proposal proposal(runtime_);
-  CO_ASSIGN_OR_RETURN(proposal.log_index, propose_command(std::move(command)));
+  CO_ASSIGN_OR_RETURN(proposal.log_index, propose_command(command));
   proposals_.push_back(&proposal);
   co_await proposal.finished.wait();
   if (!proposal.applied.has_value()) co_return make_not_leader_error();
@@ -32,7 +32,7 @@ void Proposer::abandon_commands() {
   proposals_.clear();
 }
 
-Result<uint64_t> Proposer::propose_command(proto::Command command) {
+Result<uint64_t> Proposer::propose_command(proto::Command& command) {
   if (is_abandoned_) return make_not_leader_error();
   command.set_wall_time_ns(runtime_.get_wall_time_ns());
   if (!state_.is_initialized()) {
@@ -47,7 +47,8 @@ Result<uint64_t> Proposer::propose_command(proto::Command command) {
     return Error{ErrorCode::kUnavailable, position.get_error().message};
   }
   if (position.has_error()) return position.get_error();
-  return position.get_value().index;
+  last_index_ = position.get_value().index;
+  return last_index_;
 }
 
 }  // namespace arenafs::metadata_server

@@ -37,11 +37,15 @@ class Proposer {
   //   kUnavailable:     the log's backlog is full.
   //   kInvalidArgument: the command is too large.
   Task<Result<AppliedCommand>> execute_command(proto::Command command);
+  // The same without the wait. Returns the log index.
+  Result<uint64_t> propose_command(proto::Command& command);
 
   // The commands that are proposed and not yet applied.
-  size_t get_pending_count() const { return proposals_.size(); }
+  uint64_t get_pending_count() const {
+    return last_index_ - std::min(last_index_, state_.get_applied_index());
+  }
 
-  // Must receive every command that is applied in the term.
+  // Must receive every command of execute_command() that is applied.
   void complete_command(AppliedCommand applied);
   // Fails current and later calls with kNotLeader.
   void abandon_commands();
@@ -55,13 +59,12 @@ class Proposer {
     Condition finished;
   };
 
-  Result<uint64_t> propose_command(proto::Command command);
-
   Runtime& runtime_;
   raft::Replica& replica_;
   const metadata::StateMachine& state_;
   // In log order. Each lives in the frame of its execute_command().
   std::deque<Proposal*> proposals_;
+  uint64_t last_index_ = 0;
   bool is_abandoned_ = false;
 };
 

@@ -20,6 +20,9 @@ Task<Result<void>> authorize_member(LeaderTerm& term,
                                     Generation generation);
 // Returns kFenced or kSuspended unless the member holds a membership lease.
 Result<void> check_lease(const LeaderTerm& term, Generation generation);
+// Returns whether authorize_member() and check_lease() would succeed at once.
+bool is_admissible(const LeaderTerm& term, const Principal& principal,
+                   Generation generation);
 // Returns whether `session_id` is the member's current session. Its first use
 // activates it.
 bool use_session(LeaderTerm& term, Generation generation, uint64_t session_id);
@@ -32,6 +35,15 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request);
 Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request);
 
 // Members: file_requests.cc.
+
+// The steps of serve_query() that QueryBatcher shares.
+bool needs_confirmation(const LeaderTerm& term, const proto::Query& request);
+bool is_open_refused(const LeaderTerm& term, const proto::Query& request);
+// Records what the member learns, and sets the leases of the result. No command
+// may be applied between the read of the state and this call.
+void record_query_outcome(LeaderTerm& term, const proto::Query& request,
+                          metadata::QueryOutcome& outcome);
+Response make_query_response(metadata::QueryOutcome outcome);
 
 Task<Response> serve_query(LeaderTerm& term, const proto::Query& request);
 // Moves from `request`.

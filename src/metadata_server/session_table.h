@@ -80,6 +80,11 @@ class SessionTable {
 
   // Tracking. An overflow ends the session.
 
+  // Shortens a following lease_key() and reveal_inode().
+  void prefetch_key(const KeyDigest& key) const {
+    leased_keys_.prefetch_key(key);
+    if (key.is_inode()) revealed_inodes_.prefetch_key(key);
+  }
   // Returns whether the key is leased, which requires an active session.
   bool lease_key(Generation generation, const metadata::CacheKey& key);
   bool has_key_holder(const metadata::CacheKey& key) const {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "net/handshake.h"
+#include "net/round_robin.h"
 #include "net/server.h"
 #include "protocol/types.pb.h"
 #include "simulation/simulation.h"
@@ -73,6 +74,12 @@ class ChannelTest : public testing::Test {
     server.add_service<Message, Message>(
         ServiceId::kRaft, std::bind_front(handle_request, std::ref(*server_),
                                           std::ref(received_values_)));
+    server.set_filter(ServiceId::kRaft, [](ServerCall call) {
+      if (call.get_principal().name == "bulk") {
+        call.mark_as_bulk();
+      }
+      std::move(call).run_handler();
+    });
     ASSERT_FALSE(server.listen(kAddress).has_error());
   }
 
@@ -291,6 +298,49 @@ TEST_F(ChannelTest, DisconnectEndsABlockedConnect) {
   simulation_.get_network().heal();
   EXPECT_FALSE(call("echo").has_error());
   EXPECT_EQ(received_values_.size(), 1U);
+}
+
+TEST_F(ChannelTest, BulkConnectionsTakeTurnsAndDelayAnotherByOnePass) {
+  constexpr size_t kConnectionCount = 8 * RoundRobin::kTurnsPerPass;
+  constexpr size_t kCallsPerTurn = 32;
+  constexpr size_t kCallsPerConnection = 3 * kCallsPerTurn;
+  const auto start_calls = [&](Channel& channel, const std::string& value,
+                               size_t call_count) {
+    for (size_t index = 0; index < call_count; ++index) {
+      simulation_.start_task(
+          caller_,
+          call_server(caller_, channel, make_message("echo", value), {}, 1h));
+    }
+  };
+  std::vector<Channel*> channels;
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    channels.push_back(&caller_.create_object<Channel>(
+        caller_, derive_credentials(kClusterKey, "volume", {Role::kMount, "bulk"}),
+        kAddress));
+    start_calls(*channels.back(), "", 1);
+  }
+  ASSERT_FALSE(call("echo").has_error());
+  simulation_.advance_clock(1s);
+  received_values_.clear();
+
+  server_->pause();
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    start_calls(*channels[index], std::to_string(index), kCallsPerConnection);
+  }
+  simulation_.advance_clock(1s);
+  start_calls(*channel_, "renewal", 1);
+  simulation_.advance_clock(1s);
+  server_->resume();
+  simulation_.advance_clock(10s);
+
+  ASSERT_EQ(received_values_.size(), kConnectionCount * kCallsPerConnection + 1);
+  const auto get_first_index = [&](const std::string& value) -> size_t {
+    return std::ranges::find(received_values_, value) - received_values_.begin();
+  };
+  EXPECT_LE(get_first_index("renewal"), RoundRobin::kTurnsPerPass * kCallsPerTurn);
+  for (size_t index = 0; index < kConnectionCount; ++index) {
+    EXPECT_LE(get_first_index(std::to_string(index)), kConnectionCount * kCallsPerTurn);
+  }
 }
 
 TEST_F(ChannelTest, ReconnectsAfterARestart) {

@@ -11,6 +11,16 @@ namespace {
 
 constexpr size_t kMaxErrorTextSize = 2 * kKiB;
 
+// Writes `header` to the start of `frame.prefix`, whose rest is the message.
+void store_header(FrameHeader header, EncodedFrame& frame) {
+  const ByteSpan message = frame.prefix.get_span().subspan(sizeof(header));
+  header.message_size = message.size();
+  header.payload_size = frame.get_payload_size();
+  header.message_checksum = compute_checksum(message);
+  header.header_checksum = compute_header_checksum(header);
+  std::memcpy(frame.prefix.data(), &header, sizeof(header));
+}
+
 }  // namespace
 
 Result<void> check_frame_sizes(uint64_t message_size, uint64_t payload_size,
@@ -37,13 +47,23 @@ EncodedFrame encode_frame(FrameHeader header, ByteSpan message,
   EncodedFrame frame{header.request_id,
                      Buffer::allocate(sizeof(header) + message.size()),
                      std::move(pinned_payload), std::move(payload)};
-  header.message_size = message.size();
-  header.payload_size = frame.get_payload_size();
-  header.message_checksum = compute_checksum(message);
-  header.header_checksum = compute_header_checksum(header);
-  std::memcpy(frame.prefix.data(), &header, sizeof(header));
   std::copy(message.begin(), message.end(),
             frame.prefix.data() + sizeof(header));
+  store_header(header, frame);
+  return frame;
+}
+
+EncodedFrame encode_reply_frame(uint64_t request_id,
+                                const google::protobuf::MessageLite& message) {
+  const size_t size = message.ByteSizeLong();
+  const Result<void> validity = check_frame_sizes(size, /*payload_size=*/0);
+  if (validity.has_error()) {
+    return encode_error_frame(request_id, validity.get_error());
+  }
+  EncodedFrame frame{request_id, Buffer::allocate(sizeof(FrameHeader) + size)};
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<uint8_t*>(frame.prefix.data() + sizeof(FrameHeader)));
+  store_header({.request_id = request_id}, frame);
   return frame;
 }
 

@@ -62,6 +62,9 @@ uint64_t compute_header_checksum(const FrameHeader& header);
 EncodedFrame encode_frame(
     FrameHeader header, ByteSpan message, BufferList payload = {},
     std::shared_ptr<PinnedBytes> pinned_payload = nullptr);
+// Serializes `message` into the frame. Gives an error frame if it is too large.
+EncodedFrame encode_reply_frame(uint64_t request_id,
+                                const google::protobuf::MessageLite& message);
 EncodedFrame encode_error_frame(uint64_t request_id, const Error& error);
 
 // Returns the contents of `frame`, or the error that it carries.

@@ -9,6 +9,7 @@
 #include "base/identifiers.h"
 #include "net/frame_writer.h"
 #include "net/handshake.h"
+#include "net/round_robin.h"
 
 namespace arenafs {
 namespace {
@@ -26,10 +27,22 @@ constexpr uint64_t kMaxUnsentReplyBytes = 32 * kMiB;
 // Admitted requests can still add replies. This many close the connection.
 constexpr uint64_t kReplyOverflowBytes = 512 * kMiB;
 
+struct Service {
+  Server::Handler<Buffer, Buffer> handler;
+  std::function<void(ServerCall)> filter;
+};
+// Running requests refer to the elements.
+using ServiceMap = std::map<uint16_t, Service>;
+
+}  // namespace
+
 // Shared by the connection's reader, its writer and its requests.
 struct AcceptedConnection {
-  AcceptedConnection(Scheduler& scheduler, std::unique_ptr<Stream> accepted)
-      : stream(std::move(accepted)),
+  AcceptedConnection(Scheduler& scheduler, const ServiceMap& services,
+                     std::unique_ptr<Stream> accepted)
+      : scheduler(scheduler),
+        services(services),
+        stream(std::move(accepted)),
         reader(scheduler, *stream),
         writer(scheduler),
         request_completed(scheduler) {}
@@ -40,6 +53,8 @@ struct AcceptedConnection {
     request_completed.notify_all();
   }
 
+  Scheduler& scheduler;
+  const ServiceMap& services;
   std::unique_ptr<Stream> stream;
   FrameReader reader;
   FrameWriter writer;
@@ -47,7 +62,10 @@ struct AcceptedConnection {
   uint64_t active_request_count = 0;
   uint64_t active_request_bytes = 0;
   Condition request_completed;
+  bool is_bulk = false;
 };
+
+namespace {
 
 Task<void> write_replies(std::shared_ptr<AcceptedConnection> connection) {
   const Result<void> result =
@@ -73,18 +91,66 @@ EncodedFrame encode_reply(uint64_t request_id, Result<Reply<Buffer>> result) {
 
 }  // namespace
 
+const Principal& ServerCall::get_principal() const {
+  return connection_->principal;
+}
+
+void ServerCall::mark_as_bulk() { connection_->is_bulk = true; }
+
+void ServerCall::send_reply(EncodedFrame reply) && {
+  AcceptedConnection& connection = *connection_;
+  connection.writer.enqueue_frame(std::move(reply));
+  --connection.active_request_count;
+  connection.active_request_bytes -=
+      frame_.header.message_size + frame_.header.payload_size;
+  connection.request_completed.notify_one();
+  if (!connection.writer.is_stopped() &&
+      connection.writer.get_unsent_byte_count() >= kReplyOverflowBytes) {
+    COUNT_EVENT("net.reply_overflow");
+    connection.close();
+  }
+}
+
+void ServerCall::run_handler() && {
+  Scheduler& scheduler = connection_->scheduler;
+  scheduler.spawn(serve_request(std::move(*this)));
+}
+
+Task<void> ServerCall::serve_request(ServerCall call) {
+  ReceivedFrame& frame = call.frame_;
+  const ServiceMap& services = call.connection_->services;
+  const auto service = services.find(frame.header.service_id);
+  if (service == services.end()) {
+    EncodedFrame refusal = encode_error_frame(
+        call.get_request_id(),
+        make_error(ErrorCode::kNotSupported, "the server has no service_id={}",
+                   frame.header.service_id));
+    std::move(call).send_reply(std::move(refusal));
+    co_return;
+  }
+  Result<Reply<Buffer>> result = co_await service->second.handler(
+      call.get_principal(), std::move(frame.message), std::move(frame.payload));
+  EncodedFrame reply = encode_reply(call.get_request_id(), std::move(result));
+  std::move(call).send_reply(std::move(reply));
+}
+
 class Server::Implementation {
  public:
   Implementation(Runtime& runtime, const Key& cluster_key,
                  std::string volume_id)
       : runtime_(runtime),
         cluster_key_(cluster_key),
-        volume_id_(std::move(volume_id)) {}
+        volume_id_(std::move(volume_id)),
+        bulk_turns_(runtime) {}
 
   void add_service(ServiceId service_id, Handler<Buffer, Buffer> handler) {
     const bool is_new =
-        handlers_.emplace(to_integer(service_id), std::move(handler)).second;
+        services_.emplace(to_integer(service_id), Service{std::move(handler)}).second;
     CHECK(is_new, "service_id={} already has a handler", service_id);
+  }
+
+  void set_filter(ServiceId service_id, std::function<void(ServerCall)> filter) {
+    services_.at(to_integer(service_id)).filter = std::move(filter);
   }
 
   Result<void> listen(const std::string& address) {
@@ -110,7 +176,7 @@ class Server::Implementation {
         continue;
       }
       runtime_.spawn(serve_connection(std::make_shared<AcceptedConnection>(
-          runtime_, std::move(stream.get_value()))));
+          runtime_, services_, std::move(stream.get_value()))));
     }
   }
 
@@ -164,6 +230,7 @@ class Server::Implementation {
 
   Task<Result<void>> receive_requests(
       std::shared_ptr<AcceptedConnection> connection) {
+    uint64_t pass = 0;
     while (!connection->writer.is_stopped()) {
       if (connection->writer.get_unsent_byte_count() >= kMaxUnsentReplyBytes) {
         COUNT_EVENT("net.reply_backpressure");
@@ -175,39 +242,29 @@ class Server::Implementation {
       } else {
         CO_ASSIGN_OR_RETURN(ReceivedFrame frame,
                             co_await connection->reader.read_frame());
-        ++connection->active_request_count;
-        connection->active_request_bytes +=
-            frame.message.size() + frame.payload.size();
-        runtime_.spawn(serve_request(connection, std::move(frame)));
+        if (connection->is_bulk && pass != bulk_turns_.get_pass()) {
+          if (!bulk_turns_.try_take_turn()) {
+            co_await bulk_turns_.wait_for_turn();
+          }
+          pass = bulk_turns_.get_pass();
+        }
+        start_request(connection, std::move(frame));
       }
     }
     co_return {};
   }
 
-  Task<void> serve_request(std::shared_ptr<AcceptedConnection> connection,
-                           ReceivedFrame frame) {
-    const FrameHeader& header = frame.header;
-    const auto handler = handlers_.find(header.service_id);
-    if (handler == handlers_.end()) {
-      connection->writer.enqueue_frame(encode_error_frame(
-          header.request_id,
-          make_error(ErrorCode::kNotSupported,
-                     "the server has no service_id={}", header.service_id)));
+  void start_request(const std::shared_ptr<AcceptedConnection>& connection,
+                     ReceivedFrame frame) {
+    ++connection->active_request_count;
+    connection->active_request_bytes +=
+        frame.message.size() + frame.payload.size();
+    const auto service = services_.find(frame.header.service_id);
+    ServerCall call(connection, std::move(frame));
+    if (service != services_.end() && service->second.filter) {
+      service->second.filter(std::move(call));
     } else {
-      Result<Reply<Buffer>> result = co_await handler->second(
-          connection->principal, std::move(frame.message),
-          std::move(frame.payload));
-      connection->writer.enqueue_frame(
-          encode_reply(header.request_id, std::move(result)));
-    }
-    --connection->active_request_count;
-    connection->active_request_bytes -=
-        header.message_size + header.payload_size;
-    connection->request_completed.notify_one();
-    if (!connection->writer.is_stopped() &&
-        connection->writer.get_unsent_byte_count() >= kReplyOverflowBytes) {
-      COUNT_EVENT("net.reply_overflow");
-      connection->close();
+      std::move(call).run_handler();
     }
   }
 
@@ -222,8 +279,8 @@ class Server::Implementation {
   Runtime& runtime_;
   const Key cluster_key_;
   const std::string volume_id_;
-  // Running requests refer to the elements.
-  std::map<uint16_t, Handler<Buffer, Buffer>> handlers_;
+  ServiceMap services_;
+  RoundRobin bulk_turns_;
   // In order of deadline.
   absl::btree_map<uint64_t, Handshake> handshakes_;
   uint64_t last_handshake_id_ = 0;
@@ -239,6 +296,11 @@ Server::~Server() = default;
 
 Result<void> Server::listen(const std::string& address) {
   return implementation_->listen(address);
+}
+
+void Server::set_filter(ServiceId service_id,
+                        std::function<void(ServerCall)> filter) {
+  implementation_->set_filter(service_id, std::move(filter));
 }
 
 void Server::add_serialized_service(ServiceId service_id,

@@ -6,6 +6,7 @@
 
 #include "net/credentials.h"
 #include "net/rpc.h"
+#include "net/server_call.h"
 #include "runtime/runtime.h"
 
 namespace arenafs {
@@ -30,6 +31,10 @@ class Server {
         service_id,
         std::bind_front(&call_handler<Request, Response>, std::move(handler)));
   }
+
+  // Gives each request of the service to `filter` instead of its handler. It is
+  // called by the connection's reader, so it must not compute for long.
+  void set_filter(ServiceId service_id, std::function<void(ServerCall)> filter);
 
   // Serves `address` until the process stops.
   Result<void> listen(const std::string& address);

@@ -44,6 +44,9 @@ class Application {
  public:
   virtual ~Application() = default;
 
+  // Precedes each batch of apply_command() calls. On a leader, no other task
+  // runs between its completion and the batch.
+  virtual Task<void> prepare_to_apply() { co_return; }
   // Applies a committed command, in log order. Indexes have gaps, because the
   // first entry of each term holds no command. The first index is above 1.
   virtual void apply_command(LogPosition position,

@@ -62,6 +62,8 @@ Task<void> Applier::run_apply_loop() {
       co_await work_available_.wait();
       continue;
     }
+    co_await context_.application.prepare_to_apply();
+    if (!has_work()) continue;
     if (core.get_applied_index() >= core.get_state().log.get_uncached_index()) {
       apply_cached_entries();
     } else {

@@ -50,6 +50,7 @@ ClusterOptions draw_cluster_options(Random& random, uint64_t seed) {
   server.segment_size = pick_value(random, {4 * kKiB, 64 * kKiB});
   server.max_keys_per_session = pick_value(random, {8, 1000, 1000});
   server.log_cache_size = pick_value(random, {kKiB, kMiB});
+  server.min_parallel_query_count = pick_value(random, {1, 1, 4});
   return options;
 }
 
