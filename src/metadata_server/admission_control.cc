@@ -29,9 +29,11 @@ Task<AdmissionControl::ProposalPermit> AdmissionControl::acquire_permit(
 
 std::optional<AdmissionControl::ProposalPermit>
 AdmissionControl::try_acquire_permit(const Ticket& ticket) {
-  std::optional<Semaphore::Permit> member_permit = ticket->proposals.try_acquire();
+  std::optional<Semaphore::Permit> member_permit =
+      ticket->proposals.try_acquire();
   if (!member_permit) return std::nullopt;
-  std::optional<Semaphore::Permit> total_permit = total_proposals_.try_acquire();
+  std::optional<Semaphore::Permit> total_permit =
+      total_proposals_.try_acquire();
   if (!total_permit) return std::nullopt;
   return ProposalPermit{std::move(*member_permit), std::move(*total_permit)};
 }

@@ -44,9 +44,9 @@ void DirectMutations::complete_call(AppliedCommand applied) {
   if (is_settled(applied.barrier)) {
     send_response(std::move(pending.call), applied.result);
   } else {
-    term_.runtime.spawn(reply_after_barrier(term_.shared_from_this(),
-                                            std::move(pending.call),
-                                            pending.ticket, std::move(applied)));
+    term_.runtime.spawn(
+        reply_after_barrier(term_.shared_from_this(), std::move(pending.call),
+                            pending.ticket, std::move(applied)));
   }
   calls_.pop_front();
 }

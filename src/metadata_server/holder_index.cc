@@ -49,7 +49,11 @@ size_t HolderIndex::add_holder(const KeyDigest& key, Generation generation) {
   size_t& key_count = holders_.at(token).key_count;
   if (!insert_token(shard, key, token)) return key_count;
   ++pair_count_;
-  if (++shard.pair_count >= shard.sweep_size) sweep_shard(shard);
+  ++stored_pair_count_;
+  if (++shard.pair_count >= shard.sweep_size &&
+      stored_pair_count_ > pair_count_ + pair_count_ / 4) {
+    sweep_shard(shard);
+  }
   return ++key_count;
 }
 
@@ -82,6 +86,7 @@ HolderList HolderIndex::take_holders(const KeyDigest& key) {
   pair_count_ -= generations.size();
   Shard& shard = shards_[get_shard_index(key)];
   shard.pair_count -= token_count;
+  stored_pair_count_ -= token_count;
   if (shard.tokens.extract(key).mapped() == kSeveralTokens) {
     shard.token_lists.erase(key);
   }
@@ -92,12 +97,6 @@ void HolderIndex::remove_holder(Generation generation) {
   const auto token = tokens_.extract(generation);
   if (token.empty()) return;
   pair_count_ -= holders_.extract(token.mapped()).mapped().key_count;
-}
-
-size_t HolderIndex::count_stored_pairs() const {
-  size_t count = 0;
-  for (const Shard& shard : shards_) count += shard.pair_count;
-  return count;
 }
 
 bool HolderIndex::insert_token(Shard& shard, const KeyDigest& key,
@@ -143,6 +142,7 @@ void HolderIndex::sweep_shard(Shard& shard) {
   const auto is_removed = [this](Token token) {
     return !holders_.contains(token);
   };
+  stored_pair_count_ -= shard.pair_count;
   absl::erase_if(shard.token_lists, [&](auto& entry) {
     shard.pair_count -= std::erase_if(entry.second, is_removed);
     if (entry.second.empty()) shard.tokens.erase(entry.first);
@@ -151,6 +151,7 @@ void HolderIndex::sweep_shard(Shard& shard) {
   shard.pair_count -= absl::erase_if(shard.tokens, [&](const auto& entry) {
     return entry.second != kSeveralTokens && is_removed(entry.second);
   });
+  stored_pair_count_ += shard.pair_count;
   shard.sweep_size = std::max(kMinSweepSize, shard.pair_count * 3 / 2);
 }
 

@@ -55,7 +55,7 @@ class HolderIndex {
 
   size_t get_pair_count() const { return pair_count_; }
   // Includes the pairs of removed members.
-  size_t count_stored_pairs() const;
+  size_t get_stored_pair_count() const { return stored_pair_count_; }
 
  private:
   // Identifies a member from its first key until its removal.
@@ -75,7 +75,8 @@ class HolderIndex {
     // For the keys with kSeveralTokens. Each list is sorted.
     absl::flat_hash_map<KeyDigest, std::vector<Token>> token_lists;
     size_t pair_count = 0;
-    // The `pair_count` at which the next sweep is due.
+    // The `pair_count` from which the next sweep is due, if at least a fifth
+    // of all stored pairs belong to removed members.
     size_t sweep_size = kMinSweepSize;
   };
 
@@ -98,6 +99,7 @@ class HolderIndex {
   absl::flat_hash_set<Token> reserved_tokens_;
   Token last_token_ = kSeveralTokens;
   size_t pair_count_ = 0;
+  size_t stored_pair_count_ = 0;
 };
 
 }  // namespace arenafs::metadata_server

@@ -52,7 +52,7 @@ TEST(HolderIndexTest, PairsOfRemovedMembersDoNotAccumulate) {
             InodeId{offset + (repeats_keys ? 0 : round * kKeyCount)}, kMember);
       }
     }
-    EXPECT_LT(index.count_stored_pairs(), 2 * kKeyCount);
+    EXPECT_LT(index.get_stored_pair_count(), 2 * kKeyCount);
   }
 }
 

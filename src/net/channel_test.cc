@@ -315,7 +315,8 @@ TEST_F(ChannelTest, BulkConnectionsTakeTurnsAndDelayAnotherByOnePass) {
   std::vector<Channel*> channels;
   for (size_t index = 0; index < kConnectionCount; ++index) {
     channels.push_back(&caller_.create_object<Channel>(
-        caller_, derive_credentials(kClusterKey, "volume", {Role::kMount, "bulk"}),
+        caller_,
+        derive_credentials(kClusterKey, "volume", {Role::kMount, "bulk"}),
         kAddress));
     start_calls(*channels.back(), "", 1);
   }
@@ -333,13 +334,17 @@ TEST_F(ChannelTest, BulkConnectionsTakeTurnsAndDelayAnotherByOnePass) {
   server_->resume();
   simulation_.advance_clock(10s);
 
-  ASSERT_EQ(received_values_.size(), kConnectionCount * kCallsPerConnection + 1);
+  ASSERT_EQ(received_values_.size(),
+            kConnectionCount * kCallsPerConnection + 1);
   const auto get_first_index = [&](const std::string& value) -> size_t {
-    return std::ranges::find(received_values_, value) - received_values_.begin();
+    return std::ranges::find(received_values_, value) -
+           received_values_.begin();
   };
-  EXPECT_LE(get_first_index("renewal"), RoundRobin::kTurnsPerPass * kCallsPerTurn);
+  EXPECT_LE(get_first_index("renewal"),
+            RoundRobin::kTurnsPerPass * kCallsPerTurn);
   for (size_t index = 0; index < kConnectionCount; ++index) {
-    EXPECT_LE(get_first_index(std::to_string(index)), kConnectionCount * kCallsPerTurn);
+    EXPECT_LE(get_first_index(std::to_string(index)),
+              kConnectionCount * kCallsPerTurn);
   }
 }
 

@@ -145,11 +145,13 @@ class Server::Implementation {
 
   void add_service(ServiceId service_id, Handler<Buffer, Buffer> handler) {
     const bool is_new =
-        services_.emplace(to_integer(service_id), Service{std::move(handler)}).second;
+        services_.emplace(to_integer(service_id), Service{std::move(handler)})
+            .second;
     CHECK(is_new, "service_id={} already has a handler", service_id);
   }
 
-  void set_filter(ServiceId service_id, std::function<void(ServerCall)> filter) {
+  void set_filter(ServiceId service_id,
+                  std::function<void(ServerCall)> filter) {
     services_.at(to_integer(service_id)).filter = std::move(filter);
   }
 

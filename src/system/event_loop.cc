@@ -21,6 +21,10 @@ constexpr Duration kMaxHelperSpinDuration = 300us;
 constexpr size_t kMaxSpareHelperCount = 2;
 // The lock holder cannot keep more helpers busy.
 constexpr size_t kMaxHelperCount = 8;
+// Only a metadata leader near its peak exceeds both rates. Below it, the two
+// wake-ups would cost more than the cold cache. See journal/leader-throughput.md.
+constexpr uint64_t kMinTasksPerTwoBlockingCalls = 256;
+constexpr Duration kMaxBusyTaskInterval = 20us;
 
 // Returns how many queued calls per thread justify waking another helper.
 constexpr uint64_t get_backlog_limit(CallDuration duration) {
@@ -63,6 +67,7 @@ SubmittedCall::SubmittedCall(EventLoop& loop, CallDuration duration,
       waiter_(loop.get_scheduler(), nullptr, kNoDeadline) {}
 
 bool SubmittedCall::await_ready() {
+  if (duration_ == CallDuration::kBlocking) return false;
   // A long call stays on this thread, whose CPU cache has its data.
   if (duration_ != CallDuration::kLong && loop_.should_queue_call()) {
     return false;
@@ -71,9 +76,16 @@ bool SubmittedCall::await_ready() {
   return true;
 }
 
-void SubmittedCall::await_suspend(std::coroutine_handle<> handle) {
+bool SubmittedCall::await_suspend(std::coroutine_handle<> handle) {
+  if (duration_ != CallDuration::kBlocking) {
+    loop_.queue_call(*this);
+  } else if (!loop_.should_use_blocking_pool() ||
+             !loop_.try_run_in_blocking_pool(*this)) {
+    result_ = loop_.call_system(CallDuration::kLong, system_call_);
+    return false;
+  }
   waiter_.await_suspend(handle);
-  loop_.queue_call(*this);
+  return true;
 }
 
 EventLoop::EventLoop(SystemRuntime& runtime)
@@ -101,6 +113,7 @@ void EventLoop::run(Task<void> main_task) {
   // No thread starts after `is_stopping_` is set.
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
+  blocking_pool_.join_threads();
   calls_.clear();
   runtime_.destroy_tasks();
 }
@@ -112,7 +125,7 @@ Task<void> EventLoop::run_main_task(Task<void> main_task) {
 
 void EventLoop::call_unlocked(CallDuration duration,
                               absl::FunctionRef<void()> function) {
-  if (duration == CallDuration::kLong) {
+  if (duration >= CallDuration::kLong) {
     hand_off_and_release_lock();
   } else {
     release_lock();
@@ -162,6 +175,7 @@ void EventLoop::run_ready_tasks() {
   for (uint64_t task_count = 0;
        task_count < kTasksPerPoll && runtime_.has_ready_task() && !is_stopping_;
        ++task_count) {
+    ++task_count_;
     runtime_.run_next_task();
   }
 }
@@ -261,6 +275,24 @@ void EventLoop::request_helper() {
   if (is_wake_pending_ || is_wake_pending_.exchange(true)) return;
   if (standby_thread_count_ <= helper_count_) start_thread();
   wake_idle_thread();
+}
+
+bool EventLoop::should_use_blocking_pool() {
+  const TimePoint now = runtime_.get_time();
+  const auto [start_time, start_count] = blocking_calls_[0];
+  blocking_calls_ = {blocking_calls_[1], {now, task_count_}};
+  const uint64_t task_count = task_count_ - start_count;
+  return task_count >= kMinTasksPerTwoBlockingCalls &&
+         now - start_time <= kMaxBusyTaskInterval * task_count;
+}
+
+bool EventLoop::try_run_in_blocking_pool(SubmittedCall& call) {
+  COUNT_EVENT("system.blocking_call_passed");
+  return blocking_pool_.try_run([this, &call] {
+    call.result_ = retry_system_call(call.system_call_);
+    calls_.push_completed(&call);
+    if (!has_poller()) wake_idle_thread();
+  });
 }
 
 bool EventLoop::run_queued_call() {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -10,6 +11,7 @@
 
 #include "base/result.h"
 #include "runtime/synchronization.h"
+#include "system/blocking_pool.h"
 #include "system/call_queue.h"
 #include "system/cpu_load.h"
 #include "system/descriptor.h"
@@ -27,6 +29,9 @@ enum class CallDuration {
   kMedium,
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
+  // As kLong. But if such calls are rare among the tasks, submit_call() passes
+  // them to another thread, so that the tasks keep this thread's CPU cache.
+  kBlocking,
 };
 
 // Returns the duration of a call that copies or checksums `byte_count` bytes.
@@ -72,7 +77,7 @@ class [[nodiscard]] SubmittedCall {
 
   // Makes the call at once, unless it is to be queued.
   bool await_ready();
-  void await_suspend(std::coroutine_handle<> handle);
+  bool await_suspend(std::coroutine_handle<> handle);
   int64_t await_resume() const { return result_; }
 
   SubmittedCall* next_completed = nullptr;
@@ -112,7 +117,7 @@ class EventLoop {
   // As call_unlocked(). Returns what retry_system_call() returns.
   int64_t call_system(CallDuration duration,
                       absl::FunctionRef<int64_t()> system_call);
-  // As call_system(), but under load a call that is not kLong is queued, and
+  // As call_system(), but under load a kShort or kMedium call is queued, and
   // can run on any thread in parallel with others. It must not block then.
   // `system_call` must outlive the co_await expression, so name it.
   SubmittedCall submit_call(CallDuration duration,
@@ -156,6 +161,9 @@ class EventLoop {
   bool should_queue_call() const;
   void queue_call(SubmittedCall& call);
   void request_helper();
+  // Counts a kBlocking call, and returns whether another thread should make it.
+  bool should_use_blocking_pool();
+  bool try_run_in_blocking_pool(SubmittedCall& call);
   // Runs without the lock. Returns false if the queue is empty.
   bool run_queued_call();
   void resume_completed_calls();
@@ -212,6 +220,10 @@ class EventLoop {
   bool is_stopping_ = false;
   TimePoint armed_deadline_ = kNoDeadline;
   uint64_t call_count_ = 0;
+  uint64_t task_count_ = 0;
+  // The time and `task_count_` at the last two kBlocking calls, oldest first.
+  std::array<std::pair<TimePoint, uint64_t>, 2> blocking_calls_{};
+  BlockingPool blocking_pool_;
 };
 
 }  // namespace arenafs
