@@ -86,12 +86,17 @@ bool FenceController::is_silent(const Member& member, TimePoint now) const {
              timers_.membership_lease / 2;
 }
 
+size_t FenceController::count_silent_members(TimePoint now) const {
+  return std::count_if(members_.begin(), members_.end(), [&](const auto& entry) {
+    return is_silent(entry.second, now);
+  });
+}
+
 void FenceController::engage_brake(TimePoint now) {
   size_t live_count = 0;
-  size_t silent_count = 0;
+  const size_t silent_count = count_silent_members(now);
   for (const auto& [generation, member] : members_) {
     if (member.state == State::kLive) ++live_count;
-    if (is_silent(member, now)) ++silent_count;
   }
   const bool was_mass_silence =
       std::exchange(is_mass_silence_,

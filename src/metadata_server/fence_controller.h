@@ -46,6 +46,9 @@ class FenceController {
   void record_fence_proposal(Generation generation);
   void record_committed_fence(Generation generation);
 
+  // The live members that have not renewed for half a lease.
+  size_t count_silent_members(TimePoint now) const;
+
   // Each returns a generation once. The caller must propose the command.
   std::vector<FenceDecision> collect_fences(TimePoint now);
   std::vector<Generation> collect_releases(TimePoint now);

@@ -35,6 +35,34 @@ class MembershipTest : public ClusterFixture {
   }
 };
 
+TEST_F(MembershipTest, LeaderThatNoMountReachesHandsOverWithinTheirLeases) {
+  const std::vector<TestMember*> members = add_members(3);
+  const std::string leader_name = get_status().leader();
+  for (const TestMember* member : members) {
+    simulation_.get_network().partition(leader_name,
+                                        member->process.get_machine_name());
+  }
+  simulation_.advance_clock(5s);
+  const proto::ClusterStatus status = get_status();
+  EXPECT_NE(status.leader(), leader_name);
+  for (const TestMember* member : members) {
+    EXPECT_GT(member->cache_expiry, member->process.get_time());
+  }
+  simulation_.advance_clock(20s);
+  EXPECT_EQ(get_status().term(), status.term());
+  EXPECT_EQ(count_members(MemberStatus::LIVE), members.size());
+}
+
+TEST_F(MembershipTest, LeaderStaysForDeadMountsAndForAMinorityOfMounts) {
+  const std::vector<TestMember*> members = add_members(6);
+  const proto::ClusterStatus status = get_status();
+  for (size_t index = 0; index < 3; ++index) members[index]->process.crash();
+  simulation_.get_network().partition(status.leader(),
+                                      members[3]->process.get_machine_name());
+  simulation_.advance_clock(20s);
+  EXPECT_EQ(get_status().term(), status.term());
+}
+
 TEST_F(MembershipTest, ScrubRequestsAreBoundToRole) {
   TestMember& member = add_member("node");
   auto& scrubber = add_caller<TestCaller>(Role::kScrubber, "scrubber");

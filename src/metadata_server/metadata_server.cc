@@ -13,6 +13,7 @@
 #include "metadata/scrub_queries.h"
 #include "metadata_server/array_watermark_store.h"
 #include "metadata_server/checkpoint_table.h"
+#include "metadata_server/isolation_detector.h"
 #include "metadata_server/query_batcher.h"
 #include "metadata_server/requests.h"
 #include "metadata_server/snapshot_adapters.h"
@@ -168,6 +169,9 @@ class MetadataServer::Implementation final : public raft::Application {
                                          state_, options_.max_keys_per_session);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
+    runtime_.spawn(metadata_server::run_isolation_detector(
+        term_, derive_credentials(cluster_key_, config_.volume_id,
+                                  {Role::kMetadataServer, name_})));
   }
 
   void on_leadership_lost() override {
@@ -199,6 +203,9 @@ class MetadataServer::Implementation final : public raft::Application {
       Buffer /*payload*/) {
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
+      if (principal.role == Role::kMount) {
+        searches_.record_probe(principal.name, runtime_.get_time());
+      }
       *reply.message.mutable_replica_status() = describe_replica(principal);
       co_return std::move(reply);
     }
@@ -240,6 +247,10 @@ class MetadataServer::Implementation final : public raft::Application {
     status.set_recovery_reason(replica_status.recovery_reason);
     status.set_applied_index(replica_status.applied_index);
     *status.mutable_group() = replica_->get_configuration();
+    if (principal.role == Role::kMetadataServer) {
+      status.set_searching_mount_count(
+          searches_.count_searching_mounts(runtime_.get_time()));
+    }
     // Every search for the leader sends this request.
     if (principal.role != Role::kAdministrator) return status;
     status.set_metrics_address(process_metrics.address);
@@ -256,6 +267,7 @@ class MetadataServer::Implementation final : public raft::Application {
   const MetadataServerOptions options_;
   metadata::StateMachine state_;
   metadata_server::CheckpointTable checkpoints_{runtime_, state_};
+  metadata_server::SearchTracker searches_;
   Server server_;
   metadata_server::QueryBatcher queries_{runtime_,
                                          options_.min_parallel_query_count};
