@@ -87,9 +87,9 @@ bool FenceController::is_silent(const Member& member, TimePoint now) const {
 }
 
 size_t FenceController::count_silent_members(TimePoint now) const {
-  return std::count_if(members_.begin(), members_.end(), [&](const auto& entry) {
-    return is_silent(entry.second, now);
-  });
+  return std::count_if(
+      members_.begin(), members_.end(),
+      [&](const auto& entry) { return is_silent(entry.second, now); });
 }
 
 void FenceController::engage_brake(TimePoint now) {

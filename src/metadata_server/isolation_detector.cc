@@ -74,8 +74,10 @@ Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
         continue;
       }
       COUNT_EVENT("metadata_server.isolated_leader_handed_over");
-      spdlog::warn("handing over to {}: {} mounts reach it, and {} members "
-                   "reach this leader", name, searching_count, *remaining_count);
+      spdlog::warn(
+          "handing over to {}: {} mounts reach it, and {} members "
+          "reach this leader",
+          name, searching_count, *remaining_count);
       co_await term->runtime.sleep_for(term->timers.membership_renewal);
       break;
     }

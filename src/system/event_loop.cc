@@ -22,7 +22,8 @@ constexpr size_t kMaxSpareHelperCount = 2;
 // The lock holder cannot keep more helpers busy.
 constexpr size_t kMaxHelperCount = 8;
 // Only a metadata leader near its peak exceeds both rates. Below it, the two
-// wake-ups would cost more than the cold cache. See journal/leader-throughput.md.
+// wake-ups would cost more than the cold cache. See
+// journal/leader-throughput.md.
 constexpr uint64_t kMinTasksPerTwoBlockingCalls = 256;
 constexpr Duration kMaxBusyTaskInterval = 20us;
 
