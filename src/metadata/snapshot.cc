@@ -15,7 +15,7 @@ namespace {
 
 constexpr uint32_t kSnapshotVersion = 2;
 // A chunk ends with the row that reaches this size. The digest depends on it.
-constexpr size_t kChunkSize = 128 * kKiB;
+constexpr size_t kChunkSize = 512 * kKiB;
 
 // Encodes the next chunk of one table. Returns true if it was the last.
 using TableReader = std::function<bool(RowEncoder&)>;

@@ -20,7 +20,7 @@ class SnapshotReader {
   explicit SnapshotReader(const StateMachine& state_machine);
   ~SnapshotReader();
 
-  // Returns the next chunk, of at most about 256 KiB, or nothing after the
+  // Returns the next chunk, of at most about 1 MiB, or nothing after the
   // last. Equal states yield equal chunks.
   std::optional<std::string> read_chunk();
 

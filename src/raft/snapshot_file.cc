@@ -6,7 +6,7 @@ namespace arenafs::raft {
 namespace {
 
 // A large sync would delay the log's syncs on the same disk.
-constexpr uint64_t kSyncSize = 4 * kMiB;
+constexpr uint64_t kSyncSize = kMiB;
 
 }  // namespace
 

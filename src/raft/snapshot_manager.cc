@@ -13,6 +13,10 @@ constexpr Duration kRetryInterval = 5s;
 // A byte of log takes several times as long to replay as a byte of snapshot
 // takes to load, so this ratio bounds the time of a restart.
 constexpr uint64_t kSnapshotToLogRatio = 4;
+// Beyond this size, a snapshot pauses after each chunk, for a multiple of the
+// chunk's time. It so leaves two thirds of the CPU and the disk to the log.
+constexpr uint64_t kUnpacedSize = kMiB;
+constexpr int kPauseFactor = 2;
 
 }  // namespace
 
@@ -97,6 +101,7 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
   encode_position(position, *chunk.mutable_position());
   // A snapshot from a leader can overtake this one.
   while (source_ != nullptr && position.index > position_.index) {
+    const TimePoint start_time = context_.runtime.get_time();
     if (std::optional<std::string> data = source_->read_chunk()) {
       CHECK(data->size() <= kMaxRecordSize, "chunk size={}", data->size());
       chunk.set_data(std::move(*data));
@@ -107,6 +112,11 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
     }
     CO_RETURN_IF_ERROR(co_await writer.write_chunk(chunk));
     chunk.set_chunk_index(chunk.chunk_index() + 1);
+    if (writer.get_size() > kUnpacedSize) {
+      const Duration elapsed = context_.runtime.get_time() - start_time;
+      co_await context_.runtime.sleep_for(
+          std::min(kPauseFactor * elapsed, kRetryInterval));
+    }
   }
   COUNT_EVENT("raft.snapshot_taken");
   co_await publish_snapshot(writer, position, /*is_received=*/false);
