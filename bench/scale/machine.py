@@ -20,7 +20,7 @@ from typing import Any
 
 METADATA_PORT = 7400
 BLOCK_PORT = 7401
-TIMEOUT_SECONDS = 300
+TIMEOUT_SECONDS = 150
 
 
 def wait_until(predicate: Callable[[], object], description: str) -> None:
@@ -35,6 +35,16 @@ def measure_milliseconds(function: Callable[[], object]) -> float:
     start = time.monotonic()
     function()
     return 1000 * (time.monotonic() - start)
+
+
+def measure_traffic(interface: str, seconds: float) -> dict[str, float]:
+    """Returns the GB/s that `interface` receives and transmits."""
+    paths = {direction: Path(f"/sys/class/net/{interface}/statistics/{direction}_bytes")
+             for direction in ("rx", "tx")}
+    start_counts = {direction: int(path.read_text()) for direction, path in paths.items()}
+    time.sleep(seconds)
+    return {direction: round((int(path.read_text()) - start_counts[direction]) / seconds / 1e9, 3)
+            for direction, path in paths.items()}
 
 
 class Machine:
@@ -172,6 +182,9 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--luns", type=int, default=4, help="per block server (default: %(default)s)")
     add_argument("--lun-size", required=True)
     add_argument("--arena-size", default="1GiB", help="default: %(default)s")
+    add_argument = add_command("traffic", help="prints an interface's GB/s").add_argument
+    add_argument("interface")
+    add_argument("seconds", type=float)
     for command, description in {
         "start": "starts processes, and waits for the mounts among them",
         "stop": "sends SIGTERM", "kill": "sends SIGKILL",
@@ -189,6 +202,9 @@ def main() -> None:
     machine = Machine(arguments.directory.resolve())
     if arguments.command == "configure":
         machine.write_config(arguments)
+        return
+    if arguments.command == "traffic":
+        print(json.dumps(measure_traffic(arguments.interface, arguments.seconds)))
         return
     names = arguments.names or machine.list_names()
     for name in names:
