@@ -53,7 +53,8 @@ Result<void> normalize_integer(std::string& text) {
 void set_action(CLI::App& command, std::function<Result<void>()> action) {
   command.callback([action = std::move(action)] {
     Result<void> result = action();
-    if (std::fflush(stdout) != 0 && !result.has_error()) {
+    // A reader such as `head` may exit early.
+    if (std::fflush(stdout) != 0 && errno != EPIPE && !result.has_error()) {
       result = make_errno_error("write", "standard output");
     }
     if (!result.has_error()) return;

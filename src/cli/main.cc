@@ -65,6 +65,8 @@ int run_command_line(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   } catch (const std::system_error& error) {
+    // A reader such as `head` may exit early.
+    if (error.code() == std::errc::broken_pipe) return kFailureExitCode;
     fmt::print(stderr, "arenafs: {}\n", error.what());
     return kFailureExitCode;
   }

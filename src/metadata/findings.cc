@@ -12,6 +12,7 @@ namespace {
 
 // A page ends with the finding that reaches this size.
 constexpr size_t kPageSize = 256 * 1024;
+constexpr uint64_t kMaxExactCount = 4096;
 
 // The intersection of a finding and a slice.
 struct FileDamage {
@@ -64,6 +65,13 @@ proto::Finding describe_finding(const State& state, const FileDamage& damage) {
   return finding;
 }
 
+uint64_t count_findings_up_to(const State& state, uint64_t max_count) {
+  uint64_t count = state.scrub_violations.get_rows().size();
+  visit_file_damages(state, {},
+                     [&](const FileDamage&) { return ++count < max_count; });
+  return count;
+}
+
 }  // namespace
 
 const ExtentRow* find_referenced_extent(const State& state,
@@ -100,12 +108,15 @@ proto::FindingPage list_findings(const State& state,
 }
 
 uint64_t count_findings(const State& state) {
-  uint64_t finding_count = state.scrub_violations.get_rows().size();
-  visit_file_damages(state, {}, [&](const FileDamage&) {
-    ++finding_count;
-    return true;
-  });
-  return finding_count;
+  return count_findings_up_to(state, kMaxUint64);
+}
+
+uint64_t estimate_finding_count(const State& state) {
+  const uint64_t count = count_findings_up_to(state, kMaxExactCount + 1);
+  if (count <= kMaxExactCount) return count;
+  return std::max<uint64_t>(count,
+                            state.findings.get_rows().size() +
+                                state.scrub_violations.get_rows().size());
 }
 
 }  // namespace arenafs::metadata

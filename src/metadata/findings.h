@@ -23,5 +23,8 @@ inline auto get_extent_findings(const State& state, uint64_t extent_address) {
 proto::FindingPage list_findings(const State& state,
                                  const proto::FindingCursor& cursor);
 uint64_t count_findings(const State& state);
+// Equals count_findings() up to 4,096. Beyond that, it counts the damaged
+// ranges of extents instead, so that a poll never resolves a full table.
+uint64_t estimate_finding_count(const State& state);
 
 }  // namespace arenafs::metadata

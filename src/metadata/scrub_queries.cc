@@ -63,7 +63,7 @@ proto::ScrubStatus get_scrub_status(const State& state, int64_t wall_time_ns) {
   }
   status.set_is_check_pending(scrub.is_check_pending);
   status.set_reclaimed_bytes(scrub.reclaimed_bytes);
-  status.set_finding_count(count_findings(state));
+  status.set_finding_count(estimate_finding_count(state));
   status.set_is_finding_table_full(state.findings.get_rows().size() +
                                        kMaxExtentDataLength /
                                            kChecksumBlockSize >

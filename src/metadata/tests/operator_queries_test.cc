@@ -1,6 +1,7 @@
 #include "metadata/operator_queries.h"
 
 #include "metadata/events.h"
+#include "metadata/findings.h"
 #include "metadata/tests/fixture.h"
 
 namespace arenafs::metadata {
@@ -52,6 +53,28 @@ TEST_F(OperatorQueriesTest, PagesCoverEveryGrantedArenaOnce) {
   }
   EXPECT_GE(next_index, kGrantCount);
   EXPECT_GT(page_count, 1);
+}
+
+TEST_F(OperatorQueriesTest, CountOfManyFindingsIsEstimated) {
+  const proto::Grant grant = acquire_grant();
+  const LeasedFile file = create_leased_file("frame");
+  ASSERT_EQ(write_extent(file, 0, kMiB, grant.arena_address()), kSuccess);
+  const auto add_findings = [&](uint32_t first_offset, uint32_t end_offset) {
+    for (uint32_t offset = first_offset; offset < end_offset; ++offset) {
+      get_state().findings.put_row({grant.arena_address(), offset},
+                                   {.length = 1});
+    }
+  };
+  // No file references these bytes.
+  ASSERT_EQ(
+      run_mutation("set_attributes {inode_id: $ size: 6000}", file.inode_id),
+      kSuccess);
+  add_findings(6000, 6010);
+  add_findings(0, 4096);
+  EXPECT_EQ(estimate_finding_count(get_state()), 4096);
+  add_findings(4096, 6000);
+  EXPECT_EQ(count_findings(get_state()), 6000);
+  EXPECT_EQ(estimate_finding_count(get_state()), 6010);
 }
 
 TEST_F(OperatorQueriesTest, TimesOfEventsOutlastTheirLog) {
