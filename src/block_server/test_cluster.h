@@ -105,9 +105,9 @@ class TestCluster {
     CHECK(simulation.wait_until(
         [&] { return disk.get_pending_call_count() == 0; }, 10s));
     server_process = &simulation.start_process("block");
-    auto& server = server_process->create_object<BlockServer>(
-        *server_process, config, "block", key_);
-    return simulation.run_task(*server_process, server.start());
+    server = &server_process->create_object<BlockServer>(*server_process,
+                                                         config, "block", key_);
+    return simulation.run_task(*server_process, server->start());
   }
 
   void restart_server() {
@@ -194,6 +194,7 @@ class TestCluster {
       store_process_, key_, "volume");
   SimulatedDisk& disk = simulation.get_disk("block");
   SimulatedProcess* server_process = nullptr;
+  BlockServer* server = nullptr;
 };
 
 // Starts a write that stays on the disk for `latency`. Later calls are fast.

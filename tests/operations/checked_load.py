@@ -42,7 +42,7 @@ class CheckedLoad:
             self._run.record_final_reads(name, directory)
         report = self._run.check_history()
         assert not report["violations"], "\n".join(report["violations"])
-        assert report["unknown_outcome_count"] == 0
+        assert report["unknown_outcome_count"] == 0, str(report["results"])
         assert report["final_read_nodes"] == list(self._directories)
         self._farm.verify_frames()
         assert self._get_generations() == self._generations

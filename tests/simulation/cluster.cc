@@ -1,7 +1,6 @@
 #include "tests/simulation/cluster.h"
 
 #include "base/counter.h"
-#include "block_server/block_server.h"
 #include "block_server/records.h"
 #include "net/channel.h"
 #include "scrubber/scrubber.h"
@@ -25,6 +24,11 @@ Task<void> send_request(Runtime& runtime, Channel& channel,
                         std::function<void()> on_completion) {
   std::ignore = co_await channel.call<proto::MetadataResponse>(
       ServiceId::kMetadata, request, runtime.get_time() + 3s);
+  on_completion();
+}
+
+Task<void> run_stop(Task<void> stop, std::function<void()> on_completion) {
+  co_await stop;
   on_completion();
 }
 
@@ -172,9 +176,9 @@ void Cluster::start_node(Node& node) {
         process, config_, node.name, cluster_key_, options_.metadata_server);
     supervise_start(node, node.replica->start());
   } else if (node.role == Role::kBlockServer) {
-    auto& server = process.create_object<BlockServer>(process, config_,
-                                                      node.name, cluster_key_);
-    supervise_start(node, server.start());
+    node.block_server = &process.create_object<BlockServer>(
+        process, config_, node.name, cluster_key_);
+    supervise_start(node, node.block_server->start());
   } else if (node.role == Role::kScrubber) {
     process.create_object<Scrubber>(process, config_,
                                     get_credentials(node.role, node.name));
@@ -198,6 +202,21 @@ void Cluster::supervise_start(Node& node, Task<Result<void>> start) {
     });
   };
   process->spawn(run_start(node, std::move(start), restart));
+}
+
+void Cluster::restart_server(Node& node) {
+  if (!node.is_running() || !node.has_started) return;
+  SimulatedProcess* process = node.process;
+  Task<void> stop = node.role == Role::kBlockServer ? node.block_server->stop()
+                                                    : node.replica->stop();
+  process->spawn(run_stop(std::move(stop), [this, &node, process] {
+    simulation_.schedule_after(0s, [this, &node, process] {
+      if (!process->is_alive()) return;
+      COUNT_EVENT("simulation.server_stopped");
+      process->crash();
+      start_node(node);
+    });
+  }));
 }
 
 void Cluster::request_fence(const std::string& member_name) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "block_server/block_server.h"
 #include "client/client.h"
 #include "metadata_server/metadata_server.h"
 #include "simulation/simulation.h"
@@ -40,6 +41,7 @@ struct Node {
   // These belong to the latest process. The roles end with it.
   SimulatedProcess* process = nullptr;
   MetadataServer* replica = nullptr;
+  BlockServer* block_server = nullptr;
   bool has_started = false;
   RecordedClient* client = nullptr;
 };
@@ -76,6 +78,11 @@ class Cluster {
   // Acts as `arenafs scrub`, without waiting for the result.
   void control_scrub(const proto::ControlScrub& control);
 
+  // Sends `request` to the leader, if there is one, and ignores the reply.
+  void send_admin_request(proto::MetadataRequest request);
+  // Acts as SIGTERM to a server that has started, and then starts it again.
+  void restart_server(Node& node);
+
   // Also returns false as soon as a checker has reported a violation.
   [[nodiscard]] bool wait_until(absl::FunctionRef<bool()> predicate,
                                 Duration timeout);
@@ -99,7 +106,6 @@ class Cluster {
 
  private:
   Node& get_node(const std::string& name);
-  void send_admin_request(proto::MetadataRequest request);
   void create_config();
   void format_volume();
   void observe_luns(const BlockServerConfig& server);

@@ -83,6 +83,8 @@ void LogChecker::apply_command(const proto::Command& command,
     const Generation generation{command.fence().generation()};
     if (!fence_times_.contains(generation)) ++fence_count_;
     end_generation(generation);
+  } else if (command.has_retire_member()) {
+    end_generation(generations_by_name_.at(command.retire_member()));
   } else if (command.has_revoke_write_lease()) {
     ++revocation_count_;
   } else if (command.has_register_lun()) {

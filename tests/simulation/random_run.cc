@@ -2,6 +2,7 @@
 
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/final_checks.h"
+#include "tests/simulation/maintenance_driver.h"
 #include "tests/simulation/scrub_checks.h"
 #include "tests/simulation/workload.h"
 
@@ -84,7 +85,7 @@ void use_large_files(ClusterOptions& cluster, WorkloadOptions& workload) {
 }
 
 void run_workload(Cluster& cluster, const WorkloadOptions& options,
-                  Random& random) {
+                  bool with_maintenance, Random& random) {
   ViolationLog& violations = cluster.get_checkers().violations;
   if (!cluster.wait_until_clients_live(30s)) {
     return violations.report("progress: the cluster does not start");
@@ -97,9 +98,14 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
   FaultInjector faults(cluster,
                        draw_fault_options(random, cluster.get_config().timers));
   workload.set_call_observer([&](Node& node) { faults.observe_call(node); });
+  std::optional<MaintenanceDriver> maintenance;
+  if (with_maintenance) maintenance.emplace(cluster);
   std::ignore = cluster.wait_until([] { return false; }, 15s);
   faults.stop();
   workload.stop();
+  if (maintenance && !maintenance->restore_cluster()) {
+    return violations.report("progress: a removed replica is not added again");
+  }
   if (!cluster.wait_until([&] { return !workload.has_running_worker(); },
                           Cluster::kProgressTimeout)) {
     return violations.report("progress: a call is blocked after the faults");
@@ -109,14 +115,16 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
 
 }  // namespace
 
-RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count) {
+RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
+                             bool with_maintenance) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random, seed);
   WorkloadOptions workload_options = draw_workload_options(random);
   if (random.get_bool(0.15)) use_large_files(cluster_options, workload_options);
   cluster_options.scrubber_count = scrubber_count;
+  if (with_maintenance) cluster_options.replica_count = 5;
   Cluster cluster(cluster_options);
-  run_workload(cluster, workload_options, random);
+  run_workload(cluster, workload_options, with_maintenance, random);
   return {cluster.get_checkers().violations.get_first_message(),
           cluster.get_simulation().get_trace_hash()};
 }

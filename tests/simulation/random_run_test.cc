@@ -77,5 +77,23 @@ TEST(RandomRunTest, NoSeedViolatesAPromise) {
   }
 }
 
+TEST(RandomRunTest, NoSeedViolatesAPromiseDuringMaintenance) {
+  constexpr uint64_t kSeedCount = 20;
+  const std::vector<uint64_t> seeds = get_test_seeds(kSeedCount);
+  for (const uint64_t seed : seeds) {
+    EXPECT_EQ(run_random_cluster(seed, /*scrubber_count=*/seed % 2,
+                                 /*with_maintenance=*/true)
+                  .violation,
+              "")
+        << "seed=" << seed;
+  }
+  if (seeds.size() < kSeedCount) return;
+  for (const char* name :
+       {"raft.configuration_changed", "raft.leader_resigned",
+        "raft.non_member_refused", "simulation.server_stopped"}) {
+    EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
+  }
+}
+
 }  // namespace
 }  // namespace arenafs

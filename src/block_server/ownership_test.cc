@@ -1,0 +1,126 @@
+// A LUN that changes its server, while the store tells this server nothing.
+#include "block_server/test_cluster.h"
+
+namespace arenafs::block {
+namespace {
+
+// Writes the owner record of LUN 0 as the server on another host would.
+void record_other_owner(TestCluster& cluster) {
+  proto::LunOwner owner;
+  owner.set_uuid(cluster.store.luns[0].uuid());
+  owner.set_server_name("other");
+  owner.set_server_address("other:1");
+  cluster.get_file().write(kOwnerOffset, encode_record(owner).get_value());
+}
+
+std::string read_progress_records(TestCluster& cluster) {
+  return cluster.read_medium(get_progress_offset(0)) +
+         cluster.read_medium(get_progress_offset(1));
+}
+
+TestCluster::PendingCall start_raise(TestCluster& cluster, uint64_t term) {
+  proto::BlockRequest request;
+  request.mutable_raise_watermark()->set_claimed_term(term);
+  return cluster.start_call(request, {}, {Role::kMetadataServer, "replica"});
+}
+
+Task<bool> stop_server(BlockServer& server) {
+  co_await server.stop();
+  co_return true;
+}
+
+TEST(OwnershipTest, ResumedServerWritesNothingThatWasQueuedDuringItsPause) {
+  for (const uint64_t seed : get_test_seeds(/*default_seed_count=*/20)) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    TestCluster cluster(seed);
+    const proto::Grant grant = cluster.start_with_grant();
+    ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+    ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1)), Succeeds());
+    cluster.simulation.advance_clock(seed * 50ms);
+    cluster.server_process->pause();
+    const auto write = cluster.start_write(grant, 0, 'b');
+    const auto raise = start_raise(cluster, 2);
+    cluster.store.is_leader = false;
+    cluster.simulation.advance_clock(3s);
+    record_other_owner(cluster);
+    const std::string expected_records = read_progress_records(cluster);
+
+    cluster.server_process->resume();
+    EXPECT_THAT(cluster.finish_call(write),
+                FailsWith(ErrorCode::kUnavailable, "another block server"));
+    std::ignore = cluster.finish_call(raise);
+    EXPECT_EQ(cluster.read_medium(kArenaAddress), make_block('a'));
+    EXPECT_EQ(read_progress_records(cluster), expected_records);
+  }
+}
+
+TEST(OwnershipTest, PauseAloneFailsNoRequest) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  cluster.server_process->pause();
+  const auto write = cluster.start_write(grant, 0, 'b');
+  cluster.store.is_leader = false;
+  cluster.simulation.advance_clock(10s);
+  cluster.server_process->resume();
+  EXPECT_THAT(cluster.finish_call(write), Succeeds());
+}
+
+TEST(OwnershipTest, ServerWithoutStoreNoticesAnotherOwnerWithinOneSecond) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  cluster.store.is_leader = false;
+  record_other_owner(cluster);
+  cluster.simulation.advance_clock(1s);
+  EXPECT_THAT(cluster.write_block(grant, 0, 'b'),
+              FailsWith(ErrorCode::kUnavailable, "another block server"));
+}
+
+// A raise that the LUN already holds would otherwise suggest that it can write.
+TEST(OwnershipTest, ForeignLunIsWrittenOnlyAfterRegistrationAndTakeoverDelay) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1)), Succeeds());
+  cluster.server_process->crash();
+  cluster.config.block_servers[0].luns.pop_back();
+  record_other_owner(cluster);
+  const std::string expected_records = read_progress_records(cluster);
+  cluster.store.is_leader = false;
+  ASSERT_THAT(cluster.start_server(), Succeeds());
+  for (const uint64_t term : {1, 2}) {
+    EXPECT_THAT(cluster.finish_call(start_raise(cluster, term)),
+                FailsWith(ErrorCode::kUnavailable, "could not store"));
+  }
+  EXPECT_EQ(read_progress_records(cluster), expected_records);
+
+  cluster.store.is_leader = true;
+  cluster.simulation.advance_clock(2s);
+  EXPECT_EQ(cluster.get_status().open_lun_ids_size(), 0);
+  cluster.simulation.advance_clock(2s);
+  EXPECT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2)), Succeeds());
+}
+
+TEST(OwnershipTest, StoppingServerReleasesLunOnlyAfterItsLastWrite) {
+  for (const Duration latency : {Duration(1s), Duration(10s)}) {
+    TestCluster cluster;
+    const proto::Grant grant = cluster.start_with_grant();
+    const auto write = start_slow_write(cluster, grant, latency);
+    cluster.simulation.start_task(*cluster.server_process,
+                                  stop_server(*cluster.server));
+    cluster.simulation.advance_clock(500ms);
+    EXPECT_THAT(cluster.write_block(grant, kBlockSize, 'b'),
+                FailsWith(ErrorCode::kUnavailable, "stopping"));
+    EXPECT_FALSE(cluster.store.luns[0].is_released());
+    EXPECT_TRUE(cluster.store.luns[1].is_released());
+    cluster.simulation.advance_clock(2s);
+    EXPECT_EQ(cluster.store.luns[0].is_released(), latency < kMaxServerWait);
+    EXPECT_EQ(cluster.get_file().is_durable(kArenaAddress, kBlockSize) &&
+                  cluster.read_medium(kArenaAddress) == make_block('s'),
+              latency < kMaxServerWait);
+  }
+}
+
+}  // namespace
+}  // namespace arenafs::block

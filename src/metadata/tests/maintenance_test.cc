@@ -1,0 +1,93 @@
+#include "metadata/members.h"
+#include "metadata/tests/fixture.h"
+
+namespace arenafs::metadata {
+namespace {
+
+using enum ErrorCode;
+
+class MaintenanceTest : public StateTest {
+ protected:
+  uint64_t get_incarnation() {
+    return machine.find_lun(LunId{0})->incarnation();
+  }
+  ErrorCode register_at(const std::string& name, const std::string& address) {
+    proto::Command command;
+    proto::Lun& lun = *command.mutable_register_lun()->mutable_lun();
+    lun = *machine.find_lun(LunId{0});
+    lun.set_server_name(name);
+    lun.set_server_address(address);
+    return apply_command(command);
+  }
+  ErrorCode move_lun(uint64_t attested_incarnation, uint64_t uuid = 0) {
+    return run_command(
+        "move_lun {uuid: $ server_name: 'new' server_address: 'new:1' "
+        "attested_incarnation: $}",
+        uuid, attested_incarnation);
+  }
+  ErrorCode release_lun(uint64_t incarnation) {
+    return run_command("release_lun {incarnation: $}", incarnation);
+  }
+  ErrorCode try_join(const std::string& name) {
+    return run_command("join {name: '$' join {process_id: $ join_id: 1}}", name,
+                       get_index());
+  }
+};
+
+TEST_F(MaintenanceTest, LunChangesItsHostOnlyAfterItsRelease) {
+  ASSERT_EQ(release_lun(get_incarnation()), kSuccess);
+  const uint64_t old_incarnation = get_incarnation();
+  EXPECT_EQ(register_at("other", "first:1"), kFailedPrecondition);
+  ASSERT_EQ(register_at("array", "first:1"), kSuccess);
+  EXPECT_EQ(release_lun(old_incarnation), kFailedPrecondition);
+  EXPECT_EQ(register_at("array", "second:1"), kFailedPrecondition);
+  EXPECT_EQ(register_at("array", "first:2"), kSuccess);
+}
+
+TEST_F(MaintenanceTest, MoveNeedsAnAttestationOfTheLatestIncarnation) {
+  const uint64_t attested_incarnation = get_incarnation();
+  EXPECT_EQ(move_lun(0), kFailedPrecondition);
+  EXPECT_EQ(move_lun(attested_incarnation, /*uuid=*/7), kFailedPrecondition);
+  EXPECT_EQ(run_command("move_lun {lun_id: 9}"), kNotFound);
+  // The server restarts between the administrator's check and the command.
+  ASSERT_EQ(register_at("array", ""), kSuccess);
+  EXPECT_EQ(move_lun(attested_incarnation), kFailedPrecondition);
+
+  const uint64_t old_incarnation = get_incarnation();
+  ASSERT_EQ(move_lun(old_incarnation), kSuccess);
+  EXPECT_EQ(run_command("confirm_lun {incarnation: $}", old_incarnation),
+            kFailedPrecondition);
+  EXPECT_EQ(register_at("array", ""), kFailedPrecondition);
+  ASSERT_EQ(register_at("new", "new:1"), kSuccess);
+  const uint64_t new_incarnation = get_incarnation();
+  EXPECT_EQ(move_lun(old_incarnation), kSuccess);
+  EXPECT_EQ(get_incarnation(), new_incarnation);
+}
+
+TEST_F(MaintenanceTest, ReleasedLunMovesWithoutAttestation) {
+  ASSERT_EQ(release_lun(get_incarnation()), kSuccess);
+  EXPECT_EQ(move_lun(0), kSuccess);
+  EXPECT_FALSE(machine.find_lun(LunId{0})->is_released());
+}
+
+TEST_F(MaintenanceTest, RetiredNameIsNeverForgotten) {
+  const auto finish_fence = [&](uint64_t generation) {
+    run_command("release_member {generation: $}", generation);
+    confirm_lun(0);
+  };
+  ASSERT_EQ(run_command("retire_member: 'first'"), kSuccess);
+  EXPECT_EQ(try_create(kRoot, "f"), kFenced);
+  EXPECT_EQ(machine.get_status().members_size(), 1);
+  finish_fence(first_member);
+  for (size_t index = 0; index < kMaxRetiredMemberCount + 10; ++index) {
+    const uint64_t generation = join_member(fmt::format("node{}", index));
+    fence_member(generation);
+    finish_fence(generation);
+  }
+  EXPECT_EQ(try_join("first"), kNotPermitted);
+  ASSERT_EQ(run_command("allow_member: 'first'"), kSuccess);
+  EXPECT_EQ(try_join("first"), kSuccess);
+}
+
+}  // namespace
+}  // namespace arenafs::metadata
