@@ -12,6 +12,10 @@ namespace arenafs {
 namespace {
 
 constexpr Duration kConnectTimeout = 5s;
+// Payloads queue for the link, and a timeout would make the caller add them to
+// the queue again. So the timeout of a call with a payload restarts when an
+// earlier one is answered, up to this multiple in all (journal/scale.md).
+constexpr int kMaxTimeoutFactor = 8;
 
 // One connection, from the attempt to open it until its failure. Its tasks and
 // its calls share ownership. Calls wait only for their own condition, so no
@@ -39,17 +43,27 @@ class CallerConnection {
 
   static Task<Result<Reply<Buffer>>> call(
       std::shared_ptr<CallerConnection> self, EncodedFrame frame,
-      TimePoint deadline) {
+      bool has_payload, TimePoint deadline) {
     const uint64_t request_id = frame.request_id;
     const uint64_t initial_byte_count = self->get_received_byte_count();
-    PendingCall pending_call(self->runtime_);
+    PendingCall pending_call(self->runtime_, has_payload);
     self->pending_calls_.emplace(request_id, &pending_call);
     const absl::Cleanup unregister = [&] {
       if (!pending_call.result) self->pending_calls_.erase(request_id);
     };
     self->writer_.enqueue_frame(std::move(frame));
 
+    const TimePoint start_time =
+        has_payload ? self->runtime_.get_time() : TimePoint();
     co_await pending_call.completed.wait(deadline);
+    while (!pending_call.result && pending_call.restart_time &&
+           deadline != kNoDeadline) {
+      const Duration timeout = deadline - start_time;
+      const TimePoint restart_time =
+          *std::exchange(pending_call.restart_time, std::nullopt);
+      co_await pending_call.completed.wait(std::min(
+          restart_time + timeout, start_time + kMaxTimeoutFactor * timeout));
+    }
     if (pending_call.result) co_return std::move(*pending_call.result);
 
     COUNT_EVENT("net.call_timeout");
@@ -75,13 +89,16 @@ class CallerConnection {
 
  private:
   struct PendingCall {
-    explicit PendingCall(Scheduler& scheduler) : completed(scheduler) {}
+    PendingCall(Scheduler& scheduler, bool has_payload)
+        : has_payload(has_payload), completed(scheduler) {}
 
     void complete(Result<Reply<Buffer>> outcome) {
       result.emplace(std::move(outcome));
       completed.notify_one();
     }
 
+    const bool has_payload;
+    std::optional<TimePoint> restart_time;
     std::optional<Result<Reply<Buffer>>> result;
     Condition completed;
   };
@@ -111,8 +128,17 @@ class CallerConnection {
       const auto position = pending_calls_.find(frame.header.request_id);
       // The call may have timed out.
       if (position == pending_calls_.end()) continue;
+      if (position->second->has_payload) restart_timeouts(position->first);
       position->second->complete(decode_reply(std::move(frame)));
       pending_calls_.erase(position);
+    }
+  }
+
+  void restart_timeouts(uint64_t answered_id) {
+    const TimePoint now = runtime_.get_time();
+    for (auto later = pending_calls_.upper_bound(answered_id);
+         later != pending_calls_.end(); ++later) {
+      if (later->second->has_payload) later->second->restart_time = now;
     }
   }
 
@@ -163,11 +189,12 @@ class Channel::Implementation {
     }
     const FrameHeader header{.service_id = to_integer(service_id),
                              .request_id = ++last_request_id_};
+    const bool has_payload = !payload.empty();
     EncodedFrame frame =
         encode_frame(header, request.get_span(), std::move(payload));
     frame.payload_mode = payload_mode;
     return CallerConnection::call(std::move(connection), std::move(frame),
-                                  deadline);
+                                  has_payload, deadline);
   }
 
   void disconnect() {

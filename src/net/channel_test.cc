@@ -45,6 +45,9 @@ Task<CallResult> handle_request(Runtime& runtime,
   received_values.push_back(request.value());
   if (request.name() == "fail") co_return make_error(ErrorCode::kBusy, "busy");
   if (request.name() == "wait") co_await runtime.sleep_for(1h);
+  if (request.name() == "delay") {
+    co_await runtime.sleep_for(1s * std::stoi(request.value()));
+  }
   if (request.name() == "large") payload = Buffer::allocate_zeroed(kMiB);
   if (request.name() == "oversized") {
     payload = Buffer::allocate_zeroed(kMaxPayloadSize + 1);
@@ -133,6 +136,30 @@ class ChannelTest : public testing::Test {
   Stream* stream_ = nullptr;
   FrameReader* reader_ = nullptr;
 };
+
+TEST_F(ChannelTest, ReplyToEarlierPayloadRestartsTimeoutUpToALimit) {
+  // Returns how many calls succeed, with a timeout of 1.4 s each.
+  const auto count_successes = [&](const std::vector<int>& delay_seconds,
+                                   const BufferList& payload) {
+    std::vector<Task<CallResult>> calls;
+    calls.reserve(delay_seconds.size());
+    for (const int delay : delay_seconds) {
+      calls.push_back(make_call(make_message("delay", std::to_string(delay)),
+                                payload, 1400ms));
+    }
+    return std::ranges::count(
+        simulation_.run_task(caller_, collect_all(caller_, std::move(calls))),
+        false, [](const CallResult& result) { return result.has_error(); });
+  };
+  const BufferList payload = {Buffer::allocate_zeroed(1)};
+  EXPECT_EQ(count_successes({1, 2, 3}, payload), 3);
+  EXPECT_EQ(count_successes({1, 2, 3}, {}), 1);
+  EXPECT_EQ(count_successes({1, 3}, payload), 1);
+  EXPECT_EQ(count_successes({2, 1}, payload), 1);
+  EXPECT_EQ(
+      count_successes({1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}, payload),
+      11);
+}
 
 TEST_F(ChannelTest, TransfersPayloadsOfAnySize) {
   simulation_.get_network().get_options().fragment_probability = 0.7;
