@@ -2,7 +2,6 @@
 
 #include <linux/fuse.h>
 #include <sys/uio.h>
-#include <unistd.h>
 
 #include <cstring>
 #include <utility>
@@ -13,7 +12,7 @@ namespace arenafs::fuse {
 
 #ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
 
-bool prepare_direct_io(fuse_session* /*session*/) { return true; }
+void amend_init_reply(std::span<const iovec> /*reply*/) {}
 
 bool negotiate_direct_io(fuse_conn_info& connection) {
   connection.want |= connection.capable & FUSE_CAP_DIRECT_IO_ALLOW_MMAP;
@@ -31,25 +30,13 @@ constexpr uint32_t kAllowMmapFlag = 1U << 4;
 // The next reply of this thread answers INIT, and must carry the flag.
 thread_local bool is_flag_pending = false;
 
-ssize_t write_reply(int descriptor, iovec* vectors, int vector_count,
-                    void* /*user_data*/) {
-  // An error reply has only a header.
-  if (std::exchange(is_flag_pending, false) && vector_count == 2) {
-    static_cast<fuse_init_out*>(vectors[1].iov_base)->flags2 |= kAllowMmapFlag;
-  }
-  return writev(descriptor, vectors, vector_count);
-}
-
-ssize_t read_request(int descriptor, void* destination, size_t size,
-                     void* /*user_data*/) {
-  return read(descriptor, destination, size);
-}
-
 }  // namespace
 
-bool prepare_direct_io(fuse_session* session) {
-  const fuse_custom_io io{.writev = write_reply, .read = read_request};
-  return fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0;
+void amend_init_reply(std::span<const iovec> reply) {
+  // An error reply has only a header.
+  if (std::exchange(is_flag_pending, false) && reply.size() == 2) {
+    static_cast<fuse_init_out*>(reply[1].iov_base)->flags2 |= kAllowMmapFlag;
+  }
 }
 
 bool negotiate_direct_io(fuse_conn_info& /*connection*/) {

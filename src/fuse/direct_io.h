@@ -3,14 +3,16 @@
 
 #include <fuse_lowlevel.h>
 
-namespace arenafs::fuse {
+#include <span>
 
-// Call it on the mounted session, before its first request. Returns false if
-// libfuse fails.
-bool prepare_direct_io(fuse_session* session);
+namespace arenafs::fuse {
 
 // Call it from the INIT callback. Requests shared mappings of direct handles,
 // and returns whether the kernel supports them.
 bool negotiate_direct_io(fuse_conn_info& connection);
+
+// Call it with each reply before it is written. Adds to the INIT reply what
+// libfuse cannot.
+void amend_init_reply(std::span<const iovec> reply);
 
 }  // namespace arenafs::fuse

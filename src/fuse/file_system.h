@@ -13,6 +13,7 @@
 #include "fuse/lookup_tracker.h"
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
+#include "fuse/reply_writer.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
@@ -81,6 +82,7 @@ class FileSystem {
   }
 
   SystemRuntime& runtime;
+  ReplyWriter replies{runtime};
   Client& client;
   // The session's descriptor of /dev/fuse.
   int device_descriptor = -1;

@@ -53,6 +53,24 @@ fuse_lowlevel_ops make_operations() {
   return operations;
 }
 
+ssize_t write_reply(int descriptor, iovec* vectors, int vector_count,
+                    void* user_data) {
+  const std::span<const iovec> reply(vectors, vector_count);
+  amend_init_reply(reply);
+  return static_cast<FileSystem*>(user_data)->replies.write_reply(descriptor,
+                                                                  reply);
+}
+
+ssize_t read_request(int descriptor, void* destination, size_t size,
+                     void* /*user_data*/) {
+  return read(descriptor, destination, size);
+}
+
+bool intercept_replies(fuse_session* session) {
+  const fuse_custom_io io{.writev = write_reply, .read = read_request};
+  return fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0;
+}
+
 bool may_allow_other_users() {
   if (getuid() == 0) return true;
   std::ifstream configuration("/etc/fuse.conf");
@@ -86,7 +104,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                                          sizeof(operations), &file_system));
   fuse_opt_free_args(&arguments);
   if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0 ||
-      !prepare_direct_io(session.get())) {
+      !intercept_replies(session.get())) {
     return make_error(ErrorCode::kIoError,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);

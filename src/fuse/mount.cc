@@ -33,7 +33,7 @@ class Mount {
       : runtime_(runtime),
         client_(runtime, config, credentials),
         file_system_(runtime, client_, config.mount.kernel_cache),
-        reader_(runtime.get_event_loop()),
+        reader_(runtime.get_event_loop(), file_system_.replies),
         flags_(std::move(flags)) {}
 
   Membership& get_membership() { return client_.get_membership(); }
@@ -61,10 +61,12 @@ class Mount {
     spdlog::info("mounted {} with generation={}", mount_point,
                  client_.get_generation());
 
+    file_system_.replies.start(fuse_session_fd(session_.get()));
     const Result<void> served = co_await reader_.read_requests(session_.get());
     spdlog::info("unmounting {}", mount_point);
     co_await file_system_.pages.stop();
     co_await file_system_.drain_requests();
+    file_system_.replies.stop();
     co_return served;
   }
 

@@ -21,15 +21,30 @@ CpuLoad::CpuLoad(const char* path) : file_(open(path, O_RDONLY | O_CLOEXEC)) {
 }
 
 bool CpuLoad::has_spare_cpu(TimePoint now) {
-  if (now < next_sample_time_.load()) return has_spare_cpu_;
+  sample_load(now);
+  return has_spare_cpu_;
+}
+
+bool CpuLoad::is_busy(TimePoint now) {
+  sample_load(now);
+  return is_busy_;
+}
+
+void CpuLoad::sample_load(TimePoint now) {
+  if (now < next_sample_time_.load()) return;
   next_sample_time_ = now + kSampleInterval;
   std::array<char, 128> text{};
   int runnable_count = 0;
-  has_spare_cpu_ =
-      pread(file_.get(), text.data(), text.size() - 1, 0) > 0 &&
-      std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count) == 1 &&
-      runnable_count <= cpu_count_;
-  return has_spare_cpu_;
+  if (pread(file_.get(), text.data(), text.size() - 1, 0) <= 0 ||
+      std::sscanf(text.data(), "%*s %*s %*s %d", &runnable_count) != 1) {
+    has_spare_cpu_ = false;
+    return;
+  }
+  has_spare_cpu_ = runnable_count <= cpu_count_;
+  const double average =
+      average_runnable_count_ + (runnable_count - average_runnable_count_) / 16;
+  average_runnable_count_ = average;
+  is_busy_ = average * (is_busy_ ? 3 : 2) > cpu_count_;
 }
 
 }  // namespace arenafs

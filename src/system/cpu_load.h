@@ -18,12 +18,20 @@ class CpuLoad {
   // have its own CPU among those that this process may use. The result is up to
   // 1 ms old, and false if `path` cannot be read.
   bool has_spare_cpu(TimePoint now);
+  // Becomes true when the average number of runnable threads exceeds half of
+  // those CPUs, and false when it falls below a third.
+  bool is_busy(TimePoint now);
 
  private:
+  void sample_load(TimePoint now);
+
   const Descriptor file_;
   int cpu_count_ = 0;
   std::atomic<TimePoint> next_sample_time_ = TimePoint::min();
   std::atomic<bool> has_spare_cpu_ = false;
+  // Over about the latest 16 samples.
+  std::atomic<double> average_runnable_count_ = 0;
+  std::atomic<bool> is_busy_ = false;
 };
 
 }  // namespace arenafs

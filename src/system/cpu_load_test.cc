@@ -23,6 +23,18 @@ TEST(CpuLoadTest, ComparesRunnableThreadsWithCpusOncePerInterval) {
   EXPECT_FALSE(load.has_spare_cpu(TimePoint(2s)));
 }
 
+TEST(CpuLoadTest, BusyFollowsTheAverage) {
+  const Descriptor file(memfd_create("loadavg", MFD_CLOEXEC));
+  CpuLoad load(fmt::format("/proc/self/fd/{}", file.get()).c_str());
+  TimePoint now(1s);
+  write_load(file, 100000);
+  EXPECT_TRUE(load.is_busy(now += 1s));
+  write_load(file, 0);
+  EXPECT_TRUE(load.is_busy(now += 1s));
+  for (int index = 0; index < 500; ++index) load.is_busy(now += 1s);
+  EXPECT_FALSE(load.is_busy(now));
+}
+
 TEST(CpuLoadTest, UnreadableFileMeansNoSpareCpu) {
   CpuLoad load("/nonexistent");
   EXPECT_FALSE(load.has_spare_cpu(TimePoint(1s)));
