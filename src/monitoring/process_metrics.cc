@@ -104,9 +104,11 @@ void add_mount_metrics(MetricSet& metrics) {
   add_path_counter(metrics, "arenafs_mount_metadata_cache_hits_total",
                    "Queries that the mount's cache answered without the store.",
                    "client.cache_hit");
-  add_path_counter(metrics, "arenafs_mount_data_cache_hits_total",
-                   "Reads that the mount's cache answered without the array.",
-                   "client.data_cache_hit");
+  metrics.add_counter(
+      "arenafs_mount_data_cache_hits_total",
+      "Reads that the mount's cache answered without the array.",
+      get_counter("client.data_cache_hit") +
+          get_counter("client.chunk_cache_hit"));
   add_path_counter(metrics, "arenafs_mount_io_errors_total",
                    "Requests that failed with EIO.", "fuse.io_error");
   add_path_counter(metrics, "arenafs_mount_failed_closes_total",

@@ -65,6 +65,13 @@ def test_metrics_count_bytes_and_separate_cache_hits(cluster):
     assert writer.get_value(f"{histogram}_bucket", operation="mutation", le="+Inf") >= 2
     assert writer.get_value(f"{histogram}_sum", operation="mutation") > 0
 
+    replicas = [cluster.scrape_metrics(name) for name in cluster.get_names("metadata")]
+    for operation in ["query", "mutation", "renew"]:
+        assert sum(replica.get_value("arenafs_store_requests_total", operation=operation)
+                   for replica in replicas) >= 2
+    assert all(replica.get_value("arenafs_raft_log_write_duration_seconds_count") > 0
+               for replica in replicas)
+
     def has_hits_without_queries():
         before = cluster.scrape_metrics("mount-1")
         for _ in range(20):
