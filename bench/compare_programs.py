@@ -16,7 +16,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from programs import Program, WrongResultError, create_inputs, list_programs, list_tree, run_program
+from programs import (Program, WrongResultError, create_inputs, list_programs, list_tree,
+                      run_program, sync_tree)
 from systems import (Arenafs, CommandError, System, add_system_arguments,
                      create_temporary_directory, run_new_cluster)
 
@@ -59,6 +60,8 @@ def measure_program(program: Program, mounts: Sequence[Path]) -> Outcome:
         start_time = time.monotonic()
         output = run_program(mounts[program.mount_index], *program.command)
         elapsed_seconds = time.monotonic() - start_time
+        if program.output_directory:
+            sync_tree(mounts[program.mount_index] / program.output_directory)
         program.check_result(mounts[-1], output)
         return elapsed_seconds
     except (CommandError, WrongResultError, OSError, subprocess.TimeoutExpired) as error:

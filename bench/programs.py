@@ -7,7 +7,6 @@ import stat
 import subprocess
 import sys
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,8 +15,6 @@ from systems import CommandError
 MODULES_PER_PACKAGE = 20
 BUILD_JOB_COUNT = 8
 TIMEOUT_SECONDS = 300
-# CephFS can take seconds for the first lookup of each file that another mount has written.
-CHECK_THREAD_COUNT = 64
 ATTRIBUTE_NAMES = ("user.shot", "system.posix_acl_access", "system.posix_acl_default")
 # Excludes the user's Git configuration and Python settings, such as PYTHONDONTWRITEBYTECODE.
 ENVIRONMENT = {"PATH": os.environ["PATH"], "GIT_CONFIG_NOSYSTEM": "1", "LC_ALL": "C"}
@@ -47,6 +44,8 @@ class Program:
     command: Sequence[str | Path]
     # Takes the root of another mount and the standard output. Raises WrongResultError.
     check_result: Callable[[Path, str], None]
+    # The directory that the program fills, if any.
+    output_directory: str | None = None
 
 
 def run_program(directory: Path, *command: str | Path) -> str:
@@ -124,6 +123,21 @@ def list_tree(root: Path) -> list[str]:
     return sorted(paths)
 
 
+def sync_tree(root: Path) -> None:
+    """Calls fsync on every file and directory.
+
+    Otherwise CephFS can take 5 s for another mount's first lookup of each file.
+    """
+    for path in [root, *root.rglob("*")]:
+        if path.is_symlink():
+            continue
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
 def describe_entry(path: Path, with_metadata: bool) -> list[object]:
     status = path.lstat()
     if stat.S_ISLNK(status.st_mode):
@@ -148,13 +162,9 @@ def check_tree(actual_root: Path, expected_root: Path, with_metadata: bool = Fal
     """Compares names, types and data; with `with_metadata`, also links, mtimes, modes and ACLs."""
     paths = list_tree(expected_root)
     check_equal("missing or surplus paths", set(list_tree(actual_root)) ^ set(paths), set())
-
-    def check_entry(path: str) -> None:
+    for path in paths:
         check_equal(path, describe_entry(actual_root / path, with_metadata),
                     describe_entry(expected_root / path, with_metadata))
-
-    with ThreadPoolExecutor(CHECK_THREAD_COUNT) as executor:
-        list(executor.map(check_entry, paths))
 
 
 def list_programs(inputs: Inputs) -> list[Program]:
@@ -180,17 +190,17 @@ def list_programs(inputs: Inputs) -> list[Program]:
     return [
         Program("git clone", 0,
                 ["git", "clone", "--no-local", inputs.directory / "repository.git", "clone"],
-                check_clone),
+                check_clone, "clone"),
         Program(f"C++ build -j{BUILD_JOB_COUNT}", 0,
                 ["ninja", "-C", "clone", f"-j{BUILD_JOB_COUNT}"],
                 lambda root, _: check_equal("sum", run_program(root, "clone/main"),
-                                            expected_output)),
+                                            expected_output), "clone"),
         Program("rsync -aAXH", 0, ["rsync", "-aAXH", f"{tree}/", "copy"],
-                lambda root, _: check_tree(root / "copy", tree, with_metadata=True)),
+                lambda root, _: check_tree(root / "copy", tree, with_metadata=True), "copy"),
         Program("rsync of ACLs", 0, ["rsync", "-aAXH", f"{acl_tree}/", "acls"],
-                lambda root, _: check_tree(root / "acls", acl_tree, with_metadata=True)),
+                lambda root, _: check_tree(root / "acls", acl_tree, with_metadata=True), "acls"),
         Program("tar -x", 0, ["tar", "-xf", inputs.directory / "tree.tar"],
-                lambda root, _: check_tree(root / "tree", tree)),
+                lambda root, _: check_tree(root / "tree", tree), "tree"),
         Program("find", 1, ["find", "tree", "-mindepth", "1", "-printf", r"%P\n"],
                 lambda _, output: check_equal("paths", sorted(output.split()), list_tree(tree))),
         Program("du", 2, ["du", "--inodes", "--summarize", "tree"], check_disk_usage),
