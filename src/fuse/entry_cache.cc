@@ -11,6 +11,10 @@ constexpr Duration kMaxLeafTimeout = 250ms;
 // Entries that are not directories are cached only in a directory that has been
 // constant for this long.
 constexpr Duration kMinConstantTime = 1s;
+// After a wait for an entry, its directory gets no timeouts for this long. A
+// wait between the lookups of a rename and its request makes ESTALE more
+// likely, and the kernel repeats the call only once.
+constexpr Duration kBackoffTime = 1s;
 // Bounds the wait for a thread that neither runs nor sleeps interruptibly.
 constexpr Duration kExpiryTimeout = 30s;
 // At most 15 MiB. Half of the records are reserved for directories.
@@ -49,6 +53,7 @@ TimeoutGrant EntryCache::grant_timeout(const Lookup& lookup, pid_t thread_id) {
       directory.version == 0 || directory.epoch > lookup.epoch) {
     return {};
   }
+  if (now < directory.backoff_end) return {};
   if (!lookup.is_directory && now < directory.change_time + kMinConstantTime) {
     return {};
   }
@@ -148,6 +153,7 @@ Task<Result<void>> EntryCache::wait_for_expiry(InodeId parent_id,
     const Entry* entry = find_entry(parent_id, name);
     if (entry == nullptr || !entry->is_cached_before(version)) co_return {};
     if (is_first) COUNT_EVENT("fuse.entry_expiry_awaited");
+    directories_.at(parent_id).backoff_end = runtime_.get_time() + kBackoffTime;
     if (entry->timeout->pending_count > 0 && runtime_.get_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout,
                            "a changed entry of parent_id={} is still cached, "

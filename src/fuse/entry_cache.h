@@ -100,6 +100,8 @@ class EntryCache {
     // A lookup that began in an earlier epoch can be older than `version`.
     uint64_t epoch = 0;
     TimePoint change_time;
+    // No entry gets a timeout before this time.
+    TimePoint backoff_end;
     absl::flat_hash_map<std::string, Entry> entries;
   };
 

@@ -141,6 +141,7 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
 }
 
 Task<Result<void>> apply_rename(Request request, proto::Rename rename) {
+  request.get_file_system().timeouts.observe_request(request.get_context().pid);
   EntryCache& cache = request.get_file_system().entry_cache;
   const EntryCache::Move source(cache, InodeId{rename.source_parent_id()},
                                 rename.source_name());
