@@ -46,6 +46,13 @@ Task<Result<proto::Attributes>> apply_mutation(ClientComponents& client,
                                                InodeId inode_id = {}) {
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.membership.begin_operation());
+  // tar and cp set the time after their last write. If this commit releases the
+  // write lease, their close needs no mutation.
+  if (const auto inode = client.inodes.find(inode_id);
+      inode && inode->writer && inode->writer->get_pending_attributes() &&
+      mutation.set_attributes().has_modification_time()) {
+    inode->writer->request_commit(/*release=*/true);
+  }
   CO_RETURN_IF_ERROR(
       co_await client.commit_pending_writes(operation, inode_id));
   CO_ASSIGN_OR_RETURN(
@@ -240,7 +247,8 @@ Task<Result<DirectoryPage>> Client::list_directory(InodeId inode_id,
   query.mutable_list_directory()->set_inode_id(to_integer(inode_id));
   query.mutable_list_directory()->set_after_cookie(after_cookie);
   CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
-                      co_await read_metadata(*components_, std::move(query)));
+                      co_await read_metadata(*components_, query));
+  components_->session.record_listing(query.list_directory(), *result);
   DirectoryPage page;
   page.parent_id = InodeId{result->parent_id()};
   for (const proto::DirectoryEntry& entry : result->entries()) {

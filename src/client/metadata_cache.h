@@ -24,6 +24,9 @@ class MetadataCache {
   // Returns zero for a name that is cached as absent.
   std::optional<InodeId> find_entry(uint64_t parent_id,
                                     const std::string& name);
+  bool has_attributes(uint64_t inode_id) {
+    return find_part(inode_id, Part::kAttributes) != nullptr;
+  }
   // Stores the leased parts of `result`.
   void insert(const proto::Query& query, const SharedQueryResult& result);
   void erase(const proto::CacheKey& key);

@@ -85,11 +85,20 @@ Task<Result<proto::MutationResult>> MetadataClient::send_mutation(
   sent.set_generation(to_integer(operation.generation));
   sent.set_sequence(sequence);
   sent.set_first_pending_sequence(*pending_sequences_.begin());
+  const uint64_t token = observer_ ? observer_->begin_update(sent) : 0;
+  if (sent.cache_update().dropped_keys_size() > 0) {
+    co_await observer_->wait_for_drops();
+  }
 
   const TimePoint start_time = runtime_.get_time();
   Result<proto::MetadataResponse> response = co_await call(operation, request);
   process_metrics.mutations.record_duration(runtime_.get_time() - start_time);
   pending_sequences_.erase(sequence);
+  if (sent.has_cache_update()) {
+    observer_->end_update(
+        sent.cache_update(), token,
+        response.has_error() ? nullptr : &response.get_value());
+  }
   if (!response.has_error()) {
     co_return std::move(*response.get_value().mutable_mutation_result());
   }

@@ -10,9 +10,25 @@ namespace arenafs {
 // outcome is known or their operation ends.
 class MetadataClient {
  public:
+  // Keeps a cache up to date across this member's own mutations.
+  class CacheObserver {
+   public:
+    virtual ~CacheObserver() = default;
+
+    // May set `mutation.cache_update`. Returns the `token` of end_update().
+    virtual uint64_t begin_update(proto::Mutation& mutation) = 0;
+    // Completes when a mutation with dropped keys may be sent.
+    virtual Task<void> wait_for_drops() = 0;
+    // Follows if the update was set. `response` is null after a failure.
+    virtual void end_update(const proto::CacheUpdate& update, uint64_t token,
+                            proto::MetadataResponse* response) = 0;
+  };
+
   MetadataClient(Runtime& runtime, LeaderChannel& leader,
                  Membership& membership)
       : runtime_(runtime), leader_(leader), membership_(membership) {}
+
+  void set_cache_observer(CacheObserver& observer) { observer_ = &observer; }
 
   // For idempotent requests.
   Task<Result<proto::MetadataResponse>> call(
@@ -51,6 +67,7 @@ class MetadataClient {
   Runtime& runtime_;
   LeaderChannel& leader_;
   Membership& membership_;
+  CacheObserver* observer_ = nullptr;
 
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> pending_sequences_;

@@ -1,6 +1,7 @@
 #include "client/session.h"
 
 #include "base/counter.h"
+#include "protocol/key_query.h"
 #include "protocol/limits.h"
 
 namespace arenafs {
@@ -13,6 +14,7 @@ proto::Query make_inode_query(InodeId inode_id) {
 
 void Session::start(Delegate& delegate) {
   delegate_ = &delegate;
+  metadata_.set_cache_observer(*this);
   runtime_.spawn(run());
   runtime_.spawn(run_closed_reporter());
 }
@@ -40,7 +42,7 @@ TimePoint Session::get_lease_expiry(const proto::Attributes& attributes) {
 Task<void> Session::complete_recalls() {
   const uint64_t session_id = id_;
   const uint64_t sequence = processed_sequence_;
-  if (external_cache_ != nullptr) co_await external_cache_->wait_for_recalls();
+  co_await wait_for_drops();
   if (id_ == session_id) {
     acknowledged_sequence_ = std::max(acknowledged_sequence_, sequence);
   }
@@ -63,7 +65,15 @@ Task<Result<SharedQueryResult>> Session::read(Operation operation,
     }
     query.set_has_cache_lease(true);
   }
+  if (query.has_lookup()) {
+    prefetcher_.extend_query(query, cache_, runtime_.get_time());
+  }
   co_return co_await fetch(operation, std::move(query));
+}
+
+void Session::record_listing(const proto::Query::ListDirectory& request,
+                             const proto::QueryResult& page) {
+  prefetcher_.record_page(request, page, runtime_.get_time());
 }
 
 std::optional<InodeId> Session::find_entry(uint64_t parent_id,
@@ -75,16 +85,11 @@ std::optional<InodeId> Session::find_entry(uint64_t parent_id,
 Task<Result<SharedQueryResult>> Session::fetch(Operation operation,
                                                proto::Query query) {
   query.set_session_id(id_);
-  CO_ASSIGN_OR_RETURN(proto::QueryResult fetched,
+  const RequestStart start{id_, dropped_keys_.get_clock()};
+  CO_ASSIGN_OR_RETURN(proto::QueryResult result,
                       co_await metadata_.run_query(operation, query));
-  SharedQueryResult result =
-      std::make_shared<proto::QueryResult>(std::move(fetched));
-  if (result->notice_sequence() < last_recall_sequence_) {
-    COUNT_EVENT("client.reply_overtaken");
-  } else if (id_ != 0 && id_ == query.session_id()) {
-    cache_.insert(query, result);
-  }
-  co_return std::move(result);
+  store_prefetched_keys(std::move(*result.mutable_prefetched_keys()), start);
+  co_return store_result(query, std::move(result), start);
 }
 
 void Session::report_closed(InodeId inode_id) {
@@ -109,6 +114,75 @@ void Session::complete_renewal(const proto::Renew& request,
   }
   process_notices(response.notices());
   cache_expiry_ = send_time + Duration(response.cache_lease_ns());
+}
+
+uint64_t Session::begin_update(proto::Mutation& mutation) {
+  // Makes the leader ignore delayed copies of the abandoned mutations' updates.
+  if (mutation.has_barrier()) mutation.mutable_cache_update();
+  // A member that does not read has no lease, and nothing to gain.
+  if (runtime_.get_time() < cache_expiry_) {
+    proto::CacheUpdate update = plan_cache_update(mutation, cache_);
+    if (update.dropped_keys_size() + update.prefetched_keys_size() > 0) {
+      dropped_keys_.begin_mutation(update);
+      for (const proto::CacheKey& key : update.dropped_keys()) drop_key(key);
+      *mutation.mutable_cache_update() = std::move(update);
+    }
+  }
+  if (mutation.has_cache_update()) {
+    mutation.mutable_cache_update()->set_session_id(id_);
+  }
+  return dropped_keys_.get_clock();
+}
+
+Task<void> Session::wait_for_drops() {
+  if (external_cache_ != nullptr) co_await external_cache_->wait_for_recalls();
+}
+
+void Session::end_update(const proto::CacheUpdate& update, uint64_t token,
+                         proto::MetadataResponse* response) {
+  dropped_keys_.end_mutation(update);
+  if (response != nullptr) {
+    store_prefetched_keys(std::move(*response->mutable_prefetched_keys()),
+                          {update.session_id(), token});
+  }
+  dropped_keys_.reject_earlier_results(update);
+}
+
+SharedQueryResult Session::store_result(const proto::Query& query,
+                                        proto::QueryResult result,
+                                        RequestStart start) {
+  if (!dropped_keys_.is_cacheable(query.lookup().parent_id(),
+                                  query.lookup().name(), start.clock)) {
+    result.clear_is_entry_leased();
+  }
+  if (!dropped_keys_.is_cacheable(result.attributes().inode_id(), "",
+                                  start.clock)) {
+    result.clear_is_inode_leased();
+  }
+  SharedQueryResult shared =
+      std::make_shared<proto::QueryResult>(std::move(result));
+  if (shared->notice_sequence() < last_recall_sequence_) {
+    COUNT_EVENT("client.reply_overtaken");
+  } else if (id_ != 0 && id_ == start.session_id) {
+    cache_.insert(query, shared);
+  }
+  return shared;
+}
+
+void Session::store_prefetched_keys(
+    google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
+    RequestStart start) {
+  for (proto::PrefetchedKey& key : keys) {
+    store_result(make_key_query(key.key()), std::move(*key.mutable_result()),
+                 start);
+  }
+}
+
+void Session::drop_key(const proto::CacheKey& key) {
+  cache_.erase(key);
+  if (external_cache_ != nullptr && key.name().empty()) {
+    external_cache_->recall_inode(InodeId{key.inode_id()});
+  }
 }
 
 bool Session::use_cache() {
@@ -206,10 +280,7 @@ void Session::process_notices(
       COUNT_EVENT("client.recall");
       last_recall_sequence_ = notice.sequence();
       for (const proto::CacheKey& key : notice.recall().keys()) {
-        cache_.erase(key);
-        if (external_cache_ != nullptr && key.name().empty()) {
-          external_cache_->recall_inode(InodeId{key.inode_id()});
-        }
+        drop_key(key);
       }
     } else {
       delegate_->handle_notice(notice);

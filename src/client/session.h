@@ -3,14 +3,17 @@
 #include <vector>
 
 #include "client/external_cache.h"
+#include "client/listing_prefetcher.h"
 #include "client/metadata_cache.h"
 #include "client/metadata_client.h"
+#include "client/own_mutations.h"
 
 namespace arenafs {
 
 // This member's cache session with the leader. Answers queries from the cache
 // while its lease is valid, and receives the leader's notices.
-class Session : public Membership::Observer {
+class Session : public Membership::Observer,
+                public MetadataClient::CacheObserver {
  public:
   class Delegate {
    public:
@@ -27,7 +30,8 @@ class Session : public Membership::Observer {
         leader_(leader),
         membership_(membership),
         metadata_(metadata),
-        cache_(cache_capacity) {}
+        cache_(cache_capacity / 8 * 7),
+        prefetcher_(cache_capacity / 8) {}
 
   void start(Delegate& delegate);
   // Drops the cache. A new session follows.
@@ -53,6 +57,10 @@ class Session : public Membership::Observer {
   Task<Result<SharedQueryResult>> fetch(Operation operation,
                                         proto::Query query);
 
+  // Lookups of the names in `page` will prefetch the others.
+  void record_listing(const proto::Query::ListDirectory& request,
+                      const proto::QueryResult& page);
+
   // Answers a report_when_closed notice.
   void report_closed(InodeId inode_id);
 
@@ -61,7 +69,26 @@ class Session : public Membership::Observer {
                         const proto::Renewed& response,
                         TimePoint send_time) override;
 
+  uint64_t begin_update(proto::Mutation& mutation) override;
+  Task<void> wait_for_drops() override;
+  void end_update(const proto::CacheUpdate& update, uint64_t token,
+                  proto::MetadataResponse* response) override;
+
  private:
+  // When a request was sent.
+  struct RequestStart {
+    uint64_t session_id = 0;
+    // Of `dropped_keys_`.
+    uint64_t clock = 0;
+  };
+
+  // Caches the parts of `result` that are still leased.
+  SharedQueryResult store_result(const proto::Query& query,
+                                 proto::QueryResult result, RequestStart start);
+  void store_prefetched_keys(
+      google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
+      RequestStart start);
+  void drop_key(const proto::CacheKey& key);
   // Returns whether the cache may answer now. Keeps its lease renewed.
   bool use_cache();
   Task<void> run();
@@ -81,6 +108,8 @@ class Session : public Membership::Observer {
   Delegate* delegate_ = nullptr;
 
   MetadataCache cache_;
+  ListingPrefetcher prefetcher_;
+  DroppedKeyTable dropped_keys_;
   ExternalCache* external_cache_ = nullptr;
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;

@@ -27,9 +27,10 @@ void send_response(ServerCall call, const Response& response) {
 Task<void> reply_after_barrier(std::shared_ptr<LeaderTerm> term,
                                ServerCall call,
                                [[maybe_unused]] AdmissionControl::Ticket ticket,
-                               AppliedCommand applied) {
+                               PendingUpdate update, AppliedCommand applied) {
   const Result<void> settled = co_await term->wait_for_barrier(applied.barrier);
   if (settled.has_error()) applied.result = settled.get_error();
+  complete_cache_update(*term, update, applied.result);
   send_response(std::move(call), applied.result);
 }
 
@@ -42,11 +43,12 @@ void DirectMutations::add_call(ServerCall call) {
 void DirectMutations::complete_call(AppliedCommand applied) {
   PendingCall& pending = calls_.front();
   if (is_settled(applied.barrier)) {
+    complete_cache_update(term_, pending.update, applied.result);
     send_response(std::move(pending.call), applied.result);
   } else {
-    term_.runtime.spawn(
-        reply_after_barrier(term_.shared_from_this(), std::move(pending.call),
-                            pending.ticket, std::move(applied)));
+    term_.runtime.spawn(reply_after_barrier(
+        term_.shared_from_this(), std::move(pending.call), pending.ticket,
+        std::move(pending.update), std::move(applied)));
   }
   calls_.pop_front();
 }
@@ -76,6 +78,7 @@ bool DirectMutations::try_propose(ServerCall& call) {
       term_.admission.try_acquire_permit(ticket.get_value());
   if (!permit) return false;
 
+  PendingUpdate update = begin_cache_update(term_, *request.mutable_mutation());
   send_early_recalls(term_, request.mutation());
   auto& command = *Arena::CreateMessage<proto::Command>(&arena);
   command.unsafe_arena_set_allocated_mutation(
@@ -84,7 +87,8 @@ bool DirectMutations::try_propose(ServerCall& call) {
   if (log_index.has_error()) return false;
   call.discard_message();
   calls_.push_back({log_index.get_value(), std::move(call),
-                    std::move(ticket.get_value()), std::move(*permit)});
+                    std::move(ticket.get_value()), std::move(*permit),
+                    std::move(update)});
   return true;
 }
 

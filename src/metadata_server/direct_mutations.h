@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "metadata_server/admission_control.h"
+#include "metadata_server/cache_updates.h"
 #include "metadata_server/proposer.h"
 #include "net/server_call.h"
 
@@ -34,6 +35,7 @@ class DirectMutations {
     ServerCall call;
     AdmissionControl::Ticket ticket;
     AdmissionControl::ProposalPermit permit;
+    PendingUpdate update;
   };
 
   bool try_propose(ServerCall& call);

@@ -1,4 +1,5 @@
 #include "base/counter.h"
+#include "metadata_server/cache_updates.h"
 #include "metadata_server/early_recall.h"
 #include "metadata_server/requests.h"
 #include "protocol/limits.h"
@@ -204,11 +205,17 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   if (BarrierPointer barrier = term.coherence.get_barrier(outcome.read_keys)) {
     CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(std::move(barrier)));
   }
+  if (!outcome.result.has_error()) {
+    prefetch_keys(term, generation, request.session_id(),
+                  request.prefetched_keys(),
+                  *outcome.result.get_value().mutable_prefetched_keys());
+  }
   co_return make_query_response(std::move(outcome));
 }
 
 Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   const Generation generation{request.generation()};
+  const PendingUpdate update = begin_cache_update(term, request);
   CO_RETURN_IF_ERROR(check_lease(term, generation));
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
@@ -227,6 +234,7 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
     co_await resolve_grant_refusal(term, generation, applied, deadline);
   }
   CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
+  complete_cache_update(term, update, applied.result);
   co_return std::move(applied.result);
 }
 

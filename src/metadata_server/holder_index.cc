@@ -93,6 +93,20 @@ HolderList HolderIndex::take_holders(const KeyDigest& key) {
   return generations;
 }
 
+void HolderIndex::remove_pair(const KeyDigest& key, Generation generation) {
+  if (!has_holder(key, generation)) return;
+  if (find_tokens(key).size() == 1) {
+    take_holders(key);
+    return;
+  }
+  const Token token = tokens_.at(generation);
+  Shard& shard = shards_[get_shard_index(key)];
+  std::erase(shard.token_lists.at(key), token);
+  --shard.pair_count;
+  --holders_.at(token).key_count;
+  --pair_count_;
+}
+
 void HolderIndex::remove_holder(Generation generation) {
   const auto token = tokens_.extract(generation);
   if (token.empty()) return;

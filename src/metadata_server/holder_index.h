@@ -46,6 +46,7 @@ class HolderIndex {
   HolderList get_holders(const KeyDigest& key) const;
   // Removes `key` and returns its holders.
   HolderList take_holders(const KeyDigest& key);
+  void remove_pair(const KeyDigest& key, Generation generation);
   // The member's pairs stay in memory until their shard is swept.
   void remove_holder(Generation generation);
   // Starts to load the slot of `key` into the CPU's cache.

@@ -24,6 +24,9 @@ TEST(HolderIndexTest, MatchesASetOfPairs) {
     if (step % 10000 == 0) {
       index.remove_holder(generation);
       numbers.clear();
+    } else if (step % 8 == 1) {
+      index.remove_pair(key, generation);
+      numbers.erase(number);
     } else if (step % 8 != 0) {
       numbers.insert(number);
       ASSERT_EQ(index.add_holder(key, generation), numbers.size());

@@ -26,7 +26,8 @@ struct BatchedQuery {
 void read_state(const metadata::StateMachine& state, BatchedQuery& query) {
   const proto::MetadataRequest& request = query.request;
   if (parse_message(query.call->get_message(), query.request).has_error() ||
-      !request.query().has_cache_lease() || request.query().has_test_lock()) {
+      !request.query().has_cache_lease() || request.query().has_test_lock() ||
+      request.query().prefetched_keys_size() > 0) {
     return;
   }
   query.outcome = state.run_query(request.query());

@@ -90,6 +90,17 @@ class SessionTable {
   bool has_key_holder(const metadata::CacheKey& key) const {
     return !leased_keys_.get_holders(key).empty();
   }
+  // Requires that the member no longer caches `key`.
+  void release_key(Generation generation, const metadata::CacheKey& key) {
+    leased_keys_.remove_pair(key, generation);
+  }
+  // Returns whether `sequence` is above that of the session's earlier cache
+  // updates. Requires an active session.
+  bool advance_update_sequence(Generation generation, uint64_t sequence) {
+    uint64_t& last_sequence = sessions_.at(generation).last_update_sequence;
+    return sequence >
+           std::exchange(last_sequence, std::max(last_sequence, sequence));
+  }
   HolderList take_key_holders(const metadata::CacheKey& key) {
     return leased_keys_.take_holders(key);
   }
@@ -121,6 +132,7 @@ class SessionTable {
     State state = State::kEnded;
     uint64_t session_id = 0;
     size_t open_inode_count = 0;
+    uint64_t last_update_sequence = 0;
     TimePoint cache_expiry = TimePoint::min();
     NoticeQueue notices;
     // Sequences and expiries both ascend.

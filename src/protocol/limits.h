@@ -29,4 +29,7 @@ inline constexpr uint64_t kMaxViolationLength = 512;
 // The longest time for which a server holds a request that waits for an event.
 inline constexpr Duration kMaxServerWait = 2s;
 
+// The keys that one request may prefetch or drop.
+inline constexpr int kMaxPrefetchedKeyCount = 128;
+
 }  // namespace arenafs

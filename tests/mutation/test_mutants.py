@@ -74,7 +74,7 @@ class TreeCopy:
         report_path = self.build_directory / "report.xml"
         report_path.unlink(missing_ok=True)
         if is_pytest_node(test):
-            self.build_targets(["arenafs", "arenafs-bench", "disk_stall"])
+            self.build_targets(["arenafs", "arenafs-bench", "disk_stall", "reply_pause"])
             command = [sys.executable, "-m", "pytest", "-x", f"--junitxml={report_path}", test]
         else:
             executable, gtest_filter = test.split(":", 1)

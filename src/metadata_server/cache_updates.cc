@@ -1,0 +1,61 @@
+#include "metadata_server/cache_updates.h"
+
+#include "base/counter.h"
+#include "metadata_server/requests.h"
+#include "protocol/key_query.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata_server {
+
+PendingUpdate begin_cache_update(LeaderTerm& term, proto::Mutation& mutation) {
+  if (!mutation.has_cache_update()) return {};
+  const proto::CacheUpdate& update = mutation.cache_update();
+  const Generation generation{mutation.generation()};
+  if (term.sessions.is_current(generation, update.session_id()) &&
+      term.sessions.advance_update_sequence(generation, mutation.sequence())) {
+    const int count =
+        std::min(update.dropped_keys_size(), kMaxPrefetchedKeyCount);
+    for (int index = 0; index < count; ++index) {
+      const proto::CacheKey& key = update.dropped_keys(index);
+      term.sessions.release_key(generation,
+                                {InodeId{key.inode_id()}, key.name()});
+    }
+  }
+  PendingUpdate pending{generation, update.session_id(),
+                        update.prefetched_keys()};
+  mutation.clear_cache_update();
+  return pending;
+}
+
+void complete_cache_update(LeaderTerm& term, const PendingUpdate& update,
+                           Result<proto::MetadataResponse>& response) {
+  if (response.has_error()) return;
+  prefetch_keys(term, update.generation, update.session_id,
+                update.prefetched_keys,
+                *response.get_value().mutable_prefetched_keys());
+}
+
+void prefetch_keys(LeaderTerm& term, Generation generation, uint64_t session_id,
+                   const CacheKeys& keys, PrefetchedKeys& results) {
+  for (int index = 0; index < std::min(keys.size(), kMaxPrefetchedKeyCount) &&
+                      term.sessions.is_current(generation, session_id);
+       ++index) {
+    proto::Query query = make_key_query(keys[index]);
+    query.set_generation(to_integer(generation));
+    query.set_session_id(session_id);
+    metadata::QueryOutcome outcome = term.state.run_query(query);
+    record_query_outcome(term, query, outcome);
+    if (outcome.result.has_error() ||
+        term.coherence.get_barrier(outcome.read_keys) != nullptr) {
+      continue;
+    }
+    proto::QueryResult& result = outcome.result.get_value();
+    if (!result.is_entry_leased() && !result.is_inode_leased()) continue;
+    COUNT_EVENT("metadata_server.key_prefetched");
+    proto::PrefetchedKey& prefetched = *results.Add();
+    *prefetched.mutable_key() = keys[index];
+    *prefetched.mutable_result() = std::move(result);
+  }
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,33 @@
+// The parts of a request that only concern the sender's cache.
+#pragma once
+
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "protocol/metadata.pb.h"
+
+namespace arenafs::metadata_server {
+
+class LeaderTerm;
+
+using CacheKeys = google::protobuf::RepeatedPtrField<proto::CacheKey>;
+using PrefetchedKeys = google::protobuf::RepeatedPtrField<proto::PrefetchedKey>;
+
+// What remains to be done for a CacheUpdate after its mutation.
+struct PendingUpdate {
+  Generation generation{};
+  uint64_t session_id = 0;
+  CacheKeys prefetched_keys;
+};
+
+// Removes the update from `mutation`, and stops tracking its dropped keys. Must
+// precede every reply that the sender does not retry.
+PendingUpdate begin_cache_update(LeaderTerm& term, proto::Mutation& mutation);
+// Adds the prefetched keys to a successful response. Requires an active term.
+void complete_cache_update(LeaderTerm& term, const PendingUpdate& update,
+                           Result<proto::MetadataResponse>& response);
+
+// Adds to `results` those of `keys` that can be leased without a wait.
+void prefetch_keys(LeaderTerm& term, Generation generation, uint64_t session_id,
+                   const CacheKeys& keys, PrefetchedKeys& results);
+
+}  // namespace arenafs::metadata_server
