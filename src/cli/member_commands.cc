@@ -9,7 +9,6 @@ namespace {
 struct MemberArguments {
   std::string name;
   bool force = false;
-  bool is_json = false;
 };
 
 Result<void> check_released(const proto::Topology& topology,
@@ -53,16 +52,16 @@ Result<void> allow_member(MaintenanceClient& client,
   return {};
 }
 
-Result<void> list_retired_members(MaintenanceClient& client,
-                                  const MemberArguments& arguments) {
+Result<void> list_retired_members(AdminClient& admin_client, bool is_json) {
+  MaintenanceClient client(admin_client, /*timeout=*/{});
   ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
   Json members = Json::array();
   for (const auto& member : topology.retired_members()) {
     members.push_back(
         {{"name", member.name()}, {"is_released", member.is_released()}});
-    if (!arguments.is_json) fmt::print("{}\n", member.name());
+    if (!is_json) fmt::print("{}\n", member.name());
   }
-  if (arguments.is_json) fmt::print("{}\n", format_json(members));
+  if (is_json) fmt::print("{}\n", format_json(members));
   return {};
 }
 
@@ -92,8 +91,9 @@ void add_member_commands(CLI::App& app) {
     add_name_option(*command, "NAME", arguments->name, "The member's name")
         ->type_name("");
   }
-  add_command("list-retired", "List the retired members", list_retired_members)
-      .add_flag("--json", arguments->is_json, "Print JSON");
+  set_report_action(
+      *group.add_subcommand("list-retired", "List the retired members"),
+      list_retired_members);
   require_one_subcommand(group);
 }
 

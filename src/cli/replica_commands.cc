@@ -78,7 +78,6 @@ Result<void> remove_replica(MaintenanceClient& client,
           return check_stable_group(topology);
         return make_error(ErrorCode::kBusy, "{} is still the leader", name);
       }));
-  fmt::print("{} is not a replica: stop it, and delete its directory\n", name);
   return {};
 }
 
@@ -88,6 +87,13 @@ Result<void> change_replicas(MaintenanceClient& client,
     return Error{ErrorCode::kInvalidArgument,
                  "OLD and NEW are equal: to replace a replica under its name, "
                  "start it with an empty directory"};
+  }
+  for (const std::string& name : change.removed_names) {
+    if (std::ranges::count(client.get_config().block_servers, name,
+                           &BlockServerConfig::name) > 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is a block server: see `arenafs lun move`", name);
+    }
   }
   ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
   RETURN_IF_ERROR(check_resulting_count(topology, change));
@@ -105,12 +111,19 @@ Result<void> change_replicas(MaintenanceClient& client,
                         [&](const std::string& name) {
                           return topology.replica_problems().contains(name);
                         });
-  for (const std::string& name : removed_names)
+  for (const std::string& name : removed_names) {
     RETURN_IF_ERROR(remove_replica(client, name));
+    if (raft::find_member(topology.group(), name)) {
+      fmt::print("{} is removed: stop it, and delete its directory\n", name);
+    } else {
+      fmt::print("{} was not a replica, so nothing was removed\n", name);
+    }
+  }
   return {};
 }
 
-Result<void> list_replicas(MaintenanceClient& client, bool is_json) {
+Result<void> list_replicas(AdminClient& admin_client, bool is_json) {
+  MaintenanceClient client(admin_client, /*timeout=*/{});
   ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
   Json replicas = Json::array();
   for (const auto& replica : topology.group().replicas()) {
@@ -218,14 +231,9 @@ void add_replica_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand(
       "replica", "Change or list the replicas of the metadata store");
   add_change_commands(group);
-  const auto is_json = std::make_shared<bool>();
-  CLI::App& list = *group.add_subcommand(
-      "list", "List the replicas that the store's log names");
-  set_admin_action(list, [is_json](AdminClient& admin_client) {
-    MaintenanceClient client(admin_client, /*timeout=*/{});
-    return list_replicas(client, *is_json);
-  });
-  list.add_flag("--json", *is_json, "Print JSON");
+  set_report_action(*group.add_subcommand(
+                        "list", "List the replicas that the store's log names"),
+                    list_replicas);
   require_one_subcommand(group);
 
   const auto name = std::make_shared<std::string>();

@@ -140,6 +140,8 @@ def test_grow_a_single_replica_and_restart_the_cluster(start_cluster):
     cluster = start_cluster(mounts=1, metadata_servers=1)
     (cluster.get_mount_path(0) / "frame").write_text("pixels")
     expect_refusal(cluster, "replica", "remove", "metadata-0", message="expected 1, 3 or 5")
+    expect_refusal(cluster, "replica", "remove", "block-0", message="is a block server")
+    assert "nothing was removed" in cluster.run_command("replica", "remove", "typo").stdout
     expect_refusal(cluster, "replica", "replace", "metadata-0", "metadata-0", message="are equal")
     expect_refusal(cluster, "replica", "replace", "metadata-0", "metadata-9",
                    message="no metadata server named metadata-9")
