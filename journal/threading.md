@@ -46,6 +46,7 @@ one-way TCP stream reached 2.8 to 3.2 GB/s, so more bandwidth needs more connect
 
 **Congestion control.** BBR halved the throughput of a connection with request and reply traffic. A socket that
 gets BBR by default now switches to Reno, which needs no privilege. CUBIC measured 1.1 to 2.5 GB/s at depth 1.
+That switch left the socket paced; see `data-copies.md`.
 
 **Failed: hand-off before short calls.** With many connections, one thread makes nearly all system calls. Handing
 over a ready queue of at least 8 or 32 tasks before short calls too gained nothing in one run each (47,000 and
