@@ -33,7 +33,7 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
                      failures,     allocator,
                      array,        compactor,
                      write_budget, [this] {
-                       inodes.request_commits(); }},
+                       inodes.free_write_memory(); }},
       reader_context{runtime, membership, metadata,
                      session, extents,    readahead_budget},
       inodes(writer_context, session),

@@ -198,6 +198,11 @@ void FileWriter::fail(const Error& error) {
   end_lease();
 }
 
+uint64_t FileWriter::get_unsealed_memory() const {
+  if (!lease_) return 0;
+  return lease_->log.get_memory_after(lease_->uploader.get_sealed_position());
+}
+
 std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
   if (!lease_ || lease_->log.empty()) return std::nullopt;
   return PendingAttributes{
@@ -258,7 +263,7 @@ Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
     } else if (lease.log.get_end() - lease.log.get_start() < kMaxPendingSize) {
       if (!context_.budget.is_exhausted()) co_return {};
       COUNT_EVENT("client.write_memory_exhausted");
-      context_.seal_all();
+      context_.free_memory();
       CO_RETURN_IF_ERROR(co_await context_.membership.wait_for_change(
           context_.budget.get_condition(), operation));
       continue;
@@ -313,12 +318,13 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
   }
   lease->size = std::max(lease->size, file_offset + data.size());
   lease->modification_time_ns = context_.runtime.get_wall_time_ns();
-  if (lease->is_release_requested || context_.budget.is_exhausted()) {
+  if (lease->is_release_requested) {
     request_commit(/*release=*/false);
   } else if (lease->seal_deadline == kNoDeadline) {
     lease->seal_deadline =
         context_.runtime.get_time() + context_.timers.commit_interval;
   }
+  if (context_.budget.is_exhausted()) context_.free_memory();
   co_return file_offset;
 }
 

@@ -21,8 +21,8 @@ struct WriterContext {
   ArrayClient& array;
   Compactor& compactor;
   MemoryBudget& budget;
-  // Seals the pending data of every file, so that its memory is freed.
-  std::function<void()> seal_all;
+  // Calls OpenInodeTable::free_write_memory().
+  std::function<void()> free_memory;
 };
 
 // The effect of uncommitted writes on a file's attributes.
@@ -69,6 +69,8 @@ class FileWriter {
   // Increases whenever accepted data may have been lost.
   uint64_t get_failure_count() const { return failure_count_; }
   const Error& get_last_failure() const { return last_failure_; }
+  // Returns the memory that only request_commit() or more writes would free.
+  uint64_t get_unsealed_memory() const;
   bool has_lease() const { return lease_ != nullptr; }
   // Given a current `data_version`, returns the version that precedes this
   // writer's latest uninterrupted series of changes.

@@ -79,8 +79,16 @@ void LogUploader::pop_extents(uint64_t position) {
   }
 }
 
+uint64_t LogUploader::get_sealed_position() const {
+  return std::max(get_open_position(), seal_position_);
+}
+
+uint64_t LogUploader::get_open_position() const {
+  return open_extent_ ? uploads_.back().position : position_;
+}
+
 bool LogUploader::is_sealing() const {
-  return (open_extent_ ? uploads_.back().position : position_) < seal_position_;
+  return get_open_position() < seal_position_;
 }
 
 bool LogUploader::rewind() {

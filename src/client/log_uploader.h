@@ -25,6 +25,9 @@ class LogUploader {
 
   // Ends an extent as soon as the log's current contents are sent.
   void request_seal();
+  // Returns the position up to which the log becomes durable without a further
+  // seal.
+  uint64_t get_sealed_position() const;
   // Makes run() return without reading the log again.
   void cancel();
 
@@ -40,6 +43,8 @@ class LogUploader {
     std::shared_ptr<ExtentUpload> extent;
   };
 
+  // Returns the first position that is in no sealed extent.
+  uint64_t get_open_position() const;
   // Returns whether data before `seal_position_` is in no sealed extent.
   bool is_sealing() const;
   // Drops the first failed upload and all later ones. Returns whether any.

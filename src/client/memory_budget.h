@@ -54,9 +54,10 @@ class MemoryBudget {
   MemoryBudget(Scheduler& scheduler, uint64_t limit)
       : limit_(limit), available_(scheduler) {}
 
-  bool is_exhausted() const {
-    return used_size_ + std::min(deducted_size_, limit_ / 4 * 3) >= limit_;
+  uint64_t get_limit() const {
+    return limit_ - std::min(deducted_size_, limit_ / 4 * 3);
   }
+  bool is_exhausted() const { return used_size_ >= get_limit(); }
   uint64_t get_used_size() const { return used_size_ + deducted_size_; }
   void set_charge_observer(std::function<void()> on_charge) {
     on_charge_ = std::move(on_charge);

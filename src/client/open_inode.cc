@@ -75,6 +75,21 @@ void OpenInodeTable::request_commits() {
   }
 }
 
+void OpenInodeTable::free_write_memory() {
+  std::multimap<uint64_t, std::shared_ptr<OpenInode>, std::greater<>> by_memory;
+  uint64_t total_size = 0;
+  for (const auto& inode : list_written_inodes()) {
+    const uint64_t size = inode->writer->get_unsealed_memory();
+    if (size > 0) by_memory.emplace(size, inode);
+    total_size += size;
+  }
+  for (const auto& [size, inode] : by_memory) {
+    if (total_size <= context_.budget.get_limit() / 2) break;
+    inode->writer->request_commit(/*release=*/false);
+    total_size -= size;
+  }
+}
+
 Task<void> OpenInodeTable::process_notice(proto::Notice notice,
                                           uint64_t session_id,
                                           uint64_t last_create_id) {

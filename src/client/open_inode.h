@@ -84,6 +84,10 @@ class OpenInodeTable : public Session::Delegate {
 
   // Starts to commit the pending writes of every file.
   void request_commits();
+  // Starts to commit the files that hold the most memory, until the others hold
+  // half of the write budget. Committing all would cut needlessly short
+  // extents.
+  void free_write_memory();
 
  private:
   friend struct OpenInode;

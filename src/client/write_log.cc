@@ -15,6 +15,16 @@ constexpr uint64_t kMinAdoptedSize = 64 * kKiB;
 
 }  // namespace
 
+uint64_t WriteLog::get_memory_after(uint64_t position) const {
+  if (position >= end_) return 0;
+  uint64_t size = 0;
+  for (const Chunk& chunk : chunks_) {
+    if (chunk.position + chunk.storage.size() > position)
+      size += chunk.storage.get_storage_size();
+  }
+  return size;
+}
+
 BufferList WriteLog::prepare_append(uint64_t length) {
   is_append_prepared_ = true;
   while (capacity_end_ < end_ + length) {

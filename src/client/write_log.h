@@ -27,6 +27,8 @@ class WriteLog {
   uint64_t get_end() const { return end_; }
   bool empty() const { return start_ == end_; }
   size_t get_segment_count() const { return segments_.size(); }
+  // Returns at least the memory that would remain after trim(position).
+  uint64_t get_memory_after(uint64_t position) const;
 
   // Returns storage for the next `length` bytes. Fill it, then call append().
   BufferList prepare_append(uint64_t length);

@@ -176,6 +176,46 @@ TEST_P(WriteRegressionTest, ExtentOfOverlappingWritesSurvivesPowerLoss) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+Task<void> write_stream(RecordedClient& client, std::string name,
+                        uint64_t length) {
+  constexpr uint64_t kWriteSize = 512 * kKiB;
+  Result<OpenFile> file =
+      co_await create_and_write(client, std::move(name), kWriteSize);
+  for (uint64_t offset = kWriteSize; offset < length; offset += kWriteSize) {
+    const Result<void> written =
+        co_await client.write(file.get_value(), offset, kWriteSize);
+    EXPECT_FALSE(written.has_error());
+  }
+  const Result<void> closed = co_await client.close_file(file.get_value());
+  EXPECT_FALSE(closed.has_error());
+}
+
+// Four streams keep a write budget of 12 MiB exhausted.
+TEST(WriteBudgetTest, ExhaustionKeepsExtentsLong) {
+  constexpr uint64_t kStreamLength = 48 * kMiB;
+  ClusterOptions options{.block_server_count = 1};
+  options.arena_size = 64 * kMiB;
+  options.mount.memory_limit = 32 * kMiB;
+  Scenario scenario(options);
+  scenario.simulation.get_disk(scenario.block_servers[0]->name)
+      .get_options()
+      .max_latency = 10ms;
+  Node& writer = *scenario.clients[0];
+  const uint64_t exhausted_count = get_counter("client.write_memory_exhausted");
+  uint64_t finished_count = 0;
+  const auto run_stream = [&](std::string name) -> Task<void> {
+    co_await write_stream(*writer.client, std::move(name), kStreamLength);
+    ++finished_count;
+  };
+  for (const char* name : {"a", "b", "c", "d"})
+    writer.process->spawn(run_stream(name));
+  ASSERT_TRUE(scenario.cluster.poll_until([&] { return finished_count == 4; }));
+  EXPECT_GT(get_counter("client.write_memory_exhausted"), exhausted_count);
+  EXPECT_LE(scenario.checkers.array.get_referenced_extents().size(),
+            4 * kStreamLength / (8 * kMiB));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
 TEST_P(WriteRegressionTest, LeaveCommitsPendingWritesOfEveryFile) {
   Scenario scenario(options_);
   Node& writer = *scenario.clients[0];
