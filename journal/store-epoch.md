@@ -40,6 +40,8 @@ These came from going through each survivor, before any test ran.
 - **Data versions go backwards**, and a mount drops mapped pages only for a higher one. The restore sets every
   inode's version to the epoch's base.
 - **A new leader waits out only the leases of members that it knows.** The restore waits one membership lease.
+- **Old replicas refused a restored one on a new machine**, once the member set was in the log. A replica now accepts
+  any replica's request of a later epoch.
 
 ## Wrong guesses
 

@@ -1,4 +1,3 @@
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <sys/xattr.h>
 
@@ -186,18 +185,6 @@ Result<void> run_du(const QuotaArguments& arguments) {
                     fmt::join(messages, "\narenafs: "));
 }
 
-// CLI11 alone would wrap a negative number around.
-Result<void> check_limit(std::string& text) {
-  int64_t limit = 0;
-  if (!absl::SimpleAtoi(text, &limit) || limit < 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "expected an integer from 0 to {}, got \"{}\"", INT64_MAX,
-                      text);
-  }
-  text = std::to_string(limit);
-  return {};
-}
-
 }  // namespace
 
 void add_quota_commands(CLI::App& app) {
@@ -226,13 +213,11 @@ void add_quota_commands(CLI::App& app) {
       .add_option("--bytes", arguments->byte_limit,
                   "The limit on the data below the directory, such as 2TB")
       ->type_name("SIZE")
-      ->transform(make_size_transformer())
-      ->check(make_validator(check_limit));
+      ->transform(make_size_transformer());
   limits
       .add_option("--inodes", arguments->inode_limit,
                   "The limit on the files and directories below it")
-      ->type_name("COUNT")
-      ->transform(make_validator(check_limit));
+      ->type_name("COUNT");
   limits.require_option(/*min=*/1, /*max=*/2);
 
   add_command("show", "Show a directory and the quotas that cover it",

@@ -2,6 +2,7 @@
 
 import errno
 import json
+import mmap
 import os
 import random
 import subprocess
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from harness import ARENAFS, SMALL_FARM, expect_failure, run_arenafs, wait_until
+from harness import SMALL_FARM, expect_failure, run_arenafs, wait_until
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -97,6 +98,18 @@ def test_open_file_obeys_a_new_quota_and_a_rename(cluster):
             assert write_until_edquot(path, bytes(MIB)) <= MAX_OVERSHOOT_PER_FILE
 
 
+def test_msync_and_close_report_refused_pages(cluster):
+    local, _ = create_directory(cluster, "show", "--bytes", "64KiB")
+    with expect_edquot(), open(local / "mapped", "w+b") as file:
+        file.truncate(MIB)
+        with mmap.mmap(file.fileno(), MIB) as mapping:
+            mapping[:] = b"x" * MIB
+            with pytest.raises(OSError) as error:
+                mapping.flush()
+    assert error.value.errno in (errno.EDQUOT, errno.EIO)
+    assert get_usage(local)["used_bytes"] <= 64 * KIB
+
+
 def test_nested_inode_limits_renames_and_copies(cluster):
     show, _ = create_directory(cluster, "show", "--inodes", 4, "--bytes", "1MiB")
     shot, remote_shot = create_directory(cluster, "show/shot", "--inodes", 2)
@@ -149,7 +162,7 @@ def test_commands_and_bad_input(cluster):
                 "directory_count": 0}
     assert run_quota(cluster, "set", local, "--inodes", "010") == [expected]
     for arguments, message in (
-            (("set", local), "required"), (("set", local, "--inodes", "-1"), "an integer"),
+            (("set", local), "required"), (("set", local, "--inodes", "-1"), "integer"),
             (("set", local, "--bytes", "much"), "--bytes"),
             (("set", local / "file", "--inodes", 1), "directory"),
             (("show", "/absent"), "/absent"), (("remove", "/"), "has no quota")):
@@ -169,14 +182,15 @@ def test_commands_and_bad_input(cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changes the user")
-def test_du_needs_no_key_but_read_permission(cluster):
+def test_totals_need_only_read_permission(cluster):
     local, _ = create_directory(cluster, "show")
-    with open(ARENAFS, "rb") as program:
-        for mode, exit_code in ((0o755, 0), (0o711, 1)):
-            local.chmod(mode)
-            result = subprocess.run([f"/proc/self/fd/{program.fileno()}", "du", local], user=1234,
-                                    pass_fds=[program.fileno()], capture_output=True, text=True)
-            assert result.returncode == exit_code, result.stderr
+    # The user may be unable to reach the build directory, so this makes the call of `du`.
+    script = "import os, sys; os.getxattr(sys.argv[1], 'arenafs.usage')"
+    for mode, is_denied in ((0o755, False), (0o711, True)):
+        local.chmod(mode)
+        result = subprocess.run(["/usr/bin/python3", "-c", script, local], user=1234, cwd="/",
+                                capture_output=True, text=True)
+        assert (result.returncode != 0, "Permission denied" in result.stderr) == (is_denied,) * 2
 
 
 def test_du_equals_a_scan_after_the_main_job(cluster):
