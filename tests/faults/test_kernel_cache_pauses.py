@@ -11,8 +11,6 @@ import pytest
 from file_agent import FileAgent
 from harness import get_process_state, wait_until
 
-SIZE_INDEX = 6  # Of st_size in the tuple of os.stat().
-NEW_SIZE = 7
 # Every timeout has reached several kernel ticks by then.
 WARMUP_SECONDS = 0.5
 
@@ -20,23 +18,24 @@ WARMUP_SECONDS = 0.5
 def replace_directory(root):
     (root / "shot").rename(root / "old")
     (root / "shot").mkdir()
-    (root / "shot/frame").write_bytes(bytes(NEW_SIZE))
+    (root / "shot/frame").touch()
 
 
 def replace_file(root):
-    (root / "shot/staged").write_bytes(bytes(NEW_SIZE))
+    (root / "shot/staged").touch()
     (root / "shot/staged").rename(root / "shot/frame")
 
 
-def resize_file(root):
-    os.truncate(root / "shot/frame", NEW_SIZE)
+def change_mode(root):
+    root.chmod(0o700)
 
 
 class PausedReader:
-    """A process on mount 0 that repeats a stat of shot/frame, relative to its directory."""
+    """A process on mount 0 that repeats a stat of `path`, relative to its directory."""
 
-    def __init__(self, cluster, kernel_cache):
+    def __init__(self, cluster, kernel_cache, path):
         self.cluster = cluster
+        self._path = path
         self.other_root = cluster.get_mount_path(1) / "show"
         self._trigger_path = cluster.directory / "trigger"
         self._flag_path = cluster.directory / "changed"
@@ -48,7 +47,7 @@ class PausedReader:
         self.agent = FileAgent(cluster)
         self.pid = self.agent.run_call("getpid")
         self.agent.run_call("chdir", cluster.get_mount_path(0) / "show")
-        self.agent.start_call("poll_status", "shot/frame", self._flag_path)
+        self.agent.start_call("poll_status", path, self._flag_path)
         time.sleep(WARMUP_SECONDS)
 
     def pause_daemon(self, moment, kind, path, continued_pid=0):
@@ -69,19 +68,22 @@ class PausedReader:
         # The pause can outlast the membership lease.
         if outcome.error_number == errno.EIO:
             self.cluster.wait_until_writable(0)
-            outcome = self.agent.try_call("stat", "shot/frame")
-        assert outcome.error_number == 0 and outcome.value[SIZE_INDEX] == NEW_SIZE
+            outcome = self.agent.try_call("stat", self._path)
+        expected = (self.other_root / self._path).stat()
+        assert outcome.error_number == 0
+        assert outcome.value[:2] == [expected.st_mode, expected.st_ino]
 
 
+# A lookup refreshes attributes, so only a path without one shows stale attributes.
 each_cached_item = pytest.mark.parametrize("kernel_cache,kind,path,change", [
     ("directories", "entry", "shot", replace_directory),
     ("all", "entry", "shot/frame", replace_file),
-    ("all", "attributes", "shot/frame", resize_file)])
+    ("all", "attributes", ".", change_mode)])
 
 
 @each_cached_item
 def test_daemon_paused_before_its_reply(start_cluster, kernel_cache, kind, path, change):
-    reader = PausedReader(start_cluster(mounts=2), kernel_cache)
+    reader = PausedReader(start_cluster(mounts=2), kernel_cache, path)
     reader.pause_daemon("before", kind, path)
     reader.apply_change(change)
     reader.cluster.resume("mount-0")
@@ -90,7 +92,7 @@ def test_daemon_paused_before_its_reply(start_cluster, kernel_cache, kind, path,
 
 @each_cached_item
 def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kernel_cache, kind, path, change):
-    reader = PausedReader(start_cluster(mounts=2), kernel_cache)
+    reader = PausedReader(start_cluster(mounts=2), kernel_cache, path)
     reader.pause_daemon("after", kind, path)
     os.kill(reader.pid, signal.SIGSTOP)
     reader.apply_change(change)
@@ -108,7 +110,7 @@ def test_caller_that_wakes_after_the_lease_has_ended(start_cluster):
     """The kernel starts a timeout when the caller wakes. No signal can delay that, but a
     process of higher priority on the caller's CPU does, as a pause of the machine would."""
     cluster = start_cluster(mounts=2)
-    reader = PausedReader(cluster, "directories")
+    reader = PausedReader(cluster, "directories", "shot/frame")
     *other_cpus, cpu = os.sched_getaffinity(0)
     for thread_id in os.listdir(f"/proc/{cluster.get_pid('mount-0')}/task"):
         os.sched_setaffinity(int(thread_id), other_cpus)
