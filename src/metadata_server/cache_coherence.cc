@@ -31,6 +31,7 @@ void CacheCoherence::mark_synchronized(Generation generation) {
 BarrierPointer CacheCoherence::apply_changes(
     std::span<const CacheKey> changed_keys,
     std::span<const CacheKey> read_keys) {
+  for (const CacheKey& key : changed_keys) sessions_.prefetch_key(key);
   BarrierList barriers;
   collect_barriers(changed_keys, barriers);
   collect_barriers(read_keys, barriers);

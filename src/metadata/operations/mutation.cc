@@ -1,4 +1,7 @@
+#include <google/protobuf/arena.h>
+
 #include <algorithm>
+#include <array>
 #include <string>
 
 #include "base/counter.h"
@@ -71,7 +74,11 @@ void store_remaining_bytes(const State& state, proto::MutationResult& result) {
 
 std::string serialize_outcome(MutationOutcome& outcome,
                               const Effects& effects) {
-  proto::RetryRecord record;
+  using google::protobuf::Arena;
+  // Holds a typical record, so that only long names are allocated.
+  alignas(std::max_align_t) std::array<char, 2048> block;
+  Arena arena(block.data(), block.size());
+  auto& record = *Arena::CreateMessage<proto::RetryRecord>(&arena);
   for (const CacheKeyList* keys : {&effects.changed_keys, &effects.read_keys}) {
     for (const CacheKey& key : *keys) {
       proto::CacheKey& stored_key = *record.add_keys();
@@ -84,11 +91,9 @@ std::string serialize_outcome(MutationOutcome& outcome,
     record.set_error_message(outcome.get_error().message);
     return record.SerializeAsString();
   }
-  // Swapping avoids a copy of the result.
-  record.mutable_result()->Swap(&outcome.get_value());
-  std::string serialized = record.SerializeAsString();
-  record.mutable_result()->Swap(&outcome.get_value());
-  return serialized;
+  // A message in an arena never frees its fields, so this only borrows.
+  record.unsafe_arena_set_allocated_result(&outcome.get_value());
+  return record.SerializeAsString();
 }
 
 MutationOutcome replay_outcome(const std::string& serialized,
