@@ -42,6 +42,9 @@ member sends only after this leader's reply.
 
 ## Tracking state
 
+This section describes the first version. `leader-throughput.md` has the present tables and limits, and the
+recalls that are sent before the commit.
+
 Holders are an inverted index (key to members) with a set of keys per member. Probing each session
 for each changed key needs no second structure, but costs 1,000 hash lookups per key at 1,000
 members. Hashing names to 64 bits would save memory, but a collision would lose a holder. The index

@@ -17,6 +17,9 @@ struct AdmissionLimits {
   uint64_t max_member_proposals = 64;
   // Queries and mutations of one member, in any stage.
   uint64_t max_member_requests = 4096;
+  // Queries that wait for a heartbeat round or for the start of the term. They
+  // resume together, and renewals and heartbeats queue behind them.
+  uint64_t max_waiting_queries = 1024;
 };
 
 // Bounds the backlog. A member's mutations first compete with each other, so at
@@ -36,7 +39,8 @@ class AdmissionControl {
   explicit AdmissionControl(Scheduler& scheduler, AdmissionLimits limits = {})
       : scheduler_(scheduler),
         limits_(limits),
-        total_proposals_(scheduler, limits.max_total_proposals) {}
+        total_proposals_(scheduler, limits.max_total_proposals),
+        waiting_queries_(scheduler, limits.max_waiting_queries) {}
 
   // kUnavailable if the member has `max_member_requests` tickets.
   Result<Ticket> admit_request(Generation generation);
@@ -44,6 +48,9 @@ class AdmissionControl {
   Task<ProposalPermit> acquire_permit(const Ticket& ticket);
   // Returns nothing if acquire_permit() would wait.
   std::optional<ProposalPermit> try_acquire_permit(const Ticket& ticket);
+  Task<Semaphore::Permit> acquire_query_permit() {
+    return waiting_queries_.acquire();
+  }
   // Existing tickets stay valid.
   void remove_member(Generation generation) { members_.erase(generation); }
 
@@ -58,6 +65,7 @@ class AdmissionControl {
   Scheduler& scheduler_;
   AdmissionLimits limits_;
   Semaphore total_proposals_;
+  Semaphore waiting_queries_;
   absl::flat_hash_map<Generation, Ticket> members_;
 };
 

@@ -32,6 +32,16 @@ Task<Result<void>> wait_for_lock(LeaderTerm& term, Generation generation,
   co_return {};
 }
 
+// Waits for what delays every query alike.
+Task<Result<void>> wait_until_readable(LeaderTerm& term) {
+  const Semaphore::Permit permit =
+      co_await term.admission.acquire_query_permit();
+  COUNT_EVENT("metadata_server.query_confirmed");
+  CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  BarrierPointer initial_barrier = term.coherence.get_barrier({});
+  co_return co_await term.wait_for_barrier(std::move(initial_barrier));
+}
+
 void lease_result(LeaderTerm& term, Generation generation,
                   const metadata::CacheKeyList& read_keys,
                   proto::QueryResult& result) {
@@ -188,9 +198,9 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   CO_RETURN_IF_ERROR(check_lease(term, generation));
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
-  if (needs_confirmation(term, request)) {
-    COUNT_EVENT("metadata_server.query_confirmed");
-    CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  if (needs_confirmation(term, request) ||
+      term.coherence.get_barrier({}) != nullptr) {
+    CO_RETURN_IF_ERROR(co_await wait_until_readable(term));
   }
   if (request.test_lock().cancel_waits()) {
     term.lock_waits.cancel_waits(generation, request.test_lock().lock());

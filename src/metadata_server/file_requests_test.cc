@@ -1,3 +1,5 @@
+#include "base/counter.h"
+#include "metadata_server/admission_control.h"
 #include "metadata_server/hot_key_detector.h"
 #include "metadata_server/testing/cluster_fixture.h"
 
@@ -85,6 +87,30 @@ TEST_F(FileRequestTest, AbsentNameInAHotDirectoryIsNotLeased) {
   }
   EXPECT_FALSE(look_up_name(third_, "absent").is_entry_leased());
   EXPECT_TRUE(look_up_name(third_, "0").is_entry_leased());
+}
+
+TEST_F(FileRequestTest, OneHeartbeatRoundResumesABoundedNumberOfQueries) {
+  const std::string leader_name = get_leader().get_machine_name();
+  for (const MetadataServerConfig& server : config_.metadata_servers) {
+    if (server.name == leader_name) continue;
+    simulation_.get_network().partition(leader_name, server.name);
+  }
+  const auto& waiting_count = get_counter("metadata_server.query_confirmed");
+  const uint64_t initial_count = waiting_count;
+  const uint64_t limit = AdmissionLimits().max_waiting_queries;
+  const auto query = parse_text<proto::Query>("get_inode <inode_id: 1>");
+  std::vector<std::shared_ptr<std::optional<TestResponse>>> responses;
+  for (uint64_t index = 0; index < 2 * limit; ++index) {
+    responses.push_back(
+        simulation_.start_task(first_.process, first_.send_query(query)));
+  }
+  simulation_.advance_clock(300ms);
+  EXPECT_EQ(waiting_count - initial_count, limit);
+
+  simulation_.get_network().heal();
+  for (const auto& response : responses) {
+    EXPECT_FALSE(wait_for_response(response).has_error());
+  }
 }
 
 TEST_F(FileRequestTest, SilentHolderDelaysOnlyTheRepliesThatRevealTheChange) {

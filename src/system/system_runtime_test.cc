@@ -8,6 +8,9 @@
 #include <random>
 #include <thread>
 
+#include "base/counter.h"
+#include "system/event_loop.h"
+
 namespace arenafs {
 namespace {
 
@@ -181,6 +184,31 @@ TEST(SystemRuntimeTest, RunEndsWhileCallsAreQueued) {
     EXPECT_GE(runtime.run(measure_sleep(runtime, 1ms)), 1ms);
   }
   EXPECT_GT(completed_count, 0U);
+}
+
+// Makes blocking calls, each after many tasks, until `call_count` of them have
+// run on another thread.
+Task<void> make_rare_blocking_calls(SystemRuntime& runtime, int call_count) {
+  while (call_count > 0) {
+    for (int index = 0; index < 1000; ++index) co_await runtime.yield();
+    const std::thread::id task_thread = std::this_thread::get_id();
+    const auto call = [&]() -> int64_t {
+      // The loop goes to sleep meanwhile, so the completion must wake it.
+      std::this_thread::sleep_for(500us);
+      return std::this_thread::get_id() == task_thread ? 0 : 1;
+    };
+    const int64_t result = co_await runtime.get_event_loop().submit_call(
+        CallDuration::kBlocking, call);
+    call_count -= static_cast<int>(result);
+  }
+}
+
+TEST(SystemRuntimeTest, BusyLoopPassesBlockingCallsToAnotherThread) {
+  const auto& passed_count = get_counter("system.blocking_call_passed");
+  const uint64_t initial_count = passed_count;
+  SystemRuntime runtime;
+  runtime.run(make_rare_blocking_calls(runtime, /*call_count=*/20));
+  EXPECT_EQ(passed_count - initial_count, 20U);
 }
 
 Task<void> raise_after_delay(Runtime& runtime, bool& is_raised) {
