@@ -52,6 +52,10 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
       thread_id, {parent, std::move(lookup.name),
                   lookup.is_directory ? to_integer(lookup.inode_id) : 0,
                   file_system.runtime.get_time()});
+  if (result.has_error(ErrorCode::kStaleInode)) {
+    // As before the reclaim. mkdir and symlink would not retry after ESTALE.
+    co_return make_error(ErrorCode::kNotFound, "the directory was removed");
+  }
   if (!is_resolved) co_return result.get_error();
   entry.entry_timeout = std::chrono::duration<double>(grant.duration).count();
   co_await request.reply(fuse_reply_entry, &entry);
