@@ -64,8 +64,6 @@ void ReplyWriter::start(int device_descriptor) {
 }
 
 void ReplyWriter::stop() {
-  for (auto [k, v] : get_counter_values())
-    if (k.starts_with("dbg")) fprintf(stderr, "%s=%lu ", k.c_str() + 4, v);
   device_descriptor_ = -1;
   for (Caller& caller : callers_) {
     caller.request = ForwardableRequest{};

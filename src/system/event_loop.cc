@@ -94,8 +94,7 @@ EventLoop::EventLoop(SystemRuntime& runtime)
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       standby_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)),
-      thread_became_idle_(runtime) {
+      timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Neither descriptor is read: each write or expiry is a new edge.
   const bool is_created =
       add_to_epoll(standby_epoll_, wake_event_, EPOLLIN | EPOLLET,
@@ -160,11 +159,7 @@ Result<std::unique_ptr<WatchedDescriptor>> EventLoop::watch(
 
 void EventLoop::run_worker() {
   while (!is_stopping_) {
-    const bool is_idle = !runtime_.has_ready_task() && !is_poller();
-    const bool has_waiter = thread_became_idle_.notify_one();
-    // A waiter is about to block, so its thread need not become the poller.
-    const bool has_work =
-        !(is_idle && has_waiter) && claim_poller_role() && poll();
+    const bool has_work = claim_poller_role() && poll();
     if (runtime_.has_ready_task()) {
       run_ready_tasks();
     } else if (!has_work && !is_stopping_) {
@@ -262,8 +257,6 @@ void EventLoop::dispatch_event(uint64_t event_id, uint32_t event_mask) {
 }
 
 bool EventLoop::should_queue_call() const {
-  // Any other thread runs in parallel with the poller already.
-  if (!is_poller()) return false;
   const uint64_t size = calls_.get_size();
   return (runtime_.has_ready_task() || size > 0 || helper_count_ > 0) &&
          size < CallQueue<SubmittedCall>::kCapacity;

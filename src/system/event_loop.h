@@ -124,11 +124,6 @@ class EventLoop {
                             absl::FunctionRef<int64_t()> system_call) {
     return {*this, duration, system_call};
   }
-  // Lets the ready tasks run, and resumes on a thread that has none left, or at
-  // the next poll. Unlike a ready task, the waiter wakes no thread, so a long
-  // call can delay it.
-  Waiter wait_for_idle_thread() { return thread_became_idle_.wait(); }
-  CpuLoad& get_cpu_load() { return cpu_load_; }
   // True now and then. A task whose calls all complete without suspension must
   // yield then, or it would starve the ready queue.
   bool should_yield() { return ++call_count_ % kTasksPerPoll == 0; }
@@ -137,6 +132,7 @@ class EventLoop {
       Descriptor descriptor, Trigger trigger = Trigger::kEdge);
 
   Scheduler& get_scheduler();
+  CpuLoad& get_cpu_load() { return cpu_load_; }
 
  private:
   friend struct WatchedDescriptor;
@@ -218,7 +214,6 @@ class EventLoop {
   std::vector<std::thread> threads_;
   // Threads that are starting, helpers or idle.
   size_t standby_thread_count_ = 0;
-  Condition thread_became_idle_;
   // When the poller ran out of work, if no event has arrived since.
   std::optional<TimePoint> wait_start_time_;
   // The latest wait for an event was short enough to be worth spinning.
