@@ -1,11 +1,15 @@
 #include "fuse/timeout_tracker.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -24,6 +28,9 @@ constexpr int kRequiredProgressCount = 2;
 constexpr int kRoundingTickCount = 3;
 // In /proc/PID/stat, counted from the state.
 constexpr size_t kUserTimeFieldIndex = 11;
+// Prefixes of the outermost function of a kernel stack on x86-64 and AArch64.
+constexpr std::array kEntryPrefixes{" entry_", " asm_", " ret_from_fork",
+                                    " el0"};
 
 Duration convert_to_duration(const timespec& time) {
   return absl::ToChronoNanoseconds(absl::DurationFromTimespec(time));
@@ -49,13 +56,29 @@ bool has_own_proc() {
          std::to_string(getpid());
 }
 
+// Returns an empty string if the file cannot be read.
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  std::stringstream stream;
+  stream << std::ifstream(
+                fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name))
+                .rdbuf();
+  return stream.str();
+}
+
 }  // namespace
 
+bool is_stack_outside_fuse(const std::string& stack) {
+  const std::vector<std::string> frames =
+      absl::StrSplit(stack, '\n', absl::SkipEmpty());
+  // The kernel truncates a deep trace, and that of a thread that has woken.
+  return !frames.empty() && !absl::StrContains(stack, "fuse") &&
+         std::ranges::any_of(kEntryPrefixes, [&](const char* prefix) {
+           return absl::StrContains(frames.back(), prefix);
+         });
+}
+
 std::optional<ThreadSample> sample_thread(pid_t thread_id) {
-  std::stringstream stream;
-  stream << std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread_id))
-                .rdbuf();
-  const std::string text = stream.str();
+  const std::string text = read_thread_file(thread_id, "stat");
   // The name in parentheses can contain any byte.
   const std::vector<std::string> fields =
       absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
@@ -63,7 +86,11 @@ std::optional<ThreadSample> sample_thread(pid_t thread_id) {
   if (fields.size() > kUserTimeFieldIndex &&
       absl::SimpleAtoi(fields[kUserTimeFieldIndex], &sample.user_tick_count)) {
     // A thread in state D can be between its wake-up and the timeout's start.
-    sample.is_idle = fields[0] != "R" && fields[0] != "D";
+    // But it can also wait for a lock whose holder waits for that timeout.
+    sample.is_idle =
+        fields[0] == "D"
+            ? is_stack_outside_fuse(read_thread_file(thread_id, "stack"))
+            : fields[0] != "R";
     return sample;
   }
   if (kill(thread_id, 0) != 0 && errno == ESRCH) return ThreadSample{true};
@@ -73,13 +100,20 @@ std::optional<ThreadSample> sample_thread(pid_t thread_id) {
 TimeoutTracker::TimeoutTracker(SystemRuntime& runtime)
     : runtime_(runtime),
       rounding_margin_(kRoundingTickCount * get_tick_length()),
-      has_own_proc_(has_own_proc()),
-      own_uid_(geteuid()) {}
+      can_sample_(has_own_proc() &&
+                  is_stack_outside_fuse(read_thread_file(gettid(), "stack"))),
+      own_uid_(geteuid()) {
+  if (!can_sample_) {
+    spdlog::info(
+        "kernel_cache has no effect: it needs /proc/PID/stack of this PID "
+        "namespace, which needs CAP_SYS_ADMIN");
+  }
+}
 
 // A caller outside the daemon's PID namespace has ID zero, and the hidepid
 // option of /proc can hide another user's threads.
 bool TimeoutTracker::can_track(pid_t thread_id, uid_t uid) const {
-  return has_own_proc_ && thread_id != 0 && (own_uid_ == 0 || own_uid_ == uid);
+  return can_sample_ && thread_id != 0 && (own_uid_ == 0 || own_uid_ == uid);
 }
 
 TimeoutGrant TimeoutTracker::add_reply(pid_t thread_id,

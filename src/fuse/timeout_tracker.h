@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "runtime/synchronization.h"
@@ -22,10 +23,14 @@ struct KernelTimeout {
 
 // The progress of one thread, from /proc.
 struct ThreadSample {
-  // In an interruptible sleep, stopped or gone.
+  // In an interruptible sleep, blocked outside FUSE, stopped or gone.
   bool is_idle = false;
   uint64_t user_tick_count = 0;
 };
+
+// Returns whether `stack`, the text of /proc/PID/stack, is a complete trace
+// without a function of FUSE. Reading that file needs CAP_SYS_ADMIN.
+bool is_stack_outside_fuse(const std::string& stack);
 
 // Can block. Returns nothing if the thread exists, but /proc does not show it.
 std::optional<ThreadSample> sample_thread(pid_t thread_id);
@@ -82,8 +87,8 @@ class TimeoutTracker {
 
   SystemRuntime& runtime_;
   const Duration rounding_margin_;
-  // Whether /proc uses the thread IDs of the requests.
-  const bool has_own_proc_;
+  // Whether /proc uses the thread IDs of the requests, and shows stacks.
+  const bool can_sample_;
   const uid_t own_uid_;
   // A thread has one request at a time, so it has at most one pending reply.
   absl::flat_hash_map<pid_t, Reply> pending_replies_;

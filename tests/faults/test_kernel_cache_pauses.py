@@ -11,6 +11,9 @@ import pytest
 from file_agent import FileAgent
 from harness import get_process_state, wait_until
 
+pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"),
+                                reason="a mount that cannot read /proc/PID/stack sets no timeouts")
+
 # Every timeout has reached several kernel ticks by then.
 WARMUP_SECONDS = 0.5
 
@@ -104,7 +107,7 @@ def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kernel_cache, kin
     reader.check_result()
 
 
-@pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) < 2,
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2,
                     reason="occupies one CPU with a real-time process")
 def test_caller_that_wakes_after_the_lease_has_ended(start_cluster):
     """The kernel starts a timeout when the caller wakes. No signal can delay that, but a

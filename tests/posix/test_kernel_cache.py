@@ -9,6 +9,7 @@ from subprocess import PIPE
 
 import pytest
 
+from harness import wait_until
 from system_calls import (RENAME_EXCHANGE, expect_errno, open_descriptor, rename_with_flags,
                           repeat_in_background, requires_root, run_in_parallel, run_program,
                           run_unprivileged)
@@ -114,6 +115,33 @@ def test_caller_that_sends_no_further_request_delays_no_walk(cluster, mounts, en
     (mounts[1] / "shot").rename(mounts[1] / "moved")
     with expect_errno(errno.ENOENT):
         (mounts[0] / "shot").stat()
+
+
+@requires_root
+def test_caller_in_an_uninterruptible_sleep_delays_no_walk(cluster, mounts):
+    """posix_spawn(3) keeps its caller in state D while the child waits for the FIFO's writer."""
+    (mounts[0] / "shot").mkdir()
+    fifo_path = cluster.directory / "fifo"
+    os.mkfifo(fifo_path)
+    script = """if True:
+        import os, sys, time
+        for _ in range(10):
+            os.stat(sys.argv[1])
+            time.sleep(0.05)
+        time.sleep(0.2)
+        os.open(sys.argv[1], os.O_PATH)
+        os.posix_spawn("/bin/true", ["true"], {}, file_actions=[
+            (os.POSIX_SPAWN_OPEN, 1, sys.argv[3], os.O_WRONLY | os.O_CREAT, 0o600),
+            (os.POSIX_SPAWN_OPEN, 0, sys.argv[2], os.O_RDONLY, 0)])"""
+    flag_path = cluster.directory / "spawned"
+    cluster.start_child(sys.executable, "-c", script, mounts[0] / "shot", fifo_path, flag_path)
+    wait_until(flag_path.exists, "the caller waits for its child")
+    try:
+        (mounts[1] / "shot").rename(mounts[1] / "moved")
+        with expect_errno(errno.ENOENT):
+            (mounts[0] / "shot").stat()
+    finally:
+        os.close(os.open(fifo_path, os.O_WRONLY))
 
 
 @requires_root
