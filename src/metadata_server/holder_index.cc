@@ -103,6 +103,7 @@ void HolderIndex::remove_pair(const KeyDigest& key, Generation generation) {
   Shard& shard = shards_[get_shard_index(key)];
   std::erase(shard.token_lists.at(key), token);
   --shard.pair_count;
+  --stored_pair_count_;
   --holders_.at(token).key_count;
   --pair_count_;
 }

@@ -43,6 +43,14 @@ TEST(HolderIndexTest, MatchesASetOfPairs) {
   }
 }
 
+TEST(HolderIndexTest, RemovedPairOfASharedKeyIsNotCountedAsStored) {
+  HolderIndex index;
+  index.add_holder(InodeId{7}, Generation{1});
+  index.add_holder(InodeId{7}, Generation{2});
+  index.remove_pair(InodeId{7}, Generation{1});
+  EXPECT_EQ(index.get_stored_pair_count(), 1U);
+}
+
 TEST(HolderIndexTest, PairsOfRemovedMembersDoNotAccumulate) {
   constexpr uint64_t kKeyCount = 20000;
   constexpr Generation kMember{1};
