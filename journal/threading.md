@@ -178,3 +178,17 @@ lower group weight were tried only on the shared machine, whose noise hid any ef
 
 **What remains.** No design here moved `farm` on 8 mounts by more than 15%. It makes about 1,100 requests per frame,
 and its threads wait in run queues while cores are idle. Removing requests has gained more than making them cheaper.
+
+## Crowded machines
+
+One process per mount calls `fstat` on the root for 1 s, which is one round trip. Commit `7201042`, before helpers and
+reply threads, alternates three times with `be166f8`, on Linux 7.3 beside 13 to 18 cores of other work. The gain
+probably comes from not spinning without a spare CPU.
+
+| Median; p99, in µs | Before | After |
+|---|--:|--:|
+| 2 mounts on 2 cores | 66 to 68; 113 to 127 | 17 to 19; 45 to 87 |
+| The same, beside two busy loops | 66 to 68; 122 to 130 | 17 to 19; 61 to 80 |
+| 120 mounts | 75 to 135; 2,400 to 4,200 | 19 to 22; 840 to 2,100 |
+
+Afterwards an idle mount used 0.04% of a core and at most 17 MiB, against 0.04% and 15 MiB before.
