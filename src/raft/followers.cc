@@ -5,9 +5,8 @@
 namespace arenafs::raft {
 namespace {
 
-// The appends in flight to one follower. An entry that waits for this window
-// misses the follower's next write.
-constexpr uint64_t kMaxAppendCount = 8;
+// The appends in flight to one follower.
+constexpr uint64_t kMaxAppendCount = 4;
 
 }  // namespace
 
