@@ -77,12 +77,14 @@ def test_mutation_with_a_lost_reply_applies_once(cluster, mounts, call, kills_le
         agent.start_call(*call)
         cluster.wait_for_stalled_call(cluster.get_leader())
         proxies.set_policy(BLACK_HOLE, Direction.REPLIES)
-    names = wait_until(lambda: set(os.listdir(mounts[1])) ^ {"file"}, "the mutation was applied")
+    # A listing is not atomic, so one that overlaps the rename can have both names.
+    expected_names = {"rename": {"new"}, "unlink": set()}.get(call[0], {"file", "new"})
+    wait_until(lambda: set(os.listdir(mounts[1])) == expected_names, "the mutation was applied")
     if kills_leader:
         cluster.kill(cluster.get_leader())
     proxies.set_policy(FORWARD)
     assert agent.wait_for_outcome().error_number == 0
-    assert set(os.listdir(mounts[0])) ^ {"file"} == names
+    assert set(os.listdir(mounts[0])) == expected_names
 
 
 def test_follower_reads_a_prefix_when_the_writer_is_killed(cluster, paths):
