@@ -123,7 +123,9 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
   }
   const Result<void> validated =
       co_await validate_open(client, operation, *inode);
-  if (validated.has_error()) {
+  // Another member can have unlinked the file already. The create has taken
+  // effect, so it must not fail with ESTALE, after which the kernel repeats it.
+  if (validated.has_error() && !validated.has_error(ErrorCode::kStaleInode)) {
     if (inode->writer) inode->writer->request_commit(/*release=*/true);
     co_return validated.get_error();
   }

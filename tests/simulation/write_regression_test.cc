@@ -256,6 +256,55 @@ TEST_P(WriteRegressionTest, LeaveFailsIfPendingWritesCannotCommit) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+// The kernel repeats an open after ESTALE, which would create a second file.
+TEST_P(WriteRegressionTest, CreateThatSpansSessionsSurvivesUnlinkOfItsFile) {
+  Scenario scenario(options_);
+  Simulation& simulation = scenario.simulation;
+  Node& creator = *scenario.clients[0];
+  Node& remover = *scenario.clients[1];
+  simulation.advance_clock(1s);
+  scenario.block_links(creator, scenario.replicas);
+  const auto creation = simulation.start_task(
+      *creator.process, creator.client->create_file({.name = "frame"}));
+  simulation.advance_clock(10ms);
+  Node& old_leader = *scenario.cluster.find_leader();
+  old_leader.process->crash();
+  simulation.advance_clock(1s);
+  ASSERT_NE(scenario.cluster.find_leader(), nullptr);
+
+  // The creator starts its next session before the create is applied, and gets
+  // the reply after the leader has asked who has the file open.
+  for (const Node* replica : scenario.replicas)
+    simulation.get_disk(replica->name).stall();
+  simulation.get_network().heal();
+  simulation.advance_clock(800ms);
+  creator.process->pause();
+  for (const Node* replica : scenario.replicas)
+    simulation.get_disk(replica->name).resume();
+  simulation.advance_clock(100ms);
+  ASSERT_FALSE(
+      scenario.cluster
+          .run_task(remover, remover.client->remove_entry(
+                                 {.name = "frame"}, /*is_directory=*/false))
+          .has_error());
+  simulation.advance_clock(500ms);
+  const uint64_t refusal_count = get_counter("metadata_server.open_refused");
+  creator.process->resume();
+
+  ASSERT_TRUE(
+      scenario.cluster.wait_until([&] { return creation->has_value(); }, 10s));
+  EXPECT_GT(get_counter("metadata_server.open_refused"), refusal_count);
+  ASSERT_FALSE((*creation)->has_error()) << (*creation)->get_error().message;
+  OpenFile file = (*creation)->get_value();
+  EXPECT_FALSE(
+      scenario.cluster
+          .run_task(creator, creator.client->write(file, 0, kFrameLength))
+          .has_error());
+  EXPECT_FALSE(scenario.close_file(creator, file).has_error());
+  scenario.cluster.start_node(old_leader);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, WriteRegressionTest,
                          testing::ValuesIn(get_test_seeds(10)));
 
