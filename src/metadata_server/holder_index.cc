@@ -50,7 +50,9 @@ size_t HolderIndex::add_holder(const KeyDigest& key, Generation generation) {
   if (!insert_token(shard, key, token)) return key_count;
   ++pair_count_;
   ++stored_pair_count_;
+  ++addition_count_;
   if (++shard.pair_count >= shard.sweep_size &&
+      addition_count_ * kSweptPairsPerAddition >= shard.pair_count &&
       stored_pair_count_ > pair_count_ + pair_count_ / 4) {
     sweep_shard(shard);
   }
@@ -157,6 +159,7 @@ void HolderIndex::sweep_shard(Shard& shard) {
   const auto is_removed = [this](Token token) {
     return !holders_.contains(token);
   };
+  addition_count_ = 0;
   stored_pair_count_ -= shard.pair_count;
   absl::erase_if(shard.token_lists, [&](auto& entry) {
     shard.pair_count -= std::erase_if(entry.second, is_removed);

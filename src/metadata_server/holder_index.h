@@ -65,6 +65,8 @@ class HolderIndex {
   // Sharding bounds the duration of one rehash or sweep.
   static constexpr int kShardBitCount = 8;
   static constexpr size_t kMinSweepSize = 64;
+  // Spreads the sweeps out, because a mass removal makes all of them due.
+  static constexpr size_t kSweptPairsPerAddition = 32;
 
   struct Holder {
     Generation generation{};
@@ -101,6 +103,8 @@ class HolderIndex {
   Token last_token_ = kSeveralTokens;
   size_t pair_count_ = 0;
   size_t stored_pair_count_ = 0;
+  // The pairs that were added since the last sweep.
+  size_t addition_count_ = 0;
 };
 
 }  // namespace arenafs::metadata_server

@@ -67,5 +67,22 @@ TEST(HolderIndexTest, PairsOfRemovedMembersDoNotAccumulate) {
   }
 }
 
+TEST(HolderIndexTest, MassRemovalIsSweptGradually) {
+  constexpr uint64_t kKeyCount = 500000;
+  HolderIndex index;
+  for (uint64_t number = 0; number < kKeyCount; ++number) {
+    index.add_holder(InodeId{number}, Generation{1});
+  }
+  index.remove_holder(Generation{1});
+  for (uint64_t number = 0; number < kKeyCount / 10; ++number) {
+    index.add_holder(InodeId{kKeyCount + number}, Generation{2});
+    // One batch of the applier.
+    if (number == 256) {
+      EXPECT_GT(index.get_stored_pair_count(), kKeyCount * 95 / 100);
+    }
+  }
+  EXPECT_LT(index.get_stored_pair_count(), kKeyCount / 4);
+}
+
 }  // namespace
 }  // namespace arenafs::metadata_server
