@@ -1,0 +1,116 @@
+# Throughput and latency of the metadata leader
+
+## Problem
+
+The targets are 300,000 cold lookups/s, 100,000 durable mutations/s, 330,000 operations/s from 1,000 members, and
+twice MooseFS's 3,746 creates/s in `hot-directory`. `arenafs-member-bench` first measured 52,000 lookups/s and
+34,000 mutations/s, and `hot-directory` made 978 creates/s.
+
+Two 32-core EPYC virtual machines were used, with the logs on one ext4 disk and the array on tmpfs. The *shared*
+one ran other builds and tests, so its figures are single runs that vary by up to a half. Only the *quiet* one's
+figures are three alternating runs. The two never compare. Other work on the tables, the event loop and the
+client's cache went on at the same time, and is part of the quiet machine's totals:
+
+| Quiet machine | `541d7ed` | `eda7180` |
+|---|---|---|
+| Cold lookups/s | 86,046, 105,692, 101,883 | 367,326, 356,528, 345,032 |
+| Mutations/s | 55,786, 56,301, 55,699 | 82,390, 77,833, 72,214 |
+| `hot-directory`, creates/s | 1,274, 1,276, 1,243 | 2,456, 2,531, 2,382 |
+
+## One create in `hot-directory`
+
+A preloaded library recorded the system calls of all processes. Before the changes, one file cost:
+
+| Serial step | Cost | Change |
+|---|---|---|
+| GETATTR and LOOKUP of the unleased directory, and LOOKUP of the name: 5 queries in all | A heartbeat round each | None under a valid cache lease |
+| CREATE | A log sync, then a recall of the creator's own absent name | Recalls leave with the proposal. Absent names in a hot directory are not leased |
+| FSYNC | A log sync, then a recall of the writer's own attributes | The same early recall |
+| FLUSH | A log sync that only released the write lease | The first `fsync` releases it |
+
+**Queries without a heartbeat round.** A leader lease would need a new assumption about clocks. But a member with
+a valid cache lease may already answer from its cache, because no later leader reveals a mutation before that
+lease ends or the member has a new session. A miss that begins under the same lease is as current, so the member
+says so, and the leader answers if the session is its own. The reread after a checksum mismatch still takes a
+round, so I7 needs no clock. In one run, 47 queries of about 20,000 took one.
+
+**Early recalls.** `cache-leases.md` rejected recalling before the proposal *instead of* at the apply. As a hint
+beside it, it needs no new state: the mutation inherits the keys' barriers. 63 of 13,466 commands still waited for
+a recall. The hint is skipped behind 64 proposals, where it only costs lookups.
+
+**The release.** Not waiting for it in `close` was the first idea. A node that died just then would have been
+listed with a failed close, and have blocked other writers for 6 s. Releasing with the first `fsync` has no such
+window and saves the log entry too. A program that syncs repeatedly pays one more acquisition per handle.
+
+These three together took the shared machine from 978 to 1,504 creates/s. The next trace showed the leader's one
+thread half busy with sends of 28 µs each, which the event loop's helper threads now make (`threading.md`).
+
+**What stops it.** The kernel holds the directory's lock from LOOKUP to the reply to CREATE, and likewise for
+UNLINK. In the steady state, 7,500 creates/s on 8 mounts therefore leaves 1.07 ms for two durable commits and
+five other requests. One commit takes 1.3 to 1.7 ms. A sync takes 150 µs alone and 290 µs beside two others on the
+shared machine's disk (330 to 460 µs in the cluster), an entry first waits for the write in progress, and it needs
+the slowest of three replicas. Acknowledging a create before it is durable would break P1 and P2.
+
+| Tried or considered | Result |
+|---|---|
+| O_DIRECT and O_DSYNC for the log, in a test program | 124 to 150 µs against 147 to 170 alone, and no gain with three writers. Not built |
+| Two log writes in flight | Six writers took 340 to 460 µs each, which uses up most of the gain, and a torn record could be followed by a valid one. Not built |
+| Eight appends in flight instead of four | A trace showed entries waiting for the window. It had no measured gain of its own, and `dd8150a` restored four. The quiet figures above had eight |
+
+## Throughput
+
+The profile was flat, and made of cache misses of 150 to 250 ns: a lookup took 20 µs and a mutation 28 µs.
+
+| Change | Shared machine, before and after |
+|---|---|
+| Holders in flat tables, and no heartbeat round (with huge pages for the heap) | Lookups 52,000 to 72,000/s |
+| Batches of queries on helper threads, and mutations without a task (with the helper threads for socket calls) | Lookups 72,000 to 122,000/s, mutations 36,000 to 45,000/s |
+| The paged tables of `state-store.md` | Lookups 174,000/s, mutations 50,000 to 58,000/s |
+| The poller keeps its core during log writes | Mutations 58,000 to 61,000/s; 1,000 members 33,000 to 41,000/s |
+| An arena for retry records, and prefetched holders | Not measured. They were about 3% and 5% of the profile |
+
+**Holders.** The node-based maps took 13% of a lookup. A slot now has 16 bytes: a 12-byte digest and a token.
+`cache-leases.md` rejected 64-bit hashes because a collision loses a holder. An inode's number is stored exactly,
+and a name as 95 bits of SipHash under a secret key: with 8 million keys and 100,000 changes a second, that is
+one collision in about 10^9 years. A session's end only drops its token, and shards are swept as they grow. The
+limits rose to 1 million keys per session and 8 million in total. At first every shard became due at once after a
+mass exit, and 256 additions took 88 ms. Paced, they take 1.6 ms. A leader was once deposed when 128 members left
+after creating 9 million files. This is the suspected cause, but that run was not repeated.
+
+**Batches of queries.** A helper thread parses 16 queries and reads the state, the lock holder checks and records
+their leases, and a helper encodes the replies. The applier waits for the reads in progress, and new ones wait for
+it. Anything unusual goes to the ordinary handler, so every error has one source. A reader-writer lock with
+validation afterwards was rejected, because the applier would block while it holds the process's lock.
+
+**Mutations without a task.** A mutation left seven coroutine frames waiting, which were cold when it was applied.
+Now it leaves one element of a queue, and its reply is encoded during the apply.
+
+**The poller's core.** A disk call hands the tasks to another thread, with a cold cache. Passing every log write
+to a pool instead made the leader's write cycle 1.15 ms in `hot-directory`, from two wake-ups for each call. So
+the pool is used only above 256 tasks per two calls.
+
+**Wrong guess: huge pages for the whole heap.** On the quiet machine, `MALLOC_CONF=thp:always` gave 302,000 to
+375,000 lookups/s against 324,000 to 374,000, and 64,000 to 79,000 mutations/s against 64,000 to 86,000.
+
+**What stops it.** At 58,000 mutations/s the lock holder spent 24% in the state machine, 17% on recalls, reclaim
+and replies after the apply, 12% in system calls, 9% on receiving and proposing, 8% on reclaim's timers and
+reports, and about 8% on copies of log entries. No part is large, and a follower alone takes 7 to 9 µs of CPU time per
+mutation, against a budget of 10. With 1,000 connections and one request per segment, an operation takes 24 µs,
+because each connection's buffers, frames and session are cold on each of its four visits. 330,000/s needs
+connections that are owned by other threads, and an apply that runs beside the lock. Neither was built.
+
+## Overload
+
+Each connection could put 32 requests into each pass of the ready queue, so 1,000 busy ones could delay a renewal
+by 32,000 requests. Such connections now take turns, 32 in a pass.
+
+That was not enough. With 64,000 lookups in flight on the shared machine, renewals were late, the queries needed
+heartbeat rounds, and one round resumed them all. The leader stepped down, and the rate was 32,000/s. With at most
+1,024 queries waiting for a round, the same load kept its leader at 79,000/s.
+
+## A leader that no mount reaches
+
+Its followers still answer it, so it kept its term. Handing over whenever all members are silent would circle
+for ever while they are dead, and restart the fence timers each time. A mount probes the other replicas only while
+the leader does not answer, so that is the evidence: when most members have been silent for half a lease, the
+leader asks each follower how many mounts keep probing it, and hands over if they outnumber its own.
