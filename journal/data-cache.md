@@ -32,7 +32,7 @@ Only the last was built. A tile miss and a streamed chunk each cost one request,
 | | Without | With |
 |---|--:|--:|
 | Mean time of a tile read, one run each | 555 µs | 209 µs |
-| `farm` frames/s, three alternating pairs of 2 s with 10 cores busy elsewhere | 68, 73, 98 | 78, 82, 116 |
+| `farm` frames/s, three alternating runs of 2 s each, sorted; 10 cores busy elsewhere | 68, 73, 98 | 78, 82, 116 |
 
 The peak resident size of a mount in `farm` is 390 MiB, under a limit of 512. `stream` reads each byte once, so it
 gets no hits. The counters `client.chunk_cache_hit`, `client.data_cache_hit` and `client.array_read` separate hits from

@@ -34,8 +34,9 @@ machine, the write rate rose from 8.3 to between 10.0 and 11.1 GB/s.
 `farm` and all of `stream`. The removed copy had 1.7% of the samples.
 
 **A pool of 1 MiB slots on huge pages** replaced jemalloc for those buffers. Page faults and `madvise` in the mounts
-fell from 3.2% of the samples to less than 0.1%. Adoption and the pool together cut the mounts' CPU time in `stream`
-from 1.54 to 1.08 s/GB. The pool returns a slot's memory after 4 to 8 idle seconds, and at once when small buffers
+fell from 3.2% of the samples to less than 0.1%, though clearing huge pages takes 1 to 2% while the pool grows.
+Adoption and the pool together cut the mounts' CPU time in `stream` from 1.54 to 1.08 s/GB, in one run each. An attempt
+to measure them apart was lost in the noise of a shared machine. The pool returns a slot's memory after 4 to 8 idle seconds, and at once when small buffers
 need the room, since jemalloc cannot reuse it.
 
 **Writes to a tmpfs go through a mapping.** `pwrite` holds the inode's lock while the kernel allocates and clears
