@@ -1,6 +1,7 @@
 // The client's life cycle, and its operations on names and attributes.
 #include "client/client.h"
 
+#include "base/counter.h"
 #include "client/components.h"
 #include "protocol/limits.h"
 
@@ -158,19 +159,26 @@ Task<Result<proto::Attributes>> Client::look_up(InodeId parent_id,
   ClientComponents& client = *components_;
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.membership.begin_operation());
-  CO_ASSIGN_OR_RETURN(
-      const SharedQueryResult result,
-      co_await read_entry(client, operation, to_integer(parent_id),
-                          std::move(name)));
-  if (!result->has_attributes()) {
-    co_return make_error(ErrorCode::kNotFound, "no such entry");
+  while (true) {
+    const uint64_t writer_clock = client.inodes.get_writer_clock();
+    CO_ASSIGN_OR_RETURN(
+        const SharedQueryResult result,
+        co_await read_entry(client, operation, to_integer(parent_id), name));
+    if (!result->has_attributes()) {
+      co_return make_error(ErrorCode::kNotFound, "no such entry");
+    }
+    const InodeId inode_id{result->attributes().inode_id()};
+    const std::shared_ptr<OpenInode> inode = client.inodes.find(inode_id);
+    if (inode && inode->writer) {
+      co_return co_await client.read_attributes(operation, inode_id);
+    }
+    // The reply to a writer's last commit can overtake an older result, which
+    // lacks writes that this member accepted before the lookup.
+    if (!client.inodes.has_writer_ended(inode_id, writer_clock)) {
+      co_return result->attributes();
+    }
+    COUNT_EVENT("client.lookup_repeated");
   }
-  const InodeId inode_id{result->attributes().inode_id()};
-  const std::shared_ptr<OpenInode> inode = client.inodes.find(inode_id);
-  if (inode && inode->writer) {
-    co_return co_await client.read_attributes(operation, inode_id);
-  }
-  co_return result->attributes();
 }
 
 Task<Result<InodeId>> Client::resolve_name(InodeId parent_id,

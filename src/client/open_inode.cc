@@ -4,6 +4,10 @@ namespace arenafs {
 
 OpenInode::~OpenInode() {
   table.inodes_.erase(id);
+  if (writer) {
+    table.writer_end_clocks_[OpenInodeTable::get_slot_index(id)] =
+        ++table.writer_clock_;
+  }
   if (is_close_awaited) table.session_.report_closed(id);
 }
 

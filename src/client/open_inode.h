@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -73,6 +74,12 @@ class OpenInodeTable : public Session::Delegate {
   FileWriter& get_writer(const std::shared_ptr<OpenInode>& inode);
   // Returns the inodes that have a writer.
   std::vector<std::shared_ptr<OpenInode>> list_written_inodes() const;
+  uint64_t get_writer_clock() const { return writer_clock_; }
+  // Returns whether a writer of the inode was destroyed since the clock was
+  // `start_clock`. Inodes that share a slot count as one.
+  bool has_writer_ended(InodeId inode_id, uint64_t start_clock) const {
+    return writer_end_clocks_[get_slot_index(inode_id)] > start_clock;
+  }
 
   // Brackets a create, up to the registration of its inode. A notice can name
   // that inode before the reply does, so it waits for the earlier creates.
@@ -92,12 +99,19 @@ class OpenInodeTable : public Session::Delegate {
  private:
   friend struct OpenInode;
 
+  static constexpr size_t kSlotCount = 1024;
+
+  static size_t get_slot_index(InodeId inode_id) {
+    return to_integer(inode_id) % kSlotCount;
+  }
   Task<void> process_notice(proto::Notice notice, uint64_t session_id,
                             uint64_t last_create_id);
 
   WriterContext& context_;
   Session& session_;
   absl::btree_map<InodeId, std::weak_ptr<OpenInode>> inodes_;
+  uint64_t writer_clock_ = 0;
+  std::array<uint64_t, kSlotCount> writer_end_clocks_{};
   uint64_t last_create_id_ = 0;
   std::set<uint64_t> pending_create_ids_;
   Condition create_ended_{context_.runtime};

@@ -223,6 +223,42 @@ TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
   EXPECT_EQ(get_counter("client.damage_found"), damage_count);
 }
 
+// The leader encodes the replies to a batch of queries in parallel, so the
+// reply to a later commit overtakes some of them.
+TEST(LookupTest, LookupDuringCloseIncludesOwnWrite) {
+  constexpr uint64_t kWriteCount = 300;
+  ClusterOptions options{.block_server_count = 1};
+  options.simulation.process.max_scheduling_delay = 1ms;
+  options.metadata_server.min_parallel_query_count = 1;
+  Scenario scenario(options);
+  Node& node = *scenario.clients[0];
+  const OpenFile created = scenario.start_frame(node, /*length=*/8);
+  ASSERT_FALSE(scenario.close_file(node, created).has_error());
+  const OpenMode mode{.is_writable = true};
+  const uint64_t repeated_count = get_counter("client.lookup_repeated");
+
+  for (uint64_t index = 1; index <= kWriteCount; ++index) {
+    OpenFile file =
+        scenario.cluster
+            .run_task(node, node.client->open_file(created.inode_id, mode))
+            .get_value();
+    scenario.cluster.run_task(node, node.client->write(file, 8 * index, 8))
+        .get_value();
+    const uint64_t mutation_count = get_counter("client.mutation");
+    const auto closed = scenario.simulation.start_task(
+        *node.process, node.client->close_file(file));
+    ASSERT_TRUE(scenario.cluster.wait_until(
+        [&] { return get_counter("client.mutation") > mutation_count; }, 1s));
+    scenario.simulation.advance_clock(index * 4ms / kWriteCount);
+    ASSERT_EQ(scenario.look_up(node, node.name).get_value().size(),
+              8 * (index + 1));
+    ASSERT_TRUE(
+        scenario.cluster.wait_until([&] { return closed->has_value(); }, 1s));
+  }
+  EXPECT_EQ(scenario.finish_run(), "");
+  EXPECT_GT(get_counter("client.lookup_repeated"), repeated_count);
+}
+
 // The readahead budget is 1 MiB, and idle handles have fetched all of it.
 TEST(ReadaheadTest, IdleHandlesYieldTheBudget) {
   constexpr uint64_t kReadSize = kChecksumBlockSize;
