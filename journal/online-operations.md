@@ -50,6 +50,6 @@ None covers a thread that is paused between admission and `pwrite`, which is why
 - **One `open(O_CREAT)` created two files** (1 of 3 runs of 70 s with leader restarts and 150 ms pauses of the mounts). The session
   changed during the create, another mount unlinked the file, and the validation of the open returned ESTALE, after which the
   kernel repeated the call. The create now succeeds. If the new leader never learned of the open, the descriptor gives ESTALE.
-- **Unexplained:** 3 of about 370 runs of the rolling restart recorded one call with an unknown outcome, without a violation. The
-  test did not print its errno then, and does now. The 270 later runs did not repeat it. Our first guess, the
+- **Unexplained:** 3 of about 530 runs of the rolling restart recorded one call with an unknown outcome, without a violation. The
+  test did not print its errno then, and does now. The 430 later runs did not repeat it. Our first guess, the
   documented ESTALE of a lookup that loses a race twice, did not appear under forced pauses either.
