@@ -42,7 +42,8 @@ a recall. The hint is skipped behind 64 proposals, where it only costs lookups.
 listed with a failed close, and have blocked other writers for 6 s. Releasing with the first `fsync` has no such
 window and saves the log entry too. A program that syncs repeatedly pays one more acquisition per handle.
 
-These three together took the shared machine from 978 to 1,504 creates/s. The next trace showed the leader's one
+These three together took the shared machine from 978 to 1,504 creates/s. Removing each in turn was tried only on
+a saturated machine, where the noise exceeded the differences. The next trace showed the leader's one
 thread half busy with sends of 28 µs each, which the event loop's helper threads now make (`threading.md`).
 
 **What stops it.** The kernel holds the directory's lock from LOOKUP to the reply to CREATE, and likewise for
@@ -81,6 +82,9 @@ after creating 9 million files. This is the suspected cause, but that run was no
 their leases, and a helper encodes the replies. The applier waits for the reads in progress, and new ones wait for
 it. Anything unusual goes to the ordinary handler, so every error has one source. A reader-writer lock with
 validation afterwards was rejected, because the applier would block while it holds the process's lock.
+
+The batches need spare CPUs. With about 30 of the 32 cores busy with other work, three runs gave 37,000 to 62,000
+lookups/s with them and 65,000 to 81,000 without, probably because a preempted helper holds up its batch.
 
 **Mutations without a task.** A mutation left seven coroutine frames waiting, which were cold when it was applied.
 Now it leaves one element of a queue, and its reply is encoded during the apply.
