@@ -57,20 +57,30 @@ TEST_P(WriteRegressionTest, FailedUploadReleasesLastFreeSpace) {
 // array's capacity. The second waits for memory until the log is dropped.
 TEST_P(WriteRegressionTest, WriteWaitingForMemoryFailsOnFullArray) {
   constexpr uint64_t kPendingLength = 6 * kMiB;
+  options_.arena_size = 5 * kMiB;
   options_.arenas_per_lun = 1;
   options_.mount.memory_limit = 8 * kMiB;
   Scenario scenario(options_);
   Node& writer = *scenario.clients[0];
   scenario.block_links(writer, scenario.block_servers);
-  OpenFile file = scenario.start_frame(writer, kPendingLength);
+  OpenFile file = scenario.start_frame(writer, kBlockSize);
+  const uint64_t waited_count = get_counter("client.write_memory_exhausted");
+  // Both pass the check for free space before the first one is uploaded.
+  scenario.simulation.start_task(*writer.process,
+                                 writer.client->write(file, 0, kPendingLength));
   const auto written = scenario.simulation.start_task(
       *writer.process, writer.client->write(file, kPendingLength, kBlockSize));
   scenario.simulation.advance_clock(20ms);
+  ASSERT_GT(get_counter("client.write_memory_exhausted"), waited_count);
   ASSERT_FALSE(written->has_value());
+  const uint64_t failed_count = get_counter("client.write_lease_failed");
   scenario.simulation.get_network().heal();
 
+  ASSERT_TRUE(scenario.cluster.wait_until(
+      [&] { return get_counter("client.write_lease_failed") > failed_count; },
+      10s));
   ASSERT_TRUE(
-      scenario.cluster.wait_until([&] { return written->has_value(); }, 10s));
+      scenario.cluster.wait_until([&] { return written->has_value(); }, 50ms));
   EXPECT_TRUE((*written)->has_error(ErrorCode::kNoSpace));
   EXPECT_TRUE(scenario.close_file(writer, file).has_error(ErrorCode::kNoSpace));
   EXPECT_EQ(scenario.finish_run(), "");
