@@ -1,5 +1,7 @@
 #include "fuse/entry_cache.h"
 
+#include <sys/stat.h>
+
 #include "base/counter.h"
 
 namespace arenafs::fuse {
@@ -22,6 +24,12 @@ constexpr uint64_t kMaxEntryCount = 32 * 1024;
 
 }  // namespace
 
+EntryCache::Ownership EntryCache::Ownership::from_attributes(
+    const proto::Attributes& attributes) {
+  return {attributes.uid(), attributes.gid(),
+          (attributes.mode() & S_ISVTX) != 0};
+}
+
 EntryCache::Move::Move(EntryCache& cache, InodeId parent_id, std::string name)
     : cache_(cache), parent_id_(parent_id), name_(std::move(name)) {
   ++cache_.add_entry(parent_id_, name_).move_count;
@@ -41,8 +49,9 @@ TimeoutGrant EntryCache::grant_timeout(const Lookup& lookup, pid_t thread_id) {
     return {};
   }
   Entry& entry = add_entry(lookup.parent_id, lookup.name);
-  if (entry.inode_id != lookup.inode_id) {
+  if (!entry.refers_to(lookup.inode_id)) {
     if (entry.is_cached()) return {};
+    entry.ownership = nullptr;
     entry.inode_id = lookup.inode_id;
     entry.policy = {};
   }
@@ -60,6 +69,9 @@ TimeoutGrant EntryCache::grant_timeout(const Lookup& lookup, pid_t thread_id) {
 
   COUNT_EVENT("fuse.entry_cached");
   entry.version = directory.version;
+  if (lookup.is_directory && !entry.ownership) {
+    entry.ownership = track_ownership(lookup);
+  }
   entry.cached_directory = {lookup.is_directory ? lookup.inode_id : InodeId{},
                             now};
   if (!entry.timeout) entry.timeout = std::make_shared<KernelTimeout>();
@@ -73,6 +85,15 @@ EntryCache::CachedDirectory EntryCache::get_cached_directory(
   const auto entry = directory->second.entries.find(name);
   if (entry == directory->second.entries.end()) return {};
   return entry->second.cached_directory;
+}
+
+void EntryCache::observe_ownership(const proto::Attributes& attributes) {
+  const auto cached = ownerships_.find(InodeId{attributes.inode_id()});
+  if (cached != ownerships_.end() &&
+      cached->second->value != Ownership::from_attributes(attributes)) {
+    cached->second->has_changed = true;
+    ownerships_.erase(cached);
+  }
 }
 
 bool EntryCache::observe_directory(const proto::Attributes& attributes) {
@@ -134,12 +155,31 @@ EntryCache::Entry& EntryCache::add_entry(InodeId parent_id,
   return entry->second;
 }
 
+std::shared_ptr<EntryCache::CachedOwnership> EntryCache::track_ownership(
+    const Lookup& lookup) {
+  std::shared_ptr<CachedOwnership>& cached = ownerships_[lookup.inode_id];
+  if (!cached) {
+    cached = std::make_shared<CachedOwnership>();
+    cached->value = lookup.ownership;
+  }
+  return cached;
+}
+
 Task<Result<void>> EntryCache::check_entry(InodeId parent_id, std::string name,
                                            uint64_t version) {
   CO_ASSIGN_OR_RETURN(const InodeId inode_id,
                       co_await client_.resolve_name(parent_id, name));
   Entry* entry = find_entry(parent_id, name);
-  if (entry != nullptr && entry->inode_id == inode_id) {
+  bool is_valid = entry != nullptr && entry->refers_to(inode_id);
+  if (is_valid && entry->ownership) {
+    const Result<proto::Attributes> attributes =
+        co_await client_.get_attributes(inode_id);
+    if (!attributes.has_error()) observe_ownership(attributes.get_value());
+    entry = find_entry(parent_id, name);
+    is_valid = !attributes.has_error() && entry != nullptr &&
+               entry->refers_to(inode_id);
+  }
+  if (is_valid) {
     entry->version = std::max(entry->version, version);
   }
   co_return co_await wait_for_expiry(parent_id, std::move(name), version);
@@ -180,6 +220,9 @@ Task<void> EntryCache::run_eviction() {
     }
     absl::erase_if(directories_, [](const auto& item) {
       return item.second.entries.empty();
+    });
+    absl::erase_if(ownerships_, [](const auto& item) {
+      return item.second.use_count() == 1;
     });
   }
   is_eviction_running_ = false;

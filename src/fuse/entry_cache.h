@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
 #include <string>
 
 #include "client/client.h"
@@ -17,8 +18,22 @@ namespace arenafs::fuse {
 // that has changed has expired. Nothing is invalidated: that would need the
 // directory's lock, which the delayed caller can hold. See
 // journal/kernel-cache.md.
+//
+// The entry of a directory also counts as changed when its Ownership has.
 class EntryCache {
  public:
+  // What the kernel checks without reading the attributes again, as in chmod,
+  // chown, utimensat and setxattr. The store advances the data version of a
+  // directory's parent when these change.
+  struct Ownership {
+    uint32_t uid = 0;
+    uint32_t gid = 0;
+    bool is_sticky = false;
+
+    static Ownership from_attributes(const proto::Attributes& attributes);
+    bool operator==(const Ownership&) const = default;
+  };
+
   // The result of one lookup.
   struct Lookup {
     InodeId parent_id{};
@@ -26,6 +41,7 @@ class EntryCache {
     // Zero for an absent name.
     InodeId inode_id{};
     bool is_directory = false;
+    Ownership ownership;
     // From get_epoch(), before the lookup began.
     uint64_t epoch = 0;
   };
@@ -66,6 +82,8 @@ class EntryCache {
   CachedDirectory get_cached_directory(InodeId parent_id,
                                        const std::string& name) const;
 
+  // Call it with all attributes of a directory that the kernel receives.
+  void observe_ownership(const proto::Attributes& attributes);
   // Records the current attributes of a directory. Returns whether the kernel
   // may receive them only after check_directory().
   bool observe_directory(const proto::Attributes& attributes);
@@ -74,8 +92,16 @@ class EntryCache {
   Task<Result<void>> check_directory(InodeId inode_id, uint64_t version);
 
  private:
+  struct CachedOwnership {
+    Ownership value;
+    // Stays set if `value` returns, because the kernel can hold another one.
+    bool has_changed = false;
+  };
+
   struct Entry {
     InodeId inode_id{};
+    // Null except for a directory that has had a timeout.
+    std::shared_ptr<CachedOwnership> ownership;
     // The name referred to `inode_id` at this version or a later one.
     uint64_t version = 0;
     TimeoutPolicy policy;
@@ -84,6 +110,9 @@ class EntryCache {
     CachedDirectory cached_directory;
     uint32_t move_count = 0;
 
+    bool refers_to(InodeId current_id) const {
+      return inode_id == current_id && !(ownership && ownership->has_changed);
+    }
     bool is_cached() const {
       return timeout && !TimeoutTracker::has_expired(*timeout);
     }
@@ -108,6 +137,7 @@ class EntryCache {
   Duration get_max_timeout(const Lookup& lookup) const;
   Entry* find_entry(InodeId parent_id, const std::string& name);
   Entry& add_entry(InodeId parent_id, const std::string& name);
+  std::shared_ptr<CachedOwnership> track_ownership(const Lookup& lookup);
   Task<Result<void>> check_entry(InodeId parent_id, std::string name,
                                  uint64_t version);
   // Completes when the entry is not cached, or has at least `version`.
@@ -120,6 +150,7 @@ class EntryCache {
   TimeoutTracker& timeouts_;
   const KernelCacheMode mode_;
   absl::flat_hash_map<InodeId, Directory> directories_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<CachedOwnership>> ownerships_;
   uint64_t entry_count_ = 0;
   uint64_t epoch_ = 0;
   bool is_eviction_running_ = false;

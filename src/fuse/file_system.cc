@@ -71,6 +71,7 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
 
 void FileSystem::record_attributes(const proto::Attributes& attributes) {
   const InodeId inode_id{attributes.inode_id()};
+  if (S_ISDIR(attributes.mode())) entry_cache.observe_ownership(attributes);
   if (S_ISFIFO(attributes.mode())) {
     fifo_attributes_.insert(inode_id, attributes,
                             /*heap_size=*/3 * sizeof(proto::Timestamp));

@@ -41,6 +41,8 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
     entry = request.make_entry(parent, lookup.name, result.get_value());
     lookup.inode_id = get_inode_id(entry.ino);
     lookup.is_directory = S_ISDIR(entry.attr.st_mode);
+    lookup.ownership =
+        EntryCache::Ownership::from_attributes(result.get_value());
   }
   const bool is_resolved =
       !result.has_error() || result.has_error(ErrorCode::kNotFound);

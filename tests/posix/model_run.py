@@ -15,7 +15,6 @@ import random
 import reprlib
 import stat
 import sys
-from contextlib import contextmanager
 
 import model_operations as operations
 import system_calls as calls
@@ -31,18 +30,6 @@ NODE_TYPES = [stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFREG]
 SLOT_COUNT = 10
 MAX_DEPTH = 4
 TREE_CHECK_INTERVAL = 500
-
-
-@contextmanager
-def switch_user(uid, gids):
-    os.setgroups(gids)
-    os.setegid(gids[0])
-    os.seteuid(uid)
-    try:
-        yield
-    finally:
-        os.seteuid(0)
-        os.setegid(0)
 
 
 def run_operation(operation, target, arguments):
@@ -191,7 +178,7 @@ class ModelRun:
         os.umask(self._random.choice([0, 0, 0o002, 0o027]))
         self._history.append(f"{self._mount.root} uid={user[0]} {operation.__name__}"
                              f"({', '.join(map(reprlib.repr, arguments))})")
-        with switch_user(*user):
+        with calls.switch_user(*user):
             expected = run_operation(operation, self._reference, arguments)
             actual = run_operation(operation, self._mount, arguments)
         self._history[-1] += f" = {expected}"

@@ -93,6 +93,20 @@ def run_program(*command, **options):
     return result.stdout
 
 
+@contextmanager
+def switch_user(uid, gids):
+    old_gids = os.getgroups()
+    os.setgroups(gids)
+    os.setegid(gids[0])
+    os.seteuid(uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(0)
+        os.setgroups(old_gids)
+
+
 def run_unprivileged(*command, capability=None):
     """Returns the exit code. `capability` is a name such as "fowner", and is the only one."""
     options = [f"--inh-caps=+{capability}", f"--ambient-caps=+{capability}"] if capability else []

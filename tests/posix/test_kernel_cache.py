@@ -5,14 +5,15 @@ import os
 import stat
 import sys
 import time
+from contextlib import nullcontext
 from subprocess import PIPE
 
 import pytest
 
 from harness import wait_until
-from system_calls import (RENAME_EXCHANGE, expect_errno, open_descriptor, rename_with_flags,
-                          repeat_in_background, requires_root, run_in_parallel, run_program,
-                          run_unprivileged)
+from system_calls import (RENAME_EXCHANGE, UNPRIVILEGED_ID, expect_errno, open_descriptor,
+                          rename_with_flags, repeat_in_background, requires_root, run_in_parallel,
+                          run_program, run_unprivileged, switch_user)
 
 # Other entries than directories are cached once their directory has been constant for 1 s.
 WARMUP_SECONDS = {"directories": 0.2, "all": 1.2}
@@ -152,6 +153,34 @@ def test_revoked_search_permission_applies_at_once(mounts, kernel_cache):
         fill_cache(kernel_cache, [])
         (mounts[1] / "show").chmod(0o700)
         assert run_unprivileged("stat", mounts[0] / "show/shot") != 0
+
+
+@requires_root
+@pytest.mark.parametrize("changes, call, is_permitted", [
+    ([(1, os.chown, (0, 0))], lambda path: os.chmod(path, 0o777), False),
+    ([(1, os.chown, (UNPRIVILEGED_ID, 7))], lambda path: os.chown(path, -1, 7), True),
+    ([(0, os.chown, (0, 0)), (1, os.chown, (UNPRIVILEGED_ID, UNPRIVILEGED_ID))],
+     lambda path: os.chmod(path, 0o777), True)], ids=["owner", "group", "restored_owner"])
+def test_call_on_a_cached_directory_checks_its_current_owner(mounts, changes, call, is_permitted):
+    """The kernel does not read the attributes of the last component before these calls."""
+    (mounts[0] / "shot").mkdir()
+    os.chown(mounts[0] / "shot", UNPRIVILEGED_ID, UNPRIVILEGED_ID)
+    fill_cache("all", [mounts[0] / "shot"])
+    for mount_index, change, arguments in changes:
+        change(mounts[mount_index] / "shot", *arguments)
+    with switch_user(UNPRIVILEGED_ID, [UNPRIVILEGED_ID]):
+        with nullcontext() if is_permitted else expect_errno(errno.EPERM):
+            call(mounts[0] / "shot")
+
+
+@requires_root
+def test_cached_directory_that_becomes_sticky_refuses_attributes(mounts):
+    (mounts[0] / "shot").mkdir()
+    (mounts[0] / "shot").chmod(0o777)
+    fill_cache("all", [mounts[0] / "shot"])
+    (mounts[1] / "shot").chmod(0o1777)
+    with switch_user(UNPRIVILEGED_ID, [UNPRIVILEGED_ID]), expect_errno(errno.EPERM):
+        os.setxattr(mounts[0] / "shot", "user.tag", b"value")
 
 
 @requires_root

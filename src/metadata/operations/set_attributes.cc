@@ -1,7 +1,9 @@
 #include <sys/stat.h>
 
 #include <optional>
+#include <tuple>
 
+#include "metadata/directories.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
@@ -56,6 +58,17 @@ void clear_privileges(State& state, InodeId inode_id, InodeRow& inode) {
   erase_file_capabilities(state, inode_id, inode);
 }
 
+auto get_ownership(const InodeRow& inode) {
+  return std::tuple(inode.uid, inode.gid, inode.mode & S_ISVTX);
+}
+
+// Makes the mounts check the parent's entries in their kernels' caches.
+void advance_parent_version(Context& context, InodeId directory_id) {
+  if (const auto link = find_first_link(context.state, directory_id)) {
+    edit_inode(context, link->parent_id).data_version = context.log_index;
+  }
+}
+
 }  // namespace
 
 MutationOutcome apply_set_attributes(Context& context,
@@ -69,6 +82,7 @@ MutationOutcome apply_set_attributes(Context& context,
   State& state = context.state;
   const InodeId inode_id{request.inode_id()};
   InodeRow& inode = touch_inode(context, inode_id);
+  const auto old_ownership = get_ownership(inode);
   if (request.has_mode()) change_mode(state, inode_id, inode, request.mode());
   if (request.clear_privileges()) clear_privileges(state, inode_id, inode);
   if (request.has_size()) erase_file_capabilities(state, inode_id, inode);
@@ -85,6 +99,9 @@ MutationOutcome apply_set_attributes(Context& context,
 
   proto::MutationResult result = make_inode_result(state, inode_id);
   result.set_is_partial(request.has_size() && inode.size != request.size());
+  if (S_ISDIR(inode.mode) && get_ownership(inode) != old_ownership) {
+    advance_parent_version(context, inode_id);
+  }
   if (request.acquire_write_lease()) {
     result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
   }
