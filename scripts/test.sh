@@ -9,6 +9,10 @@ source "$(dirname "$0")/common.sh"
 install_packages test
 install_packages package
 scripts/build.sh all
-scripts/lint.sh
-ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(get_job_count 1024)" --output-on-failure
+# The simulation takes minutes on one core, so the linters use the others.
+ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(get_job_count 1024)" --output-on-failure &
+exit_code=0
+scripts/lint.sh || exit_code=1
+wait $! || exit_code=1
+((exit_code == 0)) || exit_with_error "a linter or a unit test failed"
 run_pytest -m 'not long' "$@"
