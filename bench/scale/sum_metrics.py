@@ -15,7 +15,8 @@ COUNTER_NAMES = ("arenafs_mount_metadata_cache_hits_total", "arenafs_member_arra
 def sum_samples(paths: list[Path]) -> Counter[str]:
     totals: Counter[str] = Counter()
     for path in paths:
-        for name, value in re.findall(r"^(arenafs_\S+) ([\d.e+]+)$", path.read_text(), re.M):
+        text = re.sub(r'(volume|role|name)="[^"]*",?', "", path.read_text()).replace("{}", "")
+        for name, value in re.findall(r"^(arenafs_\S+) ([\d.e+]+)$", text, re.M):
             totals[name] += int(float(value))
     return totals
 
