@@ -1,7 +1,7 @@
 # Review of the speed work
 
-The commits from `7201042` to `974be96` were read for violations of P1 to P5 and I1 to I8, hangs, races and leaks
-under default settings. Experiments ran on Linux 7.3, on a heavily loaded 32-core machine with a file-backed array.
+The commits from `7201042` to `974be96` were read for violations of P1 to P5 and I1 to I8, hangs, races and leaks under
+default settings. Experiments ran on Linux 7.3, on a heavily loaded 32-core machine with a file-backed array.
 
 ## Sources
 
@@ -15,15 +15,21 @@ under default settings. Experiments ran on Linux 7.3, on a heavily loaded 32-cor
 
 | Fault | Reproduction | State |
 |---|---|---|
+| P2: `getxattr` returned a directory's old ACL for up to 100 ms after another mount changed it. The kernel drops its ACLs only in a lookup or `GETATTR`, and a cached entry causes neither | `test_cached_directory_acls.py`; 10 of 10 trials were stale | Fixed: a directory has an ACL version, whose change expires the entry like a change of owner |
 | Deadlock for 30 s, then `EIO` from `rename`. A thread's last request was a lookup with a timeout. It then slept in state D on the parent's lock, held by a rename that waited for that timeout | Four processes repeat `readlink` of a directory and `getdents` of its parent, beside a rename every 1.2 s | Fixed in `78617c8` |
 | A caller in any long uninterruptible sleep made every call in the parent fail, after another mount renamed the directory | `open(O_PATH)`, then `posix_spawn` with a child that blocks | Fixed in `78617c8` |
 | The same with a caller that neither sleeps nor runs in user mode | `open(O_PATH)`, then a loop of `sendfile` from `/dev/urandom` | **Open** |
 | `HolderIndex::remove_pair` left the count of stored pairs too high, which caused needless sweeps | Unit test | Fixed in `27a1608` |
 | A `flock` on a directory stops excluding processes of the same mount after another mount renames it, because the new name is a new node | Two descriptors, before and after the rename | Stated in `docs/posix.md` |
 
-The fix reads `/proc/PID/stack` of a thread in state D: a complete trace without a FUSE frame proves that its timeout
-has started. A list of system calls from `/proc/PID/syscall` was rejected, because `chmod` and a failed revalidation
-wait for the lock inside the call that made the lookup.
+The first reading checked which inode a cached entry names, and missed what else a lookup refreshes. The model test then
+found the stale owner of a cached directory (`cf943ee`), which led to the ACL fault. A digest of the ACLs was rejected,
+because a change and its reversal can leave the kernel with the value in between. The version uses the row's device
+number, which a directory lacks, so that no row grows.
+
+The fix for blocked threads reads `/proc/PID/stack` of a thread in state D: a complete trace without a FUSE frame proves
+that its timeout has started. A list of system calls from `/proc/PID/syscall` was rejected, because `chmod` and a failed
+revalidation wait for the lock inside the call that made the lookup.
 
 The open fault needs a proof for a thread that is running. System time is none, because direct reclaim inside
 `fuse_iget` uses it before the timeout starts. So a local user can still make the calls in one directory of that mount
@@ -34,7 +40,7 @@ fail, from a rename in it until the process ends. No result is stale. `kernel_ca
 | Area | Check |
 |---|---|
 | Entry cache | Races of lookups with versions, eviction, renames and restores were read. Then 16 processes on two mounts walked, listed and changed a directory that both mounts kept exchanging, for 70 s with each libfuse. With 3.14: 180,000 rounds, 81 exchanges, no stale result or error, and 0.23 s at most for a round |
-| Reply threads | Read only: activation, starvation, the order of shutdown, and that no reply with a timeout is forwarded |
+| Reply threads | A false `/proc/loadavg` kept them enabled at a load above 100. The short tests of `tests/posix` passed. In 88,000 reads of a file by 4 processes the slowest took 28 ms, and SIGTERM then ended the mount in 20 ms |
 | Writes by reference | Each block server was stopped for 7 s under 8 writers. 22 timed-out writes arrived with reused bytes and were rejected by their checksums. All 224 files read back intact, three times |
 | Merged flush, mapped LUNs | The flush covers only writes of the same incarnation. The admission spans the write, so I5 is unchanged |
 | Chunk cache | It holds only verified bytes, under the extent's nonce and root checksum |

@@ -27,7 +27,7 @@ constexpr uint64_t kMaxEntryCount = 32 * 1024;
 EntryCache::Ownership EntryCache::Ownership::from_attributes(
     const proto::Attributes& attributes) {
   return {attributes.uid(), attributes.gid(),
-          (attributes.mode() & S_ISVTX) != 0};
+          (attributes.mode() & S_ISVTX) != 0, attributes.acl_version()};
 }
 
 EntryCache::Move::Move(EntryCache& cache, InodeId parent_id, std::string name)

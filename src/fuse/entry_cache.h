@@ -29,6 +29,8 @@ class EntryCache {
     uint32_t uid = 0;
     uint32_t gid = 0;
     bool is_sticky = false;
+    // getxattr returns the ACLs that the kernel has read since its last lookup.
+    uint64_t acl_version = 0;
 
     static Ownership from_attributes(const proto::Attributes& attributes);
     bool operator==(const Ownership&) const = default;

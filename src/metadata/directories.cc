@@ -184,6 +184,17 @@ void unlink_entry(Context& context, const EntrySlot& slot, bool is_replaced) {
   }
 }
 
+void advance_parent_version(Context& context, InodeId directory_id) {
+  if (const auto link = find_first_link(context.state, directory_id)) {
+    edit_inode(context, link->parent_id).data_version = context.log_index;
+  }
+}
+
+void record_acl_change(Context& context, InodeId directory_id) {
+  edit_inode(context, directory_id).device_number = context.log_index;
+  advance_parent_version(context, directory_id);
+}
+
 LinkRange get_links(const State& state, InodeId inode_id) {
   return state.links.get_range({inode_id, {}},
                                {inode_id, {InodeId{kMaxUint64}, kMaxUint64}});

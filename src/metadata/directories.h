@@ -62,6 +62,11 @@ void erase_entry(Context& context, const EntrySlot& slot);
 // Erases the entry and drops the link of its inode.
 void unlink_entry(Context& context, const EntrySlot& slot, bool is_replaced);
 
+// Makes the mounts check the parent's entries in their kernels' caches.
+void advance_parent_version(Context& context, InodeId directory_id);
+// Advances the directory's ACL version, and the data version of its parent.
+void record_acl_change(Context& context, InodeId directory_id);
+
 // Return the links of the inode, in all directories or in one.
 using LinkRange =
     IteratorRange<Table<InodeLink, EmptyRow>::Map::const_iterator>;

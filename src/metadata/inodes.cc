@@ -77,7 +77,11 @@ void store_attributes(InodeId inode_id, const InodeRow& inode,
   attributes.set_link_count(inode.link_count);
   attributes.set_size(inode.size);
   attributes.set_mapped_bytes(inode.mapped_bytes);
-  attributes.set_device_number(inode.device_number);
+  if (S_ISDIR(inode.mode)) {
+    attributes.set_acl_version(inode.device_number);
+  } else {
+    attributes.set_device_number(inode.device_number);
+  }
   store_time(inode.access_time, *attributes.mutable_access_time());
   store_time(inode.modification_time, *attributes.mutable_modification_time());
   store_time(inode.change_time, *attributes.mutable_change_time());

@@ -27,6 +27,7 @@ struct InodeRow {
   uint64_t size = 0;
   uint64_t mapped_bytes = 0;
   uint64_t data_version = 0;
+  // A directory has none, and stores Attributes.acl_version here.
   uint64_t device_number = 0;
   Time access_time;
   Time modification_time;

@@ -41,14 +41,18 @@ Result<void> check_request(Context& context,
   return {};
 }
 
-void change_mode(State& state, InodeId inode_id, InodeRow& inode,
+// Returns whether the inode's access ACL has changed.
+bool change_mode(State& state, InodeId inode_id, InodeRow& inode,
                  uint32_t mode) {
+  const bool changes_permissions = ((inode.mode ^ mode) & ACCESSPERMS) != 0;
   inode.mode = (inode.mode & S_IFMT) | (mode & ALLPERMS);
   const AttributeKey key{inode_id, kAccessAclName};
   if (std::optional<Acl> acl = find_acl(state, key)) {
     acl->set_permission_bits(inode.mode);
     store_extended_attribute(state, inode, key, acl->serialize_value());
+    return changes_permissions;
   }
+  return false;
 }
 
 void clear_privileges(State& state, InodeId inode_id, InodeRow& inode) {
@@ -60,13 +64,6 @@ void clear_privileges(State& state, InodeId inode_id, InodeRow& inode) {
 
 auto get_ownership(const InodeRow& inode) {
   return std::tuple(inode.uid, inode.gid, inode.mode & S_ISVTX);
-}
-
-// Makes the mounts check the parent's entries in their kernels' caches.
-void advance_parent_version(Context& context, InodeId directory_id) {
-  if (const auto link = find_first_link(context.state, directory_id)) {
-    edit_inode(context, link->parent_id).data_version = context.log_index;
-  }
 }
 
 }  // namespace
@@ -83,7 +80,11 @@ MutationOutcome apply_set_attributes(Context& context,
   const InodeId inode_id{request.inode_id()};
   InodeRow& inode = touch_inode(context, inode_id);
   const auto old_ownership = get_ownership(inode);
-  if (request.has_mode()) change_mode(state, inode_id, inode, request.mode());
+  const bool has_acl_changed =
+      request.has_mode() && change_mode(state, inode_id, inode, request.mode());
+  if (has_acl_changed && S_ISDIR(inode.mode)) {
+    record_acl_change(context, inode_id);
+  }
   if (request.clear_privileges()) clear_privileges(state, inode_id, inode);
   if (request.has_size()) erase_file_capabilities(state, inode_id, inode);
   if (request.has_uid()) inode.uid = request.uid();

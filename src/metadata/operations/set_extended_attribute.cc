@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "metadata/directories.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
@@ -116,9 +117,13 @@ Result<void> set_acl(Context& context,
       value = request.value();
     }
   }
+  const std::string* stored = context.state.extended_attributes.find_row(key);
+  const bool is_changed =
+      stored == nullptr ? value.has_value() : value != *stored;
   InodeRow& inode = touch_inode(context, key.inode_id);
   inode.mode = mode;
   store_extended_attribute(context.state, inode, key, std::move(value));
+  if (is_changed && S_ISDIR(mode)) record_acl_change(context, key.inode_id);
   return {};
 }
 
