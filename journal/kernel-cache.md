@@ -98,8 +98,7 @@ its parent, `getcwd` inside it no longer recovers.
 a rename's lookups and its request let another mount replace the target, and the kernel's single retry waited again.
 A directory now gets no timeouts for 1 s after a wait. In 2 of 40 later runs, `symlink` returned ESTALE: the kernel does
 not retry it after the lookup of the new name, so a lookup in a reclaimed directory now gives ENOENT. After that, 1 of 60
-runs had one ESTALE from a write, at a load average above 100. That fits the documented double race, but it was not
-traced, and the rate without the kernel's cache was not measured.
+runs had one ESTALE from a write, at a load average above 100. `estale-races.md` traces it.
 
 **Only directories.** Caching files and absent names too would save one request in eight, on hits only, and the
 replacement of a popular file would stall walks through its directory.

@@ -52,4 +52,5 @@ None covers a thread that is paused between admission and `pwrite`, which is why
   kernel repeated the call. The create now succeeds. If the new leader never learned of the open, the descriptor gives ESTALE.
 - **Unexplained:** 3 of about 530 runs of the rolling restart recorded one call with an unknown outcome, without a violation. The
   test did not print its errno then, and does now. The 430 later runs did not repeat it. Our first guess, the
-  documented ESTALE of a lookup that loses a race twice, did not appear under forced pauses either.
+  documented ESTALE of a lookup that loses a race twice, did not appear under forced pauses either. `estale-races.md` has two
+  races that need no pause, and that this workload meets.

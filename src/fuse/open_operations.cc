@@ -84,17 +84,23 @@ Task<Result<OpenedFile>> open_existing_file(Request request,
       request, static_cast<InodeId>(attributes.inode_id()), flags);
 }
 
+Result<std::optional<OpenedFile>> convert_to_optional(
+    Result<OpenedFile> opened) {
+  if (opened.has_error()) return opened.get_error();
+  return std::optional(std::move(opened.get_value()));
+}
+
 // The kernel repeats an open only once after ESTALE, so races with other nodes
-// over a regular file are resolved here.
-Task<Result<OpenedFile>> create_or_open_file(Request request,
-                                             const proto::Create& create,
-                                             int flags) {
+// over a regular file are resolved here. Returns no file if the name is a
+// symbolic link and `flags` has O_NOFOLLOW.
+Task<Result<std::optional<OpenedFile>>> create_or_open_file(
+    Request request, const proto::Create& create, int flags) {
   Client& client = request.get_client();
   const OpenMode mode = get_open_mode(flags);
   while (true) {
     Result<OpenedFile> opened = co_await client.create_file(create, mode);
     if (!opened.has_error(ErrorCode::kAlreadyExists) || (flags & O_EXCL) != 0) {
-      co_return std::move(opened);
+      co_return convert_to_optional(std::move(opened));
     }
     COUNT_EVENT("fuse.create_race_lost");
     const Result<proto::Attributes> existing = co_await client.look_up(
@@ -102,6 +108,9 @@ Task<Result<OpenedFile>> create_or_open_file(Request request,
     if (existing.has_error(ErrorCode::kNotFound)) continue;
     if (existing.has_error()) co_return existing.get_error();
     const uint32_t existing_mode = existing.get_value().mode();
+    if (S_ISLNK(existing_mode) && (flags & O_NOFOLLOW) != 0) {
+      co_return std::optional<OpenedFile>();
+    }
     if (!S_ISREG(existing_mode)) {
       // Only the kernel can follow a symbolic link or open a FIFO.
       co_return make_error(S_ISDIR(existing_mode) ? ErrorCode::kIsDirectory
@@ -109,7 +118,9 @@ Task<Result<OpenedFile>> create_or_open_file(Request request,
                            "the name now has mode={:o}", existing_mode);
     }
     opened = co_await open_existing_file(request, existing.get_value(), flags);
-    if (!opened.has_error(ErrorCode::kStaleInode)) co_return std::move(opened);
+    if (!opened.has_error(ErrorCode::kStaleInode)) {
+      co_return convert_to_optional(std::move(opened));
+    }
   }
 }
 
@@ -120,9 +131,13 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
       const proto::Create create,
       co_await make_create(request, parent, std::move(name), mode));
   CO_ASSIGN_OR_RETURN(
-      const OpenedFile opened,
+      const std::optional<OpenedFile> opened,
       co_await create_or_open_file(request, create, info.flags));
-  co_await request.reply_open(opened, add_cache_flags(info),
+  if (!opened) {
+    co_await request.reply(fuse_reply_err, ELOOP);
+    co_return {};
+  }
+  co_await request.reply_open(*opened, add_cache_flags(info),
                               /*is_create=*/true);
   co_return {};
 }

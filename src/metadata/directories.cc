@@ -227,8 +227,10 @@ std::optional<std::string> find_path(const State& state, InodeId inode_id) {
   return "/" + absl::StrJoin(names.rbegin(), names.rend(), "/");
 }
 
-Result<void> check_removed_directory(uint64_t expected_id, InodeId removed_id) {
+Result<void> check_removed_directory(const State& state, uint64_t expected_id,
+                                     InodeId removed_id) {
   if (expected_id == 0 || InodeId{expected_id} == removed_id) return {};
+  if (!find_first_link(state, InodeId{expected_id})) return {};
   return make_error(ErrorCode::kStaleInode,
                     "the name no longer refers to directory inode_id={}",
                     expected_id);

@@ -77,7 +77,9 @@ std::optional<EntryKey> find_first_link(const State& state, InodeId inode_id);
 // Returns the absolute path through find_first_link(), if the inode has links.
 std::optional<std::string> find_path(const State& state, InodeId inode_id);
 
-// Returns kStaleInode if `expected_id` is neither zero nor `removed_id`.
-Result<void> check_removed_directory(uint64_t expected_id, InodeId removed_id);
+// Returns kStaleInode if `expected_id` is an inode that has a link and is not
+// `removed_id`. The kernel can safely mark any other inode as dead.
+Result<void> check_removed_directory(const State& state, uint64_t expected_id,
+                                     InodeId removed_id);
 
 }  // namespace arenafs::metadata

@@ -49,8 +49,8 @@ MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
   RETURN_IF_ERROR(check_sticky_bit(context, slot, request.uid()));
   RETURN_IF_ERROR(check_deletable(context, slot, request.is_directory()));
 
-  RETURN_IF_ERROR(
-      check_removed_directory(request.expected_directory_id(), slot.inode_id));
+  RETURN_IF_ERROR(check_removed_directory(
+      context.state, request.expected_directory_id(), slot.inode_id));
   apply_transfer(context.state, plan_move(context.state, slot, InodeId{}));
   unlink_entry(context, slot, /*is_replaced=*/false);
   return make_inode_result(context.state, slot.inode_id);

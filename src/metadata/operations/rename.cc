@@ -88,16 +88,20 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
                    read_entry(context, InodeId{request.target_parent_id()},
                               request.target_name()));
   RETURN_IF_ERROR(check_names(context, request, source, target));
-  if (!request.exchange()) {
-    RETURN_IF_ERROR(check_removed_directory(
-        request.expected_directory_id(),
-        source.inode_id == target.inode_id ? InodeId{} : target.inode_id));
+  const bool is_same_inode = source.inode_id == target.inode_id;
+  if (!is_same_inode) {
+    RETURN_IF_ERROR(check_removals(context, request, source, target));
   }
-  if (source.inode_id == target.inode_id) {
+  // Follows the other checks: a failed rename marks no directory as dead.
+  if (!request.exchange()) {
+    RETURN_IF_ERROR(
+        check_removed_directory(context.state, request.expected_directory_id(),
+                                is_same_inode ? InodeId{} : target.inode_id));
+  }
+  if (is_same_inode) {
     context.effects.read_keys.push_back({source.inode_id});
     return make_inode_result(context.state, source.inode_id);
   }
-  RETURN_IF_ERROR(check_removals(context, request, source, target));
   RETURN_IF_ERROR(transfer_charges(context.state, request, source, target));
 
   erase_entry(context, source);

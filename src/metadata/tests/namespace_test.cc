@@ -240,6 +240,34 @@ TEST_F(NamespaceTest, CollidingNamesTakeTheFreeCookiesOfTheirHash) {
   EXPECT_EQ(try_create(kRoot, "f"), kAlreadyExists);
 }
 
+TEST_F(NamespaceTest, RemovalIsStaleOnlyWhileTheExpectedDirectoryHasALink) {
+  const uint64_t expected_id = create_directory(kRoot, "moved");
+  const std::string option =
+      fmt::format("expected_directory_id: {}", expected_id);
+  const std::string remove =
+      "remove {parent_id: 1 name: 'target' is_directory: true $}";
+  create_directory(kRoot, "source");
+  const uint64_t target_id = create_directory(kRoot, "target");
+  EXPECT_EQ(run_mutation(remove, option), kStaleInode);
+  EXPECT_EQ(rename_entry(kRoot, "source", kRoot, "target", option),
+            kStaleInode);
+  EXPECT_EQ(rename_entry(kRoot, "source", kRoot, "absent", option),
+            kStaleInode);
+  EXPECT_EQ(rename_entry(kRoot, "source", kRoot, "source", option),
+            kStaleInode);
+
+  create_inode(target_id, "file");
+  EXPECT_EQ(run_mutation(remove, option), kNotEmpty);
+  EXPECT_EQ(rename_entry(kRoot, "source", kRoot, "target", option), kNotEmpty);
+  ASSERT_EQ(remove_name(target_id, "file"), kSuccess);
+
+  ASSERT_EQ(remove_name(kRoot, "moved", /*is_directory=*/true), kSuccess);
+  EXPECT_EQ(rename_entry(kRoot, "source", kRoot, "target", option), kSuccess);
+  ASSERT_EQ(reclaim_inode(expected_id), kSuccess);
+  EXPECT_EQ(run_mutation(remove, option), kSuccess);
+  EXPECT_EQ(look_up_name(kRoot, "target"), 0);
+}
+
 TEST_F(NamespaceTest, LookupDependsOnlyOnTheEntryAndItsInode) {
   const std::string lookup = "lookup {parent_id: 1 name: 'f'}";
   EXPECT_THAT(run_query(lookup).read_keys, ElementsAre(make_key(kRoot, "f")));
