@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/random/random.h>
+#include <absl/random/distributions.h>
 
 #include <map>
+#include <random>
 #include <string>
 #include <string_view>
 
@@ -89,7 +90,7 @@ class Worker {
   bool advance_due_time();
   void record_latency(std::string_view name);
 
-  absl::InsecureBitGen random_;
+  std::mt19937_64 random_{std::random_device()()};
   double calls_per_second_;
   TimePoint due_time_;
 };
