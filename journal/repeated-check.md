@@ -20,7 +20,7 @@ wrote none of them. The machine had 32 cores, Linux 7.3, logs and LUNs on ext4, 
 |---|---|---|---|
 | `test_long_history_under_faults`, seeds 7101 to 7104 | `38889c1` | 4 × 450 s, 1,976,401 operations, 272 rounds | Passed |
 | The same, seeds 7107 and 7108 | `cf943ee` | 2 × 300 s, 731,537 operations | Passed |
-| The same, seed 7109 | `7be151c` | 300 s, 475,207 operations | No violation. **Failed** its final check of coverage: no pause had ended in an observed fence |
+| The same, seed 7109 | `7be151c` | 300 s, 475,207 operations | No violation. **Failed** its final check of coverage: no lease expired, because its only long pause of a mount coincided with a dead store |
 | `test_history_during_administration`, seeds 7105 (default) and 7106 (`"all"`) | `38889c1` | 2 × 300 s, 577,138 operations, 95 transfers, 100 backups | Passed |
 | The same, seed 7110 (default) | `7be151c` | 300 s, 418,284 operations | Passed |
 | `test_hot_file_overwrites.py -m long` | `b7265e2` | 2,000 overwrites | Passed |
