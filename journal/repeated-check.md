@@ -56,6 +56,10 @@ mounts did not run, and nothing ran on `9c77c09` or later. The model test has no
    attribute version, so the kernel discards a concurrent GETATTR reply. `lseek(SEEK_END)` after a remote `ftruncate`
    gave the old size in 8 of 7,969 calls with a mapping, and in 0 of 5,860 without. Delaying the invalidation during a
    GETATTR would only narrow the race, because the daemon does not see when the kernel reads that version.
+   It needs no mapping: every applied attribute reply advances the version too. With four processes looping on `fstat`,
+   484 of 8,858 calls gave the old size, and 0 of 8,711 without them. Four fixes were rejected by reading the kernel. A
+   `stat` by the daemon is one more concurrent GETATTR. `FUSE_NOTIFY_STORE` cannot shrink a file. Skipping the invalidation
+   leaves a mapping stale for ever. `lseek` does not retry after any error that a daemon may send.
 5. **A new file can be reclaimed while its creator has it open.** If the session ends during a create and another mount
    unlinks the file, the next session does not list it. Since `80edec5` the create succeeds, and reads, writes and `close`
    fail with ESTALE. Before, the kernel repeated the create, which broke P2. Seeds 913, 2110, 7991, 10406, 10732, 14333,
