@@ -69,7 +69,8 @@ mounts did not run, and nothing ran on `9c77c09` or later. The model test has no
 6. **A mount can read its own write after another mount has truncated it** (P2, seed 54044). Its commit was applied at
    5.2 s, but the reply was lost. The leader revoked its write lease at 7.6 s, and another mount truncated the file. At
    9.3 s, before the retry was answered, a read laid the write over the empty file. `FileWriter::is_superseded` allows
-   for a release in flight, but not for a revocation during an unanswered commit.
+   for a release in flight, but not for a revocation during an unanswered commit. **Since fixed:** a read or `stat` that sees
+   a data version newer than the writer's last acknowledged one waits until its writes are committed or dropped, and repeats.
 
 `fchmod` also checks the owner that the kernel saw last (8 of 8 trials, with `"all"`). With `"all"`, defects 2 and 3 remain
 possible for files, whose entries can outlast their attributes; 8 trials did not produce that.

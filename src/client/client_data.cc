@@ -78,7 +78,8 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
     Result<BufferList> committed = co_await read_committed_data(
         components_->runtime, *handle, operation, offset, visible_length);
     if (committed.has_error()) co_return committed.get_error();
-    if (!writer->is_superseded(*pending)) {
+    const uint64_t data_version = handle->reader.get_max_data_version();
+    if (!writer->is_superseded(*pending, data_version)) {
       if (writes.empty() &&
           get_total_size(committed.get_value()) == visible_length) {
         co_return std::move(committed);

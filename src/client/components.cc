@@ -89,14 +89,16 @@ Task<Result<proto::Attributes>> ClientComponents::read_attributes(
   const std::shared_ptr<OpenInode> inode = inodes.find(inode_id);
   std::optional<PendingAttributes> pending;
   if (inode && inode->writer) pending = inode->writer->get_pending_attributes();
-  if (pending && inode->writer->is_superseded(*pending)) {
-    // The lease's release is in flight, so another member may be writing.
+  const proto::Query query = make_inode_query(inode_id);
+  CO_ASSIGN_OR_RETURN(SharedQueryResult result,
+                      co_await session.read(operation, query));
+  const uint64_t data_version = result->attributes().data_version();
+  if (pending && inode->writer->is_superseded(*pending, data_version)) {
+    // The lease may be released or revoked, so another member may be writing.
     CO_RETURN_IF_ERROR(co_await inode->writer->settle_writes(operation));
     pending.reset();
+    CO_ASSIGN_OR_RETURN(result, co_await session.read(operation, query));
   }
-  CO_ASSIGN_OR_RETURN(
-      const SharedQueryResult result,
-      co_await session.read(operation, make_inode_query(inode_id)));
   proto::Attributes attributes = result->attributes();
   if (pending) {
     // Programs such as cp take a file without blocks for one large hole.

@@ -34,6 +34,9 @@ class FileReader {
   Task<Result<uint64_t>> seek(Operation operation, uint64_t start,
                               bool is_hole);
 
+  // Returns the highest data version that read() has used.
+  uint64_t get_max_data_version() const { return max_data_version_; }
+
  private:
   // Returns current attributes with an extent map that covers [offset, end), so
   // that a read sees one version, or else a full page of it from `offset`.
@@ -51,6 +54,7 @@ class FileReader {
   ReadWindow window_;
   // The last page of the extent map that was fetched by offset.
   SharedQueryResult map_page_;
+  uint64_t max_data_version_ = 0;
 };
 
 }  // namespace arenafs

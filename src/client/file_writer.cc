@@ -210,7 +210,11 @@ std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
       lease_->modification_time_ns, lease_->epoch, lease_->log.get_end()};
 }
 
-bool FileWriter::is_superseded(const PendingAttributes& pending) const {
+bool FileWriter::is_superseded(const PendingAttributes& pending,
+                               uint64_t data_version) const {
+  // The lease can be revoked without notice, so a `data_version` that no reply
+  // to this writer has reported can be another member's change.
+  if (data_version > last_data_version_) return true;
   return !lease_ || lease_->epoch != pending.epoch ||
          lease_->sent_position > pending.log_end;
 }

@@ -80,8 +80,10 @@ class FileWriter {
   }
   // Empty if every write is committed.
   std::optional<PendingAttributes> get_pending_attributes() const;
-  // Whether the committed file can hold a change that follows `pending`.
-  bool is_superseded(const PendingAttributes& pending) const;
+  // Whether the committed file, which was read at `data_version` or earlier,
+  // can hold a change that follows `pending`.
+  bool is_superseded(const PendingAttributes& pending,
+                     uint64_t data_version) const;
   std::vector<PendingBytes> find_pending_writes(uint64_t offset,
                                                 uint64_t length) const;
 

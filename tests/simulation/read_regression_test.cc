@@ -59,6 +59,17 @@ class ReadRegressionTest : public testing::TestWithParam<uint64_t> {
     ASSERT_FALSE(flushed->has_value());
   }
 
+  // Has another client truncate `file` to size 0, which must make the leader
+  // revoke the writer's lease.
+  void truncate_after_revocation(const OpenFile& file) {
+    scenario_.checkers.are_faults_expected = true;
+    ASSERT_FALSE(cluster_
+                     .run_task(other_, other_.client->set_attributes(
+                                           file.inode_id, /*size=*/0, nullptr))
+                     .has_error());
+    ASSERT_EQ(scenario_.checkers.log.get_revocation_count(), 1U);
+  }
+
   Scenario scenario_{
       {.simulation = {.seed = GetParam()}, .block_server_count = 1}};
   Cluster& cluster_ = scenario_.cluster;
@@ -119,6 +130,44 @@ TEST_P(ReadRegressionTest, StatOmitsPendingSizeAfterRemoteTruncation) {
   ASSERT_FALSE(attributes.has_error());
   EXPECT_EQ(attributes.get_value().size(), 0U);
   EXPECT_FALSE(scenario_.close_file(writer_, file).has_error());
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+// The writer cannot upload its append, so it never sends the release.
+TEST_P(ReadRegressionTest, PendingWritesDoNotOverlayTruncationAfterRevocation) {
+  OpenFile file = create_file_with_pending_append();
+  network_.block_link(writer_.name, block_server_.name);
+  ASSERT_NO_FATAL_FAILURE(truncate_after_revocation(file));
+  const auto read = start_call(writer_, writer_.client->read(file, 0, kMiB));
+  const auto stat =
+      start_call(writer_, writer_.client->get_attributes(file.inode_id));
+  network_.heal();
+
+  const Result<Content> data = wait_for_result(read);
+  ASSERT_FALSE(data.has_error());
+  EXPECT_EQ(data.get_value().get_size(), 0U) << data.get_value().to_string();
+  const Result<proto::Attributes> attributes = wait_for_result(stat);
+  ASSERT_FALSE(attributes.has_error());
+  EXPECT_EQ(attributes.get_value().size(), 0U);
+  EXPECT_TRUE(scenario_.close_file(writer_, file).has_error());
+  EXPECT_EQ(scenario_.finish_run(), "");
+}
+
+// The commit is applied and its reply is lost. Reads race with its retry.
+TEST_P(ReadRegressionTest, UnacknowledgedCommitDoesNotOverlayTruncation) {
+  OpenFile file = create_file_with_pending_append();
+  network_.block_link(cluster_.find_leader()->name, writer_.name);
+  start_call(writer_, writer_.client->flush_file(file, /*is_closing=*/false));
+  ASSERT_NO_FATAL_FAILURE(truncate_after_revocation(file));
+  network_.reset_connections(writer_.name);
+  network_.heal();
+  ASSERT_TRUE(cluster_.wait_until_clients_live(10s));
+
+  const Result<Content> data =
+      cluster_.run_task(writer_, writer_.client->read(file, 0, kMiB));
+  ASSERT_FALSE(data.has_error()) << data.get_error().message;
+  EXPECT_EQ(data.get_value().get_size(), 0U) << data.get_value().to_string();
+  std::ignore = scenario_.close_file(writer_, file);
   EXPECT_EQ(scenario_.finish_run(), "");
 }
 
