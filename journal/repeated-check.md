@@ -64,8 +64,9 @@ mounts did not run, and nothing ran on `9c77c09` or later. The model test has no
    unlinks the file, the next session does not list it. Since `80edec5` the create succeeds, and reads, writes and `close`
    fail with ESTALE. Before, the kernel repeated the create, which broke P2. Seeds 913, 2110, 7991, 10406, 10732, 14333,
    20125, 24612, 39510, 56951, 61464, 90809, 96366 and 97839; 4228 and 9416 with maintenance; 203, 7004 and 8200 with
-   scrubbers. Only 913 and 10406 were traced; the others end with the same error. A likely fix is that the leader does not
-   reclaim an inode with a write lease. Creates without write access need another.
+   scrubbers. Only 913 and 10406 were traced; the others end with the same error. **Fixed for creates with write access:**
+   the leader now also asks the holder of the write lease before it reclaims, and all 19 seeds pass. Waiting for the
+   lease's release instead would leak the file of a create that timed out. Read-only creates and revoked leases remain.
 6. **A mount can read its own write after another mount has truncated it** (P2, seed 54044). Its commit was applied at
    5.2 s, but the reply was lost. The leader revoked its write lease at 7.6 s, and another mount truncated the file. At
    9.3 s, before the retry was answered, a read laid the write over the empty file. `FileWriter::is_superseded` allows

@@ -276,13 +276,37 @@ TEST_F(FileRequestTest, UnlinkedInodeStaysUntilItsHolderReportsTheClose) {
 }
 
 TEST_F(FileRequestTest, NewLeaderReclaimsOnlyWhatNoSessionListsAsOpen) {
-  const uint64_t open_id = create_file(second_, "a").attributes().inode_id();
-  const uint64_t closed_id = create_file(second_, "b").attributes().inode_id();
+  const auto create_without_lease = [&](std::string_view name) {
+    const TestResponse response = run_mutation(
+        second_, "create <parent_id: 1 name: '{}' mode: 0100644>", name);
+    return response.get_value().mutation_result().attributes().inode_id();
+  };
+  const uint64_t open_id = create_without_lease("a");
+  const uint64_t closed_id = create_without_lease("b");
   second_.open_inode_ids = {open_id};
   remove_file(first_, "a");
   remove_file(first_, "b");
   get_leader().crash();
   simulation_.advance_clock(10s);
+  EXPECT_TRUE(is_reclaimed(closed_id));
+  EXPECT_FALSE(is_reclaimed(open_id));
+
+  second_.process.crash();
+  simulation_.advance_clock(7s);
+  EXPECT_TRUE(is_reclaimed(open_id));
+}
+
+TEST_F(FileRequestTest, NewLeaderWaitsForReportOrFenceOfWriteLeaseHolder) {
+  const uint64_t closed_id = create_file(second_, "a").attributes().inode_id();
+  const uint64_t open_id = create_file(second_, "b").attributes().inode_id();
+  remove_file(first_, "a");
+  remove_file(first_, "b");
+  get_leader().crash();
+  simulation_.advance_clock(10s);
+  EXPECT_FALSE(is_reclaimed(closed_id));
+
+  second_.process.spawn(second_.report_closed(closed_id));
+  simulation_.advance_clock(100ms);
   EXPECT_TRUE(is_reclaimed(closed_id));
   EXPECT_FALSE(is_reclaimed(open_id));
 

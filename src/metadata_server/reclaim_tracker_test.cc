@@ -29,7 +29,8 @@ class ReclaimTrackerTest : public SessionFixture {
   }
   bool is_reclaimable() { return !tracker_.list_reclaimable(1).empty(); }
 
-  ReclaimTracker tracker_{sessions_};
+  std::optional<Generation> lease_holder_;
+  ReclaimTracker tracker_{sessions_, [this](InodeId) { return lease_holder_; }};
 };
 
 TEST_F(ReclaimTrackerTest, GracePeriodStartsWhenTheBarrierSettles) {
@@ -87,6 +88,36 @@ TEST_F(ReclaimTrackerTest, NewSessionIsAskedOnlyIfItListsTheInode) {
 
   replace_session(kFirst);
   tracker_.resume_member(kFirst, scheduler_.get_time());
+  EXPECT_TRUE(is_reclaimable());
+}
+
+TEST_F(ReclaimTrackerTest, LeaseHolderIsAskedInEverySession) {
+  lease_holder_ = kFirst;
+  unlink_inode();
+  advance_clock(ReclaimTracker::kGracePeriod);
+  EXPECT_EQ(take_notices(kFirst).size(), 1);
+  EXPECT_FALSE(is_reclaimable());
+
+  replace_session(kFirst);
+  tracker_.resume_member(kFirst, scheduler_.get_time());
+  EXPECT_EQ(take_notices(kFirst).size(), 1);
+  EXPECT_FALSE(is_reclaimable());
+  tracker_.record_closed(kFirst, kInode);
+  EXPECT_TRUE(is_reclaimable());
+}
+
+TEST_F(ReclaimTrackerTest, LeaseHolderThatSawTheInodeReportsOnce) {
+  lease_holder_ = kFirst;
+  request_report_from_first();
+  tracker_.record_closed(kFirst, kInode);
+  EXPECT_TRUE(is_reclaimable());
+}
+
+TEST_F(ReclaimTrackerTest, FencedLeaseHolderIsNotAsked) {
+  lease_holder_ = kFirst;
+  sessions_.fence_member(kFirst);
+  unlink_inode();
+  advance_clock(ReclaimTracker::kGracePeriod);
   EXPECT_TRUE(is_reclaimable());
 }
 

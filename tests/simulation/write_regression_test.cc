@@ -315,6 +315,58 @@ TEST_P(WriteRegressionTest, CreateThatSpansSessionsSurvivesUnlinkOfItsFile) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+// The creator's next session cannot list the inode, because the reply to the
+// create was lost.
+TEST_P(WriteRegressionTest, UnlinkedFileIsNotReclaimedBeforeCreateReply) {
+  Scenario scenario(options_);
+  Simulation& simulation = scenario.simulation;
+  Node& creator = *scenario.clients[0];
+  Node& remover = *scenario.clients[1];
+  simulation.advance_clock(1s);
+  for (const Node* replica : scenario.replicas)
+    simulation.get_disk(replica->name).stall();
+  const auto creation = simulation.start_task(
+      *creator.process, creator.client->create_file({.name = "frame"}));
+  simulation.advance_clock(10ms);
+  scenario.block_links(creator, scenario.replicas);
+  for (const Node* replica : scenario.replicas) {
+    scenario.block_links(*replica, {&creator});
+    simulation.get_disk(replica->name).resume();
+  }
+  simulation.advance_clock(100ms);
+  Node& old_leader = *scenario.cluster.find_leader();
+  simulation.get_network().reset_connections(old_leader.name);
+  old_leader.process->crash();
+  ASSERT_FALSE(
+      scenario.cluster
+          .run_task(remover, remover.client->remove_entry(
+                                 {.name = "frame"}, /*is_directory=*/false))
+          .has_error());
+  simulation.advance_clock(200ms);
+  ASSERT_FALSE(creation->has_value());
+
+  // The session starts while the retry of the create waits for the disks.
+  for (const Node* replica : scenario.replicas)
+    simulation.get_disk(replica->name).stall();
+  simulation.get_network().heal();
+  simulation.advance_clock(800ms);
+  for (const Node* replica : scenario.replicas)
+    simulation.get_disk(replica->name).resume();
+  ASSERT_TRUE(
+      scenario.cluster.wait_until([&] { return creation->has_value(); }, 10s));
+  ASSERT_FALSE((*creation)->has_error()) << (*creation)->get_error().message;
+  simulation.advance_clock(1s);
+
+  OpenFile file = (*creation)->get_value();
+  EXPECT_FALSE(
+      scenario.cluster
+          .run_task(creator, creator.client->write(file, 0, kFrameLength))
+          .has_error());
+  EXPECT_FALSE(scenario.close_file(creator, file).has_error());
+  scenario.cluster.start_node(old_leader);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, WriteRegressionTest,
                          testing::ValuesIn(get_test_seeds(10)));
 
