@@ -75,3 +75,11 @@ mounts did not run, and nothing ran on `9c77c09` or later. The model test has no
 
 `fchmod` also checks the owner that the kernel saw last (8 of 8 trials, with `"all"`). With `"all"`, defects 2 and 3 remain
 possible for files, whose entries can outlast their attributes; 8 trials did not produce that.
+
+## After the fixes of 5 and 6
+
+At `b00d80e`, the simulation's seeds 1 to 100,000 pass, on 25 machines of 8 cores. The fault harness's long runs, pjdfstest
+and fsx were not repeated on it. That commit gives `NewLeaderReclaimsOnlyWhatNoSessionListsAsOpen` files without a write
+lease, because its "closed" file still held one. Its assertions are unchanged, and a new test covers the leased case.
+
+At `ad60d8a`, 85 cluster tests of the main job, coherence, locks and metrics passed under TSan with no report from `arenafs`.
