@@ -1,4 +1,5 @@
 #include "base/counter.h"
+#include "metadata/operations/operations.h"
 #include "metadata_server/requests.h"
 #include "protocol/limits.h"
 
@@ -24,6 +25,12 @@ Result<void> check_incarnation(const LeaderTerm& term,
                       incarnation, lun_id);
   }
   return check_server_name(principal, *lun);
+}
+
+Result<void> check_next_registration(const LeaderTerm& term,
+                                     const proto::RegisterLun& request) {
+  return metadata::check_registration(
+      *term.state.get_state(), term.state.get_applied_index() + 1, request);
 }
 
 // Returns the changes up to the applied index, or nothing if the watcher needs
@@ -68,6 +75,12 @@ Task<Response> execute_for_incarnation(LeaderTerm& term,
 Task<Response> serve_register_lun(LeaderTerm& term, const Principal& principal,
                                   const proto::RegisterLun& request) {
   CO_RETURN_IF_ERROR(check_server_name(principal, request.lun()));
+  // A refused server retries for as long as it runs, which must not grow the
+  // log. A refusal is true only after a linearizable read.
+  if (check_next_registration(term, request).has_error()) {
+    CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+    CO_RETURN_IF_ERROR(check_next_registration(term, request));
+  }
   proto::Command command;
   *command.mutable_register_lun() = request;
   CO_ASSIGN_OR_RETURN(

@@ -99,6 +99,16 @@ TEST_F(LunRequestTest, OnlyTheLatestIncarnationOfTheOwnerMayWatchOrConfirm) {
   EXPECT_THAT(watch_lun(0), HasErrorCode(ErrorCode::kFailedPrecondition));
 }
 
+TEST_F(LunRequestTest, RefusedRegistrationAppendsNoLogEntry) {
+  const uint64_t log_index = watch_lun(0).get_value().lun_changes().log_index();
+  EXPECT_THAT(call(block_server_,
+                   "register_lun <lun <uuid: 7 first_arena_offset: {0} "
+                   "arena_size: {0} arena_count: 1 server_name: 'block'>>",
+                   kMiB),
+              HasErrorCode(ErrorCode::kFailedPrecondition));
+  EXPECT_EQ(watch_lun(0).get_value().lun_changes().log_index(), log_index);
+}
+
 TEST_F(LunRequestTest, WatcherWakesOnlyForItsLunAndForMembership) {
   ASSERT_FALSE(register_lun(block_server_, 1).has_error());
   const proto::LunChanges complete = watch_lun(0).get_value().lun_changes();

@@ -85,12 +85,12 @@ Result<void> check_same_lun(const LunRow& known,
 }
 
 // A LUN that has seen no log needs no adoption, unless a backup lists it.
-Result<void> check_adopted(const Context& context,
+Result<void> check_adopted(const State& state, uint64_t log_index,
                            const proto::RegisterLun& request) {
   const LunId lun_id{request.lun().lun_id()};
-  const LunRow* known = context.state.luns.find_row(lun_id);
+  const LunRow* known = state.luns.find_row(lun_id);
   const uint64_t lun_epoch = get_store_epoch(request.highest_seen_index());
-  if (lun_epoch == get_store_epoch(context.log_index) ||
+  if (lun_epoch == get_store_epoch(log_index) ||
       (request.highest_seen_index() == 0 &&
        (known == nullptr || !known->awaits_adoption))) {
     return {};
@@ -98,29 +98,38 @@ Result<void> check_adopted(const Context& context,
   return make_error(ErrorCode::kFailedPrecondition,
                     "lun_id={} is in store epoch {} and the store in {}: it "
                     "stays closed until `arenafs backup adopt`",
-                    lun_id, lun_epoch, get_store_epoch(context.log_index));
+                    lun_id, lun_epoch, get_store_epoch(log_index));
 }
 
 }  // namespace
 
-Result<proto::Lun> apply_register_lun(Context& context,
-                                      const proto::RegisterLun& request) {
-  State& state = context.state;
+Result<void> check_registration(const State& state, uint64_t log_index,
+                                const proto::RegisterLun& request) {
   const proto::Lun& lun = request.lun();
   const LunId lun_id{lun.lun_id()};
   RETURN_IF_ERROR(check_description(lun));
-  if (request.highest_seen_index() >= context.log_index) {
+  if (request.highest_seen_index() >= log_index) {
     return make_error(
         ErrorCode::kFailedPrecondition,
         "lun_id={} has seen log index {}, but the log ends at {}: "
         "the metadata store has lost entries",
-        lun_id, request.highest_seen_index(), context.log_index - 1);
+        lun_id, request.highest_seen_index(), log_index - 1);
   }
-  RETURN_IF_ERROR(check_adopted(context, request));
+  RETURN_IF_ERROR(check_adopted(state, log_index, request));
   if (const LunRow* known = state.luns.find_row(lun_id)) {
     RETURN_IF_ERROR(check_same_host(*known, lun));
     RETURN_IF_ERROR(check_same_lun(*known, request));
-  } else {
+  }
+  return {};
+}
+
+Result<proto::Lun> apply_register_lun(Context& context,
+                                      const proto::RegisterLun& request) {
+  State& state = context.state;
+  RETURN_IF_ERROR(check_registration(state, context.log_index, request));
+  const proto::Lun& lun = request.lun();
+  const LunId lun_id{lun.lun_id()};
+  if (state.luns.find_row(lun_id) == nullptr) {
     // A new LUN has never admitted the generations that are already fenced.
     state.luns.put_row(lun_id, {.uuid = lun.uuid(),
                                 .first_arena_offset = lun.first_arena_offset(),

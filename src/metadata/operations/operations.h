@@ -68,6 +68,9 @@ Result<void> apply_release_member(Context& context,
 void apply_revoke_write_lease(Context& context,
                               const proto::RevokeWriteLease& request);
 Result<void> apply_reclaim(Context& context, const proto::Reclaim& request);
+// Returns the error that `request` would get if it were applied at `log_index`.
+Result<void> check_registration(const State& state, uint64_t log_index,
+                                const proto::RegisterLun& request);
 Result<proto::Lun> apply_register_lun(Context& context,
                                       const proto::RegisterLun& request);
 Result<void> apply_confirm_lun(Context& context,
