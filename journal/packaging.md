@@ -17,6 +17,9 @@ table, so it would have mounted again on every call, and a second join fences th
 constant `arenafs`, and the file is an option. Two fstab lines with the default name would fence each other in a loop, so
 the process holds a lock on its name.
 
+With a constant source, `quota set` and `info` could not tell two volumes apart, and applied a path of one to the other.
+They must not ask the mount, which may hang. The source is now `arenafs:VOLUME_ID`, which they read from the mount table.
+
 ## Units and the manual page
 
 Generating the units at install time, to give them the executable's absolute path, failed under CPack, which installs into

@@ -1,6 +1,6 @@
 #!/bin/bash
 # The helper that mount(8) runs for the type arenafs:
-#   mount.arenafs arenafs MOUNTPOINT [-fnsv] [-o OPTION,...]
+#   mount.arenafs arenafs:VOLUME_ID MOUNTPOINT [-fnsv] [-o OPTION,...]
 # Starts `arenafs mount` in the background and returns when it serves MOUNTPOINT.
 set -u
 
@@ -15,9 +15,10 @@ is_mounted() {
   findmnt --nocanonicalize --types fuse.arenafs --mountpoint "$mount_point" >/dev/null
 }
 
-# `mount -a` recognizes a mounted entry by its source, which the kernel lists as arenafs.
-[[ $# -ge 2 && $1 == arenafs ]] ||
-  exit_with_error 1 "usage: mount -t arenafs arenafs MOUNTPOINT [-o config=FILE,name=NAME]"
+# `mount -a` recognizes a mounted entry by its source, which must be the one that the kernel lists.
+[[ $# -ge 2 && $1 == arenafs:?* ]] ||
+  exit_with_error 1 "usage: mount -t arenafs arenafs:VOLUME_ID MOUNTPOINT [-o config=FILE,name=NAME]"
+volume_id=${1#arenafs:}
 mount_point=$(realpath --canonicalize-missing -- "$2")
 shift 2
 
@@ -26,7 +27,7 @@ name=${HOSTNAME%%.*}
 log_path=
 is_dry_run=false
 options=()
-flags=()
+flags=("--volume-id=$volume_id")
 while getopts fnsvo: flag; do
   case $flag in
     f) is_dry_run=true ;;

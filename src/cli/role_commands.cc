@@ -54,17 +54,29 @@ void add_mount_command(CLI::App& app) {
   struct Arguments {
     Principal principal{.role = Role::kMount};
     MountOptions options;
+    std::string volume_id;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command =
       *app.add_subcommand("mount", "Mount the file system and serve it");
   set_config_action(command, [arguments](const Config& config) -> Result<void> {
+    if (!arguments->volume_id.empty() &&
+        arguments->volume_id != config.volume_id) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has volume_id={}, expected {}", config.path,
+                        format_json(config.volume_id),
+                        format_json(arguments->volume_id));
+    }
     ASSIGN_OR_RETURN(const Credentials credentials,
                      load_member_credentials(config, arguments->principal));
     return run_mount(config, credentials, arguments->options);
   });
   add_name_option(command, "--name", arguments->principal.name,
                   "This member's name. Its key is NAME.key");
+  command
+      .add_option("--volume-id", arguments->volume_id,
+                  "Refuse a configuration of another volume")
+      ->type_name("ID");
   command.add_option("-o", arguments->options.flags, "Options of mount(8)")
       ->type_name("OPTION,...")
       ->delimiter(',')

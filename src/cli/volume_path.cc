@@ -8,6 +8,8 @@
 #include <map>
 #include <sstream>
 
+#include "protocol/mount_source.h"
+
 namespace arenafs {
 namespace {
 
@@ -21,6 +23,7 @@ struct MountEntry {
   std::string root;
   std::string mount_point;
   std::string type;
+  std::string source;
 };
 
 // Maps each mount point to its top mount.
@@ -33,7 +36,8 @@ std::map<fs::path, MountEntry> read_mount_table() {
     MountEntry entry;
     fields >> field >> field >> field >> entry.root >> entry.mount_point;
     while (fields >> field && field != "-") continue;
-    fields >> entry.type;
+    fields >> entry.type >> entry.source;
+    absl::CUnescape(entry.source, &entry.source);
     absl::CUnescape(entry.root, &entry.root);
     absl::CUnescape(entry.mount_point, &entry.mount_point);
     mounts[entry.mount_point] = entry;
@@ -77,6 +81,18 @@ std::optional<Location> find_location(const fs::path& local_path) {
   return std::nullopt;
 }
 
+Result<std::string> get_volume_path(const Config& config,
+                                    const Location& location) {
+  if (location.mount.source != get_mount_source(config.volume_id)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is a mount of {}, but {} has volume_id={}",
+                      format_json(location.mount.mount_point),
+                      format_json(location.mount.source), config.path,
+                      format_json(config.volume_id));
+  }
+  return location.mount.root + location.remainder;
+}
+
 Result<proto::InodeInfo> follow_links(AdminClient& client,
                                       std::string& volume_path) {
   for (int link_count = 0; link_count <= kMaxSymlinkCount; ++link_count) {
@@ -88,7 +104,8 @@ Result<proto::InodeInfo> follow_links(AdminClient& client,
     if (!target.starts_with('/')) {
       volume_path = fs::path(info.path()).parent_path() / target;
     } else if (const std::optional<Location> location = find_location(target)) {
-      volume_path = location->mount.root + location->remainder;
+      ASSIGN_OR_RETURN(volume_path,
+                       get_volume_path(client.get_config(), *location));
     } else {
       return make_error(ErrorCode::kNotFound,
                         "the symbolic link {} leads to {}, which is in no "
@@ -108,8 +125,11 @@ Result<proto::InodeInfo> inspect_path(AdminClient& client,
   if (path.empty())
     return make_error(ErrorCode::kInvalidArgument, "the path is empty");
   const std::optional<Location> location = find_location(path);
-  std::string volume_path =
-      location ? location->mount.root + location->remainder : path;
+  std::string volume_path = path;
+  if (location) {
+    ASSIGN_OR_RETURN(volume_path,
+                     get_volume_path(client.get_config(), *location));
+  }
   // A final slash requires a directory, and follows a symbolic link.
   if (path.ends_with('/')) volume_path += "/.";
   Result<proto::InodeInfo> info = follow_links(client, volume_path);

@@ -7,9 +7,10 @@
 namespace arenafs {
 
 // Asks the leader about `path`, which is a local path inside a mount of
-// arenafs, or else starts at the root of the file system. Follows symbolic
-// links, except in the last component. Does not access the mount, so it works
-// while that is suspended or dead. The result has the first page of slices.
+// arenafs, or else starts at the root of the file system. Refuses a mount of
+// another volume. Follows symbolic links, except in the last component. Does
+// not access the mount, so it works while that is suspended or dead. The result
+// has the first page of slices.
 Result<proto::InodeInfo> inspect_path(AdminClient& client,
                                       const std::string& path);
 

@@ -1,6 +1,7 @@
 #include "fuse/kernel_session.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -92,10 +93,11 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                                     std::span<const std::string> flags) {
   std::string program_name = "arenafs";
   std::string options = fmt::format(
-      "-onosuid,nodev,default_permissions,fsname=arenafs,subtype=arenafs,"
-      "max_read={}{}",
+      "-onosuid,nodev,default_permissions,subtype=arenafs,max_read={}{}",
       kMaxTransferSize, may_allow_other_users() ? ",allow_other" : "");
-  for (const std::string& flag : flags) options += "," + flag;
+  for (const std::string& flag : flags) {
+    options += "," + absl::StrReplaceAll(flag, {{",", "\\,"}, {"\\", "\\\\"}});
+  }
   std::array<char*, 2> argument_values{program_name.data(), options.data()};
   fuse_args arguments{.argc = argument_values.size(),
                       .argv = argument_values.data()};

@@ -7,6 +7,7 @@
 #include "fuse/kernel_session.h"
 #include "fuse/request_reader.h"
 #include "monitoring/monitor.h"
+#include "protocol/mount_source.h"
 
 namespace arenafs {
 namespace {
@@ -34,7 +35,9 @@ class Mount {
         client_(runtime, config, credentials),
         file_system_(runtime, client_, config.mount.kernel_cache),
         reader_(runtime.get_event_loop(), file_system_.replies),
-        flags_(std::move(flags)) {}
+        flags_(std::move(flags)) {
+    flags_.push_back("fsname=" + get_mount_source(config.volume_id));
+  }
 
   Membership& get_membership() { return client_.get_membership(); }
 
@@ -82,7 +85,7 @@ class Mount {
   // Its destruction unmounts, after the pending writes are committed.
   fuse::KernelSession session_;
   fuse::RequestReader reader_;
-  const std::vector<std::string> flags_;
+  std::vector<std::string> flags_;
 };
 
 }  // namespace

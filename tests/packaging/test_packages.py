@@ -89,12 +89,17 @@ def check_debian_package(directory, cluster):
     host_name = os.uname().nodename.split(".")[0]
     cluster.run_command("keygen", "--mount", host_name, "--mount", "viewer")
     options = f"config={cluster.config_path},log={directory}/mount.log"
-    (directory / "fstab").write_text(f"arenafs {directory}/a\\040b arenafs _netdev,{options} 0 0\n")
+    source = f"arenafs:{cluster.load_config()['volume_id']}"
+    (directory / "fstab").write_text(
+        f"{source} {directory}/a\\040b arenafs _netdev,{options} 0 0\n")
     expect_success("mkdir 'a b' other; mount --all --fstab fstab; mount --all --fstab fstab")
     expect_success(f"arenafs-bench farm 'a b' {cluster.get_mount_path(0)} --duration 1 "
                    + " ".join(SMALL_FARM))
 
-    mount_command = f"mount -t arenafs arenafs other -o {options}"
+    expect_error(f"mount -t arenafs arenafs other -o {options}", "arenafs:VOLUME_ID")
+    expect_error(f"mount -t arenafs arenafs:archive other -o {options},name=viewer",
+                 'expected "archive"')
+    mount_command = f"mount -t arenafs {source} other -o {options}"
     expect_error("mount --fstab fstab \"$PWD/a b\"", "already mounted")
     expect_error(mount_command, f"name={host_name} is in use")
     expect_error(f"{mount_command},name=unknown", "unknown.key does not exist")

@@ -182,6 +182,18 @@ def test_commands_and_bad_input(cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changes the user")
+def test_path_in_a_mount_of_another_volume_is_refused(cluster, create_cluster):
+    other_cluster = create_cluster("other")
+    other_cluster.start(mounts=1, size="64M")
+    path, other_path = (create_directory(owner, "show")[0] for owner in (cluster, other_cluster))
+    (path / "link").symlink_to(other_path)
+    message = f"is a mount of \"arenafs:{other_cluster.load_config()['volume_id']}\""
+    for argument in (other_path, f"{path}/link/"):
+        for command in (["quota", "set", argument, "--inodes", 0], ["info", argument]):
+            expect_failure(*command, "--config", cluster.config_path, message=message)
+    assert run_quota(cluster, "list") == []
+
+
 def test_totals_need_only_read_permission(cluster):
     local, _ = create_directory(cluster, "show")
     # The user may be unable to reach the build directory, so this makes the call of `du`.
