@@ -130,3 +130,13 @@ groups:
         annotations:
           summary: No scrubber of {{ $labels.volume }} is live.
           runbook: docs/runbook.md#an-overdue-scrub-pass
+
+      - alert: ArenafsBackupOverdue
+        expr: >
+          time() - max by (volume) (max_over_time(arenafs_last_backup_timestamp_seconds[15m])) > 26 * 3600
+        for: 2h
+        labels:
+          severity: warning
+        annotations:
+          summary: The metadata of {{ $labels.volume }} has no backup from the last 26 hours.
+          runbook: docs/runbook.md#an-overdue-backup

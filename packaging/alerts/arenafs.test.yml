@@ -104,3 +104,14 @@ tests:
       - eval_time: 4h5m
         expr: *firing
         exp_samples: [{labels: '{alertname="ArenafsScrubOverdue"}', value: 2}]
+
+  - name: a backup is overdue after 26 hours
+    interval: 5m
+    input_series:
+      - {series: 'arenafs_last_backup_timestamp_seconds{volume="stopped"}', values: -90000x60}
+      - {series: 'arenafs_last_backup_timestamp_seconds{volume="current"}', values: 0+300x60}
+    promql_expr_test:
+      - {eval_time: 2h55m, expr: *firing}
+      - eval_time: 3h5m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="ArenafsBackupOverdue"}', value: 1}]

@@ -1,6 +1,7 @@
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <filesystem>
 #include <memory>
@@ -105,6 +106,12 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
                    runtime.run(stream_backup(client, path)));
   print_report(describe_backup(path, created.header, created.file_size),
                arguments.is_json);
+  request.mutable_record_backup();
+  if (const auto recorded = client.call_leader(request); recorded.has_error()) {
+    spdlog::warn(
+        "the backup is complete, but the store has not recorded its time: {}",
+        recorded.get_error().message);
+  }
   if (arguments.keep_count == 0) return {};
   return runtime.run(
       remove_old_backups(runtime.get_storage(), path, arguments.keep_count));

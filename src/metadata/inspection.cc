@@ -183,6 +183,7 @@ proto::ClusterStatus StateMachine::get_status() const {
   store_time(events.last_fence_time, *status.mutable_last_fence_time());
   store_time(events.last_failed_close_time,
              *status.mutable_last_failed_close_time());
+  store_time(events.last_backup_time, *status.mutable_last_backup_time());
   *status.mutable_usage() = get_usage(*state_);
   for (const auto& [lun_id, lun] : state_->luns.get_rows()) {
     *status.add_luns() = describe_lun(lun_id, lun);

@@ -267,11 +267,13 @@ struct EventSummaryRow {
   uint64_t failed_close_count = 0;
   Time last_fence_time;
   Time last_failed_close_time;
+  Time last_backup_time;
 
   static constexpr auto get_fields() {
     return std::tuple(&EventSummaryRow::failed_close_count,
                       &EventSummaryRow::last_fence_time,
-                      &EventSummaryRow::last_failed_close_time);
+                      &EventSummaryRow::last_failed_close_time,
+                      &EventSummaryRow::last_backup_time);
   }
 };
 

@@ -92,6 +92,9 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kBeginStoreEpoch:
       RETURN_IF_ERROR(apply_begin_store_epoch(context));
       break;
+    case proto::Command::kRecordBackup:
+      context.state.globals.event_summary.last_backup_time = context.time;
+      break;
     case proto::Command::kOpenCheckpoint:
       break;
     case proto::Command::KIND_NOT_SET:

@@ -40,4 +40,13 @@ Task<Response> serve_list_events(LeaderTerm& term) {
   co_return response;
 }
 
+Task<Response> serve_record_backup(LeaderTerm& term) {
+  proto::Command command;
+  command.mutable_record_backup();
+  CO_ASSIGN_OR_RETURN(
+      AppliedCommand applied,
+      co_await term.proposer.execute_command(std::move(command)));
+  co_return std::move(applied.result);
+}
+
 }  // namespace arenafs::metadata_server

@@ -106,6 +106,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_quota_request(term, request.quota());
     case Request::kListEvents:
       return serve_list_events(term);
+    case Request::kRecordBackup:
+      return serve_record_backup(term);
     case Request::kInspect:
       return serve_inspect(term, request.inspect());
     case Request::kScrub:

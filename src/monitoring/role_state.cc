@@ -67,6 +67,9 @@ void add_volume_metrics(const proto::ClusterStatus& cluster,
   metrics.add_gauge("arenafs_last_failed_close_timestamp_seconds",
                     "Unix time of the latest failed close, or 0.",
                     to_unix_seconds(cluster.last_failed_close_time()));
+  metrics.add_gauge("arenafs_last_backup_timestamp_seconds",
+                    "Unix time at which the latest backup was completed, or 0.",
+                    to_unix_seconds(cluster.last_backup_time()));
   std::array<uint64_t, proto::MemberStatus::State_ARRAYSIZE> member_counts{};
   for (const proto::MemberStatus& member : cluster.members()) {
     ++member_counts.at(member.state());

@@ -82,6 +82,8 @@ def test_each_fault_activates_its_alert(start_cluster):
                "every process was scraped")
     for metric_name in set(re.findall(r"(?<!:)\barenafs_\w+", RULES)):
         assert prometheus.count_series(metric_name) >= 3, metric_name
+    wait_until(lambda: "ArenafsBackupOverdue" in prometheus.get_alerts(), "a backup was overdue")
+    cluster.run_command("backup", "create", cluster.directory / "metadata.backup")
     wait_until(lambda: not prometheus.get_alerts(), "no alert was active")
 
     with prometheus.expect_alerts("ArenafsMemberFenced"):
@@ -111,4 +113,4 @@ def test_each_fault_activates_its_alert(start_cluster):
         cluster.kill(leader, "mount-1")
     alerts = prometheus.get_alerts()
     assert start_times.items() <= alerts.items()
-    assert set(alerts) == set(re.findall(r"alert: (\w+)", RULES))
+    assert {"ArenafsBackupOverdue", *alerts} == set(re.findall(r"alert: (\w+)", RULES))
