@@ -38,8 +38,9 @@ def scratch_directory() -> Iterator[Path]:
 def create_cluster(scratch_directory: Path) -> Iterator[Callable[..., Cluster]]:
     """Returns a function that creates a Cluster, which is not started and is always destroyed."""
     with ExitStack() as stack:
-        def create(directory_name: str = "cluster") -> Cluster:
-            cluster = Cluster(scratch_directory / directory_name)
+        def create(directory_name: str = "cluster",
+                   cluster_type: type[Cluster] = Cluster) -> Cluster:
+            cluster = cluster_type(scratch_directory / directory_name)
             stack.callback(cluster.destroy)
             return cluster
 

@@ -114,6 +114,9 @@ class Cluster:
         """Runs `arenafs ARGUMENTS --config FILE`."""
         return run_arenafs(*arguments, "--config", self.config_path, check=check)
 
+    def run_json_command(self, *arguments: Argument) -> Any:
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
     def load_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())
 
@@ -198,7 +201,7 @@ class Cluster:
         return next(member for member in self.get_status()["members"] if member["name"] == name)
 
     def get_events(self) -> Any:
-        return json.loads(self.run_command("events", "--json").stdout)
+        return self.run_json_command("events")
 
     def start_child(self, *command: Argument, **options: Any) -> subprocess.Popen[str]:
         """Starts a program that destroy() kills. `options` are those of Popen."""

@@ -1,12 +1,7 @@
 """Fixtures for the tests of backup and restore."""
 
-import sys
-from pathlib import Path
-
 import pytest
 
-sys.path += [str(Path(__file__).resolve().parents[1] / name)
-             for name in ("faults", "operations", "scrub")]
 pytest.register_assert_rewrite("backup_cluster", "farm_load", "fault_cluster", "scrub_cluster",
                                "stored_files")
 

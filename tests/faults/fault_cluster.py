@@ -122,6 +122,16 @@ class FaultCluster(Cluster):
         yield
         self.resume(*names)
 
+    def write_damaged_file(self, name):
+        """Creates the file, and inverts its first byte on the LUN, which `info` locates."""
+        path = self.get_mount_path(0) / os.fsdecode(name)
+        data = os.urandom(5000)
+        path.write_bytes(data)
+        extent = self.run_json_command("info", path)["extents"][0]
+        with open(self.get_lun_paths()[extent["lun_id"]], "r+b", 0) as lun:
+            assert os.pread(lun.fileno(), len(data), extent["lun_offset"]) == data
+            os.pwrite(lun.fileno(), bytes([data[0] ^ 0xff]), extent["lun_offset"])
+
     def get_server(self, name):
         status = self.get_status()
         return next(server for server in status["metadata_servers"] + status["block_servers"]

@@ -77,24 +77,11 @@ class MonitoredCluster(FaultCluster):
 
         wait_until(has_health, f"/health of {name} was {expected_status} {expected_text}")
 
-    def run_json_command(self, *arguments):
-        return json.loads(self.run_command(*arguments, "--json").stdout)
-
     def start_status_page(self, *arguments):
         """Returns the process and its address."""
         process = self.start_child(ARENAFS, "status-page", "--config", self.config_path,
                                    "--listen", "127.0.0.1:0", *arguments, stdout=subprocess.PIPE)
         return process, re.fullmatch(r"http://(.+)/\n", process.stdout.readline())[1]
-
-    def write_damaged_file(self, name):
-        """Creates the file, and inverts its first byte on the LUN, which `info` locates."""
-        path = self.get_mount_path(0) / os.fsdecode(name)
-        data = os.urandom(5000)
-        path.write_bytes(data)
-        extent = self.run_json_command("info", path)["extents"][0]
-        with open(self.get_lun_paths()[extent["lun_id"]], "r+b", 0) as lun:
-            assert os.pread(lun.fileno(), len(data), extent["lun_offset"]) == data
-            os.pwrite(lun.fileno(), bytes([data[0] ^ 0xff]), extent["lun_offset"])
 
     def run_scrub_pass(self):
         assert self.run_command("scrub", "run", "--wait", check=False).returncode in (0, 1)

@@ -1,11 +1,7 @@
 """Fixtures for the scrubber's tests."""
 
-import sys
-from pathlib import Path
-
 import pytest
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))
 pytest.register_assert_rewrite("farm_load", "fault_cluster", "file_agent", "scrub_cluster",
                                "stored_files")
 

@@ -1,0 +1,71 @@
+"""The current version opens the LUNs, replicas and backups that each earlier one has written.
+
+Never replace the image of a released version. docs/formats.md says how to add one.
+"""
+
+import fcntl
+import os
+import socket
+import struct
+from pathlib import Path
+
+import pytest
+
+from backup_cluster import BackupCluster
+from system_calls import call_libc, open_descriptor
+from volume_image import BACKUP_NAME, DIRECTORY_NAMES, describe_volume, unpack_image, write_image
+
+IMAGE_PATHS = sorted(Path(__file__).with_name("images").glob("*.tar.xz"))
+CLONE_NEWNET = 0x40000000
+SIOCSIFFLAGS = 0x8914
+IFF_UP = 1
+
+
+@pytest.fixture(autouse=True)
+def enter_network_namespace():
+    """An image stores its servers' ports, which must be free."""
+    with open_descriptor("/proc/thread-self/ns/net", os.O_RDONLY) as original_namespace:
+        call_libc("unshare", CLONE_NEWNET)
+        try:
+            with socket.socket() as control_socket:
+                fcntl.ioctl(control_socket, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
+            yield
+        finally:
+            call_libc("setns", original_namespace, CLONE_NEWNET)
+
+
+def check_image(image_path, cluster):
+    manifest = unpack_image(image_path, cluster)
+    cluster.start(mounts=2)
+    check_volume(cluster, manifest["volume"], DIRECTORY_NAMES)
+    cluster.destroy_store()
+    cluster.restore_backup(cluster.directory / BACKUP_NAME)
+    cluster.adopt_and_start()
+    check_volume(cluster, manifest["backup"], DIRECTORY_NAMES[:1])
+
+
+def check_volume(cluster, expected, directory_names):
+    assert describe_volume(cluster) == expected
+    assert len(expected["findings"]) == 1
+    for directory_name in directory_names:
+        with open(cluster.get_mount_path(0) / directory_name / "locked", "r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.write(b"new data")
+        assert (cluster.get_mount_path(1) / directory_name / "locked").read_bytes() == b"new data"
+    (cluster.get_mount_path(0) / "damaged").unlink()
+    assert cluster.run_pass() == []
+    cluster.assert_clean_fsck()
+
+
+@pytest.mark.parametrize("image_path", IMAGE_PATHS, ids=lambda path: path.name)
+def test_stored_image_opens(image_path, create_cluster):
+    check_image(image_path, create_cluster(cluster_type=BackupCluster))
+
+
+@pytest.mark.long
+def test_new_image_opens(scratch_directory, create_cluster):
+    image_path = Path(os.environ.get("ARENAFS_NEW_IMAGE", scratch_directory / "image")).resolve()
+    source = create_cluster("source", BackupCluster)
+    source.start(mounts=3, size="128M", arena_size="2M")
+    write_image(source, image_path)
+    check_image(image_path, create_cluster(cluster_type=BackupCluster))
