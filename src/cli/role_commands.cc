@@ -76,7 +76,7 @@ void add_mount_command(CLI::App& app) {
   command
       .add_option("--volume-id", arguments->volume_id,
                   "Refuse a configuration of another volume")
-      ->type_name("ID");
+      ->type_name("VOLUME_ID");
   command.add_option("-o", arguments->options.flags, "Options of mount(8)")
       ->type_name("OPTION,...")
       ->delimiter(',')
