@@ -138,6 +138,8 @@ Task<Result<void>> Client::leave() {
 
 Membership& Client::get_membership() { return components_->membership; }
 
+MemoryBudget& Client::get_write_budget() { return components_->write_budget; }
+
 Generation Client::get_generation() const {
   return components_->membership.get_generation();
 }

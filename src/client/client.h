@@ -19,6 +19,7 @@ namespace arenafs {
 struct FileHandle;
 struct ClientComponents;
 class Membership;
+class MemoryBudget;
 
 struct OpenMode {
   bool is_writable = false;
@@ -62,6 +63,8 @@ class Client {
   Generation get_generation() const;
   // For monitoring.
   Membership& get_membership();
+  // A write that waits is deducted from it. Start none unless can_deduct().
+  MemoryBudget& get_write_budget();
 
   // `cache` must outlive the client's tasks.
   void set_external_cache(ExternalCache& cache);

@@ -86,7 +86,8 @@ Task<Result<uint64_t>> FileWriter::write(Operation operation,
                                          Buffer data) {
   const uint64_t initial_failure_count = failure_count_;
   std::optional<MemoryBudget::Deduction> deduction;
-  if (!can_append()) {
+  if (!can_append() ||
+      !lease_->has_quota_for(offset.value_or(lease_->size), data.size())) {
     // Any number of writes can wait, so none keeps a much larger buffer.
     if (!WriteLog::should_adopt(data))
       data = Buffer::copy_from(data.get_span());

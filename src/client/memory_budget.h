@@ -43,6 +43,7 @@ class MemoryBudget {
     Deduction(const Deduction&) = delete;
     ~Deduction() {
       budget_.deducted_size_ -= size_;
+      if (budget_.can_deduct()) budget_.deductible_.notify_all();
       budget_.notify_if_available();
     }
 
@@ -52,10 +53,10 @@ class MemoryBudget {
   };
 
   MemoryBudget(Scheduler& scheduler, uint64_t limit)
-      : limit_(limit), available_(scheduler) {}
+      : limit_(limit), available_(scheduler), deductible_(scheduler) {}
 
   uint64_t get_limit() const {
-    return limit_ - std::min(deducted_size_, limit_ / 4 * 3);
+    return limit_ - std::min(deducted_size_, get_max_deduction());
   }
   bool is_exhausted() const { return used_size_ >= get_limit(); }
   uint64_t get_used_size() const { return used_size_ + deducted_size_; }
@@ -65,7 +66,14 @@ class MemoryBudget {
   // Notified when the budget is no longer exhausted.
   Condition& get_condition() { return available_; }
 
+  // Whether another Deduction would still lower the limit. Its owner must not
+  // accept more data otherwise, or the total would be unbounded.
+  bool can_deduct() const { return deducted_size_ < get_max_deduction(); }
+  // Notified when can_deduct() becomes true.
+  Condition& get_deduction_condition() { return deductible_; }
+
  private:
+  uint64_t get_max_deduction() const { return limit_ / 4 * 3; }
   void notify_if_available() {
     if (!is_exhausted()) available_.notify_all();
   }
@@ -74,6 +82,7 @@ class MemoryBudget {
   uint64_t deducted_size_ = 0;
   uint64_t used_size_ = 0;
   Condition available_;
+  Condition deductible_;
   std::function<void()> on_charge_;
 };
 

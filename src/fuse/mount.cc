@@ -34,7 +34,8 @@ class Mount {
       : runtime_(runtime),
         client_(runtime, config, credentials),
         file_system_(runtime, client_, config.mount.kernel_cache),
-        reader_(runtime.get_event_loop(), file_system_.replies),
+        reader_(runtime.get_event_loop(), file_system_.replies,
+                client_.get_write_budget()),
         flags_(std::move(flags)) {
     flags_.push_back("fsname=" + get_mount_source(config.volume_id));
   }

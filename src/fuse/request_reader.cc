@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <unistd.h>
 
+#include "base/counter.h"
 #include "base/metrics.h"
 
 namespace arenafs::fuse {
@@ -32,14 +33,14 @@ void disable_statx(fuse_in_header& header) {
 BorrowedRequest::BorrowedRequest() : buffer_(current_buffer) {}
 
 Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
-  Descriptor descriptor(fcntl(fuse_session_fd(session), F_DUPFD_CLOEXEC, 0));
-  fcntl(descriptor.get(), F_SETFL, O_NONBLOCK);
-  // One read per event: a second would usually find no request.
-  CO_ASSIGN_OR_RETURN(device_,
-                      loop_.watch(std::move(descriptor), Trigger::kLevelInput));
+  CO_RETURN_IF_ERROR(watch_device(session));
   int64_t size = 0;
   // libfuse exits the session if it refuses the INIT request.
   while (!is_stopping_ && fuse_session_exited(session) == 0) {
+    if (!write_budget_.can_deduct()) {
+      CO_RETURN_IF_ERROR(co_await wait_for_write_memory(session));
+      continue;
+    }
     Buffer buffer = allocate_receive_buffer();
     const MutableByteSpan bytes = buffer.get_span();
     size = loop_.call_system(CallDuration::kShort, [&] {
@@ -74,6 +75,24 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
 void RequestReader::stop() {
   is_stopping_ = true;
   if (device_) device_->input.set_ready();
+  write_budget_.get_deduction_condition().notify_all();
+}
+
+Result<void> RequestReader::watch_device(fuse_session* session) {
+  Descriptor descriptor(fcntl(fuse_session_fd(session), F_DUPFD_CLOEXEC, 0));
+  fcntl(descriptor.get(), F_SETFL, O_NONBLOCK);
+  // One read per event: a second would usually find no request.
+  ASSIGN_OR_RETURN(device_,
+                   loop_.watch(std::move(descriptor), Trigger::kLevelInput));
+  return {};
+}
+
+Task<Result<void>> RequestReader::wait_for_write_memory(fuse_session* session) {
+  COUNT_EVENT("fuse.write_backpressure");
+  // A level-triggered watch would keep the poller busy.
+  device_.reset();
+  co_await write_budget_.get_deduction_condition().wait();
+  co_return watch_device(session);
 }
 
 }  // namespace arenafs::fuse

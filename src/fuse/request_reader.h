@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/units.h"
+#include "client/memory_budget.h"
 #include "fuse/reply_writer.h"
 #include "system/event_loop.h"
 
@@ -30,18 +31,26 @@ class BorrowedRequest {
 };
 
 // Reads requests from the kernel, and calls the session's callback for each.
+//
+// While waiting writes fill their part of `write_budget`, all requests stay in
+// the kernel's queue, where a write needs no memory but its caller's.
 class RequestReader {
  public:
-  RequestReader(EventLoop& loop, ReplyWriter& replies)
-      : loop_(loop), replies_(replies) {}
+  RequestReader(EventLoop& loop, ReplyWriter& replies,
+                MemoryBudget& write_budget)
+      : loop_(loop), replies_(replies), write_budget_(write_budget) {}
 
   // Succeeds after stop(), or when the file system is unmounted.
   Task<Result<void>> read_requests(fuse_session* session);
   void stop();
 
  private:
+  Result<void> watch_device(fuse_session* session);
+  Task<Result<void>> wait_for_write_memory(fuse_session* session);
+
   EventLoop& loop_;
   ReplyWriter& replies_;
+  MemoryBudget& write_budget_;
   std::unique_ptr<WatchedDescriptor> device_;
   bool is_stopping_ = false;
 };

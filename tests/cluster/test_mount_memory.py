@@ -4,12 +4,14 @@ import mmap
 import os
 import re
 import resource
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from harness import ARENAFS
+from harness import ARENAFS, wait_until
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -53,6 +55,33 @@ def test_hot_reads_then_many_dirty_files(cluster):
         for file in files:
             file.write(data[:400 * KIB])
     assert get_peak_resident_size(cluster, "mount-1") < MEMORY_LIMIT
+
+
+def test_many_writers_blocked_by_a_paused_array(cluster):
+    data = os.urandom(MIB)
+    paths = [cluster.get_mount_path(0) / f"frame.{index}" for index in range(600)]
+    block_servers = cluster.get_names("block")
+    started_files = []
+
+    def write_frame(file):
+        started_files.append(file)
+        assert file.write(data) == len(data)
+
+    with ExitStack() as stack, ThreadPoolExecutor(len(paths)) as executor:
+        files = [stack.enter_context(open(path, "wb", 0)) for path in paths]
+        cluster.pause(*block_servers)
+        try:
+            writes = [executor.submit(write_frame, file) for file in files]
+            wait_until(lambda: len(started_files) == len(files), "every write has started")
+            # A mount without backpressure reads every request in this time.
+            time.sleep(1)
+            assert not all(write.done() for write in writes)
+        finally:
+            cluster.resume(*block_servers)
+        for write in writes:
+            write.result()
+    assert get_peak_resident_size(cluster, "mount-0") < MEMORY_LIMIT
+    assert all((cluster.get_mount_path(1) / path.name).read_bytes() == data for path in paths)
 
 
 def test_idle_handles_after_one_read_each(cluster):
