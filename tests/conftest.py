@@ -14,7 +14,8 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("harness")
+pytest.register_assert_rewrite("farm_load", "fault_cluster", "fault_harness", "harness",
+                               "history_run")
 
 from harness import Argument, Cluster  # noqa: E402
 

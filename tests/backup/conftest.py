@@ -2,8 +2,7 @@
 
 import pytest
 
-pytest.register_assert_rewrite("backup_cluster", "farm_load", "fault_cluster", "scrub_cluster",
-                               "stored_files")
+pytest.register_assert_rewrite("backup_cluster", "scrub_cluster", "stored_files")
 
 from backup_cluster import BackupCluster  # noqa: E402
 

@@ -4,7 +4,7 @@ import resource
 
 import pytest
 
-pytest.register_assert_rewrite("farm_load", "fault_cluster", "file_agent")
+pytest.register_assert_rewrite("file_agent")
 
 from fault_cluster import FaultCluster  # noqa: E402
 

@@ -96,15 +96,15 @@ class FaultCluster(Cluster):
         self.start()
 
     @contextlib.contextmanager
-    def stall_disks(self, *names, min_byte_count=0):
-        """Blocks the servers' writes and syncs, and asserts that each attempted one.
+    def stall_disks(self, *names, min_byte_count=0, is_call_required=True):
+        """Blocks the servers' writes and syncs, and by default asserts that each attempted one.
 
         A positive `min_byte_count` exempts syncs and shorter writes.
         """
         for name in names:
             self._get_stall_path(name).write_text(f"{min_byte_count}\n")
         yield
-        for name in names:
+        for name in names if is_call_required else []:
             self.wait_for_stalled_call(name)
         for name in names:
             self._get_stall_path(name).unlink()

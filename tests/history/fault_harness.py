@@ -10,19 +10,21 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from itertools import count
 from typing import Any
 
+from farm_load import assert_safe_report
 from harness import SMALL_FARM, Cluster, wait_until
-from history_run import HistoryRun
+from history_run import CHECK_TIMEOUT_SECONDS, HistoryRun
 
 MOUNT_COUNT = 4
-# `farm` runs on the first mounts, which are never killed: it would take the empty mount point
-# for a file system that has lost its files.
-FARM_MOUNT_COUNT = 2
 LEASE_SECONDS = 6
 # Each fault lasts less than a cache lease, less than a membership lease, or long enough to expire
 # a membership lease with a margin.
 DURATION_RANGES_SECONDS = ((0.1, 0.8), (1.5, 4.0), (LEASE_SECONDS + 2, LEASE_SECONDS + 5))
 
 Fault = Callable[[], AbstractContextManager[None]]
+
+
+def get_farm_mount_count(cluster: Cluster) -> int:
+    return len(cluster.get_mount_paths()) // 2
 
 
 class FaultHarness:
@@ -32,13 +34,16 @@ class FaultHarness:
     what it killed.
     """
 
-    def __init__(self, cluster: Cluster, run: HistoryRun, seed: int) -> None:
+    def __init__(self, cluster: Cluster, run: HistoryRun, seed: int,
+                 max_delay_microseconds: int = 1000) -> None:
         self.fault_counts: Counter[str] = Counter()
         self._cluster = cluster
         self._run = run
         self._random = random.Random(seed)
         self._mounts = [f"mount-{index}" for index in range(len(cluster.get_mount_paths()))]
-        self._replicas = cluster.get_names("metadata-")
+        # `farm` runs on the first mounts, which are never killed: it would take the empty mount
+        # point for a file system that has lost its files.
+        self._farm_mount_count = get_farm_mount_count(cluster)
         self._test_directories = {name: cluster.get_mount_path(index) / "history"
                                   for index, name in enumerate(self._mounts)}
         self._test_directories[self._mounts[0]].mkdir()
@@ -46,26 +51,34 @@ class FaultHarness:
         scale = -(-len(self._mounts) // MOUNT_COUNT)
         self._recorders = {
             name: run.start_recorder(name, directory, "--seed", seed, "--groups", 3 * scale,
-                                     "--group-lifetime", 30 * scale, "--max-delay", 1000 * scale)
+                                     "--group-lifetime", 30 * scale,
+                                     "--max-delay", max_delay_microseconds * scale)
             for name, directory in self._test_directories.items()}
         self._manifest_path = cluster.directory / "manifest.jsonl"
-        self._manifest_path.touch()
+        self._manifest_path.write_bytes(b"")
         self._farm = cluster.start_bench(
             "farm", *SMALL_FARM, "--rate", 20, "--duration", 86400,
             "--manifest", self._manifest_path,
-            mount_paths=cluster.get_mount_paths()[:FARM_MOUNT_COUNT])
+            mount_paths=cluster.get_mount_paths()[:self._farm_mount_count])
         wait_until(lambda: self._manifest_path.stat().st_size or not self._is_farm_running(),
                    "farm published a frame")
 
-    def generate_rounds(self) -> Iterator[tuple[list[Fault], float]]:
-        """Yields the faults and the duration of each round. Seven rounds include every fault."""
+    def list_fault_categories(self) -> list[list[Fault]]:
+        """A round has at most one fault of each category."""
         # The faults of the mounts come first, because they query the store.
-        categories: list[list[Fault]] = [
+        return [
             [self.kill_mount, self.pause_mount, self.pause_node, self.fence_mount],
             [self.kill_leader, self.pause_leader, self.kill_replica, self.pause_replica,
              self.erase_replica, self.kill_store, self.pause_store],
             [self.kill_block_server, self.pause_block_server],
         ]
+
+    def generate_rounds(self) -> Iterator[tuple[list[Fault], float]]:
+        """Yields the faults and the duration of each round.
+
+        The first rounds, as many as the largest category has faults, include every fault.
+        """
+        categories = self.list_fault_categories()
         for cycle_index in count():
             # In every second cycle, each fault has a round to itself.
             if cycle_index % 2 == 1:
@@ -105,10 +118,14 @@ class FaultHarness:
         assert not report["violations"], "\n".join(report["violations"])
         assert report["final_read_nodes"] == sorted(self._mounts)
         assert was_farm_running, farm_report["error_messages"]
-        assert farm_report["wrong_byte_count"] == 0, farm_report["error_messages"]
-        assert farm_report["stale_result_count"] == 0, farm_report["error_messages"]
-        self._cluster.run_bench("verify", "--manifest", self._manifest_path)
+        assert_safe_report(farm_report)
+        print(f"frame_count={farm_report['phases']['frames']['operation_count']}")
+        self._cluster.start_bench("verify", "--manifest", self._manifest_path).wait_for_report(
+            timeout=CHECK_TIMEOUT_SECONDS)
         return report
+
+    def _list_replicas(self) -> list[str]:
+        return self._cluster.get_names("metadata-")
 
     def _is_farm_running(self) -> bool:
         return self._farm.process.poll() is None
@@ -145,7 +162,7 @@ class FaultHarness:
                 self.fault_counts["expired_lease"] += 1
 
     def kill_mount(self) -> AbstractContextManager[None]:
-        return self._kill_processes(self._random.choice(self._mounts[FARM_MOUNT_COUNT:]))
+        return self._kill_processes(self._random.choice(self._mounts[self._farm_mount_count:]))
 
     def pause_mount(self) -> AbstractContextManager[None]:
         return self._pause_member(self._random.choice(self._mounts))
@@ -177,23 +194,23 @@ class FaultHarness:
         return self._pause_processes(self._cluster.get_leader())
 
     def kill_replica(self) -> AbstractContextManager[None]:
-        return self._kill_processes(self._random.choice(self._replicas))
+        return self._kill_processes(self._random.choice(self._list_replicas()))
 
     def pause_replica(self) -> AbstractContextManager[None]:
-        return self._pause_processes(self._random.choice(self._replicas))
+        return self._pause_processes(self._random.choice(self._list_replicas()))
 
     @contextmanager
     def erase_replica(self) -> Iterator[None]:
-        name = self._random.choice(self._replicas)
+        name = self._random.choice(self._list_replicas())
         self._cluster.kill(name)
         shutil.rmtree(self._cluster.directory / name)
         yield
 
     def kill_store(self) -> AbstractContextManager[None]:
-        return self._record_outage(self._kill_processes(*self._replicas))
+        return self._record_outage(self._kill_processes(*self._list_replicas()))
 
     def pause_store(self) -> AbstractContextManager[None]:
-        return self._record_outage(self._pause_processes(*self._replicas))
+        return self._record_outage(self._pause_processes(*self._list_replicas()))
 
     @contextmanager
     def _record_outage(self, fault: AbstractContextManager[None]) -> Iterator[None]:

@@ -2,7 +2,7 @@
 
 import pytest
 
-pytest.register_assert_rewrite("fault_cluster", "file_agent", "monitored_cluster")
+pytest.register_assert_rewrite("file_agent", "monitored_cluster")
 
 from monitored_cluster import MonitoredCluster  # noqa: E402
 

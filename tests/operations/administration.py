@@ -39,7 +39,7 @@ def choose_address(cluster: Cluster, host_number: int) -> str:
 
     `cluster up` has reserved the port, so no other test uses it on any loopback address.
     """
-    port = int(cluster.get_address("block-0").rpartition(":")[2])
+    port = int(cluster.load_config()["block_servers"][0]["address"].rpartition(":")[2])
     host = f"127.0.0.{host_number}"
     with socket.socket() as probe:
         assert probe.connect_ex((host, port)) != 0, f"{host}:{port} is in use"

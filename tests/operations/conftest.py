@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("checked_load", "farm_load", "history_run")
+pytest.register_assert_rewrite("checked_load")
 
 from checked_load import CheckedLoad  # noqa: E402
 from harness import Cluster  # noqa: E402

@@ -2,8 +2,7 @@
 
 import pytest
 
-pytest.register_assert_rewrite("farm_load", "fault_cluster", "file_agent", "scrub_cluster",
-                               "stored_files")
+pytest.register_assert_rewrite("file_agent", "scrub_cluster", "stored_files")
 
 from scrub_cluster import ScrubCluster  # noqa: E402
 

@@ -1,0 +1,102 @@
+"""Detects leaked space, inodes, leases, memory, threads and descriptors."""
+
+import os
+import shutil
+import statistics
+import threading
+from collections import defaultdict
+from pathlib import Path
+
+from harness import TIMEOUT_SECONDS, wait_until
+
+SAMPLE_INTERVAL_SECONDS = 2.0
+# The growth of a median that is not a leak: an absolute amount plus a fraction. Threads and
+# connections start on demand, and the allocator retains free memory for some seconds.
+GROWTH_TOLERANCES = {"memory_kib": (4096, 0.1), "thread_count": (4, 0), "descriptor_count": (4, 0)}
+
+
+def read_resource_usage(pid):
+    status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").open())
+    return {"memory_kib": sum(int(status[key].split()[0]) for key in ("RssAnon", "VmSwap")),
+            "thread_count": int(status["Threads"]),
+            "descriptor_count": len(os.listdir(f"/proc/{pid}/fd"))}
+
+
+class ResourceMonitor:
+    """Samples processes that must not exit. As a context manager, it does so periodically."""
+
+    def __init__(self, pids_by_name):
+        self._pids_by_name = pids_by_name
+        self._samples = defaultdict(list)
+        self._is_stopped = threading.Event()
+        self._thread = threading.Thread(target=self._sample_periodically)
+
+    def __enter__(self):
+        self._thread.start()
+        return self
+
+    def __exit__(self, exception_type, *_):
+        self._is_stopped.set()
+        self._thread.join()
+        if exception_type is None:
+            self.take_sample()  # Raises if a process has exited.
+
+    def _sample_periodically(self):
+        while not self._is_stopped.wait(SAMPLE_INTERVAL_SECONDS):
+            self.take_sample()
+
+    def take_sample(self):
+        for name, pid in self._pids_by_name.items():
+            for resource, value in read_resource_usage(pid).items():
+                self._samples[name, resource].append(value)
+
+    def list_leaks(self):
+        """Returns each (name, resource) that grew from the second quarter of the run to the last.
+
+        The caches fill during the first quarter. Prints the median of every quarter.
+        """
+        leaks = []
+        for (name, resource), values in self._samples.items():
+            medians = [statistics.median_low(
+                values[len(values) * index // 4:len(values) * (index + 1) // 4])
+                for index in range(4)]
+            print(f"{name} {resource}: medians={medians} maximum={max(values)}")
+            amount, fraction = GROWTH_TOLERANCES[resource]
+            if medians[3] > medians[1] * (1 + fraction) + amount:
+                leaks.append((name, resource))
+        return leaks
+
+
+def get_volume_usage(cluster):
+    status = wait_until(lambda: (status := cluster.get_status())["leader"] and status,
+                        "a leader was elected")
+    return {"used_bytes": status["capacity_bytes"] - status["free_bytes"],
+            "inode_count": status["inode_count"],
+            **{key: sum(member[key] for member in status["members"])
+               for key in ("write_lease_count", "locked_inode_count")}}
+
+
+def delete_all_files(cluster):
+    for path in cluster.get_mount_path(0).iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+
+
+def wait_for_empty_volume(cluster, timeout=TIMEOUT_SECONDS):
+    """Waits until the root directory is the only inode, and no space, lease or lock is in use."""
+    expected_usage = {"used_bytes": 0, "inode_count": 1, "write_lease_count": 0,
+                      "locked_inode_count": 0}
+    try:
+        wait_until(lambda: get_volume_usage(cluster) == expected_usage, "the volume was empty",
+                   timeout)
+    finally:
+        print(get_volume_usage(cluster))
+
+
+def assert_no_leaked_space(cluster):
+    """Deletes every file, and asserts that the volume becomes empty and that fsck is clean."""
+    delete_all_files(cluster)
+    wait_for_empty_volume(cluster)
+    cluster.run_command("fsck")

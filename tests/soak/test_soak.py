@@ -1,0 +1,53 @@
+"""Runs checked load for a long time, and requires no violation and no leak.
+
+ARENAFS_SOAK_SECONDS selects the length of a test, ARENAFS_SEED the workload and the faults, and
+ARENAFS_HISTORY_MOUNTS the number of mounts.
+"""
+
+import os
+import time
+from contextlib import contextmanager
+from itertools import islice, repeat
+
+import pytest
+from history_run import HistoryRun
+from leak_checks import ResourceMonitor, assert_no_leaked_space
+from soak_harness import SoakHarness
+
+pytestmark = pytest.mark.long
+
+
+@contextmanager
+def run_checked_load(cluster, seed):
+    with HistoryRun(cluster.directory.parent / "history") as run:
+        harness = SoakHarness(cluster, run, seed)
+        yield harness
+        harness.stop_and_check()
+    cluster.run_command("scrub", "run", "--wait")
+    cluster.run_command("fsck")
+    assert_no_leaked_space(cluster)
+
+
+def test_each_fault_twice(soak_cluster, seed):
+    """Injects each fault together with others and alone, with the default configuration."""
+    with run_checked_load(soak_cluster, seed) as harness:
+        fault_counts = list(map(len, harness.list_fault_categories()))
+        for fault_round in islice(harness.generate_rounds(), max(fault_counts) + sum(fault_counts)):
+            harness.run_round(*fault_round)
+
+
+# Elections and fences free the state of a term or a generation, which would hide a leak in it.
+@pytest.mark.parametrize("has_faults", [True, False], ids=["random_faults", "no_faults"])
+def test_soak(soak_cluster, seed, has_faults):
+    # The caches must be full after a quarter of the run.
+    soak_cluster.add_config_table("mount", memory_limit="32MiB")
+    with run_checked_load(soak_cluster, seed) as harness:
+        rounds = harness.generate_rounds() if has_faults else repeat(([], 10))
+        names = harness.long_lived_names if has_faults else soak_cluster.get_names()
+        deadline = time.monotonic() + float(os.environ.get("ARENAFS_SOAK_SECONDS", 3600))
+        with ResourceMonitor({name: soak_cluster.get_pid(name) for name in names}) as monitor:
+            while time.monotonic() < deadline:
+                harness.run_round(*next(rounds))
+        leaks = monitor.list_leaks()
+    assert not leaks
+    assert bool(soak_cluster.get_status()["fence_count"]) == has_faults

@@ -1,0 +1,70 @@
+"""Shows that each check of the soak can fail."""
+
+import json
+import os
+import subprocess
+import sys
+
+import feature_load
+import pytest
+from file_agent import FileAgent
+from harness import TIMEOUT_SECONDS, wait_until
+from leak_checks import (ResourceMonitor, assert_no_leaked_space, delete_all_files,
+                         get_volume_usage, wait_for_empty_volume)
+
+LEAKING_PROGRAM = """
+import os, sys, threading
+retained_values = []
+for line in sys.stdin:
+    retained_values.append({expression})
+    print(flush=True)
+"""
+
+
+@pytest.mark.parametrize("expression, expected_resources", [
+    ("len(os.urandom(1 << 20))", []),
+    ("os.urandom(1 << 20)", ["memory_kib"]),
+    ("os.dup(0)", ["descriptor_count"]),
+    ("threading.Thread(target=threading.Event().wait, daemon=True).start()", ["thread_count"])])
+def test_monitor_reports_a_growing_resource(expression, expected_resources):
+    with subprocess.Popen([sys.executable, "-c", LEAKING_PROGRAM.format(expression=expression)],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
+        monitor = ResourceMonitor({"program": process.pid})
+        for _ in range(20):
+            process.stdin.write(b"\n")
+            process.stdout.readline()
+            monitor.take_sample()
+    resources = [resource for _, resource in monitor.list_leaks()]
+    # With transparent huge pages, the stacks of leaked threads are also a memory leak.
+    assert resources[-1:] == expected_resources
+
+
+def test_space_check_fails_while_an_unlinked_file_is_open(start_cluster):
+    cluster = start_cluster(mounts=1, metadata_servers=1, block_servers=1)
+    agent = FileAgent(cluster)
+    descriptor = agent.create_file(cluster.get_mount_path(0) / "file", "seed", 1000)
+    delete_all_files(cluster)
+    with pytest.raises(AssertionError, match="the volume was empty"):
+        wait_for_empty_volume(cluster, timeout=0.5)
+    usage = get_volume_usage(cluster)
+    assert (usage["used_bytes"], usage["inode_count"]) == (4096, 2)
+    agent.run_call("close", descriptor)
+    assert_no_leaked_space(cluster)
+
+
+def test_every_feature_check_fails_on_unrelated_directories(scratch_directory):
+    directories = [scratch_directory / name for name in ("first", "second")]
+    for directory in directories:
+        os.mkdir(directory)
+    log_path = scratch_directory / "log"
+    with (open(log_path, "w") as log,
+          subprocess.Popen([sys.executable, feature_load.__file__, *directories],
+                           stdout=subprocess.PIPE, stderr=log) as process):
+        try:
+            wait_until(lambda: all(check.__name__ in log_path.read_text()
+                                   for check in feature_load.CHECKS), "every check failed")
+        finally:
+            process.terminate()
+        reports = json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert process.returncode == 1
+    assert all(report["violations"] and not report["passed_count"] for report in reports.values())
