@@ -32,5 +32,7 @@ The commands of the manual page come from the CLI11 tree, and completion parses 
 CMake pads a build rpath with empty entries so that it can overwrite it at install time, and an empty entry searches the
 working directory. The build and the installation share one rpath, relative to the executable.
 
-The tarball needs glibc 2.36, because Debian's libstdc++ does. Bundling the loader too would reach Rocky Linux 9, but
-`cluster up` starts `/proc/self/exe`, which would then be the loader.
+Debian's libstdc++, libgcc and libevent need glibc 2.36 (`arc4random`, `_dl_find_object`), and Rocky Linux 9 has 2.34.
+Using the host's copies fails too: spdlog and `arenafs` need `GLIBCXX_3.4.30`. The tarball therefore holds glibc and its
+loader, which a launcher script runs. `/proc/self/exe` is then the loader, so the launcher gives `cluster up` its own path.
+The test shows that no library of the host is mapped. It has not run on Rocky Linux itself.

@@ -22,10 +22,10 @@ install(TARGETS arenafs arenafs-bench RUNTIME_DEPENDENCY_SET libraries DESTINATI
 # A libfuse from the build directory is installed with the executables.
 install(RUNTIME_DEPENDENCY_SET libraries DESTINATION lib/arenafs
         POST_INCLUDE_REGEXES /libfuse/lib/ POST_EXCLUDE_REGEXES .*)
-# The tarball also holds every other library, except glibc.
+# The tarball also holds every other library, and the loader.
 install(RUNTIME_DEPENDENCY_SET libraries DESTINATION lib/arenafs
-        COMPONENT bundled_libraries EXCLUDE_FROM_ALL
-        PRE_EXCLUDE_REGEXES "^(ld-linux.*|lib(c|m|dl|rt|pthread))\\.so")
+        COMPONENT bundled_libraries EXCLUDE_FROM_ALL)
+install(SCRIPT install_launchers.cmake COMPONENT bundled_libraries EXCLUDE_FROM_ALL)
 
 install(PROGRAMS mount.arenafs.sh DESTINATION sbin RENAME mount.arenafs)
 install(FILES ${manual_page} DESTINATION share/man/man8)

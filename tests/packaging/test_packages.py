@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+from pathlib import Path
 
 from harness import BUILD_DIRECTORY, SMALL_FARM, TIMEOUT_SECONDS, wait_until
 from system_calls import requires_root
@@ -31,11 +32,17 @@ def list_library_paths(executable):
 def check_tarball(directory, cluster):
     run_program("tar", "-xf", build_package("TGZ", "*.tar.gz", directory), "-C", directory,
                 "--strip-components=1")
-    libraries = list_library_paths(directory / "bin/arenafs")
-    assert "libstdc++.so.6" in libraries
-    assert all(re.match(r"lib(c|m|dl|rt|pthread)\.so", name)
-               for name, path in libraries.items() if not path.startswith(str(directory)))
-    run_program(directory / "bin/arenafs", "status", "--config", cluster.config_path)
+    executable = directory / "bin/arenafs"
+    run_program(executable, "cluster", "up", cluster.directory, "--mounts", 2, "--size", "512M")
+    run_program(directory / "bin/arenafs-bench", "farm", *cluster.get_mount_paths(),
+                "--duration", 1, *SMALL_FARM)
+    process_directory = Path(f"/proc/{cluster.get_pid('mount-0')}")
+    assert (process_directory / "comm").read_text() == "arenafs\n"
+    mapped_paths = set(re.findall(r" (/\S+\.so\S*)", (process_directory / "maps").read_text()))
+    assert {Path(path).parent for path in mapped_paths} == {directory / "lib/arenafs"}
+    config_path = cluster.write_config_variant("names.toml", {"127.0.0.1": "localhost"})
+    run_program(executable, "status", "--config", config_path)
+    run_program(executable, "cluster", "down", cluster.directory)
 
 
 def check_installation(prefix):
@@ -114,11 +121,11 @@ def check_debian_package(directory, cluster):
 
 
 # One test, because all three write the same files in the build directory.
-def test_installed_programs_work(scratch_directory, start_cluster):
+def test_installed_programs_work(scratch_directory, create_cluster, start_cluster):
     cluster = start_cluster(mounts=1)
     directories = [scratch_directory / name for name in ("tarball", "prefix", "package")]
     for directory in directories:
         directory.mkdir()
-    check_tarball(directories[0], cluster)
+    check_tarball(directories[0], create_cluster("tarball-cluster"))
     check_installation(directories[1])
     check_debian_package(directories[2], cluster)

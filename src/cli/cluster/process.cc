@@ -62,7 +62,10 @@ Result<pid_t> spawn_self(const ClusterLayout& layout,
                            POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF |
                                (is_detached ? POSIX_SPAWN_SETSID : 0));
 
-  std::string executable = fs::read_symlink("/proc/self/exe");
+  // Under the tarball's launcher, /proc/self/exe is the loader.
+  const char* launcher = std::getenv("ARENAFS_LAUNCHER");
+  std::string executable =
+      fs::canonical(launcher != nullptr ? launcher : "/proc/self/exe");
   std::vector<char*> argument_pointers = {executable.data()};
   for (std::string& argument : arguments) {
     argument_pointers.push_back(argument.data());
