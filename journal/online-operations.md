@@ -54,3 +54,9 @@ None covers a thread that is paused between admission and `pwrite`, which is why
   test did not print its errno then, and does now. The 430 later runs did not repeat it. Our first guess, the
   documented ESTALE of a lookup that loses a race twice, did not appear under forced pauses either. `estale-races.md` has two
   races that need no pause, and that this workload meets.
+
+## The new host's page cache
+
+The manual first told administrators to set `direct_io` for LUNs that can move. Without it, a host that had read the LUN
+earlier served those old pages: intact files gave EIO, and it could reload an old watermark. It now drops the pages when it
+takes over. The tests of moves now use the default, buffered mode. A loop device gives a LUN file its second page cache.

@@ -39,7 +39,10 @@ Task<Result<void>> ReservedArea::open(std::string volume_id) {
 Task<Result<void>> ReservedArea::acquire_ownership() {
   needs_reload_ |= ownership_.is_foreign();
   CO_RETURN_IF_ERROR(co_await ownership_.acquire());
-  if (needs_reload_) CO_RETURN_IF_ERROR(co_await read_progress());
+  if (needs_reload_) {
+    CO_RETURN_IF_ERROR(co_await file_->drop_cached_pages());
+    CO_RETURN_IF_ERROR(co_await read_progress());
+  }
   needs_reload_ = false;
   co_return {};
 }

@@ -35,6 +35,8 @@ class File {
   virtual Task<Result<uint64_t>> get_size() = 0;
   // Regular files only. Growth is sparse.
   virtual Task<Result<void>> set_size(uint64_t size) = 0;
+  // Makes later reads see what another host has written to the device.
+  virtual Task<Result<void>> drop_cached_pages() { co_return {}; }
   // Deallocates the range. Its contents become unspecified.
   virtual Task<Result<void>> discard(uint64_t offset, uint64_t length) = 0;
   // Returns the first `max_count` ranges from `offset` on that are not holes.

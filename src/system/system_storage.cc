@@ -150,6 +150,15 @@ class SystemFile final : public File {
     co_return {};
   }
 
+  Task<Result<void>> drop_cached_pages() override {
+    const auto call = [&] {
+      errno = posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+      return errno == 0 ? 0 : -1;
+    };
+    CO_RETURN_IF_ERROR(co_await run_call("drop the cached pages of", call));
+    co_return {};
+  }
+
   Task<Result<void>> discard(uint64_t offset, uint64_t length) override {
     if (length == 0) co_return {};
     const auto call = [&] {

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from administration import choose_address, edit_config, expect_refusal, pop_server
@@ -63,8 +64,8 @@ def reassign_luns(cluster, attach_loop_device, target_name):
     """Gives the LUNs of block-1 to `target_name` in the configuration, and returns their ids."""
     with edit_config(cluster) as config:
         servers = config["block_servers"]
-        luns = [{"id": lun["id"], "path": attach_loop_device(cluster.directory / lun["path"]),
-                 "direct_io": True} for lun in pop_server(servers, "block-1")["luns"]]
+        luns = [{"id": lun["id"], "path": attach_loop_device(cluster.directory / lun["path"])}
+                for lun in pop_server(servers, "block-1")["luns"]]
         if target_name == "block-0":
             servers[0]["luns"] += luns
         else:
@@ -119,6 +120,26 @@ def test_add_lun_and_block_server(start_cluster, start_load):
     load.stop_and_check()
     assert all(cluster.get_pid(name) == pid and cluster.is_running(name)
                for name, pid in pids.items())
+
+
+def test_new_host_does_not_serve_its_stale_page_cache(attach_loop_device, start_cluster):
+    cluster = start_cluster(size="64M")
+    lun_ids = reassign_luns(cluster, attach_loop_device, "block-2")
+    start_block_server(cluster, "block-2")
+    for lun in cluster.load_config()["block_servers"][-1]["luns"]:
+        Path(lun["path"]).read_bytes()
+    files = {}
+    used_lun_ids = set()
+    while used_lun_ids.isdisjoint(lun_ids):
+        name = str(len(files))
+        files[name] = os.urandom(MIB)
+        (cluster.get_mount_path(0) / name).write_bytes(files[name])
+        used_lun_ids = {extent["lun_id"]
+                        for extent in cluster.run_json_command("info", f"/{name}")["extents"]}
+    cluster.kill("block-1", signal_number=signal.SIGTERM)
+    cluster.run_command("lun", "move", *lun_ids)
+    for name, data in files.items():
+        assert (cluster.get_mount_path(1) / name).read_bytes() == data
 
 
 def test_move_luns_of_a_dead_block_server_that_then_restarts(attach_loop_device, cluster,
