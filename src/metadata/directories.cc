@@ -49,7 +49,7 @@ Result<EntrySlot> search_directory(const State& state, InodeId parent_id,
   for (auto iterator = rows.lower_bound(free_key);
        iterator != rows.end() && iterator->first < end_key; ++iterator) {
     const auto& [key, entry] = *iterator;
-    if (entry.name == name) {
+    if (entry.name.get_text() == name) {
       return EntrySlot{key, name, entry.inode_id, entry.file_type};
     }
     if (key == free_key) ++free_key.cookie;
@@ -163,7 +163,7 @@ void insert_entry(Context& context, const EntrySlot& slot, InodeId inode_id,
   InodeRow& parent = touch_parent(context, slot);
   if (S_ISDIR(file_type)) ++parent.link_count;
   context.state.entries.put_row(slot.key,
-                                {inode_id, file_type, std::string(slot.name)});
+                                {inode_id, file_type, CompactName(slot.name)});
   context.state.links.put_row({inode_id, slot.key}, {});
 }
 
@@ -221,7 +221,7 @@ std::optional<std::string> find_path(const State& state, InodeId inode_id) {
     // A scrubber also resolves paths in a state that violates the invariants.
     const EntryRow* entry = key ? state.entries.find_row(*key) : nullptr;
     if (entry == nullptr) return std::nullopt;
-    names.push_back(entry->name);
+    names.emplace_back(entry->name.get_text());
     inode_id = key->parent_id;
   }
   return "/" + absl::StrJoin(names.rbegin(), names.rend(), "/");

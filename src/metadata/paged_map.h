@@ -8,8 +8,11 @@
 #include <cstdint>
 #include <functional>
 #include <iterator>
+#include <mutex>
 #include <numeric>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "metadata/page_pool.h"
 
@@ -74,6 +77,47 @@ class PagedMap {
     size_t index_ = 0;
   };
 
+  // Ascending rows, in pages that are not yet part of the map. It must be
+  // destroyed before the map.
+  class PageList {
+   public:
+    explicit PageList(PagedMap& map) : map_(map) {}
+    PageList(PageList&&) noexcept = default;
+    ~PageList() {
+      for (Page* page : pages_) map_.allocator_.delete_object(page);
+    }
+
+    // Appends rows until read_row() returns nothing. Returns false if the keys
+    // do not ascend. Several lists can be filled in parallel, while no other
+    // use of the map or of its lists is in progress.
+    template <typename Reader>
+    bool fill_pages(Reader read_row) {
+      std::vector<Page*> free_pages;
+      std::optional<value_type> element;
+      while ((element = read_row())) {
+        if (!pages_.empty() &&
+            !(pages_.back()->get_last_key() < element->first))
+          break;
+        if (pages_.empty() || pages_.back()->row_count == kPageCapacity) {
+          if (free_pages.empty()) free_pages = map_.acquire_page_batch();
+          pages_.push_back(std::construct_at(free_pages.back()));
+          free_pages.pop_back();
+        }
+        Page& page = *pages_.back();
+        page.insert_row(page.row_count, std::move(element->first),
+                        std::move(element->second));
+      }
+      map_.release_page_batch(std::move(free_pages));
+      return !element;
+    }
+
+   private:
+    friend class PagedMap;
+
+    PagedMap& map_;
+    std::vector<Page*> pages_;
+  };
+
   PagedMap() = default;
   PagedMap(const PagedMap&) = delete;
   PagedMap& operator=(const PagedMap&) = delete;
@@ -132,6 +176,28 @@ class PagedMap {
                                   std::move(row));
   }
 
+  // Moves the pages of `list` to the end, and returns their first row. Returns
+  // nothing unless their keys exceed every key.
+  std::optional<const_iterator> append_pages(PageList& list) {
+    if (list.pages_.empty()) return end();
+    Page* first = list.pages_.front();
+    if (!empty() && !(last_page_->get_last_key() < first->keys[0])) {
+      return std::nullopt;
+    }
+    for (Page* page : std::exchange(list.pages_, {})) {
+      if (empty()) {
+        allocator_.delete_object(std::exchange(first_page_, page));
+      } else {
+        page->previous = last_page_;
+        last_page_->next = page;
+        separators_.emplace_hint(separators_.end(), page->keys[0], page);
+      }
+      last_page_ = page;
+      row_count_ += page->row_count;
+    }
+    return const_iterator(first, 0);
+  }
+
   // Returns whether `key` was present. `key` must not refer into the map.
   bool erase_row(const Key& key) {
     Page* page = find_page(key);
@@ -159,12 +225,14 @@ class PagedMap {
   // A page with fewer free slots takes no rows from its neighbours.
   static constexpr size_t kMinFreeSlotCount = kPageCapacity / 8 + 2;
   static_assert(kPageCapacity >= 8);
+  static constexpr size_t kMaxBatchPageCount = 512;
 
   // Only the page of an empty map is empty.
   struct Page {
     Page() { std::iota(slots.begin(), slots.end(), 0); }
 
     Row& get_row(size_t index) { return rows[slots[index]]; }
+    const Key& get_last_key() const { return keys[row_count - 1]; }
     size_t get_free_slot_count() const { return kPageCapacity - row_count; }
     bool has_key(size_t index, const Key& key) const {
       return index < row_count && keys[index] == key;
@@ -231,6 +299,27 @@ class PagedMap {
     std::array<Row, kPageCapacity> rows{};
   };
   static_assert(sizeof(Page) <= kTablePageSize);
+
+  // Returns unconstructed pages. They are adjacent, so that each thread that
+  // fills a PageList takes its page faults in another huge page.
+  std::vector<Page*> acquire_page_batch() {
+    const std::scoped_lock lock(batch_mutex_);
+    std::vector<Page*> pages;
+    if (free_batches_.empty()) {
+      pages.resize(std::min(get_page_count(), kMaxBatchPageCount));
+      std::generate(pages.rbegin(), pages.rend(),
+                    [this] { return allocator_.allocate_object<Page>(); });
+    } else {
+      pages = std::move(free_batches_.back());
+      free_batches_.pop_back();
+    }
+    return pages;
+  }
+
+  void release_page_batch(std::vector<Page*> pages) {
+    const std::scoped_lock lock(batch_mutex_);
+    if (!pages.empty()) free_batches_.push_back(std::move(pages));
+  }
 
   Page* find_page(const Key& key) const {
     // New inodes, and so most mutations, have the highest keys.
@@ -303,6 +392,9 @@ class PagedMap {
   Page* first_page_ = allocator_.new_object<Page>();
   Page* last_page_ = first_page_;
   size_t row_count_ = 0;
+  // Guards `free_batches_`, and `pool_` while lists are filled.
+  std::mutex batch_mutex_;
+  std::vector<std::vector<Page*>> free_batches_;
 };
 
 }  // namespace arenafs::metadata

@@ -98,7 +98,7 @@ Result<proto::QueryResult> query_directory(
        ++iterator) {
     if (result.entries_size() == kEntriesPerPage) return result;
     proto::DirectoryEntry& entry = *result.add_entries();
-    entry.set_name(iterator->second.name);
+    entry.set_name(std::string(iterator->second.name.get_text()));
     entry.set_inode_id(to_integer(iterator->second.inode_id));
     entry.set_mode(iterator->second.file_type);
     entry.set_cookie(iterator->first.cookie);

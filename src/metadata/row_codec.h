@@ -8,6 +8,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "metadata/compact_name.h"
 #include "metadata/storage.pb.h"
 
 namespace arenafs::metadata {
@@ -18,8 +19,10 @@ class RowEncoder {
 
   template <typename Value>
   void encode_value(const Value& value) {
-    if constexpr (std::is_same_v<Value, std::string>) {
-      chunk_.add_strings(value);
+    if constexpr (std::is_same_v<Value, CompactName>) {
+      encode_value(value.get_text());
+    } else if constexpr (std::is_convertible_v<Value, std::string_view>) {
+      chunk_.add_strings(value.data(), value.size());
       size_ += sizeof(uint64_t) + value.size();
     } else if constexpr (std::is_scalar_v<Value>) {
       chunk_.add_integers(static_cast<uint64_t>(value));
@@ -49,6 +52,12 @@ class RowDecoder {
     if constexpr (std::is_same_v<Value, std::string>) {
       if (string_index_ == chunk_.strings_size()) return false;
       value = std::move(*chunk_.mutable_strings(string_index_++));
+      return true;
+    } else if constexpr (std::is_same_v<Value, CompactName>) {
+      if (string_index_ == chunk_.strings_size()) return false;
+      const std::string& text = chunk_.strings(string_index_++);
+      if (text.size() > CompactName::kMaxLength) return false;
+      value = CompactName(text);
       return true;
     } else if constexpr (std::is_scalar_v<Value>) {
       if (integer_index_ == chunk_.integers_size()) return false;

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/identifiers.h"
+#include "metadata/compact_name.h"
 
 namespace arenafs::metadata {
 
@@ -65,7 +66,7 @@ struct EntryRow {
   InodeId inode_id{};
   // The S_IFMT bits.
   uint16_t file_type = 0;
-  std::string name;
+  CompactName name;
 
   static constexpr auto get_fields() {
     return std::tuple(&EntryRow::inode_id, &EntryRow::file_type,
@@ -289,6 +290,8 @@ struct LunRow {
   uint64_t confirmed_index = 0;
   // The arenas from this index on were never granted and have no rows.
   uint64_t touched_arena_count = 0;
+  // The footprints of its extents.
+  uint64_t used_bytes = 0;
   GrantEpoch last_grant_epoch{};
   // The LUN has not registered since a restore.
   bool awaits_adoption = false;
@@ -297,12 +300,13 @@ struct LunRow {
   bool has_moved = false;
 
   static constexpr auto get_fields() {
-    return std::tuple(
-        &LunRow::uuid, &LunRow::first_arena_offset, &LunRow::arena_size,
-        &LunRow::arena_count, &LunRow::server_name, &LunRow::server_address,
-        &LunRow::incarnation, &LunRow::confirmed_index,
-        &LunRow::touched_arena_count, &LunRow::last_grant_epoch,
-        &LunRow::awaits_adoption, &LunRow::is_released, &LunRow::has_moved);
+    return std::tuple(&LunRow::uuid, &LunRow::first_arena_offset,
+                      &LunRow::arena_size, &LunRow::arena_count,
+                      &LunRow::server_name, &LunRow::server_address,
+                      &LunRow::incarnation, &LunRow::confirmed_index,
+                      &LunRow::touched_arena_count, &LunRow::used_bytes,
+                      &LunRow::last_grant_epoch, &LunRow::awaits_adoption,
+                      &LunRow::is_released, &LunRow::has_moved);
   }
 };
 
@@ -321,10 +325,12 @@ struct GrantRow {
   GrantEpoch epoch{};
   // The log index of the revocation. Zero while the grant is open.
   uint64_t revocation_index = 0;
+  // It only guides the choice of later grants.
+  Time open_time;
 
   static constexpr auto get_fields() {
     return std::tuple(&GrantRow::generation, &GrantRow::epoch,
-                      &GrantRow::revocation_index);
+                      &GrantRow::revocation_index, &GrantRow::open_time);
   }
 };
 

@@ -13,14 +13,16 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 2;
+constexpr uint32_t kSnapshotVersion = 3;
 // A chunk ends with the row that reaches this size. The digest depends on it.
 constexpr size_t kChunkSize = 512 * kKiB;
 
 // Encodes the next chunk of one table. Returns true if it was the last.
 using TableReader = std::function<bool(RowEncoder&)>;
-// Decodes one chunk of one table. Returns false if it is malformed.
-using TableLoader = std::function<bool(RowDecoder&)>;
+// Adds a decoded chunk to the state. Returns false if it is out of order.
+using RowInstaller = std::function<bool()>;
+// Decodes one chunk of one table. Returns null if it is malformed.
+using TableLoader = std::function<RowInstaller(RowDecoder&)>;
 
 template <typename Key, typename Row>
 TableReader make_table_reader(const Table<Key, Row>& table) {
@@ -35,18 +37,51 @@ TableReader make_table_reader(const Table<Key, Row>& table) {
 }
 
 template <typename Key, typename Row>
+bool install_pages(State& state, Table<Key, Row>& table,
+                   typename PagedMap<Key, Row>::PageList& pages) {
+  const auto first = table.append_pages(pages);
+  if (!first) return false;
+  for (auto row = *first; row != table.get_rows().end(); ++row) {
+    index_row(state, state.indexes, row->first, row->second);
+  }
+  return true;
+}
+
+template <typename Key, typename Row>
 TableLoader make_table_loader(State& state, Table<Key, Row>& table) {
-  return [&state, &table](RowDecoder& decoder) {
-    while (!decoder.is_finished()) {
-      Key key{};
-      Row row{};
-      if (!decoder.decode_value(key) || !decoder.decode_value(row))
-        return false;
-      index_row(state, state.indexes, key, row);
-      if (!table.append_row(std::move(key), std::move(row))) return false;
-    }
+  return [&state, &table](RowDecoder& decoder) -> RowInstaller {
+    bool is_well_formed = true;
+    const auto decode_row = [&]() -> std::optional<std::pair<Key, Row>> {
+      if (decoder.is_finished()) return std::nullopt;
+      std::pair<Key, Row> element;
+      is_well_formed = decoder.decode_value(element.first) &&
+                       decoder.decode_value(element.second);
+      if (!is_well_formed) return std::nullopt;
+      return element;
+    };
+    const auto pages = std::make_shared<typename PagedMap<Key, Row>::PageList>(
+        table.make_page_list());
+    if (!pages->fill_pages(decode_row) || !is_well_formed) return nullptr;
+    return
+        [&state, &table, pages] { return install_pages(state, table, *pages); };
+  };
+}
+
+RowInstaller decode_globals(State* state, RowDecoder& decoder) {
+  Globals globals;
+  if (!decoder.decode_value(globals) ||
+      (!globals.name_hash_key.empty() &&
+       globals.name_hash_key.size() != kEntropySize)) {
+    return nullptr;
+  }
+  return [state, globals] {
+    state->globals = globals;
     return true;
   };
+}
+
+SnapshotLoader::ChunkInstaller make_failing_installer(Error error) {
+  return [error = std::move(error)] { return error; };
 }
 
 }  // namespace
@@ -110,45 +145,50 @@ SnapshotLoader::SnapshotLoader() : progress_(std::make_unique<Progress>()) {
   for_each_table(state, [&](auto& table) {
     loaders.push_back(make_table_loader(state, table));
   });
-  loaders.emplace_back([&globals = state.globals](RowDecoder& decoder) {
-    return decoder.decode_value(globals) &&
-           (globals.name_hash_key.empty() ||
-            globals.name_hash_key.size() == kEntropySize);
-  });
-  loaders.emplace_back([](RowDecoder&) { return true; });
+  loaders.emplace_back(std::bind_front(decode_globals, &state));
+  loaders.emplace_back([](RowDecoder&) { return [] { return true; }; });
 }
 
 SnapshotLoader::~SnapshotLoader() = default;
 
-Result<void> SnapshotLoader::add_chunk(std::string_view chunk) {
+SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
+    std::string_view chunk) {
   Progress& progress = *progress_;
   proto::StateChunk parsed;
   if (chunk.size() > std::numeric_limits<int>::max() ||
       !parsed.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
-    return make_error(ErrorCode::kChecksumMismatch,
-                      "snapshot chunk of length={} cannot be parsed",
-                      chunk.size());
+    return make_failing_installer(make_error(
+        ErrorCode::kChecksumMismatch,
+        "snapshot chunk of length={} cannot be parsed", chunk.size()));
   }
   if (parsed.version() != kSnapshotVersion) {
-    return make_error(ErrorCode::kNotSupported,
-                      "snapshot has version={}, expected {}", parsed.version(),
-                      kSnapshotVersion);
+    return make_failing_installer(make_error(
+        ErrorCode::kNotSupported, "snapshot has version={}, expected {}",
+        parsed.version(), kSnapshotVersion));
   }
   const size_t table_index = parsed.table_index();
-  const bool is_expected_table = table_index == progress.table_count ||
-                                 table_index + 1 == progress.table_count;
   RowDecoder decoder(parsed);
-  if (parsed.prefix_checksum() != progress.checksum || !is_expected_table ||
-      table_index >= progress.loaders.size() ||
-      !progress.loaders[table_index](decoder) || !decoder.is_finished()) {
-    return make_error(ErrorCode::kChecksumMismatch,
-                      "snapshot is damaged at or before a chunk of "
-                      "table_index={}",
-                      table_index);
+  RowInstaller install_rows;
+  if (table_index < progress.loaders.size()) {
+    install_rows = progress.loaders[table_index](decoder);
   }
-  progress.table_count = table_index + 1;
-  progress.checksum = compute_checksum(to_bytes(chunk), progress.checksum);
-  return {};
+  if (!decoder.is_finished()) install_rows = nullptr;
+  const uint64_t prefix_checksum = parsed.prefix_checksum();
+  const uint64_t checksum = compute_checksum(to_bytes(chunk), prefix_checksum);
+  return [=, &progress]() -> Result<void> {
+    const bool is_expected_table = table_index == progress.table_count ||
+                                   table_index + 1 == progress.table_count;
+    if (prefix_checksum != progress.checksum || !is_expected_table ||
+        !install_rows || !install_rows()) {
+      return make_error(ErrorCode::kChecksumMismatch,
+                        "snapshot is damaged at or before a chunk of "
+                        "table_index={}",
+                        table_index);
+    }
+    progress.table_count = table_index + 1;
+    progress.checksum = checksum;
+    return {};
+  };
 }
 
 Result<StateMachine> SnapshotLoader::finish_loading() {

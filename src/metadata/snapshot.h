@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -40,9 +41,17 @@ class SnapshotLoader {
   SnapshotLoader();
   ~SnapshotLoader();
 
-  // kChecksumMismatch for a malformed, damaged or misplaced chunk, and
-  // kNotSupported for an unknown format version.
-  Result<void> add_chunk(std::string_view chunk);
+  // Adds a decoded chunk. kChecksumMismatch for a malformed, damaged or
+  // misplaced one, and kNotSupported for an unknown format version. Call it
+  // once, and destroy it before the loader and the loaded state.
+  using ChunkInstaller = std::function<Result<void>()>;
+
+  // Does most of the work of add_chunk(). Calls may run in parallel with each
+  // other, but not with the call or the destruction of an installer.
+  ChunkInstaller decode_chunk(std::string_view chunk);
+  Result<void> add_chunk(std::string_view chunk) {
+    return decode_chunk(chunk)();
+  }
 
   // kChecksumMismatch if chunks are missing. Call once.
   Result<StateMachine> finish_loading();

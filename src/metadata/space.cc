@@ -123,7 +123,9 @@ proto::Grant insert_grant(Context& context, uint64_t arena_address) {
   State& state = context.state;
   const GrantEpoch epoch{context.log_index};
   state.arenas.edit_row(arena_address).last_grant_epoch = epoch;
-  state.grants.put_row(arena_address, {context.sender, epoch});
+  state.grants.put_row(arena_address, {.generation = context.sender,
+                                       .epoch = epoch,
+                                       .open_time = context.time});
   state.indexes.open_grants.emplace(context.sender, arena_address);
   return context.effects.opened_grants.emplace_back(
       describe_grant(state, arena_address));
@@ -196,6 +198,11 @@ Result<void> check_granted(const Context& context, uint64_t address,
       address, length, context.sender);
 }
 
+void add_used_bytes(State& state, LunId lun_id, uint64_t byte_count) {
+  state.luns.edit_row(lun_id).used_bytes += byte_count;
+  state.globals.used_bytes += byte_count;
+}
+
 void consume_range(Context& context, uint64_t address, uint64_t length) {
   State& state = context.state;
   RangeTable& table = state.granted_ranges;
@@ -208,7 +215,7 @@ void consume_range(Context& context, uint64_t address, uint64_t length) {
   const uint64_t end = address + length;
   if (end < unused.get_end()) table.put_row(end, unused.get_end() - end);
   state.arenas.edit_row(get_arena(state, address).address).free_bytes -= length;
-  state.globals.used_bytes += length;
+  add_used_bytes(state, get_lun_id(address), length);
 }
 
 void free_range(Context& context, uint64_t address, uint64_t length) {
@@ -223,7 +230,7 @@ void free_range(Context& context, uint64_t address, uint64_t length) {
         {lun_id, free_bytes + length, arena.address});
   }
   free_bytes += length;
-  state.globals.used_bytes -= length;
+  add_used_bytes(state, get_lun_id(address), -length);
 }
 
 proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {

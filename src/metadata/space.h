@@ -47,6 +47,8 @@ IteratorRange<absl::btree_set<uint64_t>::const_iterator> get_revoked_arenas(
 // sender.
 Result<void> check_granted(const Context& context, uint64_t address,
                            uint64_t length);
+// Adds `byte_count`, modulo 2^64, to the usage of the LUN and of the volume.
+void add_used_bytes(State& state, LunId lun_id, uint64_t byte_count);
 // Removes a range that passed check_granted() from its grant.
 void consume_range(Context& context, uint64_t address, uint64_t length);
 // Returns a consumed range to the free map.

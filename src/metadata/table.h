@@ -131,6 +131,15 @@ class Table {
     return rows_.put_row(std::move(key), std::move(row));
   }
 
+  // See PagedMap. append_pages() requires that no Cursor is open.
+  typename Map::PageList make_page_list() {
+    return typename Map::PageList(rows_);
+  }
+  auto append_pages(typename Map::PageList& list) {
+    CHECK(cursors_.empty());
+    return rows_.append_pages(list);
+  }
+
   // Inserts without a search. Returns false unless `key` exceeds every key.
   bool append_row(Key key, Row row) {
     if (!rows_.empty() && !(get_last_key() < key)) return false;

@@ -26,8 +26,8 @@ class StateSnapshotSink final : public raft::SnapshotSink {
   StateSnapshotSink(metadata::StateMachine& state, uint64_t snapshot_index)
       : state_(state), snapshot_index_(snapshot_index) {}
 
-  Result<void> add_chunk(std::string_view chunk) override {
-    return loader_.add_chunk(chunk);
+  ChunkInstaller decode_chunk(std::string_view chunk) override {
+    return loader_.decode_chunk(chunk);
   }
   Result<void> install_state() override {
     ASSIGN_OR_RETURN(metadata::StateMachine loaded, loader_.finish_loading());

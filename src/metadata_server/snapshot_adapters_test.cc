@@ -14,7 +14,7 @@ TEST(StateSnapshotSinkTest, RefusesStateBeyondTheSnapshotIndex) {
     StateSnapshotSource source(original);
     StateSnapshotSink sink(restored, snapshot_index);
     while (const std::optional<std::string> chunk = source.read_chunk()) {
-      EXPECT_FALSE(sink.add_chunk(*chunk).has_error());
+      EXPECT_FALSE(sink.decode_chunk(*chunk)().has_error());
     }
     return sink.install_state();
   };

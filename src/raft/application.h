@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,8 +32,13 @@ class SnapshotSink {
  public:
   virtual ~SnapshotSink() = default;
 
-  // Receives the chunks of one SnapshotSource in order.
-  virtual Result<void> add_chunk(std::string_view chunk) = 0;
+  // Adds a decoded chunk to the state.
+  using ChunkInstaller = std::function<Result<void>()>;
+
+  // Receives the chunks of one SnapshotSource. The calls for a batch of chunks
+  // run in parallel, outside the runtime's lock. Their installers are then
+  // called in order, and destroyed before the next batch and before the chunks.
+  virtual ChunkInstaller decode_chunk(std::string_view chunk) = 0;
   // Replaces the current state. Never called while the replica leads.
   virtual Result<void> install_state() = 0;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "raft/snapshot_loading.h"
 
 namespace arenafs::raft {
 namespace {
@@ -44,10 +45,8 @@ Task<Result<void>> SnapshotManager::restore_from_file() {
   CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
   const std::unique_ptr<SnapshotSink> sink =
       context_.application.begin_restore(chunk.position().index());
-  while (chunk.has_data()) {
-    CO_RETURN_IF_ERROR(sink->add_chunk(chunk.data()));
-    CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
-  }
+  CO_RETURN_IF_ERROR(
+      co_await load_chunks(context_.runtime, reader, chunk, *sink));
   CO_RETURN_IF_ERROR(sink->install_state());
   position_ = decode_position(chunk.position());
   size_ = reader.get_offset();

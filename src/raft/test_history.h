@@ -115,9 +115,11 @@ class TestApplication final : public Application {
   class Sink final : public SnapshotSink {
    public:
     explicit Sink(TestApplication& application) : application_(application) {}
-    Result<void> add_chunk(std::string_view chunk) override {
-      bytes_ += chunk;
-      return {};
+    ChunkInstaller decode_chunk(std::string_view chunk) override {
+      return [this, chunk] {
+        bytes_ += chunk;
+        return Result<void>();
+      };
     }
     Result<void> install_state() override {
       TestState& state = application_.state_;

@@ -28,7 +28,8 @@ void check_entry(const State& state, const EntryKey& key, const EntryRow& entry,
       "entry of parent_id={} for inode_id={} has no link row", key.parent_id,
       entry.inode_id);
   // This also finds a parent that is not a directory, and duplicate names.
-  const Result<EntrySlot> slot = find_entry(state, key.parent_id, entry.name);
+  const Result<EntrySlot> slot =
+      find_entry(state, key.parent_id, entry.name.get_text());
   violations.expect_true(
       !find_directory(state, key.parent_id).has_error() && !slot.has_error() &&
           slot.get_value().is_present() && slot.get_value().key == key,

@@ -80,13 +80,21 @@ size_t check_arena(const State& state, ArenaBounds arena, const ArenaRow& row,
 void check_totals(const State& state, Violations& violations) {
   uint64_t capacity_bytes = 0;
   uint64_t touched_arena_count = 0;
+  uint64_t used_bytes = 0;
+  std::vector<uint64_t> lun_used_bytes(kMaxLunCount);
+  for (const auto& [address, extent] : state.extents.get_rows()) {
+    const uint64_t footprint = get_footprint(extent.data_length);
+    used_bytes += footprint;
+    lun_used_bytes[to_integer(get_lun_id(address))] += footprint;
+  }
   for (const auto& [lun_id, lun] : state.luns.get_rows()) {
     capacity_bytes += lun.arena_size * lun.arena_count;
     touched_arena_count += lun.touched_arena_count;
-  }
-  uint64_t used_bytes = 0;
-  for (const auto& [address, extent] : state.extents.get_rows()) {
-    used_bytes += get_footprint(extent.data_length);
+    const uint64_t expected_bytes =
+        lun_used_bytes[to_integer(lun_id) % kMaxLunCount];
+    violations.expect_true(lun.used_bytes == expected_bytes,
+                           "lun_id={} has used_bytes={}, expected {}", lun_id,
+                           lun.used_bytes, expected_bytes);
   }
   const Globals& globals = state.globals;
   violations.expect_true(globals.capacity_bytes == capacity_bytes,

@@ -93,7 +93,7 @@ void recover_leaked_space(State& state, ArenaBounds arena,
     free_bytes -= get_footprint(extent.data_length);
   }
   ArenaRow& row = state.arenas.edit_row(arena.address);
-  state.globals.used_bytes -= free_bytes - row.free_bytes;
+  add_used_bytes(state, get_lun_id(arena.address), row.free_bytes - free_bytes);
   row.free_bytes = free_bytes;
 }
 

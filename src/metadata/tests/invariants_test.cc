@@ -51,7 +51,7 @@ TEST_F(InvariantsTest, EachKindOfDamageIsReported) {
            [&](State& state) { state.entries.erase_row(directory_key); }},
           {"does not find",
            [&](State& state) {
-             state.entries.edit_row(directory_key).name = "x";
+             state.entries.edit_row(directory_key).name = CompactName("x");
            }},
           {"access ACL",
            [&](State& state) {

@@ -229,7 +229,8 @@ TEST_F(NamespaceTest, CollidingNamesTakeTheFreeCookiesOfTheirHash) {
   const uint64_t first_cookie = compute_first_cookie(get_state(), "f");
   Table<EntryKey, EntryRow>& entries = get_state().entries;
   for (uint64_t index = 0; index < kCookiesPerHash; ++index) {
-    entries.put_row({kRootInodeId, first_cookie + index}, {.name = "other"});
+    entries.put_row({kRootInodeId, first_cookie + index},
+                    {.name = CompactName("other")});
   }
   EXPECT_EQ(try_create(kRoot, "f"), kNoSpace);
   entries.erase_row({kRootInodeId, first_cookie + kCookiesPerHash - 1});

@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <map>
 #include <random>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace arenafs::metadata {
@@ -60,6 +62,43 @@ TEST(PagedMapTest, MatchesStandardMapWhileItGrowsAndShrinks) {
     }
     ASSERT_NO_FATAL_FAILURE(expect_equal_rows(actual, expected));
   }
+}
+
+TEST(PagedMapTest, ListsAreFilledInParallelAndAppendedOnlyInOrder) {
+  constexpr int kRowsPerList = 1000;
+  const auto make_key = [](int number) {
+    return std::to_string(100'000 + number);
+  };
+  StringMap actual;
+  ModelMap expected;
+  for (int batch = 0; batch < 4; ++batch) {
+    std::deque<StringMap::PageList> lists;
+    std::vector<std::jthread> threads;
+    while (lists.size() < 4) {
+      const int first = static_cast<int>(expected.size());
+      for (int offset = 0; offset < kRowsPerList; ++offset)
+        expected[make_key(first + offset)] = "row";
+      threads.emplace_back(
+          [&list = lists.emplace_back(actual), make_key, first] {
+            int number = first;
+            EXPECT_TRUE(
+                list.fill_pages([&]() -> std::optional<StringMap::value_type> {
+                  if (number == first + kRowsPerList) return std::nullopt;
+                  return StringMap::value_type(make_key(number++), "row");
+                }));
+          });
+    }
+    threads.clear();
+    for (size_t index = 1; index < lists.size(); ++index) {
+      ASSERT_TRUE(actual.append_pages(lists[index]));
+    }
+    ASSERT_FALSE(actual.append_pages(lists[0]));
+    ASSERT_EQ(actual.size(), expected.size() - kRowsPerList);
+    for (const auto& [key, row] : expected) actual.put_row(key, row);
+    ASSERT_NO_FATAL_FAILURE(expect_equal_rows(actual, expected));
+  }
+  EXPECT_FALSE(StringMap::PageList(actual).fill_pages(
+      [] { return StringMap::value_type("repeated", "row"); }));
 }
 
 TEST(PagedMapTest, PagesStayDense) {

@@ -108,7 +108,9 @@ class BenchmarkNode final : public Application, public WatermarkStore {
   }
   std::unique_ptr<SnapshotSink> begin_restore(uint64_t /*index*/) override {
     struct EmptySink : SnapshotSink {
-      Result<void> add_chunk(std::string_view /*chunk*/) override { return {}; }
+      ChunkInstaller decode_chunk(std::string_view /*chunk*/) override {
+        return [] { return Result<void>(); };
+      }
       Result<void> install_state() override { return {}; }
     };
     return std::make_unique<EmptySink>();

@@ -1,0 +1,107 @@
+#include "metadata/placement.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bitset>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "base/units.h"
+#include "metadata/space.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// The holder of an older grant is taken to be idle.
+constexpr int64_t kRecentGrantSeconds = 60;
+// Spreads the grants of one member over servers and LUNs.
+constexpr uint64_t kOwnGrantWeight = 4;
+// Similar usage gives equal loads, which are then served in turn.
+constexpr uint64_t kUsageLevelCount = 16;
+
+struct Load {
+  uint64_t grant_weight = 0;
+  uint64_t used_blocks = 0;
+  uint64_t capacity_blocks = 0;
+
+  void operator+=(const Load& other) {
+    grant_weight += other.grant_weight;
+    used_blocks += other.used_blocks;
+    capacity_blocks += other.capacity_blocks;
+  }
+
+  // In fixed point, so that every replica computes the same.
+  uint64_t compute_cost() const {
+    const uint64_t usage_level = kUsageLevelCount *
+                                 std::min(used_blocks, capacity_blocks) /
+                                 (capacity_blocks + 1);
+    return ((grant_weight + 1) << 16) / (kUsageLevelCount - usage_level);
+  }
+};
+
+absl::flat_hash_map<LunId, Load> compute_lun_loads(const Context& context) {
+  absl::flat_hash_map<LunId, Load> loads;
+  for (const auto& [lun_id, lun] : context.state.luns.get_rows()) {
+    loads[lun_id] = {
+        .used_blocks = lun.used_bytes / kBlockSize,
+        .capacity_blocks = lun.arena_size * lun.arena_count / kBlockSize};
+  }
+  for (const auto& [address, grant] : context.state.grants.get_rows()) {
+    if (grant.revocation_index != 0) continue;
+    if (grant.generation == context.sender) {
+      loads[get_lun_id(address)].grant_weight += kOwnGrantWeight;
+    } else if (grant.open_time.seconds >
+               context.time.seconds - kRecentGrantSeconds) {
+      ++loads[get_lun_id(address)].grant_weight;
+    }
+  }
+  return loads;
+}
+
+// Returns the best arena of each LUN that is not excluded.
+std::vector<GrantableArena> list_candidates(
+    const State& state, const proto::AcquireGrant& request) {
+  std::bitset<kMaxLunCount> is_excluded;
+  for (const uint32_t lun_id : request.excluded_lun_ids()) {
+    if (lun_id < kMaxLunCount) is_excluded.set(lun_id);
+  }
+  std::vector<GrantableArena> candidates;
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    if (is_excluded[to_integer(lun_id)]) continue;
+    if (const auto arena = find_best_arena(state, lun_id)) {
+      candidates.push_back(*arena);
+    }
+  }
+  return candidates;
+}
+
+}  // namespace
+
+std::optional<GrantableArena> choose_arena(const Context& context,
+                                           const proto::AcquireGrant& request) {
+  const State& state = context.state;
+  const std::vector<GrantableArena> candidates =
+      list_candidates(state, request);
+  if (candidates.empty()) return std::nullopt;
+  const uint64_t max_free_bytes =
+      std::ranges::max(candidates, {}, &GrantableArena::free_bytes).free_bytes;
+  const absl::flat_hash_map<LunId, Load> lun_loads = compute_lun_loads(context);
+  absl::flat_hash_map<std::string_view, Load> server_loads;
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    server_loads[lun.server_name] += lun_loads.at(lun_id);
+  }
+  const auto compute_rank = [&](const GrantableArena& arena) {
+    const LunRow& lun = state.luns.get_row(arena.lun_id);
+    const bool is_preferred = request.has_preferred_lun_id() &&
+                              LunId{request.preferred_lun_id()} == arena.lun_id;
+    return std::make_tuple(arena.free_bytes < max_free_bytes / 2, !is_preferred,
+                           server_loads.at(lun.server_name).compute_cost(),
+                           lun_loads.at(arena.lun_id).compute_cost(),
+                           lun.last_grant_epoch);
+  };
+  return std::ranges::min(candidates, {}, compute_rank);
+}
+
+}  // namespace arenafs::metadata
