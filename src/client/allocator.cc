@@ -1,6 +1,7 @@
 #include "client/allocator.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/counter.h"
 
@@ -10,6 +11,8 @@ namespace {
 // Two grants spread one stream over two LUNs, and hide an acquisition.
 constexpr size_t kMinGrantCount = 2;
 constexpr size_t kMaxGrantCount = 4;
+// Two extents, so that one is sent while the other is flushed.
+constexpr uint64_t kFullQueueSize = 24 * kMiB;
 constexpr uint64_t kPrefetchThreshold = 64 * kMiB;
 constexpr Duration kPrefetchBackoff = 1s;
 
@@ -42,9 +45,9 @@ Allocator::Reservation::Reservation(Allocator& allocator,
 }
 
 Allocator::Reservation::~Reservation() {
-  if (grant_ && --grant_->reservation_count == 0) {
-    allocator_.grant_idle_.notify_all();
-  }
+  if (!grant_) return;
+  set_queued_size(0);
+  if (--grant_->reservation_count == 0) allocator_.grant_idle_.notify_all();
 }
 
 GrantEpoch Allocator::Reservation::get_epoch() const { return grant_->epoch; }
@@ -54,6 +57,11 @@ void Allocator::Reservation::shrink(uint64_t length) {
   grant_->free_ranges.insert(address_ + length, length_ - length);
   length_ = length;
   allocator_.space_changed_.notify_all();
+}
+
+void Allocator::Reservation::set_queued_size(uint64_t size) {
+  if (size < queued_size_) allocator_.space_changed_.notify_all();
+  grant_->queued_size += size - std::exchange(queued_size_, size);
 }
 
 void Allocator::Reservation::retire_grant() { grant_->is_retired = true; }
@@ -81,6 +89,18 @@ Task<Result<void>> Allocator::request_space(Operation operation) {
     co_return make_error(ErrorCode::kNoSpace, "the array is full");
   }
   co_return {};
+}
+
+bool Allocator::is_congested() const {
+  return std::ranges::none_of(grants_, [this](const auto& grant) {
+    return grant->queued_size < kFullQueueSize && is_usable(*grant);
+  });
+}
+
+Task<Result<void>> Allocator::wait_for_queue_change(Operation operation) {
+  COUNT_EVENT("client.write_queues_full");
+  if (should_prefetch()) start_acquisition(/*is_prefetch=*/true);
+  co_return co_await membership_.wait_for_change(space_changed_, operation);
 }
 
 Task<Result<Allocator::Reservation>> Allocator::reserve(Operation operation,
@@ -117,12 +137,17 @@ bool Allocator::has_space() const {
 }
 
 std::optional<Allocator::Reservation> Allocator::take_range(uint64_t length) {
+  const auto compute_rank = [](const Grant& grant, const FreeRange& range) {
+    return std::tuple(grant.queued_size >= kFullQueueSize, ~range.length,
+                      grant.queued_size);
+  };
   FreeRange best;
   auto best_grant = grants_.end();
   for (auto grant = grants_.begin(); grant != grants_.end(); ++grant) {
     if (!is_usable(**grant)) continue;
     const FreeRange range = find_range((*grant)->free_ranges, length);
-    if (range.length > best.length) {
+    if (best_grant == grants_.end() ||
+        compute_rank(**grant, range) < compute_rank(**best_grant, best)) {
       best = range;
       best_grant = grant;
     }
@@ -142,7 +167,8 @@ bool Allocator::should_prefetch() const {
   }
   return runtime_.get_time() >= next_prefetch_time_ &&
          usable_count < kMaxGrantCount &&
-         (usable_count < kMinGrantCount || free_bytes < kPrefetchThreshold);
+         (usable_count < kMinGrantCount || free_bytes < kPrefetchThreshold ||
+          is_congested());
 }
 
 void Allocator::start_acquisition(bool is_prefetch) {

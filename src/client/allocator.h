@@ -30,6 +30,8 @@ class Allocator {
     GrantEpoch get_epoch() const;
     // Returns the bytes after `length`, which must never have been sent.
     void shrink(uint64_t length);
+    // Sets how many bytes wait only for the array to become durable.
+    void set_queued_size(uint64_t size);
     // Allocates nothing more from this reservation's grant.
     void retire_grant();
 
@@ -38,6 +40,7 @@ class Allocator {
     std::shared_ptr<Grant> grant_;
     uint64_t address_;
     uint64_t length_;
+    uint64_t queued_size_ = 0;
   };
 
   Allocator(Runtime& runtime, Membership& membership, MetadataClient& metadata,
@@ -49,8 +52,14 @@ class Allocator {
   Task<Result<void>> request_space(Operation operation);
   // Waits until this member has free space. kNoSpace if the array is full.
   Task<Result<void>> wait_for_space(Operation operation);
+  // Whether every grant has a full queue. A large write then waits, so that it
+  // goes to the server that drains its queue first (journal/placement.md).
+  bool is_congested() const;
+  // Waits for an event that can end the congestion.
+  Task<Result<void>> wait_for_queue_change(Operation operation);
   // Reserves `length` bytes, a multiple of kBlockSize, or else the longest free
-  // range. Successive reservations alternate between grants.
+  // range. It prefers the grant with the shortest queue, and otherwise
+  // alternates between grants.
   Task<Result<Reservation>> reserve(Operation operation, uint64_t length);
 
   // Releases every grant as soon as its reservations are gone.
@@ -66,6 +75,8 @@ class Allocator {
     // The grant is used up when it has no free range of this length.
     uint64_t minimum_useful_length = 0;
     uint64_t reservation_count = 0;
+    // The total of its reservations.
+    uint64_t queued_size = 0;
     bool is_retired = false;
   };
 

@@ -54,6 +54,7 @@ void ExtentUpload::add_trailer(BufferList& data, ChecksumTable& checksums) {
   extent_.set_root_checksum(compute_root_checksum(extent_, table_));
   const uint64_t footprint = get_footprint(extent_.data_length());
   reservation_.shrink(footprint);
+  reservation_.set_queued_size(footprint);
   Buffer trailer = Buffer::allocate_zeroed(footprint - extent_.data_length());
   std::memcpy(trailer.data(), table_.data(),
               get_table_size(extent_.data_length()));
@@ -90,6 +91,7 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
     CO_RETURN_IF_ERROR(co_await array_.flush_lun(
         operation_, get_lun_id(extent_.address()), incarnation_, timeout_));
   }
+  reservation_.set_queued_size(0);
   outcome_.emplace();
   settled_->notify_all();
   co_return {};

@@ -116,12 +116,19 @@ Task<Result<void>> LogUploader::start_extent(Operation operation) {
   if (!allocator_.has_space()) {
     co_return co_await allocator_.request_space(operation);
   }
+  const uint64_t unsent_length = log_.get_end() - position_;
+  if (unsent_length >= kTransferSize && allocator_.is_congested()) {
+    co_return co_await allocator_.wait_for_queue_change(operation);
+  }
   const uint64_t expected_length =
-      is_sealing() ? std::min(log_.get_end() - position_, kMaxExtentDataLength)
+      is_sealing() ? std::min(unsent_length, kMaxExtentDataLength)
                    : kMaxExtentDataLength;
   CO_ASSIGN_OR_RETURN(
       Allocator::Reservation reservation,
       co_await allocator_.reserve(operation, get_footprint(expected_length)));
+  if (unsent_length >= expected_length) {
+    reservation.set_queued_size(reservation.get_length());
+  }
   open_extent_ = std::make_shared<ExtentUpload>(
       runtime_, array_, operation, std::move(reservation), timeout_, changed_);
   uploads_.push_back({position_, open_extent_});

@@ -226,6 +226,29 @@ TEST(WriteBudgetTest, ExhaustionKeepsExtentsLong) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+TEST(WritePlacementTest, SlowBlockServerReceivesFewerExtents) {
+  constexpr uint64_t kStreamLength = 128 * kMiB;
+  ClusterOptions options{.client_count = 1};
+  options.arena_size = 256 * kMiB;
+  Scenario scenario(options);
+  DiskOptions& disk =
+      scenario.simulation.get_disk(scenario.block_servers[0]->name)
+          .get_options();
+  disk.min_latency = disk.max_latency = 100ms;
+  Node& writer = *scenario.clients[0];
+  const auto write_file = [&]() -> Task<Result<void>> {
+    co_await write_stream(*writer.client, writer.name, kStreamLength);
+    co_return {};
+  };
+  ASSERT_FALSE(scenario.cluster.run_task(writer, write_file()).has_error());
+  std::map<LunId, uint64_t> stored_sizes;
+  for (const auto& [address, length] :
+       scenario.checkers.array.get_referenced_extents()) {
+    stored_sizes[get_lun_id(address)] += length;
+  }
+  EXPECT_GT(stored_sizes[LunId{1}], 2 * stored_sizes[LunId{0}]);
+}
+
 TEST_P(WriteRegressionTest, LeaveCommitsPendingWritesOfEveryFile) {
   Scenario scenario(options_);
   Node& writer = *scenario.clients[0];
