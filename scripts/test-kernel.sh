@@ -1,0 +1,65 @@
+#!/bin/bash
+# Usage: scripts/test-kernel.sh PACKAGE PYTEST_ARGUMENT...
+#
+# Runs pytest on the kernel of PACKAGE, a linux-image .deb file for amd64, under
+# QEMU's software emulation. The package is not installed. The guest has no
+# network, and sees this machine's files read-only. Build the tests first.
+# shellcheck source-path=SCRIPTDIR
+package_path=$(realpath -e "${1:?usage: $0 PACKAGE PYTEST_ARGUMENT...}") || exit 1
+source "$(dirname "$0")/common.sh"
+shift
+
+readonly MODULES=(virtio_pci virtio_blk 9pnet_virtio 9p crc32c_generic ext4 loop fuse)
+
+install_packages kernel
+work_directory=$(mktemp --directory "$PWD/build/kernel.XXXXXX")
+trap 'rm -rf "$work_directory"' EXIT
+mkdir -p "$work_directory"/initramfs/{bin,host}
+dpkg-deb --extract "$package_path" "$work_directory"
+release=$(basename "$work_directory"/lib/modules/*)
+depmod --basedir "$work_directory" "$release"
+
+cat >"$work_directory/run-tests" <<EOF
+mount -t proc proc /proc
+mount -t sysfs sysfs /sys
+mount -t cgroup2 cgroup2 /sys/fs/cgroup
+mount -t fusectl fusectl /sys/fs/fuse/connections
+mount -t devtmpfs devtmpfs /dev
+ln -s /proc/self/fd /dev/fd
+for directory in /dev/shm /run /tmp; do mount --mkdir -t tmpfs tmpfs \$directory; done
+mount /dev/vda /var/tmp && chmod 1777 /var/tmp
+busybox ip link set lo up
+export PATH=/usr/sbin:/usr/bin PYTHONDONTWRITEBYTECODE=1
+$(export -p | grep ' ARENAFS_')
+cd ${PWD@Q} && uname -sr && python3 -m pytest -p no:cacheprovider --color=no ${*@Q}
+echo "pytest exit code: \$?"
+busybox poweroff -f
+EOF
+
+(
+  cd "$work_directory/initramfs"
+  cp /bin/busybox bin/
+  echo '#!/bin/busybox sh' >init
+  modprobe --dirname .. --set-version "$release" --show-depends --all "${MODULES[@]}" |
+    awk '$1 == "insmod" && !is_listed[$2]++ { print $2 }' |
+    while read -r module_path; do
+      cp "$module_path" .
+      echo "/bin/busybox insmod ${module_path##*/}" >>init
+    done
+  cat >>init <<EOF
+/bin/busybox mount -t 9p -o ro,trans=virtio,cache=loose,msize=512000 host /host
+exec /bin/busybox switch_root /host /bin/bash ${work_directory@Q}/run-tests
+EOF
+  chmod +x init
+  find . | busybox cpio -o -H newc >../initramfs.cpio
+)
+mkfs.ext4 -q "$work_directory/disk" 16G
+
+qemu-system-x86_64 -accel tcg -cpu Westmere -smp "$(get_job_count 1024)" -m 6G \
+  -nodefaults -display none -serial stdio -no-reboot \
+  -kernel "$work_directory/boot/vmlinuz-$release" -initrd "$work_directory/initramfs.cpio" \
+  -append 'console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable' \
+  -drive "file=$work_directory/disk,format=raw,if=virtio,cache=unsafe" \
+  -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
+  </dev/null | tee "$work_directory/console.log"
+grep -q '^pytest exit code: 0' "$work_directory/console.log"
