@@ -61,8 +61,7 @@ proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
 }
 
 Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
-                                                InodeId inode_id,
-                                                bool has_handle) {
+                                                InodeId inode_id) {
   Result<proto::Attributes> result =
       co_await file_system.client.get_attributes(inode_id);
   if (result.has_error(ErrorCode::kStaleInode)) {
@@ -70,18 +69,6 @@ Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
       result = *fifo;
       result.get_value().set_link_count(0);
     }
-  }
-  if (result.has_error() || !has_handle) co_return std::move(result);
-
-  // A request with a handle precedes a read, and no program sees its times. The
-  // kernel drops its pages only if the size or the modification time differs,
-  // but a writer can restore both, as `cp -p` does.
-  proto::Attributes& attributes = result.get_value();
-  if (attributes.data_version() !=
-      file_system.get_initial_data_version(inode_id)) {
-    proto::Timestamp& time = *attributes.mutable_modification_time();
-    time.set_seconds(time.seconds() ^
-                     static_cast<int64_t>(attributes.data_version()));
   }
   co_return std::move(result);
 }
@@ -92,9 +79,15 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
-  CO_ASSIGN_OR_RETURN(
-      const proto::Attributes attributes,
-      co_await read_attributes(file_system, inode_id, has_handle));
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await read_attributes(file_system, inode_id));
+  // A request with a handle precedes a buffered read, or lseek(2).
+  if (has_handle) {
+    CO_RETURN_IF_ERROR(
+        co_await file_system.buffered_io.prepare_read(attributes, thread_id));
+  } else {
+    co_await file_system.buffered_io.prepare_attributes(attributes, thread_id);
+  }
   const bool is_directory = S_ISDIR(attributes.mode());
   if (is_directory && file_system.entry_cache.observe_directory(attributes)) {
     CO_RETURN_IF_ERROR(co_await file_system.entry_cache.check_directory(
@@ -132,9 +125,19 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t inode,
                                   struct stat values, int fields,
                                   fuse_file_info info) {
   FileHandle* file = info.fh == 0 ? nullptr : get_handle(info).file;
-  co_return co_await request.reply_attributes(
-      request.get_client().set_attributes(make_update(inode, values, fields),
-                                          file));
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await request.get_client().set_attributes(
+                          make_update(inode, values, fields), file));
+  const pid_t thread_id = request.get_context().pid;
+  BufferedIo& buffered_io = request.get_file_system().buffered_io;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    buffered_io.record_truncation(attributes, thread_id);
+  } else {
+    co_await buffered_io.prepare_attributes(attributes, thread_id);
+  }
+  const struct stat status = request.make_entry(attributes).attr;
+  co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+  co_return {};
 }
 
 Task<Result<void>> read_symlink(Request request, fuse_ino_t inode) {

@@ -24,18 +24,37 @@ Buffer concatenate_buffers(const BufferList& buffers) {
   return joined;
 }
 
+Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
+                                    uint64_t offset, uint64_t length) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id = handle.inode_id;
+  BufferedIo& buffered_io = file_system.buffered_io;
+  file_system.pages.add_inode(inode_id,
+                              file_system.get_initial_data_version(inode_id));
+  for (int attempt_index = 0;; ++attempt_index) {
+    const TimePoint start_time = file_system.runtime.get_time();
+    CO_ASSIGN_OR_RETURN(BufferList buffers, co_await file_system.client.read(
+                                                handle.file, offset, length));
+    const uint64_t size = get_total_size(buffers);
+    if (size == length ||
+        buffered_io.accept_short_read(inode_id, offset + size, start_time,
+                                      request.get_context().pid)) {
+      co_return std::move(buffers);
+    }
+    CO_RETURN_IF_ERROR(
+        co_await buffered_io.lower_size(inode_id, attempt_index));
+  }
+}
+
 Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
                              size_t length, off_t offset, fuse_file_info info) {
+  const OpenHandle& handle = get_handle(info);
   // Only a direct read names a lock owner. Any other fills pages.
-  if (info.lock_owner == 0) {
-    FileSystem& file_system = request.get_file_system();
-    const InodeId inode_id = get_handle(info).inode_id;
-    file_system.pages.add_inode(inode_id,
-                                file_system.get_initial_data_version(inode_id));
-  }
-  CO_ASSIGN_OR_RETURN(BufferList buffers,
-                      co_await request.get_client().read(get_handle(info).file,
-                                                         offset, length));
+  Task<Result<BufferList>> reading =
+      info.lock_owner == 0
+          ? read_pages(request, handle, offset, length)
+          : request.get_client().read(handle.file, offset, length);
+  CO_ASSIGN_OR_RETURN(BufferList buffers, co_await reading);
   process_metrics.file_read_bytes.add_amount(get_total_size(buffers));
   // libfuse adds one vector for the header.
   if (buffers.size() >= IOV_MAX)
@@ -88,8 +107,21 @@ Task<Result<void>> write_data(Request request, Buffer data,
     // The kernel computed the offset from a size that can be stale.
     offset.reset();
   }
+  BufferedIo& buffered_io = file_system.buffered_io;
+  const bool is_direct = !info.writepage && !handle.is_buffered;
+  if (is_direct && file_system.can_have_dirty_pages(handle.inode_id)) {
+    co_await buffered_io.prepare_direct_write(handle.inode_id, kernel_offset,
+                                              length);
+  }
   CO_RETURN_IF_ERROR(
       co_await file_system.client.write(handle.file, offset, std::move(data)));
+  if (is_direct) {
+    co_await buffered_io.complete_direct_write(
+        handle.inode_id, kernel_offset, length, request.get_context().pid);
+  } else if (!info.writepage) {
+    buffered_io.record_buffered_write(handle.inode_id, kernel_offset + length,
+                                      request.get_context().pid);
+  }
 
   // O_SYNC includes O_DSYNC. munmap(2) after close(2) waits for its page
   // writes, but not for the RELEASE that would commit them.
@@ -126,6 +158,8 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t /*inode*/,
   FileHandle* file = get_handle(info).file;
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(co_await client.extend_file(file, offset + length));
+    request.get_file_system().buffered_io.record_buffered_write(
+        get_handle(info).inode_id, offset + length, request.get_context().pid);
   }
   if ((mode & kZeroingModes) != 0) {
     CO_RETURN_IF_ERROR(co_await client.punch_hole(file, offset, length));
@@ -144,6 +178,9 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t /*source_inode*/,
                       co_await request.get_client().copy_range(
                           get_handle(source).file, source_offset,
                           get_handle(target).file, target_offset, length));
+  co_await request.get_file_system().buffered_io.complete_direct_write(
+      get_handle(target).inode_id, target_offset, copied_length,
+      request.get_context().pid);
   co_await request.reply(fuse_reply_write, copied_length);
   co_return {};
 }

@@ -40,9 +40,11 @@ OpenHandle& FileSystem::add_handle(const OpenedFile& opened,
   handle.file = opened.handle;
   handle.inode_id = InodeId{opened.attributes.inode_id()};
   handle.can_dirty_pages = (info.flags & O_ACCMODE) == O_RDWR;
+  handle.is_buffered = !info.direct_io;
   OpenInodeState& inode = open_inodes_[handle.inode_id];
   if (inode.handle_count++ == 0) {
     inode.initial_data_version = opened.attributes.data_version();
+    buffered_io.add_inode(opened.attributes);
   }
   if (handle.can_dirty_pages) ++inode.dirtying_handle_count;
   // A buffered write creates pages without a read request.
@@ -60,6 +62,7 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   if (--inode->second.handle_count == 0) {
     open_inodes_.erase(inode);
     pages.remove_inode(handle.inode_id);
+    buffered_io.remove_inode(handle.inode_id);
   }
   const auto unnamed_file = unnamed_files.find(handle.inode_id);
   if (unnamed_file != unnamed_files.end() && unnamed_file->second == file) {

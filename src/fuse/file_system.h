@@ -9,6 +9,7 @@
 #include "client/client.h"
 #include "client/lru_cache.h"
 #include "fuse/attribute_cache.h"
+#include "fuse/buffered_io.h"
 #include "fuse/entry_cache.h"
 #include "fuse/lookup_tracker.h"
 #include "fuse/node_table.h"
@@ -24,6 +25,8 @@ struct OpenHandle {
   InodeId inode_id{};
   // Opened with O_RDWR, as a writable shared mapping requires.
   bool can_dirty_pages = false;
+  // read(2) and write(2) use the page cache.
+  bool is_buffered = false;
   // close(2) was called, so a mapping may be the handle's last user.
   bool is_flushed = false;
   // For a directory: the last page, and the cookie that precedes it.
@@ -94,6 +97,7 @@ class FileSystem {
   // The handles of O_TMPFILE, until they are closed or their file is linked.
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
   PageCache pages;
+  BufferedIo buffered_io{runtime, pages};
 
  private:
   struct OpenInodeState {

@@ -28,15 +28,13 @@ constexpr unsigned kCapabilities =
     FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK | FUSE_CAP_FLOCK_LOCKS |
     FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
 
-void negotiate_capabilities(void* /*user_data*/, fuse_conn_info* connection) {
+void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
   connection->max_write = kMaxTransferSize;
   connection->max_read = kMaxTransferSize;
   connection->max_background = kMaxBackgroundRequestCount;
   if (!negotiate_direct_io(*connection)) {
-    spdlog::warn(
-        "the kernel lacks FUSE_DIRECT_IO_ALLOW_MMAP (Linux 6.6), so a shared "
-        "mapping fails with ENODEV");
+    static_cast<FileSystem*>(user_data)->buffered_io.enable_buffering();
   }
   spdlog::info("FUSE protocol {}.{}, libfuse {}", connection->proto_major,
                connection->proto_minor, fuse_pkgversion());
@@ -111,6 +109,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);
   }
+  file_system.buffered_io.set_mount_point(mount_point);
   file_system.pages.set_session(session.get());
   file_system.device_descriptor = fuse_session_fd(session.get());
   return session;

@@ -38,6 +38,8 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   // Node ID zero is an absent name.
   fuse_entry_param entry{};
   if (!result.has_error()) {
+    co_await file_system.buffered_io.prepare_attributes(result.get_value(),
+                                                        thread_id);
     entry = request.make_entry(parent, lookup.name, result.get_value());
     lookup.inode_id = get_inode_id(entry.ino);
     lookup.is_directory = S_ISDIR(entry.attr.st_mode);

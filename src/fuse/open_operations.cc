@@ -4,6 +4,7 @@
 #include "base/counter.h"
 #include "fuse/conversion.h"
 #include "fuse/operations.h"
+#include "system/kernel_features.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -29,15 +30,15 @@ Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
   co_return co_await client.open_file(inode_id, mode);
 }
 
-// Reads and writes bypass the page cache, on every kernel. Through it, a read
-// that races with a remote append can return zeros, and one that fails can be
-// short. Without `keep_cache`, every open drops the pages of mappings.
+// Reads and writes bypass the page cache, unless a shared mapping would then
+// fail. Without `keep_cache`, every open drops the inode's pages.
 // `noflush` is not an option: FLUSH is the only notice that close(2) must
 // release record locks.
-fuse_file_info add_cache_flags(fuse_file_info info) {
-  info.direct_io = 1;
+fuse_file_info add_cache_flags(const Request& request, fuse_file_info info) {
+  info.direct_io =
+      !request.get_file_system().buffered_io.is_buffered(info.flags);
 #ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
-  info.parallel_direct_writes = 1;
+  info.parallel_direct_writes = may_use_newer_kernel_features();
 #endif
   return info;
 }
@@ -47,7 +48,7 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
   CO_ASSIGN_OR_RETURN(
       const OpenedFile opened,
       co_await open_inode(request, get_inode_id(inode), info.flags));
-  if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(info);
+  if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
   co_await request.reply_open(opened, info, /*is_create=*/false);
   co_return {};
 }
@@ -137,7 +138,7 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
   }
-  co_await request.reply_open(*opened, add_cache_flags(info),
+  co_await request.reply_open(*opened, add_cache_flags(request, info),
                               /*is_create=*/true);
   co_return {};
 }
@@ -154,7 +155,7 @@ Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
       co_await request.get_client().create_file(std::move(create), open_mode));
   request.get_file_system()
       .unnamed_files[InodeId{opened.attributes.inode_id()}] = opened.handle;
-  co_await request.reply_open(opened, add_cache_flags(info),
+  co_await request.reply_open(opened, add_cache_flags(request, info),
                               /*is_create=*/true);
   co_return {};
 }

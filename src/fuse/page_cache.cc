@@ -37,16 +37,23 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   co_return {};
 }
 
-Task<void> PageCache::invalidate_pages(InodeId inode_id) {
+Task<void> PageCache::invalidate_pages(InodeId inode_id, uint64_t offset,
+                                       uint64_t length) {
   if (!data_versions_.contains(inode_id)) co_return;
   const Semaphore::Permit permit = co_await invalidation_mutex_.acquire();
   if (session_ == nullptr) co_return;
   COUNT_EVENT("fuse.pages_invalidated");
   // Fails only if the kernel has no such inode or no such mount any more.
   const auto invalidate = [&] {
-    fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), 0, 0);
+    fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), offset,
+                                     length);
   };
   co_await runtime_.run_blocking(invalidate);
+}
+
+void PageCache::invalidate_attributes(InodeId inode_id) {
+  if (session_ == nullptr) return;
+  fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), -1, 0);
 }
 
 Task<void> PageCache::run_revalidation() {

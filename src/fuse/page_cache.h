@@ -21,16 +21,25 @@ class PageCache {
   // Writes the dirty pages back and ends all invalidation. Requests must still
   // be served, because an invalidation waits for them.
   Task<void> stop();
+  bool is_stopped() const { return session_ == nullptr; }
 
   // Records that the kernel can have pages of an open inode, none of which is
   // older than `data_version`. They are revalidated periodically.
   void add_inode(InodeId inode_id, uint64_t data_version);
   void remove_inode(InodeId inode_id) { data_versions_.erase(inode_id); }
+  bool can_have_pages(InodeId inode_id) const {
+    return data_versions_.contains(inode_id);
+  }
 
   // Invalidates the pages if another member has changed the data.
   Task<Result<void>> revalidate_pages(InodeId inode_id);
-  // Writes the dirty pages to the client, then drops all pages.
-  Task<void> invalidate_pages(InodeId inode_id);
+  // Writes the dirty pages that overlap the range to the client, then drops all
+  // that overlap it. A `length` of zero extends to the end.
+  Task<void> invalidate_pages(InodeId inode_id, uint64_t offset = 0,
+                              uint64_t length = 0);
+  // Makes the kernel discard the attributes of the replies to its earlier
+  // requests, as every invalidation does. Does not block.
+  void invalidate_attributes(InodeId inode_id);
 
  private:
   Task<void> run_revalidation();

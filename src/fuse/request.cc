@@ -21,18 +21,12 @@ Task<Result<void>> Request::reply_status(Task<Result<void>> operation) const {
   co_return {};
 }
 
-Task<Result<void>> Request::reply_attributes(
-    Task<Result<proto::Attributes>> operation) const {
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
-  const fuse_entry_param entry = make_entry(attributes);
-  co_await reply(fuse_reply_attr, &entry.attr, entry.attr_timeout);
-  co_return {};
-}
-
 Task<Result<void>> Request::reply_entry(
     fuse_ino_t parent, std::string name,
     Task<Result<proto::Attributes>> operation) const {
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
+  co_await file_system_.buffered_io.prepare_attributes(attributes,
+                                                       get_context().pid);
   const fuse_entry_param entry = make_entry(parent, name, attributes);
   co_await reply(fuse_reply_entry, &entry);
   co_return {};
@@ -42,6 +36,8 @@ Task<void> Request::reply_open(const OpenedFile& opened, fuse_file_info info,
                                bool is_create) const {
   OpenHandle& handle = file_system_.add_handle(opened, info);
   info.fh = reinterpret_cast<uint64_t>(&handle);
+  co_await file_system_.buffered_io.prepare_attributes(opened.attributes,
+                                                       get_context().pid);
   const fuse_entry_param entry = make_entry(opened.attributes);
   Task<bool> sending = is_create ? reply(fuse_reply_create, &entry, &info)
                                  : reply(fuse_reply_open, &info);

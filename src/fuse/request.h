@@ -47,8 +47,6 @@ class Request {
   // These await `operation`, and reply to a success or return the error. They
   // give the kernel no timeout.
   Task<Result<void>> reply_status(Task<Result<void>> operation) const;
-  Task<Result<void>> reply_attributes(
-      Task<Result<proto::Attributes>> operation) const;
   Task<Result<void>> reply_entry(
       fuse_ino_t parent, std::string name,
       Task<Result<proto::Attributes>> operation) const;

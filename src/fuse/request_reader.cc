@@ -6,6 +6,7 @@
 
 #include "base/counter.h"
 #include "base/metrics.h"
+#include "fuse/request_filter.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -18,14 +19,6 @@ Buffer allocate_receive_buffer() {
   constexpr size_t kHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
   return Buffer::allocate(kBlockSize + kMaxTransferSize)
       .get_slice(kBlockSize - kHeaderSize, kHeaderSize + kMaxTransferSize);
-}
-
-// A libfuse 3.18 that was built without statx(2), as conda-forge's is, never
-// answers FUSE_STATX. It answers an unknown opcode with ENOSYS, after which the
-// kernel sends GETATTR instead.
-void disable_statx(fuse_in_header& header) {
-  constexpr uint32_t kStatxOpcode = 52;
-  if (header.opcode == kStatxOpcode) header.opcode = 0;
 }
 
 }  // namespace
@@ -58,7 +51,7 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
       if (!loop_.get_cpu_load().is_busy(loop_.get_scheduler().get_time())) {
         replies_.observe_request(header);
       }
-      disable_statx(header);
+      filter_request(header);
       current_buffer = std::move(buffer);
       fuse_session_process_buf(session, &request);
       current_buffer = {};

@@ -87,10 +87,13 @@ std::optional<ThreadSample> sample_thread(pid_t thread_id) {
       absl::SimpleAtoi(fields[kUserTimeFieldIndex], &sample.user_tick_count)) {
     // A thread in state D can be between its wake-up and the timeout's start.
     // But it can also wait for a lock whose holder waits for that timeout.
+    const bool is_blocked = fields[0] == "D";
+    const std::string stack =
+        is_blocked ? read_thread_file(thread_id, "stack") : "";
     sample.is_idle =
-        fields[0] == "D"
-            ? is_stack_outside_fuse(read_thread_file(thread_id, "stack"))
-            : fields[0] != "R";
+        is_blocked ? is_stack_outside_fuse(stack) : fields[0] != "R";
+    sample.can_use_pages =
+        fields[0] == "R" || absl::StrContains(stack, "_inode_pages");
     return sample;
   }
   if (kill(thread_id, 0) != 0 && errno == ESRCH) return ThreadSample{true};

@@ -26,6 +26,8 @@ struct ThreadSample {
   // In an interruptible sleep, blocked outside FUSE, stopped or gone.
   bool is_idle = false;
   uint64_t user_tick_count = 0;
+  // Runnable, or blocked while it truncates or invalidates pages.
+  bool can_use_pages = false;
 };
 
 // Returns whether `stack`, the text of /proc/PID/stack, is a complete trace

@@ -8,7 +8,14 @@ from fault_cluster import FaultCluster  # noqa: E402
 
 
 @pytest.fixture
-def cluster(scratch_directory, request):
+def kernel_features(request, monkeypatch):
+    """The indirect parameter "baseline" restricts the cluster to the features of Linux 5.14."""
+    if getattr(request, "param", None) == "baseline":
+        monkeypatch.setenv("ARENAFS_BASELINE_KERNEL", "1")
+
+
+@pytest.fixture
+def cluster(scratch_directory, kernel_features, request):
     """Two mounts and 256 MiB, unless the test has the marker `cluster_flags`."""
     marker = request.node.get_closest_marker("cluster_flags")
     cluster = FaultCluster(scratch_directory / "cluster")

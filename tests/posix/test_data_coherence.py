@@ -55,6 +55,7 @@ def shrink_and_grow_file(path):
 
 each_change = pytest.mark.parametrize("change_file", [
     overwrite_and_restore_time, punch_hole, copy_within_file, shrink_and_grow_file])
+each_kernel = pytest.mark.parametrize("kernel_features", ["current", "baseline"], indirect=True)
 
 
 @each_change
@@ -80,6 +81,30 @@ def test_mapping_shows_a_remote_change_without_a_system_call(paths, change_file,
         wait_until(lambda: mapping[:] == new_data, "the pages were invalidated")
 
 
+@each_kernel
+def test_mapping_is_coherent_with_a_write_only_descriptor(paths):
+    paths[0].write_bytes(b"....")
+    with open(paths[0], "r+b") as file, open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:1] = b"a"
+            os.pwrite(descriptor, b"b", 1)
+            assert mapping[:] == b"ab.."
+    assert paths[1].read_bytes() == b"ab.."
+
+
+@each_kernel
+def test_descriptor_with_pages_sees_a_remote_resize(paths):
+    paths[1].write_bytes(b"x" * 5000)
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+        for size in (9000, 100, 200, 3 * PAGE_SIZE, 1):
+            data = os.urandom(size)
+            paths[1].write_bytes(data)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size
+            with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+                assert mapping[:] == data
+
+
+@each_kernel
 @pytest.mark.parametrize("lock_file", [fcntl.lockf, fcntl.flock])
 def test_locks_order_stores_to_shared_mappings(paths, lock_file):
     def increment_counter(path):

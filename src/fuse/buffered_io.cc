@@ -1,0 +1,322 @@
+#include "fuse/buffered_io.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kMinPollInterval = 100us;
+constexpr Duration kMaxPollInterval = 10ms;
+constexpr Duration kRefreshTimeout = 30s;
+// With doubling waits from kMinPollInterval, they take about 26 s.
+constexpr int kMaxLoweringAttemptCount = 18;
+
+}  // namespace
+
+void BufferedIo::SizeRange::add_size(uint64_t size) {
+  min_size = std::min(min_size, size);
+  max_size = std::max(max_size, size);
+}
+
+void BufferedIo::SizeRange::raise_size(uint64_t size) {
+  min_size = std::max(min_size, size);
+  max_size = std::max(max_size, size);
+}
+
+void BufferedIo::OpenFile::update_size(SizeUpdate update, uint64_t size) {
+  (kernel_size.*update)(size);
+  for (SizeRange& range : probe_sizes) (range.*update)(size);
+}
+
+void BufferedIo::OpenFile::record_write(uint64_t end_offset, pid_t thread_id) {
+  ++write_count;
+  writer_id = thread_id;
+  latest_size = std::max(latest_size, end_offset);
+  update_size(&SizeRange::raise_size, end_offset);
+}
+
+void BufferedIo::OpenFile::record_reply(uint64_t size, pid_t thread_id) {
+  callers.add_thread(thread_id);
+  truncation_offset = std::min(truncation_offset, size);
+  ++truncation_count;
+}
+
+BufferedIo::ContentVersion BufferedIo::OpenFile::get_version(
+    const proto::Attributes& attributes) const {
+  const proto::Timestamp& time = attributes.modification_time();
+  return {attributes.data_version(), time.seconds(), time.nanoseconds(),
+          write_count};
+}
+
+void BufferedIo::enable_buffering() {
+  is_buffering_ = can_probe_;
+  if (is_buffering_) {
+    spdlog::info("reads use the page cache, which mmap needs before Linux 6.6");
+  } else {
+    spdlog::warn(
+        "a shared mapping fails with ENODEV: before Linux 6.6, it needs "
+        "CAP_DAC_READ_SEARCH");
+  }
+}
+
+// A write-only handle cannot be mapped. The kernel splits a buffered write at a
+// page boundary, so an append would not be atomic.
+bool BufferedIo::is_buffered(int flags) const {
+  return is_buffering_ && (flags & O_ACCMODE) != O_WRONLY &&
+         (flags & (O_APPEND | O_DIRECT)) == 0;
+}
+
+// Each open drops the inode's pages.
+void BufferedIo::add_inode(const proto::Attributes& attributes) {
+  if (!can_probe_ || !S_ISREG(attributes.mode())) return;
+  const InodeId inode_id{attributes.inode_id()};
+  auto file = std::make_shared<OpenFile>(runtime_);
+  if (const SizeRange* range = closed_file_sizes_.find(inode_id)) {
+    file->kernel_size = *range;
+  }
+  file->page_version = file->get_version(attributes);
+  open_files_[inode_id] = std::move(file);
+}
+
+void BufferedIo::remove_inode(InodeId inode_id) {
+  const auto node = open_files_.extract(inode_id);
+  if (node.empty()) return;
+  closed_file_sizes_.insert(inode_id, node.mapped()->kernel_size,
+                            /*heap_size=*/0);
+}
+
+Task<void> BufferedIo::prepare_attributes(const proto::Attributes& attributes,
+                                          pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = record_size(attributes);
+  if (!file) co_return;
+  const InodeId inode_id{attributes.inode_id()};
+  const bool is_discarded =
+      co_await prepare_size(inode_id, *file, attributes.size(), thread_id);
+  if (!is_discarded) co_return;
+  // After a failure, the next reply sets the attributes.
+  std::ignore = co_await refresh_attributes(inode_id, *file, attributes.size());
+}
+
+Task<Result<void>> BufferedIo::prepare_read(const proto::Attributes& attributes,
+                                            pid_t thread_id) {
+  if (!is_buffering_) {
+    co_await prepare_attributes(attributes, thread_id);
+    co_return {};
+  }
+  const std::shared_ptr<OpenFile> file = record_size(attributes);
+  if (!file) co_return {};
+  const InodeId inode_id{attributes.inode_id()};
+  file->callers.add_thread(thread_id);
+  // The kernel's own invalidation runs in one caller, and others overtake it.
+  const ContentVersion version = file->get_version(attributes);
+  if (version != file->page_version) {
+    co_await pages_.invalidate_pages(inode_id);
+    file->page_version = version;
+  }
+  co_await prepare_size(inode_id, *file, attributes.size(), thread_id);
+  if (file->kernel_size.min_size == attributes.size() &&
+      file->kernel_size.max_size == attributes.size()) {
+    co_return {};
+  }
+  co_return co_await refresh_attributes(inode_id, *file, attributes.size());
+}
+
+void BufferedIo::record_truncation(const proto::Attributes& attributes,
+                                   pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = record_size(attributes);
+  if (file && pages_.can_have_pages(InodeId{attributes.inode_id()})) {
+    file->record_reply(attributes.size(), thread_id);
+    file->zero_fill_offset = attributes.size();
+  }
+}
+
+void BufferedIo::record_buffered_write(InodeId inode_id, uint64_t end_offset,
+                                       pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) return;
+  file->record_write(end_offset, thread_id);
+  // Zeros that precede the write are now a hole.
+  file->zero_fill_offset = std::max(file->zero_fill_offset, end_offset);
+}
+
+// A dirty page would later overwrite the direct write.
+Task<void> BufferedIo::prepare_direct_write(InodeId inode_id, uint64_t offset,
+                                            uint64_t length) {
+  if (is_buffering_) co_await pages_.invalidate_pages(inode_id, offset, length);
+}
+
+Task<void> BufferedIo::complete_direct_write(InodeId inode_id, uint64_t offset,
+                                             uint64_t length, pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file || length == 0) co_return;
+  file->record_write(offset + length, thread_id);
+  if (!pages_.can_have_pages(inode_id)) co_return;
+  // From Linux 6.6 on, the kernel does this.
+  if (is_buffering_) co_await pages_.invalidate_pages(inode_id, offset, length);
+  co_await remove_zero_fill(inode_id, *file, offset + length);
+  file->update_size(&SizeRange::raise_size, offset + length);
+}
+
+bool BufferedIo::accept_short_read(InodeId inode_id, uint64_t end_offset,
+                                   TimePoint start_time, pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) return true;
+  // A probe cannot see the reply to a write that is still in flight.
+  if (file->kernel_size.max_size > end_offset ||
+      file->size_lowering_time >= start_time) {
+    return false;
+  }
+  file->zero_fill_offset = std::min(file->zero_fill_offset, end_offset);
+  file->callers.add_thread(thread_id);
+  return true;
+}
+
+Task<Result<void>> BufferedIo::lower_size(InodeId inode_id, int attempt_index) {
+  // Usually the file has only grown during the read.
+  if (attempt_index == 0) co_return {};
+  if (attempt_index == kMaxLoweringAttemptCount) {
+    co_return make_error(ErrorCode::kTimeout,
+                         "the kernel keeps an excessive size of inode_id={}",
+                         inode_id);
+  }
+  // The kernel sets the size, and then waits for the pages that the caller's
+  // READ has locked. So the GETATTR cannot be awaited.
+  const Duration refresh_time = kMinPollInterval * (1 << attempt_index);
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  CO_RETURN_IF_ERROR(co_await probe_size(inode_id, *file, refresh_time));
+  co_return {};
+}
+
+std::shared_ptr<BufferedIo::OpenFile> BufferedIo::find_file(
+    InodeId inode_id) const {
+  const auto entry = open_files_.find(inode_id);
+  return entry == open_files_.end() ? nullptr : entry->second;
+}
+
+std::shared_ptr<BufferedIo::OpenFile> BufferedIo::record_size(
+    const proto::Attributes& attributes) {
+  if (!can_probe_ || !S_ISREG(attributes.mode())) return nullptr;
+  const InodeId inode_id{attributes.inode_id()};
+  std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (file) {
+    file->latest_size = attributes.size();
+    file->update_size(&SizeRange::add_size, attributes.size());
+    return file;
+  }
+  const SizeRange* previous_range = closed_file_sizes_.find(inode_id);
+  SizeRange range = previous_range == nullptr ? SizeRange() : *previous_range;
+  range.add_size(attributes.size());
+  closed_file_sizes_.insert(inode_id, range, /*heap_size=*/0);
+  return nullptr;
+}
+
+Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
+                                    uint64_t size, pid_t thread_id) {
+  bool is_discarded = false;
+  if (pages_.can_have_pages(inode_id)) {
+    is_discarded = co_await remove_zero_fill(inode_id, file, /*min_size=*/0);
+  }
+  file.update_size(&SizeRange::add_size, size);
+  if (file.writer_id == thread_id) file.writer_id.reset();
+  const bool can_change_size =
+      file.writer_id || file.kernel_size.min_size != file.kernel_size.max_size;
+  if (is_discarded) {
+    pages_.invalidate_attributes(inode_id);
+  } else if (can_change_size &&
+             (is_buffering_ || pages_.can_have_pages(inode_id))) {
+    file.record_reply(size, thread_id);
+  }
+  co_return is_discarded;
+}
+
+Task<bool> BufferedIo::remove_zero_fill(InodeId inode_id, OpenFile& file,
+                                        uint64_t min_size) {
+  const auto get_size = [&] { return std::max(min_size, file.latest_size); };
+  const std::function<bool()> is_below_truncation = [&] {
+    return get_size() <= file.truncation_offset || pages_.is_stopped();
+  };
+  const std::function<bool()> is_below_invalidation = [&] {
+    return get_size() <= file.invalidation_offset || pages_.is_stopped();
+  };
+  for (bool has_waited = false;; has_waited = true) {
+    if (!is_below_truncation()) {
+      const uint64_t truncation_count = file.truncation_count;
+      pages_.invalidate_attributes(inode_id);
+      // First for the truncations, then for the readers of their pages.
+      co_await file.callers.wait_for_progress(is_below_truncation);
+      co_await file.callers.wait_for_progress(is_below_truncation);
+      if (truncation_count == file.truncation_count && !is_below_truncation()) {
+        file.truncation_offset = kNoOffset;
+      }
+    } else if (get_size() > file.zero_fill_offset || !is_below_invalidation()) {
+      const Semaphore::Permit permit = co_await file.zero_fill_mutex.acquire();
+      if (get_size() <= file.zero_fill_offset) continue;
+      COUNT_EVENT("fuse.zero_fill_invalidated");
+      file.invalidation_offset =
+          std::exchange(file.zero_fill_offset, kNoOffset);
+      co_await pages_.invalidate_pages(inode_id, file.invalidation_offset);
+      co_await file.callers.wait_for_progress(is_below_invalidation);
+      file.invalidation_offset = kNoOffset;
+    } else {
+      co_return has_waited;
+    }
+  }
+}
+
+Task<Result<void>> BufferedIo::refresh_attributes(InodeId inode_id,
+                                                  OpenFile& file,
+                                                  uint64_t size) {
+  const TimePoint deadline = runtime_.get_time() + kRefreshTimeout;
+  while (runtime_.get_time() < deadline) {
+    CO_ASSIGN_OR_RETURN(const ProbedSize probed,
+                        co_await probe_size(inode_id, file, std::nullopt));
+    if (probed.is_current ||
+        (size <= probed.size && probed.size <= file.latest_size)) {
+      co_return {};
+    }
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "the kernel discards every size of inode_id={}",
+                       inode_id);
+}
+
+// Once the kernel has processed the probe's GETATTR or the invalidation, it
+// discards every older reply.
+Task<Result<ProbedSize>> BufferedIo::probe_size(
+    InodeId inode_id, OpenFile& file, std::optional<Duration> refresh_time) {
+  COUNT_EVENT("fuse.size_probed");
+  const auto position = file.probe_sizes.emplace(file.probe_sizes.end());
+  if (refresh_time) {
+    pages_.invalidate_attributes(inode_id);
+    start_size_probe(mount_point_, inode_id, /*should_refresh=*/true);
+    co_await runtime_.sleep_for(*refresh_time);
+  }
+  std::future<Result<ProbedSize>> probe =
+      start_size_probe(mount_point_, inode_id, !refresh_time);
+  for (Duration interval = kMinPollInterval;
+       !pages_.is_stopped() && probe.wait_for(0s) != std::future_status::ready;
+       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
+    co_await runtime_.sleep_for(interval);
+  }
+  SizeRange new_sizes = *position;
+  file.probe_sizes.erase(position);
+  if (pages_.is_stopped()) {
+    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+  }
+  CO_ASSIGN_OR_RETURN(const ProbedSize probed, probe.get());
+  new_sizes.add_size(probed.size);
+  if (new_sizes.max_size < file.kernel_size.max_size) {
+    file.size_lowering_time = runtime_.get_time();
+  }
+  file.kernel_size = new_sizes;
+  // A reply with a lower size was discarded.
+  file.truncation_offset = std::max(file.truncation_offset, new_sizes.min_size);
+  co_return probed;
+}
+
+}  // namespace arenafs::fuse

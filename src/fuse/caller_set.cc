@@ -1,0 +1,50 @@
+#include "fuse/caller_set.h"
+
+#include <csignal>
+#include <list>
+
+#include "fuse/timeout_tracker.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kSampleInterval = 500us;
+constexpr size_t kMinPruningSize = 16;
+
+struct PendingThread {
+  pid_t thread_id = 0;
+  std::optional<uint64_t> initial_tick_count;
+};
+
+// Can block.
+bool sample_progress(PendingThread& thread) {
+  const std::optional<ThreadSample> sample = sample_thread(thread.thread_id);
+  if (!sample || !sample->can_use_pages) return true;
+  if (!thread.initial_tick_count) {
+    thread.initial_tick_count = sample->user_tick_count;
+  }
+  return sample->user_tick_count > *thread.initial_tick_count;
+}
+
+}  // namespace
+
+void CallerSet::add_thread(pid_t thread_id) {
+  if (thread_ids_.size() >= pruning_size_) {
+    absl::erase_if(thread_ids_,
+                   [](pid_t id) { return kill(id, 0) != 0 && errno == ESRCH; });
+    pruning_size_ = kMinPruningSize + 2 * thread_ids_.size();
+  }
+  if (thread_id != 0) thread_ids_.insert(thread_id);
+}
+
+Task<void> CallerSet::wait_for_progress(std::function<bool()> is_cancelled) {
+  std::list<PendingThread> threads;
+  for (const pid_t thread_id : thread_ids_) threads.push_back({thread_id});
+  const auto sample_threads = [&] { threads.remove_if(sample_progress); };
+  while (!threads.empty() && !is_cancelled()) {
+    co_await runtime_.run_blocking(sample_threads);
+    if (!threads.empty()) co_await runtime_.sleep_for(kSampleInterval);
+  }
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <future>
+#include <string>
+
+#include "base/identifiers.h"
+#include "base/result.h"
+
+namespace arenafs::fuse {
+
+struct ProbedSize {
+  uint64_t size = 0;
+  // The probe's GETATTR returned the same size.
+  bool is_current = false;
+};
+
+// Starts a detached thread that reads the kernel's cached size of an open
+// inode of the daemon's own mount. With `should_refresh`, the thread first
+// makes the kernel send GETATTR. It blocks until its requests are answered.
+// Needs CAP_DAC_READ_SEARCH.
+std::future<Result<ProbedSize>> start_size_probe(const std::string& mount_point,
+                                                 InodeId inode_id,
+                                                 bool should_refresh);
+
+// Returns whether the process has the privilege for start_size_probe().
+bool can_probe_sizes();
+
+}  // namespace arenafs::fuse

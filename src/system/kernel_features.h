@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdlib>
+#include <string_view>
+
+namespace arenafs {
+
+// Returns false if ARENAFS_BASELINE_KERNEL=1 restricts the process to the
+// features of Linux 5.14, the oldest supported kernel. Tests set it.
+inline bool may_use_newer_kernel_features() {
+  static const char* const value = std::getenv("ARENAFS_BASELINE_KERNEL");
+  return value == nullptr || std::string_view(value) != "1";
+}
+
+}  // namespace arenafs
