@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 
 import pytest
 
@@ -15,8 +16,8 @@ OPEN_FLAGS = os.O_TMPFILE | os.O_RDWR
 
 @pytest.fixture(autouse=True)
 def require_support(cluster):
-    # Direct I/O needs later versions of both.
-    if "libfuse 3.14" in cluster.read_log("mount-0"):
+    versions = re.search(r"FUSE protocol 7\.(\d+), libfuse 3\.(\d+)", cluster.read_log("mount-0"))
+    if int(versions[1]) < 37 or int(versions[2]) < 17:
         pytest.skip("libfuse or the kernel is too old")
 
 
