@@ -15,6 +15,8 @@ from harness import SMALL_FARM, Cluster, wait_until
 from history_run import CHECK_TIMEOUT_SECONDS, HistoryRun
 
 MOUNT_COUNT = 4
+# Each verifying mount reads every frame and looks up every deleted one.
+MAX_VERIFIER_COUNT = 8
 LEASE_SECONDS = 6
 # Each fault lasts less than a cache lease, less than a membership lease, or long enough to expire
 # a membership lease with a margin.
@@ -120,8 +122,11 @@ class FaultHarness:
         assert was_farm_running, farm_report["error_messages"]
         assert_safe_report(farm_report)
         print(f"frame_count={farm_report['phases']['frames']['operation_count']}")
-        self._cluster.start_bench("verify", "--manifest", self._manifest_path).wait_for_report(
-            timeout=CHECK_TIMEOUT_SECONDS)
+        mount_paths = self._cluster.get_mount_paths()
+        self._cluster.start_bench(
+            "verify", "--manifest", self._manifest_path,
+            mount_paths=self._random.sample(mount_paths, min(len(mount_paths), MAX_VERIFIER_COUNT)),
+        ).wait_for_report(timeout=CHECK_TIMEOUT_SECONDS)
         return report
 
     def _list_replicas(self) -> list[str]:
