@@ -236,7 +236,11 @@ class SystemStorage final : public Storage {
 
   Task<Result<std::unique_ptr<File>>> open_file(std::string path,
                                                 OpenOptions options) override {
+    // flock covers one device node. O_EXCL also conflicts with the device's
+    // other nodes, and with a mount, a RAID set or a multipath map. Without
+    // O_CREAT, it has no effect on other files.
     const int flags = (options.read_only ? O_RDONLY : O_RDWR) |
+                      (options.lock && !options.create ? O_EXCL : 0) |
                       (options.create ? O_CREAT : 0) |
                       (options.direct ? O_DIRECT : 0) |
                       (options.synchronous ? O_DSYNC : 0);
@@ -319,6 +323,12 @@ class SystemStorage final : public Storage {
       return open(path.c_str(), flags | O_CLOEXEC, kFileMode);
     };
     const int64_t result = co_await executor_.run_call(call);
+    if (result == -EBUSY) {
+      co_return make_error(ErrorCode::kBusy,
+                           "{} is in use: it is locked by another process, "
+                           "mounted, or part of another device",
+                           path);
+    }
     CO_RETURN_IF_ERROR(check_result(result, "open", path));
     co_return Descriptor(result);
   }

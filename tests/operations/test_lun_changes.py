@@ -122,6 +122,20 @@ def test_add_lun_and_block_server(start_cluster, start_load):
                for name, pid in pids.items())
 
 
+def test_format_refuses_a_device_that_the_kernel_has_claimed(attach_loop_device, cluster):
+    """A mounted file system, a RAID set and a multipath map claim a device as O_EXCL does."""
+    disk_path = cluster.directory / "disk"
+    disk_path.write_bytes(b"data")
+    os.truncate(disk_path, 258 * MIB)
+    device = attach_loop_device(disk_path)
+    with edit_config(cluster) as config:
+        config["block_servers"][0]["luns"].append({"id": 20, "path": device})
+    with open(os.open(device, os.O_RDONLY | os.O_EXCL), "rb") as claimed_device:
+        expect_refusal(cluster, "format", "--force", "--lun", 20, message="is in use")
+        assert claimed_device.read(4) == b"data"
+    cluster.run_command("format", "--force", "--lun", 20)
+
+
 def test_new_host_does_not_serve_its_stale_page_cache(attach_loop_device, start_cluster):
     cluster = start_cluster(size="64M")
     lun_ids = reassign_luns(cluster, attach_loop_device, "block-2")
