@@ -44,6 +44,7 @@ std::vector<std::shared_ptr<OpenInode>> OpenInodeTable::list_written_inodes()
 }
 
 std::vector<uint64_t> OpenInodeTable::list_open_inodes() {
+  last_unlisted_create_id_ = last_create_id_;
   std::vector<uint64_t> inode_ids;
   for (const auto& [inode_id, reference] : inodes_) {
     // The new session's leader asks again.
@@ -97,10 +98,7 @@ void OpenInodeTable::free_write_memory() {
 Task<void> OpenInodeTable::process_notice(proto::Notice notice,
                                           uint64_t session_id,
                                           uint64_t last_create_id) {
-  while (!pending_create_ids_.empty() &&
-         *pending_create_ids_.begin() <= last_create_id) {
-    co_await create_ended_.wait();
-  }
+  while (has_pending_create(last_create_id)) co_await create_ended_.wait();
   if (session_.get_id() != session_id) co_return;
   if (notice.has_handover()) {
     const auto inode = acquire(InodeId{notice.handover().inode_id()});

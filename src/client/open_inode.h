@@ -87,6 +87,9 @@ class OpenInodeTable : public Session::Delegate {
   void end_create(uint64_t create_id);
 
   std::vector<uint64_t> list_open_inodes() override;
+  bool has_unlisted_creates() const override {
+    return has_pending_create(last_unlisted_create_id_);
+  }
   void handle_notice(const proto::Notice& notice) override;
 
   // Starts to commit the pending writes of every file.
@@ -104,6 +107,10 @@ class OpenInodeTable : public Session::Delegate {
   static size_t get_slot_index(InodeId inode_id) {
     return to_integer(inode_id) % kSlotCount;
   }
+  bool has_pending_create(uint64_t max_create_id) const {
+    return !pending_create_ids_.empty() &&
+           *pending_create_ids_.begin() <= max_create_id;
+  }
   Task<void> process_notice(proto::Notice notice, uint64_t session_id,
                             uint64_t last_create_id);
 
@@ -113,6 +120,7 @@ class OpenInodeTable : public Session::Delegate {
   uint64_t writer_clock_ = 0;
   std::array<uint64_t, kSlotCount> writer_end_clocks_{};
   uint64_t last_create_id_ = 0;
+  uint64_t last_unlisted_create_id_ = 0;
   std::set<uint64_t> pending_create_ids_;
   Condition create_ended_{context_.runtime};
 };

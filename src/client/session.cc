@@ -232,6 +232,7 @@ Task<Result<void>> Session::open_session(Operation operation) {
   start.set_session_id(++last_requested_id_);
   const std::vector<uint64_t> inode_ids = delegate_->list_open_inodes();
   start.mutable_open_inode_ids()->Add(inode_ids.begin(), inode_ids.end());
+  start.set_has_unlisted_creates(delegate_->has_unlisted_creates());
   CO_RETURN_IF_ERROR(co_await send(operation, request));
   COUNT_EVENT("client.session_started");
   id_ = start.session_id();
@@ -245,6 +246,7 @@ Task<Result<void>> Session::poll(Operation operation) {
   poll.set_generation(to_integer(operation.generation));
   poll.set_session_id(id_);
   poll.set_acknowledged_sequence(acknowledged_sequence_);
+  poll.set_has_unlisted_creates(delegate_->has_unlisted_creates());
   // If the request is lost, the leader asks about these inodes again.
   poll.mutable_closed_inode_ids()->Add(closed_inode_ids_.begin(),
                                        closed_inode_ids_.end());

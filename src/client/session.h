@@ -20,6 +20,8 @@ class Session : public Membership::Observer,
     virtual ~Delegate() = default;
 
     virtual std::vector<uint64_t> list_open_inodes() = 0;
+    // Whether a create that began before that call is still in progress.
+    virtual bool has_unlisted_creates() const { return false; }
     // Receives every notice except recalls.
     virtual void handle_notice(const proto::Notice& notice) = 0;
   };

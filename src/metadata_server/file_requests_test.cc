@@ -296,7 +296,8 @@ TEST_F(FileRequestTest, NewLeaderReclaimsOnlyWhatNoSessionListsAsOpen) {
   EXPECT_TRUE(is_reclaimed(open_id));
 }
 
-TEST_F(FileRequestTest, NewLeaderWaitsForReportOrFenceOfWriteLeaseHolder) {
+TEST_F(FileRequestTest, NewLeaderWaitsForReportOrFenceOfUnlistedCreator) {
+  second_.has_unlisted_creates = true;
   const uint64_t closed_id = create_file(second_, "a").attributes().inode_id();
   const uint64_t open_id = create_file(second_, "b").attributes().inode_id();
   remove_file(first_, "a");

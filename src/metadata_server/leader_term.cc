@@ -47,12 +47,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
       coherence(runtime, sessions, timers.cache_lease,
                 list_inherited_members(state)),
       lease_queue(timers.membership_lease, health),
-      reclaim(sessions,
-              [&state](InodeId inode_id) -> std::optional<Generation> {
-                const auto lease = state.find_write_lease(inode_id);
-                if (!lease.has_value()) return std::nullopt;
-                return lease->generation;
-              }),
+      reclaim(sessions),
       space(runtime, state, sessions, reclaim),
       lun_feed(runtime, state),
       write_lease_changed(runtime),

@@ -109,6 +109,9 @@ Response serve_start_session(LeaderTerm& term,
   RETURN_IF_ERROR(term.sessions.start_session(
       Generation{request.generation()}, request.session_id(),
       {inode_ids.data(), static_cast<size_t>(inode_ids.size())}));
+  if (request.has_unlisted_creates()) {
+    term.sessions.begin_unlisted_creates(Generation{request.generation()});
+  }
   COUNT_EVENT("metadata_server.session_started");
   return proto::MetadataResponse();
 }
@@ -147,6 +150,9 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request) {
   }
   CO_RETURN_IF_ERROR(term.sessions.acknowledge_notices(
       generation, request.acknowledged_sequence()));
+  if (!request.has_unlisted_creates()) {
+    term.sessions.end_unlisted_creates(generation);
+  }
   for (const uint64_t inode_id : request.closed_inode_ids()) {
     term.reclaim.record_closed(generation, InodeId{inode_id});
   }

@@ -64,7 +64,6 @@ void ReclaimTracker::resume_member(Generation generation, TimePoint now) {
   Holder& holder = entry->second;
   absl::erase_if(holder.inode_ids, [&](InodeId inode_id) {
     if (sessions_.is_revealed(generation, inode_id)) return false;
-    if (find_lease_holder_(inode_id) == generation) return false;
     release_inode(inode_id);
     return true;
   });
@@ -130,7 +129,7 @@ void ReclaimTracker::request_reports(TimePoint now) {
     if (grace_inodes_.empty() || grace_inodes_.begin()->first > now) break;
     const InodeId inode_id = grace_inodes_.begin()->second;
     grace_inodes_.erase(grace_inodes_.begin());
-    const HolderList holders = take_holders(inode_id);
+    const HolderList holders = sessions_.take_inode_holders(inode_id);
     Inode& inode = inodes_.at(inode_id);
     inode.is_requested = true;
     inode.holder_count = holders.size();
@@ -157,17 +156,6 @@ void ReclaimTracker::request_reports(TimePoint now) {
     }
     holder.recent_requests.push_back(request);
   }
-}
-
-HolderList ReclaimTracker::take_holders(InodeId inode_id) {
-  HolderList holders = sessions_.take_inode_holders(inode_id);
-  const std::optional<Generation> lease_holder = find_lease_holder_(inode_id);
-  // A fenced member has no session, and never reports.
-  if (lease_holder && sessions_.has_active_session(*lease_holder) &&
-      std::ranges::find(holders, *lease_holder) == holders.end()) {
-    holders.push_back(*lease_holder);
-  }
-  return holders;
 }
 
 void ReclaimTracker::send_request(Generation generation,

@@ -3,9 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <functional>
 #include <map>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,8 +15,7 @@ namespace arenafs::metadata_server {
 
 // Decides when an inode without links can be reclaimed. The inode waits for its
 // barrier, then for a grace period, then for a report from each member that may
-// have it open. The holder of its write lease is such a member even if its
-// session does not list the inode: the reply to its create may be outstanding.
+// have it open.
 class ReclaimTracker {
  public:
   static constexpr Duration kGracePeriod = 100ms;
@@ -29,12 +26,8 @@ class ReclaimTracker {
   static constexpr Duration kReportTimeout = 250ms;
   static constexpr Duration kRepeatInterval = 5s;
 
-  // Returns the holder of an inode's write lease, if it has one.
-  using LeaseHolderLookup = std::function<std::optional<Generation>(InodeId)>;
-
   // `sessions` must outlive the tracker.
-  ReclaimTracker(SessionTable& sessions, LeaseHolderLookup find_lease_holder)
-      : sessions_(sessions), find_lease_holder_(std::move(find_lease_holder)) {}
+  explicit ReclaimTracker(SessionTable& sessions) : sessions_(sessions) {}
 
   void add_inode(const metadata::UnlinkedInode& inode, BarrierPointer barrier,
                  TimePoint now);
@@ -90,15 +83,12 @@ class ReclaimTracker {
 
   void start_grace_periods(TimePoint now);
   void request_reports(TimePoint now);
-  // Requires that every live member has an active session.
-  HolderList take_holders(InodeId inode_id);
   void send_request(Generation generation, std::span<const InodeId> inode_ids);
   void repeat_requests(Generation generation, Holder& holder, TimePoint now);
   void update_holder(Generation generation, Holder& holder, TimePoint now);
   void release_inode(InodeId inode_id);
 
   SessionTable& sessions_;
-  LeaseHolderLookup find_lease_holder_;
   absl::flat_hash_map<InodeId, Inode> inodes_;
   std::vector<SettlingInode> settling_inodes_;
   // By the end of the grace period.

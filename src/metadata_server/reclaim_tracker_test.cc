@@ -29,8 +29,7 @@ class ReclaimTrackerTest : public SessionFixture {
   }
   bool is_reclaimable() { return !tracker_.list_reclaimable(1).empty(); }
 
-  std::optional<Generation> lease_holder_;
-  ReclaimTracker tracker_{sessions_, [this](InodeId) { return lease_holder_; }};
+  ReclaimTracker tracker_{sessions_};
 };
 
 TEST_F(ReclaimTrackerTest, GracePeriodStartsWhenTheBarrierSettles) {
@@ -91,14 +90,15 @@ TEST_F(ReclaimTrackerTest, NewSessionIsAskedOnlyIfItListsTheInode) {
   EXPECT_TRUE(is_reclaimable());
 }
 
-TEST_F(ReclaimTrackerTest, LeaseHolderIsAskedInEverySession) {
-  lease_holder_ = kFirst;
+TEST_F(ReclaimTrackerTest, UnlistedCreatorIsAskedInEverySession) {
+  sessions_.begin_unlisted_creates(kFirst);
   unlink_inode();
   advance_clock(ReclaimTracker::kGracePeriod);
   EXPECT_EQ(take_notices(kFirst).size(), 1);
   EXPECT_FALSE(is_reclaimable());
 
   replace_session(kFirst);
+  sessions_.begin_unlisted_creates(kFirst);
   tracker_.resume_member(kFirst, scheduler_.get_time());
   EXPECT_EQ(take_notices(kFirst).size(), 1);
   EXPECT_FALSE(is_reclaimable());
@@ -106,16 +106,24 @@ TEST_F(ReclaimTrackerTest, LeaseHolderIsAskedInEverySession) {
   EXPECT_TRUE(is_reclaimable());
 }
 
-TEST_F(ReclaimTrackerTest, LeaseHolderThatSawTheInodeReportsOnce) {
-  lease_holder_ = kFirst;
+TEST_F(ReclaimTrackerTest, UnlistedCreatorThatSawTheInodeReportsOnce) {
+  sessions_.begin_unlisted_creates(kFirst);
   request_report_from_first();
   tracker_.record_closed(kFirst, kInode);
   EXPECT_TRUE(is_reclaimable());
 }
 
-TEST_F(ReclaimTrackerTest, FencedLeaseHolderIsNotAsked) {
-  lease_holder_ = kFirst;
+TEST_F(ReclaimTrackerTest, FencedUnlistedCreatorIsNotAsked) {
+  sessions_.begin_unlisted_creates(kFirst);
   sessions_.fence_member(kFirst);
+  unlink_inode();
+  advance_clock(ReclaimTracker::kGracePeriod);
+  EXPECT_TRUE(is_reclaimable());
+}
+
+TEST_F(ReclaimTrackerTest, MemberIsNotAskedAfterItsUnlistedCreatesEnd) {
+  sessions_.begin_unlisted_creates(kFirst);
+  sessions_.end_unlisted_creates(kFirst);
   unlink_inode();
   advance_clock(ReclaimTracker::kGracePeriod);
   EXPECT_TRUE(is_reclaimable());

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "base/counter.h"
@@ -174,6 +175,16 @@ void SessionTable::reveal_inode(Generation generation, InodeId inode_id) {
   }
 }
 
+HolderList SessionTable::take_inode_holders(InodeId inode_id) {
+  HolderList holders = revealed_inodes_.take_holders(inode_id);
+  for (const Generation generation : unlisted_creators_) {
+    if (std::ranges::find(holders, generation) == holders.end()) {
+      holders.push_back(generation);
+    }
+  }
+  return holders;
+}
+
 void SessionTable::expire_leases() {
   const TimePoint now = scheduler_.get_time();
   for (auto iterator = expiring_.begin(); iterator != expiring_.end();) {
@@ -224,6 +235,7 @@ void SessionTable::end_session(Generation generation) {
   session.state = State::kEnded;
   session.notices = {};
   revealed_inodes_.remove_holder(generation);
+  end_unlisted_creates(generation);
   sessionless_.insert(generation);
   expiring_.insert(generation);
   notice_sent_.notify_key(generation);

@@ -107,12 +107,19 @@ class SessionTable {
   // Returns the holders of `key` whose cache lease has not expired.
   HolderList list_cache_holders(const metadata::CacheKey& key) const;
   void reveal_inode(Generation generation, InodeId inode_id);
+  // Every inode counts as revealed to the member between these calls, unless
+  // its session ends. See StartSession.has_unlisted_creates.
+  void begin_unlisted_creates(Generation generation) {
+    unlisted_creators_.insert(generation);
+  }
+  void end_unlisted_creates(Generation generation) {
+    unlisted_creators_.erase(generation);
+  }
   bool is_revealed(Generation generation, InodeId inode_id) const {
-    return revealed_inodes_.has_holder(inode_id, generation);
+    return revealed_inodes_.has_holder(inode_id, generation) ||
+           unlisted_creators_.contains(generation);
   }
-  HolderList take_inode_holders(InodeId inode_id) {
-    return revealed_inodes_.take_holders(inode_id);
-  }
+  HolderList take_inode_holders(InodeId inode_id);
 
   // Settles the recalls whose cache lease has expired.
   void expire_leases();
@@ -157,6 +164,7 @@ class SessionTable {
   absl::btree_set<Generation> sessionless_;
   // Members with pending recalls, or with tracked keys of an ended session.
   absl::btree_set<Generation> expiring_;
+  absl::btree_set<Generation> unlisted_creators_;
   HolderIndex leased_keys_;
   HolderIndex revealed_inodes_;
   KeyedCondition<Generation> notice_sent_;

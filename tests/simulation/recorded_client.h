@@ -57,7 +57,7 @@ class RecordedClient {
   Task<Result<void>> set_extended_attribute(InodeId inode_id);
 
   // Files (recorded_client_files.cc).
-  Task<Result<OpenFile>> create_file(EntryName entry);
+  Task<Result<OpenFile>> create_file(EntryName entry, bool is_writable = true);
   Task<Result<OpenFile>> open_file(InodeId inode_id, OpenMode mode);
   Task<Result<void>> close_file(OpenFile file);
   Task<Result<Content>> read(OpenFile& file, uint64_t offset, uint64_t length);

@@ -77,16 +77,18 @@ void RecordedClient::observe_read(const Call& call, InodeId inode_id,
        }});
 }
 
-Task<Result<OpenFile>> RecordedClient::create_file(EntryName entry) {
+Task<Result<OpenFile>> RecordedClient::create_file(EntryName entry,
+                                                   bool is_writable) {
   TaggedMutation& mutation = checkers_.model.add_mutation(begin_call());
   const proto::Create request = make_create(entry, S_IFREG, mutation.tag);
-  const OpenMode mode{.is_writable = true};
+  const OpenMode mode{.is_writable = is_writable};
   const Result<OpenedFile> result = co_await client_.create_file(request, mode);
   end_create(mutation, entry, find_error(result));
   if (result.has_error()) co_return result.get_error();
   co_return OpenFile{result.get_value().handle,
-                     InodeId{result.get_value().attributes.inode_id()}, true,
-                     mutation.call.generation, mutation.call.start_tick};
+                     InodeId{result.get_value().attributes.inode_id()},
+                     is_writable, mutation.call.generation,
+                     mutation.call.start_tick};
 }
 
 Task<Result<OpenFile>> RecordedClient::open_file(InodeId inode_id,

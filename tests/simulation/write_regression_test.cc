@@ -340,8 +340,9 @@ TEST_P(WriteRegressionTest, CreateThatSpansSessionsSurvivesUnlinkOfItsFile) {
 
 // The creator's next session cannot list the inode, because the reply to the
 // create was lost.
-TEST_P(WriteRegressionTest, UnlinkedFileIsNotReclaimedBeforeCreateReply) {
-  Scenario scenario(options_);
+void check_unlink_before_create_reply(const ClusterOptions& options,
+                                      bool is_writable) {
+  Scenario scenario(options);
   Simulation& simulation = scenario.simulation;
   Node& creator = *scenario.clients[0];
   Node& remover = *scenario.clients[1];
@@ -349,7 +350,8 @@ TEST_P(WriteRegressionTest, UnlinkedFileIsNotReclaimedBeforeCreateReply) {
   for (const Node* replica : scenario.replicas)
     simulation.get_disk(replica->name).stall();
   const auto creation = simulation.start_task(
-      *creator.process, creator.client->create_file({.name = "frame"}));
+      *creator.process,
+      creator.client->create_file({.name = "frame"}, is_writable));
   simulation.advance_clock(10ms);
   scenario.block_links(creator, scenario.replicas);
   for (const Node* replica : scenario.replicas) {
@@ -381,13 +383,28 @@ TEST_P(WriteRegressionTest, UnlinkedFileIsNotReclaimedBeforeCreateReply) {
   simulation.advance_clock(1s);
 
   OpenFile file = (*creation)->get_value();
+  if (is_writable) {
+    EXPECT_FALSE(
+        scenario.cluster
+            .run_task(creator, creator.client->write(file, 0, kFrameLength))
+            .has_error());
+  }
   EXPECT_FALSE(
       scenario.cluster
-          .run_task(creator, creator.client->write(file, 0, kFrameLength))
+          .run_task(creator, creator.client->read(file, 0, kFrameLength))
           .has_error());
   EXPECT_FALSE(scenario.close_file(creator, file).has_error());
   scenario.cluster.start_node(old_leader);
   EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(WriteRegressionTest, UnlinkedFileIsNotReclaimedBeforeCreateReply) {
+  check_unlink_before_create_reply(options_, /*is_writable=*/true);
+}
+
+TEST_P(WriteRegressionTest,
+       UnlinkedFileIsNotReclaimedBeforeReadOnlyCreateReply) {
+  check_unlink_before_create_reply(options_, /*is_writable=*/false);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, WriteRegressionTest,

@@ -71,6 +71,7 @@ class TestMember : public TestCaller {
     poll.set_generation(generation);
     poll.set_session_id(session_id);
     poll.set_acknowledged_sequence(acknowledged_sequence_);
+    poll.set_has_unlisted_creates(has_unlisted_creates);
     poll.mutable_closed_inode_ids()->Add(closed_inode_ids.begin(),
                                          closed_inode_ids.end());
     return send_once(std::move(request));
@@ -96,6 +97,7 @@ class TestMember : public TestCaller {
   TimePoint cache_expiry = TimePoint::min();
   // Sent with each StartSession.
   std::vector<uint64_t> open_inode_ids;
+  bool has_unlisted_creates = false;
   std::vector<proto::Notice> notices;
   std::function<void(const proto::Notice&)> on_notice;
 
@@ -120,6 +122,7 @@ class TestMember : public TestCaller {
     proto::StartSession& start = *request.mutable_start_session();
     start.set_generation(generation);
     start.set_session_id(session_id + 1);
+    start.set_has_unlisted_creates(has_unlisted_creates);
     start.mutable_open_inode_ids()->Add(open_inode_ids.begin(),
                                         open_inode_ids.end());
     std::ignore = co_await send_once(request);
