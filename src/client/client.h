@@ -8,6 +8,7 @@
 
 #include "base/identifiers.h"
 #include "client/external_cache.h"
+#include "client/write_options.h"
 #include "config/config.h"
 #include "net/credentials.h"
 #include "protocol/metadata.pb.h"
@@ -121,7 +122,12 @@ class Client {
   // the handle accepts no more writes, and its flush and close fail. The client
   // can keep `data`, so its bytes must not change.
   Task<Result<uint64_t>> write(FileHandle* handle,
-                               std::optional<uint64_t> offset, Buffer data);
+                               std::optional<uint64_t> offset, Buffer data,
+                               WriteOptions options);
+  Task<Result<uint64_t>> write(FileHandle* handle,
+                               std::optional<uint64_t> offset, Buffer data) {
+    return write(handle, offset, std::move(data), {});
+  }
   // Fails while a handle that has lost its writes is still open on the same
   // inode: dirty pages of its mappings must not be written through `handle`.
   static Result<void> check_page_writeback(const FileHandle* handle);
@@ -129,13 +135,15 @@ class Client {
   // `is_closing`, or the handle's first call, also releases the write lease.
   Task<Result<void>> flush_file(FileHandle* handle, bool is_closing);
   // Grows the file to at least `size`. Reserves no space.
-  Task<Result<void>> extend_file(FileHandle* handle, uint64_t size);
+  Task<Result<void>> extend_file(FileHandle* handle, uint64_t size,
+                                 bool clear_privileges = false);
   Task<Result<void>> punch_hole(FileHandle* handle, uint64_t offset,
-                                uint64_t length);
+                                uint64_t length, bool clear_privileges = false);
   // Shares extents. Returns the length, which is 0 only at the source's end.
   Task<Result<uint64_t>> copy_range(FileHandle* source, uint64_t source_offset,
                                     FileHandle* target, uint64_t target_offset,
-                                    uint64_t length);
+                                    uint64_t length,
+                                    bool clear_privileges = false);
   // Implements SEEK_DATA, or SEEK_HOLE. kPastEndOfFile stands for ENXIO.
   Task<Result<uint64_t>> seek_file(FileHandle* handle, uint64_t offset,
                                    bool is_hole);

@@ -98,14 +98,14 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
 
 Task<Result<uint64_t>> Client::write(FileHandle* handle,
                                      std::optional<uint64_t> offset,
-                                     Buffer data) {
+                                     Buffer data, WriteOptions options) {
   const Result<Operation> operation = components_->begin_write(*handle);
   Result<uint64_t> result = offset.value_or(0);
   if (operation.has_error()) {
     result = operation.get_error();
   } else if (!data.empty()) {
-    result = co_await handle->inode->writer->write(operation.get_value(),
-                                                   offset, std::move(data));
+    result = co_await handle->inode->writer->write(
+        operation.get_value(), offset, std::move(data), std::move(options));
   }
   if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge)) {
     result = components_->array.explain_write_error(result.get_error());
@@ -122,27 +122,28 @@ Result<void> Client::check_page_writeback(const FileHandle* handle) {
   return {};
 }
 
-Task<Result<void>> Client::extend_file(FileHandle* handle, uint64_t size) {
+Task<Result<void>> Client::extend_file(FileHandle* handle, uint64_t size,
+                                       bool clear_privileges) {
   proto::Commit commit;
+  commit.set_clear_privileges(clear_privileges);
   commit.set_minimum_size(size);
   return commit_change(*components_, *handle, std::move(commit));
 }
 
 Task<Result<void>> Client::punch_hole(FileHandle* handle, uint64_t offset,
-                                      uint64_t length) {
+                                      uint64_t length, bool clear_privileges) {
   if (offset >= kMaxFileSize || length == 0) co_return {};
   proto::Commit commit;
+  commit.set_clear_privileges(clear_privileges);
   proto::Slice& hole = *commit.add_slices();
   hole.set_file_offset(offset);
   hole.set_length(std::min(length, kMaxFileSize - offset));
   co_return co_await commit_change(*components_, *handle, std::move(commit));
 }
 
-Task<Result<uint64_t>> Client::copy_range(FileHandle* source,
-                                          uint64_t source_offset,
-                                          FileHandle* target,
-                                          uint64_t target_offset,
-                                          uint64_t length) {
+Task<Result<uint64_t>> Client::copy_range(
+    FileHandle* source, uint64_t source_offset, FileHandle* target,
+    uint64_t target_offset, uint64_t length, bool clear_privileges) {
   ClientComponents& client = *components_;
   CO_RETURN_IF_ERROR(client.begin_operation(*source));
   CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(*target));
@@ -155,6 +156,7 @@ Task<Result<uint64_t>> Client::copy_range(FileHandle* source,
   request.set_target_id(to_integer(target->inode->id));
   request.set_target_offset(target_offset);
   request.set_length(length);
+  request.set_clear_privileges(clear_privileges);
   CO_ASSIGN_OR_RETURN(const proto::MutationResult result,
                       co_await target->inode->writer->run_exclusive_mutation(
                           operation, std::move(mutation)));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/file_mode.h"
 #include "protocol/timestamp.h"
 
 namespace arenafs {
@@ -106,6 +107,9 @@ Task<Result<proto::Attributes>> ClientComponents::read_attributes(
     attributes.set_mapped_bytes(
         std::min(size, attributes.mapped_bytes() + pending->length));
     attributes.set_size(size);
+    if (pending->clear_privileges) {
+      attributes.set_mode(clear_privilege_bits(attributes.mode()));
+    }
     *attributes.mutable_modification_time() =
         *attributes.mutable_change_time() =
             make_timestamp(pending->modification_time_ns);

@@ -38,6 +38,10 @@ struct FileWriter::Lease {
                           std::max(size, offset + length));
   }
 
+  bool must_clear_privileges() const {
+    return log.get_start() < unprivileged_end;
+  }
+
   Operation operation;
   LeaseEpoch epoch;
   // Includes the uncommitted writes. Nobody else can change it.
@@ -52,6 +56,11 @@ struct FileWriter::Lease {
   // The log position up to which changes were sent to the store. A change that
   // is not in the log counts as one more byte.
   uint64_t sent_position = 0;
+  // The log position after the last write with `clear_privileges`.
+  uint64_t unprivileged_end = 0;
+  // That option of the last write, and when the release that it defers starts.
+  bool has_next_part = false;
+  TimePoint release_deadline = kNoDeadline;
   bool is_release_requested = false;
   std::optional<Error> failure;
 };
@@ -83,7 +92,7 @@ void FileWriter::adopt_lease(const proto::MutationResult& result) {
 
 Task<Result<uint64_t>> FileWriter::write(Operation operation,
                                          std::optional<uint64_t> offset,
-                                         Buffer data) {
+                                         Buffer data, WriteOptions options) {
   const uint64_t initial_failure_count = failure_count_;
   std::optional<MemoryBudget::Deduction> deduction;
   if (!can_append() ||
@@ -98,7 +107,8 @@ Task<Result<uint64_t>> FileWriter::write(Operation operation,
   const absl::Cleanup unlocker = [this] { unlock(); };
   if (failure_count_ != initial_failure_count) co_return last_failure_;
   CO_RETURN_IF_ERROR(co_await acquire_lease(operation));
-  co_return co_await append_to_log(operation, offset, std::move(data));
+  co_return co_await append_to_log(operation, offset, std::move(data),
+                                   std::move(options));
 }
 
 Task<Result<void>> FileWriter::flush(Operation operation, bool release) {
@@ -123,7 +133,14 @@ void FileWriter::request_commit(bool release) {
   if (!lease_) return;
   lease_->seal_deadline = kNoDeadline;
   lease_->uploader.request_seal();
-  if (release && !std::exchange(lease_->is_release_requested, true)) {
+  if (!release) return;
+  if (lease_->has_next_part) {
+    COUNT_EVENT("client.release_deferred");
+    lease_->release_deadline = std::min(
+        lease_->release_deadline,
+        context_.runtime.get_time() + context_.timers.membership_lease / 3);
+    changed_->notify_all();
+  } else if (!std::exchange(lease_->is_release_requested, true)) {
     changed_->notify_all();
   }
 }
@@ -206,9 +223,12 @@ uint64_t FileWriter::get_unsealed_memory() const {
 
 std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
   if (!lease_ || lease_->log.empty()) return std::nullopt;
-  return PendingAttributes{
-      lease_->size, lease_->log.get_end() - lease_->log.get_start(),
-      lease_->modification_time_ns, lease_->epoch, lease_->log.get_end()};
+  return PendingAttributes{lease_->size,
+                           lease_->log.get_end() - lease_->log.get_start(),
+                           lease_->modification_time_ns,
+                           lease_->epoch,
+                           lease_->log.get_end(),
+                           lease_->must_clear_privileges()};
 }
 
 bool FileWriter::is_superseded(const PendingAttributes& pending,
@@ -293,8 +313,13 @@ Task<Result<void>> FileWriter::refresh_quota(Operation operation,
 
 Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
                                                  std::optional<uint64_t> offset,
-                                                 Buffer data) {
+                                                 Buffer data,
+                                                 WriteOptions options) {
   const std::shared_ptr<Lease> lease = lease_;
+  if (options.is_append && offset != lease->size) {
+    const bool is_append = co_await options.is_append();
+    if (is_append) offset.reset();
+  }
   const uint64_t file_offset = offset.value_or(lease->size);
   if (file_offset > kMaxFileSize - data.size()) {
     co_return make_error(ErrorCode::kFileTooLarge,
@@ -322,6 +347,7 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
     lease->log.append(file_offset, data.size());
   }
   lease->size = std::max(lease->size, file_offset + data.size());
+  if (options.clear_privileges) lease->unprivileged_end = lease->log.get_end();
   lease->modification_time_ns = context_.runtime.get_wall_time_ns();
   if (lease->is_release_requested) {
     request_commit(/*release=*/false);
@@ -329,8 +355,19 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
     lease->seal_deadline =
         context_.runtime.get_time() + context_.timers.commit_interval;
   }
+  set_next_part(options.has_next_part);
   if (context_.budget.is_exhausted()) context_.free_memory();
   co_return file_offset;
+}
+
+void FileWriter::set_next_part(bool has_next_part) {
+  lease_->has_next_part = has_next_part;
+  // A release that was requested during this write has not started.
+  const bool must_release =
+      has_next_part ? lease_->release_deadline == kNoDeadline &&
+                          std::exchange(lease_->is_release_requested, false)
+                    : lease_->release_deadline != kNoDeadline;
+  if (must_release) request_commit(/*release=*/true);
 }
 
 Task<Result<void>> FileWriter::wait_for_progress(Operation operation,
@@ -354,12 +391,15 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     if (context_.runtime.get_time() >= lease->seal_deadline) {
       request_commit(/*release=*/false);
     }
+    const TimePoint release_deadline =
+        lease->is_release_requested ? kNoDeadline : lease->release_deadline;
+    if (context_.runtime.get_time() >= release_deadline) set_next_part(false);
     proto::Commit commit;
     const uint64_t end = lease->uploader.add_durable_extents(commit);
     const bool release = lease->is_release_requested && !is_locked_ &&
                          end == lease->log.get_end();
     if (commit.slices().empty() && !release) {
-      co_await changed_->wait(lease->seal_deadline);
+      co_await changed_->wait(std::min(lease->seal_deadline, release_deadline));
       continue;
     }
     lease->sent_position = release ? end + 1 : end;
@@ -369,6 +409,7 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     if (!commit.slices().empty()) {
       *commit.mutable_modification_time() =
           make_timestamp(lease->modification_time_ns);
+      commit.set_clear_privileges(lease->must_clear_privileges());
     }
     proto::Mutation mutation;
     *mutation.mutable_commit() = std::move(commit);

@@ -7,6 +7,7 @@
 #include "client/compactor.h"
 #include "client/failure_reporter.h"
 #include "client/log_uploader.h"
+#include "client/write_options.h"
 
 namespace arenafs {
 
@@ -34,6 +35,7 @@ struct PendingAttributes {
   // Identify the writes that it covers.
   LeaseEpoch epoch;
   uint64_t log_end;
+  bool clear_privileges;
 };
 
 // All writes of this member to one inode: the write lease, the uncommitted data
@@ -49,7 +51,8 @@ class FileWriter {
 
   // Appends if `offset` is absent. Returns the offset.
   Task<Result<uint64_t>> write(Operation operation,
-                               std::optional<uint64_t> offset, Buffer data);
+                               std::optional<uint64_t> offset, Buffer data,
+                               WriteOptions options);
   // Commits every accepted write, then releases the lease if `release`.
   Task<Result<void>> flush(Operation operation, bool release);
   // Starts the same without waiting.
@@ -102,7 +105,9 @@ class FileWriter {
   Task<Result<void>> refresh_quota(Operation operation, Lease& lease);
   Task<Result<uint64_t>> append_to_log(Operation operation,
                                        std::optional<uint64_t> offset,
-                                       Buffer data);
+                                       Buffer data, WriteOptions options);
+  // Defers or resumes a release. See WriteOptions::has_next_part.
+  void set_next_part(bool has_next_part);
   // Waits once for the uploads and commits of `lease`. Fails if the lease did.
   Task<Result<void>> wait_for_progress(Operation operation, const Lease& lease);
   Task<void> run_uploads(std::shared_ptr<void> owner,

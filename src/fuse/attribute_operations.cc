@@ -6,7 +6,9 @@
 #include "fuse/conversion.h"
 #include "fuse/guarded_reply.h"
 #include "fuse/operations.h"
+#include "fuse/owner_check.h"
 #include "fuse/request_reader.h"
+#include "protocol/file_mode.h"
 #include "protocol/limits.h"
 #include "protocol/quota.h"
 
@@ -34,8 +36,7 @@ struct statvfs convert_to_statvfs(const proto::Usage& usage) {
   return status;
 }
 
-// `fields` is a combination of FUSE_SET_ATTR_ flags. For chown and truncate,
-// the kernel adds the mode without its privilege bits.
+// `fields` is a combination of FUSE_SET_ATTR_ flags.
 proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
                                  int fields) {
   const auto has_field = [&](int field) { return (fields & field) != 0; };
@@ -75,8 +76,9 @@ Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
 
 // `request_id` is the `unique` field of the request's header.
 Task<Result<void>> get_attributes(Request request, uint64_t request_id,
-                                  InodeId inode_id, bool has_handle) {
+                                  fuse_ino_t node, bool has_handle) {
   FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id = get_inode_id(node);
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
@@ -88,8 +90,14 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   } else {
     co_await file_system.buffered_io.prepare_attributes(attributes, thread_id);
   }
+  const KernelInodes::Usage usage = has_handle
+                                        ? KernelInodes::Usage::kDescriptor
+                                        : file_system.get_usage(inode_id);
+  CO_RETURN_IF_ERROR(
+      co_await request.update_kernel_inode(node, attributes, usage));
   const bool is_directory = S_ISDIR(attributes.mode());
-  if (is_directory && file_system.entry_cache.observe_directory(attributes)) {
+  if (is_directory && file_system.entry_cache.observe_directory(attributes) &&
+      !is_own_thread(thread_id)) {
     CO_RETURN_IF_ERROR(co_await file_system.entry_cache.check_directory(
         inode_id, attributes.data_version()));
   }
@@ -116,18 +124,50 @@ void dispatch_get_attributes(fuse_req_t raw_request, fuse_ino_t inode,
   fuse_in_header header{};
   std::memcpy(&header, BorrowedRequest().get_bytes().data(), sizeof(header));
   const Request request(raw_request);
-  request.start_handler(get_attributes(request, header.unique,
-                                       get_inode_id(inode),
+  request.start_handler(get_attributes(request, header.unique, inode,
                                        info != nullptr && info->fh != 0));
 }
 
-Task<Result<void>> set_attributes(Request request, fuse_ino_t inode,
+// Whether the kernel has derived the mode of `update` from its cached one, to
+// clear the set-ID bits. It does for chown, truncate, fallocate and
+// copy_file_range. For the last two, the request resembles a chmod.
+bool is_derived_mode(Request request, fuse_ino_t node,
+                     const proto::SetAttributes& update) {
+  if (!update.has_mode()) return false;
+  if (update.has_size() || update.has_uid() || update.has_gid()) return true;
+  const auto [mode, uid, gid] =
+      request.get_file_system().kernel_inodes.get_permissions(node);
+  return request.get_context().uid != uid && S_ISREG(mode) &&
+         clear_privilege_bits(mode) != mode &&
+         update.mode() == (clear_privilege_bits(mode) & ALLPERMS);
+}
+
+Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
+                                             proto::SetAttributes update,
+                                             FileHandle* file) {
+  const bool is_chown = update.has_uid() || update.has_gid();
+  const bool is_derived = is_derived_mode(request, node, update);
+  if (is_derived) update.clear_mode();
+  update.set_clear_privileges(
+      is_chown || is_derived ||
+      (update.has_size() && request.must_clear_privileges()));
+  const bool has_time =
+      update.has_access_time() || update.has_modification_time();
+  if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
+    return apply_owner_update(request, node, std::move(update));
+  }
+  return request.get_client().set_attributes(std::move(update), file);
+}
+
+Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
                                   struct stat values, int fields,
                                   fuse_file_info info) {
   FileHandle* file = info.fh == 0 ? nullptr : get_handle(info).file;
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      co_await request.get_client().set_attributes(
-                          make_update(inode, values, fields), file));
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await apply_update(request, node, make_update(node, values, fields),
+                            file));
+  request.get_file_system().kernel_inodes.set_attributes(node, attributes);
   const pid_t thread_id = request.get_context().pid;
   BufferedIo& buffered_io = request.get_file_system().buffered_io;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {

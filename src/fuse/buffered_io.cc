@@ -293,11 +293,11 @@ Task<Result<ProbedSize>> BufferedIo::probe_size(
   const auto position = file.probe_sizes.emplace(file.probe_sizes.end());
   if (refresh_time) {
     pages_.invalidate_attributes(inode_id);
-    start_size_probe(mount_point_, inode_id, /*should_refresh=*/true);
+    start_size_probe(mount_, inode_id, /*should_refresh=*/true);
     co_await runtime_.sleep_for(*refresh_time);
   }
   std::future<Result<ProbedSize>> probe =
-      start_size_probe(mount_point_, inode_id, !refresh_time);
+      start_size_probe(mount_, inode_id, !refresh_time);
   for (Duration interval = kMinPollInterval;
        !pages_.is_stopped() && probe.wait_for(0s) != std::future_status::ready;
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {

@@ -28,7 +28,7 @@ class BufferedIo {
   BufferedIo(SystemRuntime& runtime, PageCache& pages)
       : runtime_(runtime), pages_(pages) {}
 
-  void set_mount_point(std::string path) { mount_point_ = std::move(path); }
+  void set_mount(MountLocation mount) { mount_ = std::move(mount); }
   // Only logs a warning if the process lacks the privilege for probes.
   void enable_buffering();
   // Returns whether a handle with these open(2) flags uses the page cache.
@@ -147,7 +147,7 @@ class BufferedIo {
 
   SystemRuntime& runtime_;
   PageCache& pages_;
-  std::string mount_point_;
+  MountLocation mount_;
   const bool can_probe_ = can_probe_sizes();
   bool is_buffering_ = false;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;

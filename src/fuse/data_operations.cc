@@ -1,4 +1,5 @@
 // Requests for the contents of regular files.
+#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 
 #include <algorithm>
@@ -6,6 +7,7 @@
 #include <cstring>
 
 #include "base/metrics.h"
+#include "fuse/appends.h"
 #include "fuse/operations.h"
 #include "fuse/request_reader.h"
 
@@ -79,33 +81,24 @@ bool must_clear_privileges(const BorrowedRequest& raw_request) {
   return (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
 }
 
-Task<Result<void>> clear_privileges(FileSystem& file_system, InodeId inode_id) {
-  proto::SetAttributes update;
-  update.set_inode_id(to_integer(inode_id));
-  update.set_clear_privileges(true);
-  CO_ASSIGN_OR_RETURN(
-      const proto::Attributes attributes,
-      co_await file_system.client.set_attributes(std::move(update), nullptr));
-  file_system.record_attributes(attributes);
-  co_return {};
-}
-
 Task<Result<void>> write_data(Request request, Buffer data,
                               uint64_t kernel_offset, fuse_file_info info,
                               bool clears_privileges) {
   const size_t length = data.size();
   FileSystem& file_system = request.get_file_system();
   const OpenHandle& handle = get_handle(info);
-  if (clears_privileges && file_system.has_privilege_bits(handle.inode_id)) {
-    CO_RETURN_IF_ERROR(co_await clear_privileges(file_system, handle.inode_id));
-  }
-
-  std::optional<uint64_t> offset = kernel_offset;
+  const fuse_ino_t node = to_integer(handle.inode_id);
+  KernelInodes& inodes = file_system.kernel_inodes;
+  WriteOptions options;
   if (info.writepage) {
     CO_RETURN_IF_ERROR(Client::check_page_writeback(handle.file));
-  } else if ((info.flags & O_APPEND) != 0) {
-    // The kernel computed the offset from a size that can be stale.
-    offset.reset();
+  } else {
+    // A buffered write holds a page lock, for which a refresh can wait.
+    if (!handle.is_buffered && inodes.is_refreshing(node)) {
+      co_await inodes.wait_until_idle(node);
+    }
+    options =
+        co_await make_append_options(request, info, kernel_offset, length);
   }
   BufferedIo& buffered_io = file_system.buffered_io;
   const bool is_direct = !info.writepage && !handle.is_buffered;
@@ -113,8 +106,12 @@ Task<Result<void>> write_data(Request request, Buffer data,
     co_await buffered_io.prepare_direct_write(handle.inode_id, kernel_offset,
                                               length);
   }
-  CO_RETURN_IF_ERROR(
-      co_await file_system.client.write(handle.file, offset, std::move(data)));
+  options.clear_privileges =
+      clears_privileges || (handle.is_buffered && !info.writepage &&
+                            request.must_clear_privileges());
+  CO_RETURN_IF_ERROR(co_await file_system.client.write(
+      handle.file, kernel_offset, std::move(data), std::move(options)));
+  if (!info.writepage) inodes.extend_size(node, kernel_offset + length);
   if (is_direct) {
     co_await buffered_io.complete_direct_write(
         handle.inode_id, kernel_offset, length, request.get_context().pid);
@@ -146,8 +143,8 @@ void dispatch_write(fuse_req_t raw_request, fuse_ino_t /*inode*/,
 }
 
 // Blocks are never overwritten in place, so no mode reserves space.
-Task<Result<void>> allocate_range(Request request, fuse_ino_t /*inode*/,
-                                  int mode, off_t offset, off_t length,
+Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
+                                  off_t offset, off_t length,
                                   fuse_file_info info) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) {
@@ -156,29 +153,62 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t /*inode*/,
   }
   Client& client = request.get_client();
   FileHandle* file = get_handle(info).file;
+  const bool clears_privileges = request.must_clear_privileges();
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
-    CO_RETURN_IF_ERROR(co_await client.extend_file(file, offset + length));
+    CO_RETURN_IF_ERROR(
+        co_await client.extend_file(file, offset + length, clears_privileges));
+    request.get_file_system().kernel_inodes.extend_size(node, offset + length);
     request.get_file_system().buffered_io.record_buffered_write(
         get_handle(info).inode_id, offset + length, request.get_context().pid);
   }
   if ((mode & kZeroingModes) != 0) {
-    CO_RETURN_IF_ERROR(co_await client.punch_hole(file, offset, length));
+    CO_RETURN_IF_ERROR(
+        co_await client.punch_hole(file, offset, length, clears_privileges));
   }
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
 }
 
-Task<Result<void>> copy_range(Request request, fuse_ino_t /*source_inode*/,
+// The kernel ends each copy at its size of the source, and never asks for it.
+// If this copy reaches that size, the next one needs the current size.
+Task<Result<void>> update_source_size(Request request, fuse_ino_t node,
+                                      uint64_t source_end) {
+  FileSystem& file_system = request.get_file_system();
+  // The kernel accepts no size for the target of a copy.
+  if (!file_system.kernel_inodes.can_be_size(node, source_end) ||
+      file_system.copy_targets.contains(node)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await file_system.client.get_attributes(get_inode_id(node)));
+  co_return co_await request.update_kernel_inode(
+      node, attributes, KernelInodes::Usage::kDescriptor);
+}
+
+Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
                               off_t source_offset, fuse_file_info source,
-                              fuse_ino_t /*target_inode*/, off_t target_offset,
+                              fuse_ino_t target_node, off_t target_offset,
                               fuse_file_info target, uint64_t length,
                               int /*flags*/) {
+  FileSystem& file_system = request.get_file_system();
   length = std::min(length, kMaxCopyLength);
-  CO_ASSIGN_OR_RETURN(const uint64_t copied_length,
-                      co_await request.get_client().copy_range(
-                          get_handle(source).file, source_offset,
-                          get_handle(target).file, target_offset, length));
-  co_await request.get_file_system().buffered_io.complete_direct_write(
+  const auto position = file_system.copy_targets.insert(target_node);
+  const absl::Cleanup eraser = [&] {
+    file_system.copy_targets.erase(position);
+  };
+  CO_RETURN_IF_ERROR(co_await update_source_size(request, source_node,
+                                                 source_offset + length));
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t copied_length,
+      co_await file_system.client.copy_range(
+          get_handle(source).file, source_offset, get_handle(target).file,
+          target_offset, length, request.must_clear_privileges()));
+  if (copied_length > 0) {
+    file_system.kernel_inodes.extend_size(target_node,
+                                          target_offset + copied_length);
+  }
+  co_await file_system.buffered_io.complete_direct_write(
       get_handle(target).inode_id, target_offset, copied_length,
       request.get_context().pid);
   co_await request.reply(fuse_reply_write, copied_length);

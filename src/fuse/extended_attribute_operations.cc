@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/operations.h"
+#include "fuse/owner_check.h"
 #include "protocol/quota.h"
 
 namespace arenafs::fuse {
@@ -98,7 +99,7 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
   update.set_must_create((flags & XATTR_CREATE) != 0);
   update.set_must_replace((flags & XATTR_REPLACE) != 0);
   co_return co_await request.reply_status(
-      request.get_client().set_extended_attribute(std::move(update)));
+      apply_owner_update(request, inode, std::move(update)));
 }
 
 Task<Result<void>> remove_attribute(Request request, fuse_ino_t inode,

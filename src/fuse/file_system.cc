@@ -79,14 +79,6 @@ void FileSystem::record_attributes(const proto::Attributes& attributes) {
     fifo_attributes_.insert(inode_id, attributes,
                             /*heap_size=*/3 * sizeof(proto::Timestamp));
   }
-  const auto inode = open_inodes_.find(inode_id);
-  if (inode != open_inodes_.end()) inode->second.mode = attributes.mode();
-}
-
-bool FileSystem::has_privilege_bits(InodeId inode_id) const {
-  const uint32_t mode = open_inodes_.at(inode_id).mode;
-  return (mode & S_ISUID) != 0 ||
-         ((mode & S_ISGID) != 0 && (mode & S_IXGRP) != 0);
 }
 
 void FileSystem::log_io_error(const Error& error) {

@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include <list>
+#include <set>
 
 #include "base/units.h"
 #include "client/client.h"
@@ -11,6 +12,7 @@
 #include "fuse/attribute_cache.h"
 #include "fuse/buffered_io.h"
 #include "fuse/entry_cache.h"
+#include "fuse/kernel_inodes.h"
 #include "fuse/lookup_tracker.h"
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
@@ -29,6 +31,8 @@ struct OpenHandle {
   bool is_buffered = false;
   // close(2) was called, so a mapping may be the handle's last user.
   bool is_flushed = false;
+  // The rest of an append that the kernel has split into several requests.
+  uint64_t remaining_append_length = 0;
   // For a directory: the last page, and the cookie that precedes it.
   DirectoryPage page;
   uint64_t page_cookie = 0;
@@ -73,9 +77,15 @@ class FileSystem {
   bool is_open(InodeId inode_id) const {
     return open_inodes_.contains(inode_id);
   }
+  // What a caller can use after a lookup or a GETATTR without a handle.
+  KernelInodes::Usage get_usage(InodeId inode_id) const {
+    return is_open(inode_id) ? KernelInodes::Usage::kOpenFile
+                             : KernelInodes::Usage::kPermissions;
+  }
   // These require an open handle of `inode_id`.
-  // Whether the mode that the kernel knows has set-user-ID or set-group-ID.
-  bool has_privilege_bits(InodeId inode_id) const;
+  uint64_t get_handle_count(InodeId inode_id) const {
+    return open_inodes_.at(inode_id).handle_count;
+  }
   bool can_have_dirty_pages(InodeId inode_id) const {
     return open_inodes_.at(inode_id).dirtying_handle_count > 0;
   }
@@ -92,10 +102,13 @@ class FileSystem {
   TimeoutTracker timeouts;
   EntryCache entry_cache;
   AttributeCache attribute_cache;
+  KernelInodes kernel_inodes{runtime};
   LookupTracker lookups;
   NodeTable nodes;
   // The handles of O_TMPFILE, until they are closed or their file is linked.
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
+  // The targets of the COPY_FILE_RANGE requests in progress.
+  std::multiset<fuse_ino_t> copy_targets;
   PageCache pages;
   BufferedIo buffered_io{runtime, pages};
 
@@ -104,7 +117,6 @@ class FileSystem {
     uint64_t handle_count = 0;
     uint64_t dirtying_handle_count = 0;
     uint64_t initial_data_version = 0;
-    uint32_t mode = 0;
   };
 
   static constexpr uint64_t kFifoCacheSize = 4 * kMiB;

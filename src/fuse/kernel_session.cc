@@ -109,7 +109,9 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);
   }
-  file_system.buffered_io.set_mount_point(mount_point);
+  const MountLocation location = locate_mount(mount_point);
+  file_system.buffered_io.set_mount(location);
+  file_system.kernel_inodes.set_mount(location);
   file_system.pages.set_session(session.get());
   file_system.device_descriptor = fuse_session_fd(session.get());
   return session;

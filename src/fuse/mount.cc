@@ -68,6 +68,7 @@ class Mount {
     file_system_.replies.start(fuse_session_fd(session_.get()));
     const Result<void> served = co_await reader_.read_requests(session_.get());
     spdlog::info("unmounting {}", mount_point);
+    co_await file_system_.kernel_inodes.stop();
     co_await file_system_.pages.stop();
     co_await file_system_.drain_requests();
     file_system_.replies.stop();
@@ -76,6 +77,7 @@ class Mount {
 
   Task<void> stop_on_signal() {
     co_await runtime_.wait_for_stop_signal();
+    co_await file_system_.kernel_inodes.stop();
     co_await file_system_.pages.stop();
     reader_.stop();
   }

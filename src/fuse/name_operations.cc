@@ -42,6 +42,12 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                                                         thread_id);
     entry = request.make_entry(parent, lookup.name, result.get_value());
     lookup.inode_id = get_inode_id(entry.ino);
+    const Result<void> updated = co_await request.update_kernel_inode(
+        entry.ino, result.get_value(), file_system.get_usage(lookup.inode_id));
+    if (updated.has_error()) {
+      file_system.kernel_inodes.forget_lookups(entry.ino, 1);
+      co_return updated;
+    }
     lookup.is_directory = S_ISDIR(entry.attr.st_mode);
     lookup.ownership =
         EntryCache::Ownership::from_attributes(result.get_value());
@@ -65,6 +71,12 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   co_await request.reply(fuse_reply_entry, &entry);
   file_system.timeouts.mark_sent(grant);
   co_return {};
+}
+
+void forget_node(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
+  Request(request).get_file_system().kernel_inodes.forget_lookups(node,
+                                                                  lookup_count);
+  fuse_reply_none(request);
 }
 
 Task<Result<void>> make_node(Request request, fuse_ino_t parent,
@@ -227,6 +239,7 @@ Task<Result<proto::Create>> make_create(Request request, fuse_ino_t parent,
 
 void add_name_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = dispatch<look_up>;
+  operations.forget = forget_node;
   operations.mknod = dispatch<make_node>;
   operations.mkdir = dispatch<make_directory>;
   operations.symlink = dispatch<make_symlink>;

@@ -4,6 +4,7 @@
 #include "base/counter.h"
 #include "fuse/conversion.h"
 #include "fuse/operations.h"
+#include "fuse/owner_check.h"
 #include "system/kernel_features.h"
 
 namespace arenafs::fuse {
@@ -17,17 +18,9 @@ OpenMode get_open_mode(int flags) {
 // The kernel leaves it to O_TRUNC to clear set-user-ID and set-group-ID.
 Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
                                     int flags) {
-  Client& client = request.get_client();
   OpenMode mode = get_open_mode(flags);
-  if (mode.truncate) {
-    CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                        co_await client.get_attributes(inode_id));
-    if ((attributes.mode() & (S_ISUID | S_ISGID)) != 0) {
-      const Caller caller = co_await request.read_caller();
-      mode.clear_privileges = !caller.has_capability(CAP_FSETID);
-    }
-  }
-  co_return co_await client.open_file(inode_id, mode);
+  mode.clear_privileges = mode.truncate && request.must_clear_privileges();
+  return request.get_client().open_file(inode_id, mode);
 }
 
 // Reads and writes bypass the page cache, unless a shared mapping would then
@@ -48,31 +41,11 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
   CO_ASSIGN_OR_RETURN(
       const OpenedFile opened,
       co_await open_inode(request, get_inode_id(inode), info.flags));
+  if ((info.flags & O_TRUNC) != 0) {
+    request.get_file_system().kernel_inodes.clear_size(inode);
+  }
   if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
-  co_await request.reply_open(opened, info, /*is_create=*/false);
-  co_return {};
-}
-
-Task<Result<void>> check_access(Request request,
-                                const proto::Attributes& attributes,
-                                int flags) {
-  const Result<std::string> acl = co_await read_extended_attribute(
-      request.get_client(), static_cast<InodeId>(attributes.inode_id()),
-      kAccessAclName);
-  if (acl.has_error() && !acl.has_error(ErrorCode::kNoAttribute)) {
-    co_return acl.get_error();
-  }
-  uint32_t access = 0;
-  if ((flags & O_ACCMODE) != O_WRONLY) access |= R_OK;
-  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) access |= W_OK;
-  const Caller caller = co_await request.read_caller();
-  if (!has_access(caller, attributes, acl.has_error() ? "" : acl.get_value(),
-                  access)) {
-    co_return make_error(ErrorCode::kAccessDenied,
-                         "uid={} may not open inode_id={}", caller.uid,
-                         attributes.inode_id());
-  }
-  co_return {};
+  co_return co_await request.reply_open(opened, info, /*is_create=*/false);
 }
 
 // Opens the regular file that another node created first. The kernel checks no
@@ -80,7 +53,10 @@ Task<Result<void>> check_access(Request request,
 Task<Result<OpenedFile>> open_existing_file(Request request,
                                             const proto::Attributes& attributes,
                                             int flags) {
-  CO_RETURN_IF_ERROR(co_await check_access(request, attributes, flags));
+  uint32_t access = 0;
+  if ((flags & O_ACCMODE) != O_WRONLY) access |= R_OK;
+  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) access |= W_OK;
+  CO_RETURN_IF_ERROR(co_await check_access(request, attributes, access));
   co_return co_await open_inode(
       request, static_cast<InodeId>(attributes.inode_id()), flags);
 }
@@ -138,9 +114,8 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
   }
-  co_await request.reply_open(*opened, add_cache_flags(request, info),
-                              /*is_create=*/true);
-  co_return {};
+  co_return co_await request.reply_open(*opened, add_cache_flags(request, info),
+                                        /*is_create=*/true);
 }
 
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
@@ -155,9 +130,8 @@ Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
       co_await request.get_client().create_file(std::move(create), open_mode));
   request.get_file_system()
       .unnamed_files[InodeId{opened.attributes.inode_id()}] = opened.handle;
-  co_await request.reply_open(opened, add_cache_flags(request, info),
-                              /*is_create=*/true);
-  co_return {};
+  co_return co_await request.reply_open(opened, add_cache_flags(request, info),
+                                        /*is_create=*/true);
 }
 #endif
 

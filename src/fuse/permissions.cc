@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -49,8 +51,21 @@ Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
 
   for (uint32_t id = 0; fields["Groups:"] >> id;) caller.gids.push_back(id);
   fields["CapEff:"] >> std::hex >> caller.capabilities;
-  if (!is_in_own_user_namespace(directory)) caller.capabilities = 0;
+  caller.is_complete = is_in_own_user_namespace(directory);
+  if (!caller.is_complete) caller.capabilities = 0;
   return caller;
+}
+
+bool read_capability(pid_t thread_id, uint32_t uid, int capability) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, thread_id};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  if (thread_id == 0 || syscall(SYS_capget, &header, sets.data()) != 0) {
+    return uid == 0;
+  }
+  return (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) !=
+             0 &&
+         (uid == 0 ||
+          read_caller(thread_id, uid, /*gid=*/0).has_capability(capability));
 }
 
 bool Caller::is_in_group(uint32_t gid) const {

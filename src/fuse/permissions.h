@@ -31,11 +31,16 @@ struct Caller {
   // The primary and the supplementary groups.
   std::vector<uint32_t> gids;
   uint64_t capabilities = 0;
+  // /proc showed the credentials, in the daemon's user namespace.
+  bool is_complete = false;
 };
 
 // FUSE reports only `uid` and `gid`, so this reads the rest from /proc. If that
 // fails, as for another PID namespace, uid 0 stands for all capabilities.
 Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid);
+
+// As read_caller().has_capability(), but usually without /proc.
+bool read_capability(pid_t thread_id, uint32_t uid, int capability);
 
 // Returns whether `caller` has `access`, a combination of R_OK and W_OK. `acl`
 // is the inode's value of kAccessAclName, or empty.

@@ -32,13 +32,35 @@ Task<Result<void>> Request::reply_entry(
   co_return {};
 }
 
-Task<void> Request::reply_open(const OpenedFile& opened, fuse_file_info info,
-                               bool is_create) const {
+Task<Result<void>> Request::update_kernel_inode(
+    fuse_ino_t node, const proto::Attributes& attributes,
+    KernelInodes::Usage usage) const {
+  return file_system_.kernel_inodes.update_inode(node, attributes, usage,
+                                                 get_context().pid);
+}
+
+Task<Result<void>> Request::reply_open(const OpenedFile& opened,
+                                       fuse_file_info info,
+                                       bool is_create) const {
   OpenHandle& handle = file_system_.add_handle(opened, info);
   info.fh = reinterpret_cast<uint64_t>(&handle);
   co_await file_system_.buffered_io.prepare_attributes(opened.attributes,
                                                        get_context().pid);
   const fuse_entry_param entry = make_entry(opened.attributes);
+  KernelInodes& inodes = file_system_.kernel_inodes;
+  if (is_create) {
+    inodes.add_lookup(entry.ino, opened.attributes);
+  } else if (S_ISREG(entry.attr.st_mode)) {
+    const Result<void> updated = co_await update_kernel_inode(
+        entry.ino, opened.attributes, KernelInodes::Usage::kOpenFile);
+    if (updated.has_error()) {
+      co_await file_system_.close_handle(handle);
+      co_return updated;
+    }
+    if (file_system_.get_handle_count(handle.inode_id) == 1) {
+      inodes.record_first_open(entry.ino);
+    }
+  }
   Task<bool> sending = is_create ? reply(fuse_reply_create, &entry, &info)
                                  : reply(fuse_reply_open, &info);
   const bool is_delivered = co_await sending;
@@ -46,6 +68,7 @@ Task<void> Request::reply_open(const OpenedFile& opened, fuse_file_info info,
     COUNT_EVENT("fuse.open_aborted");
     co_await file_system_.close_handle(handle);
   }
+  co_return {};
 }
 
 void Request::start_handler(Task<Result<void>> handler) const {
@@ -67,6 +90,7 @@ fuse_entry_param Request::make_entry(
     entry.ino = file_system_.nodes.get_node({parent, name},
                                             InodeId{attributes.inode_id()});
   }
+  file_system_.kernel_inodes.add_lookup(entry.ino, attributes);
   return entry;
 }
 

@@ -24,6 +24,10 @@ class Request {
   const fuse_ctx& get_context() const { return *fuse_req_ctx(request_); }
   // Reads the caller's groups and capabilities from /proc, which is slow.
   Task<Caller> read_caller() const;
+  // Whether the caller's changes of file data clear the set-ID bits.
+  bool must_clear_privileges() const {
+    return !read_capability(get_context().pid, get_context().uid, CAP_FSETID);
+  }
 
   // Calls the fuse_reply_ function `send` without the runtime's lock. Returns
   // false if the kernel no longer waits for the reply.
@@ -62,9 +66,15 @@ class Request {
                                            get_context().uid);
   }
 
-  // Passes `opened` to the kernel, or closes it if the request was aborted.
-  Task<void> reply_open(const OpenedFile& opened, fuse_file_info info,
-                        bool is_create) const;
+  // Completes when the kernel's inode is at least as new as `attributes` in
+  // what `usage` needs. See KernelInodes.
+  Task<Result<void>> update_kernel_inode(fuse_ino_t node,
+                                         const proto::Attributes& attributes,
+                                         KernelInodes::Usage usage) const;
+
+  // Passes `opened` to the kernel, or closes it on failure.
+  Task<Result<void>> reply_open(const OpenedFile& opened, fuse_file_info info,
+                                bool is_create) const;
 
   // Spawns `handler`. See FileSystem::serve_request().
   void start_handler(Task<Result<void>> handler) const;

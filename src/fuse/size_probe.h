@@ -1,10 +1,10 @@
 #pragma once
 
 #include <future>
-#include <string>
 
 #include "base/identifiers.h"
 #include "base/result.h"
+#include "fuse/own_mount.h"
 
 namespace arenafs::fuse {
 
@@ -18,7 +18,7 @@ struct ProbedSize {
 // inode of the daemon's own mount. With `should_refresh`, the thread first
 // makes the kernel send GETATTR. It blocks until its requests are answered.
 // Needs CAP_DAC_READ_SEARCH.
-std::future<Result<ProbedSize>> start_size_probe(const std::string& mount_point,
+std::future<Result<ProbedSize>> start_size_probe(const MountLocation& mount,
                                                  InodeId inode_id,
                                                  bool should_refresh);
 

@@ -96,4 +96,11 @@ proto::MutationResult make_inode_result(const State& state, InodeId inode_id) {
   return result;
 }
 
+Result<void> check_owner(const InodeRow& inode, const proto::Owner& expected) {
+  if (inode.uid == expected.uid() && inode.gid == expected.gid()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the owner has changed to uid={} gid={}", inode.uid,
+                    inode.gid);
+}
+
 }  // namespace arenafs::metadata

@@ -34,4 +34,7 @@ void store_attributes(InodeId inode_id, const InodeRow& inode,
 // Returns a result with the attributes of an existing inode.
 proto::MutationResult make_inode_result(const State& state, InodeId inode_id);
 
+// kFailedPrecondition unless `inode` has the `expected` owner and group.
+Result<void> check_owner(const InodeRow& inode, const proto::Owner& expected);
+
 }  // namespace arenafs::metadata

@@ -187,11 +187,6 @@ class ModelRun:
         # Other mounts need not see this data before fsync or close.
         if operation is operations.write_data:
             self._unsynced_slots.add(arguments[0])
-        # A write clears set-user-ID and set-group-ID by the mode that the kernel saw last.
-        if operation is operations.change_mode:
-            for mount in self._mounts:
-                for descriptor in mount.descriptors.values():
-                    os.fstat(descriptor)
 
     def compare_trees(self):
         self._select_mount(self._random.choice(self._mounts))

@@ -16,13 +16,13 @@ import pytest
 from harness import TIMEOUT_SECONDS, wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KIB, MIB, PAGE_SIZE,
                           allocate_range, call_libc, expect_errno, get_used_bytes, map_shared,
-                          open_descriptor, repeat_in_background, run_in_parallel, run_program,
-                          wait_for_reclaim)
+                          open_descriptor, repeat_in_background, requires_root, run_in_parallel,
+                          run_program, wait_for_reclaim)
 
 TIB = 1 << 40
 MS_SYNC = 4
 # The longest append that the kernel never splits into two requests.
-MAX_ATOMIC_APPEND_SIZE = MIB - PAGE_SIZE
+MAX_UNSPLIT_APPEND_SIZE = MIB - PAGE_SIZE
 RECORD_HEADER = struct.Struct("III")
 
 
@@ -158,7 +158,8 @@ def test_stores_after_close_reach_another_mount(cluster, paths, call):
 
 @pytest.mark.cluster_flags(mounts=8, size="1G")
 @pytest.mark.parametrize("record_count, max_size, reopens", [
-    (60, 200, False), (20, 200, True), (6, MAX_ATOMIC_APPEND_SIZE, False)])
+    (60, 200, False), (20, 200, True), (6, MAX_UNSPLIT_APPEND_SIZE, False),
+    pytest.param(4, 3 * MIB, False, marks=requires_root)])
 def test_concurrent_appends_are_whole(paths, record_count, max_size, reopens):
     def make_record(writer_index, index):
         size = max_size - index
@@ -167,7 +168,11 @@ def test_concurrent_appends_are_whole(paths, record_count, max_size, reopens):
     def append_records(path, writer_index):
         with open(path, "ab", 0) as file:
             for index in range(record_count):
-                file.write(make_record(writer_index, index))
+                record = make_record(writer_index, index)
+                if index % 2 and max_size > MAX_UNSPLIT_APPEND_SIZE:
+                    os.writev(file.fileno(), [record[:100], record[100:]])
+                else:
+                    file.write(record)
                 if reopens:
                     open(path, "ab").close()
 

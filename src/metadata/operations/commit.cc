@@ -10,6 +10,7 @@
 #include "metadata/space.h"
 #include "metadata/write_leases.h"
 #include "protocol/extent_format.h"
+#include "protocol/file_mode.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -112,6 +113,7 @@ Result<void> change_file(Context& context, const InodeRow* inode,
   if (request.has_modification_time()) {
     InodeRow& row = touch_inode(context, inode_id);
     row.modification_time = modification_time;
+    if (request.clear_privileges()) row.mode = clear_privilege_bits(row.mode);
     erase_file_capabilities(context.state, inode_id, row);
   }
   if (request.release_write_lease()) release_write_lease(context, inode_id);

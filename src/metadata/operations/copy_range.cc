@@ -1,11 +1,13 @@
 #include <algorithm>
 #include <vector>
 
+#include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
 #include "metadata/write_leases.h"
+#include "protocol/file_mode.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -66,6 +68,10 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
   target.size = std::max(target.size, target_offset + length);
   target.modification_time = context.time;
   target.change_time = context.time;
+  if (request.clear_privileges()) {
+    target.mode = clear_privilege_bits(target.mode);
+  }
+  erase_file_capabilities(context.state, InodeId{request.target_id()}, target);
   return length;
 }
 

@@ -9,6 +9,7 @@
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/write_leases.h"
+#include "protocol/file_mode.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -24,6 +25,9 @@ Result<void> check_request(Context& context,
                            const proto::SetAttributes& request) {
   const InodeId inode_id{request.inode_id()};
   ASSIGN_OR_RETURN(const InodeRow* inode, read_inode(context, inode_id));
+  if (request.has_expected_owner()) {
+    RETURN_IF_ERROR(check_owner(*inode, request.expected_owner()));
+  }
   if (request.has_mode() && S_ISLNK(inode->mode)) {
     return make_error(ErrorCode::kNotSupported,
                       "the mode of symbolic link inode_id={} is fixed",
@@ -57,8 +61,7 @@ bool change_mode(State& state, InodeId inode_id, InodeRow& inode,
 
 void clear_privileges(State& state, InodeId inode_id, InodeRow& inode) {
   if (S_ISDIR(inode.mode)) return;
-  inode.mode &= ~S_ISUID;
-  if ((inode.mode & S_IXGRP) != 0) inode.mode &= ~S_ISGID;
+  inode.mode = clear_privilege_bits(inode.mode);
   erase_file_capabilities(state, inode_id, inode);
 }
 

@@ -134,6 +134,9 @@ MutationOutcome apply_set_extended_attribute(
   RETURN_IF_ERROR(check_lengths(request));
   const AttributeKey key{InodeId{request.inode_id()}, request.name()};
   ASSIGN_OR_RETURN(const InodeRow* inode, read_inode(context, key.inode_id));
+  if (request.has_expected_owner()) {
+    RETURN_IF_ERROR(check_owner(*inode, request.expected_owner()));
+  }
   if (key.name == kAccessAclName || key.name == kDefaultAclName) {
     RETURN_IF_ERROR(set_acl(context, request, key, inode->mode));
   } else {

@@ -95,6 +95,20 @@ TEST_F(AttributesTest, ClearsPrivileges) {
   EXPECT_EQ(set_attributes("clear_privileges: true").mode(), 0102745);
 }
 
+TEST_F(AttributesTest, ExpectedOwnerMustMatch) {
+  set_attributes("uid: 1 gid: 2 mode: 0644");
+  for (const std::string owner : {"uid: 1 gid: 3", "uid: 3 gid: 2"}) {
+    const std::string option = "expected_owner {" + owner + "}";
+    EXPECT_EQ(
+        run_mutation("set_attributes {inode_id: $ mode: 0 $}", file, option),
+        kFailedPrecondition);
+    EXPECT_EQ(set_value(file, "user.a", "1", option), kFailedPrecondition);
+  }
+  EXPECT_EQ(get_attributes(file).mode(), 0100644);
+  EXPECT_EQ(set_attributes("mode: 0 expected_owner {uid: 1 gid: 2}").mode(),
+            0100000);
+}
+
 TEST_F(AttributesTest, ExtendedAttributesHonourFlags) {
   EXPECT_EQ(set_value(file, "user.a", "1", "must_replace: true"), kNoAttribute);
   EXPECT_EQ(set_value(file, "user.a", "1", "must_create: true"), kSuccess);

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/task.h"
+
+namespace arenafs {
+
+struct WriteOptions {
+  // See SetAttributes.clear_privileges. Takes effect together with the data.
+  bool clear_privileges = false;
+  // The next write continues this one. A release of the write lease waits for
+  // the last part, for at most a third of the membership lease.
+  bool has_next_part = false;
+  // If set, called under the write lease when the offset is not the size of the
+  // file. A result of true makes the write an append.
+  std::function<Task<bool>()> is_append;
+};
+
+}  // namespace arenafs

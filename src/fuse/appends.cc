@@ -1,0 +1,59 @@
+#include "fuse/appends.h"
+
+#include "base/counter.h"
+#include "fuse/request_reader.h"
+#include "fuse/write_call.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// A request that another follows has 256 pages, and each buffer of the call can
+// leave two of them partly unused. This bound therefore covers 64 buffers.
+constexpr uint64_t kMinSplitLength = kMaxTransferSize / 2;
+
+Task<WriteCall> inspect_call(SystemRuntime& runtime, pid_t thread_id) {
+  COUNT_EVENT("fuse.write_call_inspected");
+  WriteCall call;
+  const auto read_call = [&] { call = read_write_call(thread_id); };
+  co_await runtime.run_blocking(read_call);
+  co_return call;
+}
+
+Task<bool> is_append_call(SystemRuntime& runtime, pid_t thread_id,
+                          bool has_append_flag) {
+  const WriteCall call = co_await inspect_call(runtime, thread_id);
+  co_return call.is_append.value_or(has_append_flag);
+}
+
+}  // namespace
+
+Task<WriteOptions> make_append_options(Request request, fuse_file_info info,
+                                       uint64_t offset, uint64_t length) {
+  FileSystem& file_system = request.get_file_system();
+  SystemRuntime& runtime = file_system.runtime;
+  const pid_t thread_id = request.get_context().pid;
+  OpenHandle& handle = get_handle(info);
+  WriteOptions options;
+  const bool has_append_flag = (info.flags & O_APPEND) != 0;
+  if (has_append_flag || file_system.kernel_inodes.can_be_size(
+                             to_integer(handle.inode_id), offset)) {
+    options.is_append = [&runtime, thread_id, has_append_flag] {
+      return is_append_call(runtime, thread_id, has_append_flag);
+    };
+  }
+  if (!has_append_flag) co_return std::move(options);
+
+  // An append holds the inode's lock, so its requests are consecutive.
+  uint64_t& remaining_length = handle.remaining_append_length;
+  if (length < kMinSplitLength) {
+    remaining_length = 0;
+  } else if (remaining_length == 0) {
+    const WriteCall call = co_await inspect_call(runtime, thread_id);
+    remaining_length = call.length;
+  }
+  remaining_length -= std::min(remaining_length, length);
+  options.has_next_part = remaining_length > 0;
+  co_return std::move(options);
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "fuse/request.h"
+
+namespace arenafs::fuse {
+
+// Returns the options that place a WRITE request correctly if it belongs to an
+// append. The kernel computes `offset` from a size that can be stale, omits the
+// flags of pwritev2(2), and splits a large call without marking the last part.
+Task<WriteOptions> make_append_options(Request request, fuse_file_info info,
+                                       uint64_t offset, uint64_t length);
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,123 @@
+#include "fuse/kernel_inodes.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace arenafs::fuse {
+namespace {
+
+KernelInodes::Permissions extract_permissions(
+    const proto::Attributes& attributes) {
+  return {attributes.mode(), attributes.uid(), attributes.gid()};
+}
+
+}  // namespace
+
+void KernelInodes::Inode::observe_attributes(
+    const proto::Attributes& attributes) {
+  const Permissions new_permissions = extract_permissions(attributes);
+  if (permissions.mode != 0) {
+    if (size != attributes.size()) {
+      ++version;
+      was_resized = true;
+    }
+    if (permissions != new_permissions) permission_version = ++version;
+  }
+  size = attributes.size();
+  permissions = new_permissions;
+}
+
+Task<void> KernelInodes::stop() {
+  is_stopped_ = true;
+  while (!refreshing_nodes_.empty()) co_await refresh_ended_.wait();
+}
+
+void KernelInodes::add_lookup(fuse_ino_t node,
+                              const proto::Attributes& attributes) {
+  Inode& inode = inodes_[node];
+  ++inode.lookup_count;
+  inode.observe_attributes(attributes);
+}
+
+void KernelInodes::forget_lookups(fuse_ino_t node, uint64_t lookup_count) {
+  Inode& inode = inodes_[node];
+  if (inode.lookup_count <= lookup_count) {
+    inodes_.erase(node);
+  } else {
+    inode.lookup_count -= lookup_count;
+  }
+}
+
+Task<Result<void>> KernelInodes::update_inode(
+    fuse_ino_t node, const proto::Attributes& attributes, Usage usage,
+    pid_t caller_id) {
+  auto position = inodes_.find(node);
+  if (position == inodes_.end()) co_return {};
+  position->second.observe_attributes(attributes);
+  const uint64_t version = usage == Usage::kPermissions
+                               ? position->second.permission_version
+                               : position->second.version;
+  for (; !is_stopped_ && position != inodes_.end();
+       position = inodes_.find(node)) {
+    const Inode& inode = position->second;
+    const bool can_retry = inode.is_unverified && usage == Usage::kDescriptor;
+    if (inode.refreshed_version >= version && !can_retry) break;
+    if (is_own_thread(caller_id)) break;
+    if (!is_refreshing(node)) co_return co_await run_refresh(node, caller_id);
+    co_await refresh_ended_.wait();
+  }
+  co_return {};
+}
+
+Task<void> KernelInodes::wait_until_idle(fuse_ino_t node) {
+  // Successive refreshes must not starve a write.
+  const uint64_t version = inodes_[node].refreshed_version;
+  while (is_refreshing(node) && inodes_[node].refreshed_version == version) {
+    co_await refresh_ended_.wait();
+  }
+}
+
+void KernelInodes::set_attributes(fuse_ino_t node,
+                                  const proto::Attributes& attributes) {
+  Inode& inode = inodes_[node];
+  inode.size = attributes.size();
+  inode.permissions = extract_permissions(attributes);
+}
+
+void KernelInodes::extend_size(fuse_ino_t node, uint64_t min_size) {
+  uint64_t& size = inodes_[node].size;
+  size = std::max(size, min_size);
+}
+
+void KernelInodes::record_first_open(fuse_ino_t node) {
+  Inode& inode = inodes_[node];
+  inode.was_resized =
+      inode.is_unverified || inode.refreshed_version < inode.version;
+}
+
+Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
+  COUNT_EVENT("fuse.inode_refreshed");
+  refreshing_nodes_.insert(node);
+  // Keeps the record through a FORGET.
+  ++inodes_.at(node).lookup_count;
+  const Semaphore::Permit permit = co_await refresh_permits_.acquire();
+  const uint64_t version = inodes_.at(node).version;
+  RefreshOutcome outcome{};
+  const auto refresh = [&] {
+    outcome = refresh_inode(mount_, node, caller_id);
+  };
+  co_await runtime_.run_blocking(refresh);
+  if (outcome != RefreshOutcome::kFailed) {
+    Inode& inode = inodes_.at(node);
+    inode.refreshed_version = version;
+    inode.is_unverified = outcome == RefreshOutcome::kUnverified;
+  }
+  forget_lookups(node, 1);
+  refreshing_nodes_.erase(node);
+  refresh_ended_.notify_all();
+  if (outcome != RefreshOutcome::kFailed) co_return {};
+  co_return make_error(ErrorCode::kIoError, "cannot refresh node={}", node);
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/result.h"
+#include "fuse/inode_refresh.h"
+#include "protocol/types.pb.h"
+#include "system/system_runtime.h"
+
+namespace arenafs::fuse {
+
+// Tracks the size and the permissions of each inode in the kernel's memory.
+//
+// The kernel discards a reply's attributes if another reply, a write or an
+// invalidation has touched the inode since the request began. The caller then
+// continues with the old ones, as in lseek(SEEK_END) or a permission check. A
+// reply that reveals a change therefore waits for refresh_inode(). See
+// journal/stale-kernel-attributes.md.
+class KernelInodes {
+ public:
+  struct Permissions {
+    uint32_t mode = 0;
+    uint32_t uid = 0;
+    uint32_t gid = 0;
+
+    bool operator==(const Permissions&) const = default;
+  };
+
+  // What the caller of a request can use after the reply.
+  enum class Usage {
+    kPermissions,
+    // Also the size.
+    kOpenFile,
+    // The same, and the caller certainly has a descriptor of the file.
+    kDescriptor,
+  };
+
+  explicit KernelInodes(SystemRuntime& runtime) : runtime_(runtime) {}
+
+  void set_mount(MountLocation mount) { mount_ = std::move(mount); }
+  // Ends all refreshes. Requests must still be served.
+  Task<void> stop();
+
+  // Call these for each reply with an entry, and for each FORGET.
+  void add_lookup(fuse_ino_t node, const proto::Attributes& attributes);
+  void forget_lookups(fuse_ino_t node, uint64_t lookup_count);
+
+  // Records the current `attributes`, and waits for a refresh if the kernel may
+  // hold others in what `usage` needs.
+  Task<Result<void>> update_inode(fuse_ino_t node,
+                                  const proto::Attributes& attributes,
+                                  Usage usage, pid_t caller_id);
+  // A stream of direct writes would make the kernel discard every reply of a
+  // refresh, so they wait for its end.
+  bool is_refreshing(fuse_ino_t node) const {
+    return refreshing_nodes_.contains(node);
+  }
+  Task<void> wait_until_idle(fuse_ino_t node);
+
+  // Record what the kernel applies unconditionally: the reply to SETATTR, and
+  // the size after O_TRUNC or a write.
+  void set_attributes(fuse_ino_t node, const proto::Attributes& attributes);
+  void clear_size(fuse_ino_t node) { inodes_[node].size = 0; }
+  void extend_size(fuse_ino_t node, uint64_t min_size);
+  // Call it when the inode gets its first handle.
+  void record_first_open(fuse_ino_t node);
+
+  // Whether the kernel can have chosen `offset` for an append.
+  bool can_be_size(fuse_ino_t node, uint64_t offset) {
+    const Inode& inode = inodes_[node];
+    return offset == inode.size || inode.was_resized;
+  }
+  Permissions get_permissions(fuse_ino_t node) {
+    return inodes_[node].permissions;
+  }
+  // Whether the kernel can have checked a request against other permissions.
+  bool have_permissions_changed(fuse_ino_t node) {
+    return inodes_[node].permission_version > 0;
+  }
+
+ private:
+  struct Inode {
+    uint64_t lookup_count = 0;
+    uint64_t size = 0;
+    // Counts the observed changes.
+    uint64_t version = 0;
+    // Its values after the last change of `permissions`, and at the start of
+    // the last complete refresh.
+    uint64_t permission_version = 0;
+    uint64_t refreshed_version = 0;
+    // Zero before the first reply.
+    Permissions permissions;
+    // The outcome of the last refresh was kUnverified.
+    bool is_unverified = false;
+    // The kernel can have had another size since the first open.
+    bool was_resized = false;
+
+    void observe_attributes(const proto::Attributes& attributes);
+  };
+
+  // Each blocks two threads.
+  static constexpr uint64_t kMaxRefreshCount = 16;
+
+  Task<Result<void>> run_refresh(fuse_ino_t node, pid_t caller_id);
+
+  SystemRuntime& runtime_;
+  MountLocation mount_;
+  // The kernel never looks up the root.
+  absl::flat_hash_map<fuse_ino_t, Inode> inodes_{{FUSE_ROOT_ID, Inode()}};
+  absl::flat_hash_set<fuse_ino_t> refreshing_nodes_;
+  Semaphore refresh_permits_{runtime_, kMaxRefreshCount};
+  Condition refresh_ended_{runtime_};
+  bool is_stopped_ = false;
+};
+
+}  // namespace arenafs::fuse

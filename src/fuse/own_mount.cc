@@ -1,0 +1,71 @@
+#include "fuse/own_mount.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+
+namespace arenafs::fuse {
+namespace {
+
+// A struct file_handle, as fuse_encode_fh() fills it.
+struct NodeHandle {
+  uint32_t byte_count = 3 * sizeof(uint32_t);
+  int32_t type = 0x81;
+  uint32_t node_id_high = 0;
+  uint32_t node_id_low = 0;
+  uint32_t generation = 0;
+};
+
+dev_t get_device(const struct statx& status) {
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+}  // namespace
+
+bool MountLocation::contains_inode(const struct statx& status) const {
+  return get_device(status) == device;
+}
+
+MountLocation locate_mount(std::string path) {
+  const dev_t device = get_device(read_cached_status(AT_FDCWD, path.c_str()));
+  return {std::move(path), device};
+}
+
+struct statx read_cached_status(int descriptor, const char* path) {
+  struct statx status {};
+  statx(descriptor, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS,
+        &status);
+  return status;
+}
+
+bool is_own_thread(pid_t thread_id) {
+  return tgkill(getpid(), thread_id, 0) == 0;
+}
+
+bool clear_descriptor_table() {
+  return close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
+}
+
+// syscall() hides the descriptor from ThreadSanitizer, which assumes one table.
+int open_path(const std::string& path, int flags) {
+  return syscall(SYS_openat, AT_FDCWD, path.c_str(), flags);
+}
+
+int open_node(const MountLocation& mount, fuse_ino_t node) {
+  const int root = open_path(mount.path, O_DIRECTORY);
+  if (root < 0) return -1;
+  // The mount can be detached, or covered by another.
+  if (!mount.contains_inode(read_cached_status(root))) {
+    errno = EXDEV;
+    return -1;
+  }
+  const NodeHandle handle{.node_id_high = static_cast<uint32_t>(node >> 32),
+                          .node_id_low = static_cast<uint32_t>(node)};
+  return syscall(SYS_open_by_handle_at, root, &handle, O_PATH);
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,37 @@
+// System calls of the daemon on its own mount.
+#pragma once
+
+#include <fuse_lowlevel.h>
+#include <sys/stat.h>
+
+#include <string>
+
+namespace arenafs::fuse {
+
+struct MountLocation {
+  bool contains_inode(const struct statx& status) const;
+
+  std::string path;
+  dev_t device = 0;
+};
+
+// Call it right after the mount. Sends no FUSE request.
+MountLocation locate_mount(std::string path);
+
+// Returns zeros on failure. Sends no FUSE request.
+struct statx read_cached_status(int descriptor, const char* path = "");
+
+// Other requests wait for those of such a thread, so never delay them in turn.
+bool is_own_thread(pid_t thread_id);
+
+// Gives the calling thread its own, empty descriptor table. With the shared
+// one, it would keep /dev/fuse open after a SIGKILL, and wait for its reply for
+// ever. Returns false on failure.
+bool clear_descriptor_table();
+
+// These require clear_descriptor_table(), and return a descriptor or -1.
+int open_path(const std::string& path, int flags);
+// Needs CAP_DAC_READ_SEARCH. Unlike a path walk, it takes no inode's lock.
+int open_node(const MountLocation& mount, fuse_ino_t node);
+
+}  // namespace arenafs::fuse
