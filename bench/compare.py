@@ -93,6 +93,7 @@ def measure_workload(
     if arguments.warmup:
         run_bench(arguments, layout, workload, "--duration", str(arguments.warmup))
 
+    start_metrics = system.read_mount_metrics(layout)
     process_ids = system.get_process_ids(layout)
     start_cpu_seconds = get_process_cpu_seconds(process_ids)
     start_machine_cpu_seconds = get_machine_cpu_seconds()
@@ -100,7 +101,8 @@ def measure_workload(
                                   str(arguments.duration), "--seed", str(repeat_index + 1)))
     return Run(system.name, workload, repeat_index, report,
                cpu_seconds=get_process_cpu_seconds(process_ids) - start_cpu_seconds,
-               machine_cpu_seconds=get_machine_cpu_seconds() - start_machine_cpu_seconds)
+               machine_cpu_seconds=get_machine_cpu_seconds() - start_machine_cpu_seconds,
+               mount_metrics=dict(system.read_mount_metrics(layout) - start_metrics))
 
 
 def measure_system(

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import median
 from typing import Any
 
@@ -17,6 +17,8 @@ class Run:
     cpu_seconds: float
     # The busy time of all cores, which includes kernel threads and unrelated processes.
     machine_cpu_seconds: float
+    # The increase of each Prometheus series of the mounts.
+    mount_metrics: dict[str, int] = field(default_factory=dict)
 
     def get_measured_phases(self) -> dict[str, Any]:
         phases = self.report["phases"]

@@ -1,15 +1,19 @@
 """Starts and stops the file systems that compare.py and compare_programs.py measure."""
 
 import argparse
+import json
 import os
+import re
 import shlex
 import subprocess
 import time
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 from tempfile import mkdtemp
 
@@ -29,6 +33,16 @@ def run_command(
     if result.returncode != 0:
         command = shlex.join(map(str, arguments))
         raise CommandError(f"{command}: exit code {result.returncode}: {result.stdout[-2000:]}")
+
+
+def scrape_metrics(address: str) -> Counter[str]:
+    """Returns the value of each series, without the labels that identify the process."""
+    with closing(HTTPConnection(address, timeout=10)) as connection:
+        connection.request("GET", "/metrics")
+        text = connection.getresponse().read().decode()
+    lines = re.sub(r'\b(name|role|volume)="[^"]*",?', "", text).replace("{}", "").splitlines()
+    samples = (line.rsplit(" ", 1) for line in lines if line.startswith("arenafs_"))
+    return Counter({series: int(float(value)) for series, value in samples})
 
 
 @dataclass(frozen=True)
@@ -65,6 +79,10 @@ class System(ABC):
     def supports_workload(self, workload: str) -> bool:
         return True
 
+    def read_mount_metrics(self, layout: Layout) -> Counter[str]:
+        """Returns the sum over all mounts of each Prometheus series, if the system has any."""
+        return Counter()
+
     def run_executable(self, *arguments: str | Path) -> None:
         run_command([self.executable, *arguments], self.environment)
 
@@ -82,6 +100,16 @@ class Arenafs(System):
     def get_process_ids(self, layout: Layout) -> list[int]:
         paths = layout.state_directory.glob("run/*.pid")
         return [int(path.read_text().split()[0]) for path in paths]
+
+    def read_mount_metrics(self, layout: Layout) -> Counter[str]:
+        status = subprocess.run(
+            [self.executable, "status", "--json", "--config",
+             layout.state_directory / "arenafs.toml"], capture_output=True).stdout
+        sums: Counter[str] = Counter()
+        for member in json.loads(status or "{}").get("members", []):
+            if member["name"].startswith("mount-") and member.get("metrics_address"):
+                sums += scrape_metrics(member["metrics_address"])
+        return sums
 
 
 class Peer(System):

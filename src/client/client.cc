@@ -123,7 +123,6 @@ Task<Result<void>> Client::leave() {
                       client.membership.begin_operation());
   client.membership.stop();
   client.session.reset();
-  co_await client.session.complete_recalls();
   proto::Mutation mutation;
   mutation.mutable_leave();
   const Result<proto::MutationResult> result =
@@ -147,6 +146,8 @@ Generation Client::get_generation() const {
 void Client::set_external_cache(ExternalCache& cache) {
   components_->session.set_external_cache(cache);
 }
+
+bool Client::has_cache_lease() { return components_->session.use_cache(); }
 
 TimePoint Client::get_lease_expiry(const proto::Attributes& attributes) {
   const std::shared_ptr<OpenInode> inode =

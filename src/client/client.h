@@ -69,6 +69,9 @@ class Client {
 
   // `cache` must outlive the client's tasks.
   void set_external_cache(ExternalCache& cache);
+  // Returns whether all attributes that have not been recalled are current.
+  // Keeps the cache lease renewed.
+  bool has_cache_lease();
   // Returns until when no other member can change `attributes` without a recall
   // of the external cache, or a past time if they may be outdated.
   TimePoint get_lease_expiry(const proto::Attributes& attributes);

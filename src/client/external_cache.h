@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/identifiers.h"
-#include "runtime/task.h"
 
 namespace arenafs {
 
@@ -11,12 +10,9 @@ class ExternalCache {
  public:
   virtual ~ExternalCache() = default;
 
-  // These start to drop attributes.
+  // The attributes are no longer used when these return.
   virtual void recall_inode(InodeId inode_id) = 0;
   virtual void recall_all() = 0;
-  // Completes when the attributes of the earlier recalls are no longer used, or
-  // when their leases have expired.
-  virtual Task<void> wait_for_recalls() = 0;
 };
 
 }  // namespace arenafs

@@ -86,9 +86,6 @@ Task<Result<proto::MutationResult>> MetadataClient::send_mutation(
   sent.set_sequence(sequence);
   sent.set_first_pending_sequence(*pending_sequences_.begin());
   const uint64_t token = observer_ ? observer_->begin_update(sent) : 0;
-  if (sent.cache_update().dropped_keys_size() > 0) {
-    co_await observer_->wait_for_drops();
-  }
 
   const TimePoint start_time = runtime_.get_time();
   Result<proto::MetadataResponse> response = co_await call(operation, request);

@@ -17,8 +17,6 @@ class MetadataClient {
 
     // May set `mutation.cache_update`. Returns the `token` of end_update().
     virtual uint64_t begin_update(proto::Mutation& mutation) = 0;
-    // Completes when a mutation with dropped keys may be sent.
-    virtual Task<void> wait_for_drops() = 0;
     // Follows if the update was set. `response` is null after a failure.
     virtual void end_update(const proto::CacheUpdate& update, uint64_t token,
                             proto::MetadataResponse* response) = 0;

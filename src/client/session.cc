@@ -24,7 +24,6 @@ void Session::reset() {
   if (external_cache_ != nullptr) external_cache_->recall_all();
   id_ = 0;
   processed_sequence_ = 0;
-  acknowledged_sequence_ = 0;
   last_recall_sequence_ = 0;
   cache_expiry_ = TimePoint::min();
   closed_inode_ids_.clear();
@@ -37,15 +36,6 @@ TimePoint Session::get_lease_expiry(const proto::Attributes& attributes) {
                           cached->attributes().SerializeAsString() ==
                               attributes.SerializeAsString();
   return is_current ? cache_expiry_ : TimePoint::min();
-}
-
-Task<void> Session::complete_recalls() {
-  const uint64_t session_id = id_;
-  const uint64_t sequence = processed_sequence_;
-  co_await wait_for_drops();
-  if (id_ == session_id) {
-    acknowledged_sequence_ = std::max(acknowledged_sequence_, sequence);
-  }
 }
 
 Task<Result<uint64_t>> Session::wait_for_id(Operation operation) {
@@ -101,7 +91,7 @@ void Session::report_closed(InodeId inode_id) {
 void Session::prepare_renewal(proto::Renew& request) {
   if (!std::exchange(is_active_, false)) return;
   request.set_session_id(id_);
-  request.set_acknowledged_sequence(acknowledged_sequence_);
+  request.set_acknowledged_sequence(processed_sequence_);
 }
 
 void Session::complete_renewal(const proto::Renew& request,
@@ -132,10 +122,6 @@ uint64_t Session::begin_update(proto::Mutation& mutation) {
     mutation.mutable_cache_update()->set_session_id(id_);
   }
   return dropped_keys_.get_clock();
-}
-
-Task<void> Session::wait_for_drops() {
-  if (external_cache_ != nullptr) co_await external_cache_->wait_for_recalls();
 }
 
 void Session::end_update(const proto::CacheUpdate& update, uint64_t token,
@@ -195,10 +181,6 @@ bool Session::use_cache() {
 Task<void> Session::run() {
   while (true) {
     Result<void> result = co_await membership_.wait_until_live(kNoDeadline);
-    const uint64_t session_id = id_;
-    // A poll acknowledges recalls, and a new session those of the last one.
-    co_await complete_recalls();
-    if (id_ != session_id) continue;
     const Operation operation = membership_.begin_background_operation();
     if (!result.has_error() && id_ == 0) {
       result = co_await open_session(operation);
@@ -245,7 +227,7 @@ Task<Result<void>> Session::poll(Operation operation) {
   proto::Poll& poll = *request.mutable_poll();
   poll.set_generation(to_integer(operation.generation));
   poll.set_session_id(id_);
-  poll.set_acknowledged_sequence(acknowledged_sequence_);
+  poll.set_acknowledged_sequence(processed_sequence_);
   poll.set_has_unlisted_creates(delegate_->has_unlisted_creates());
   // If the request is lost, the leader asks about these inodes again.
   poll.mutable_closed_inode_ids()->Add(closed_inode_ids_.begin(),

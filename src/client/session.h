@@ -42,9 +42,8 @@ class Session : public Membership::Observer,
   void set_external_cache(ExternalCache& cache) { external_cache_ = &cache; }
   // See Client::get_lease_expiry().
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
-  // Waits for the external cache, so that the processed notices can be
-  // acknowledged.
-  Task<void> complete_recalls();
+  // Returns whether the cache may answer now. Keeps its lease renewed.
+  bool use_cache();
 
   // Zero between sessions.
   uint64_t get_id() const { return id_; }
@@ -72,7 +71,6 @@ class Session : public Membership::Observer,
                         TimePoint send_time) override;
 
   uint64_t begin_update(proto::Mutation& mutation) override;
-  Task<void> wait_for_drops() override;
   void end_update(const proto::CacheUpdate& update, uint64_t token,
                   proto::MetadataResponse* response) override;
 
@@ -91,8 +89,6 @@ class Session : public Membership::Observer,
       google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
       RequestStart start);
   void drop_key(const proto::CacheKey& key);
-  // Returns whether the cache may answer now. Keeps its lease renewed.
-  bool use_cache();
   Task<void> run();
   Task<void> run_closed_reporter();
   Task<Result<void>> open_session(Operation operation);
@@ -116,8 +112,6 @@ class Session : public Membership::Observer,
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;
   uint64_t processed_sequence_ = 0;
-  // Trails `processed_sequence_` while the external cache is being recalled.
-  uint64_t acknowledged_sequence_ = 0;
   uint64_t last_recall_sequence_ = 0;
   TimePoint cache_expiry_ = TimePoint::min();
   // The cache was consulted since the last renewal.

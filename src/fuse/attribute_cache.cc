@@ -7,7 +7,6 @@
 namespace arenafs::fuse {
 namespace {
 
-// The longest delay of a change of cached attributes.
 constexpr Duration kMaxTimeout = 250ms;
 // At most 10 MiB. Half of the records are reserved for directories.
 constexpr uint64_t kMaxInodeCount = 64 * 1024;
@@ -15,20 +14,19 @@ constexpr uint64_t kMaxInodeCount = 64 * 1024;
 }  // namespace
 
 AttributeCache::AttributeCache(Runtime& runtime, Client& client,
-                               TimeoutTracker& timeouts, KernelCacheMode mode)
+                               Duration rounding_margin, KernelCacheMode mode)
     : runtime_(runtime),
       client_(client),
-      timeouts_(timeouts),
-      is_enabled_(mode == KernelCacheMode::kAll) {
-  if (is_enabled_) client_.set_external_cache(*this);
+      rounding_margin_(rounding_margin),
+      mode_(mode) {
+  client_.set_external_cache(*this);
 }
 
 AttributeCache::Grant AttributeCache::grant_timeout(
-    const proto::Attributes& attributes, pid_t thread_id) {
-  if (!is_enabled_) return {};
+    fuse_ino_t node, const proto::Attributes& attributes, pid_t thread_id) {
   const TimePoint now = runtime_.get_time();
   const TimePoint lease_expiry = client_.get_lease_expiry(attributes);
-  const TimePoint latest_start = now + timeouts_.get_rounding_margin();
+  const TimePoint latest_start = now + rounding_margin_;
   if (lease_expiry <= latest_start) return {};
   const InodeId inode_id{attributes.inode_id()};
   if (inodes_.size() >= kMaxInodeCount / (S_ISDIR(attributes.mode()) ? 1 : 2) &&
@@ -39,50 +37,61 @@ AttributeCache::Grant AttributeCache::grant_timeout(
     runtime_.spawn(run_eviction());
   }
 
+  Inode& inode = inodes_[inode_id];
+  if (inode.node != node) {
+    invalidate_inode(inode_id);
+    inode = {node};
+  }
+  if (std::exchange(inode.last_thread_id, thread_id) == thread_id) {
+    inode.is_known_to_kernel = true;
+  }
   // Half of the lease is left for the reply and for the caller's wake-up.
   const Duration remaining_lease = lease_expiry - latest_start;
-  Inode& inode = inodes_[inode_id];
   const Duration duration =
       inode.policy.record_use(now, std::min(kMaxTimeout, remaining_lease / 2));
-  if (duration == Duration::zero()) return {};
+  // If an invalidation voids this reply, the kernel checks permissions against
+  // the attributes that it had before.
+  if (duration == Duration::zero() || !inode.is_known_to_kernel) return {};
   COUNT_EVENT("fuse.attributes_cached");
-  if (!inode.timeout) inode.timeout = std::make_shared<KernelTimeout>();
-  inode.lease_expiry = lease_expiry;
-  return {timeouts_.add_reply(thread_id, inode.timeout, duration),
-          now + remaining_lease / 8};
+  cached_nodes_[inode_id] = {node, lease_expiry};
+  return {duration, now + remaining_lease / 8};
+}
+
+void AttributeCache::check_lease() {
+  if (!client_.has_cache_lease()) invalidate_all();
+}
+
+void AttributeCache::invalidate_all() {
+  for (const auto& [inode_id, cached] : cached_nodes_) invalidate_node(cached);
+  cached_nodes_.clear();
 }
 
 void AttributeCache::recall_inode(InodeId inode_id) {
-  auto node = inodes_.extract(inode_id);
-  if (node.empty() || !is_cached(node.mapped())) return;
-  COUNT_EVENT("fuse.attribute_expiry_awaited");
-  recalled_inodes_.push_back(std::move(node.mapped()));
+  invalidate_inode(inode_id);
+  inodes_.erase(inode_id);
 }
 
 void AttributeCache::recall_all() {
-  for (auto& [inode_id, inode] : inodes_) {
-    if (is_cached(inode)) recalled_inodes_.push_back(std::move(inode));
-  }
+  invalidate_all();
   inodes_.clear();
 }
 
-Task<void> AttributeCache::wait_for_recalls() {
-  const uint64_t end_count = completed_count_ + recalled_inodes_.size();
-  while (completed_count_ < end_count) {
-    const Inode& inode = recalled_inodes_.front();
-    if (is_cached(inode)) {
-      co_await runtime_.sleep_until(timeouts_.get_poll_time(*inode.timeout));
-    } else {
-      recalled_inodes_.pop_front();
-      ++completed_count_;
-    }
-  }
+void AttributeCache::invalidate_inode(InodeId inode_id) {
+  const auto cached = cached_nodes_.extract(inode_id);
+  if (!cached.empty()) invalidate_node(cached.mapped());
 }
 
-// Once the lease has expired, the leader no longer waits for this member.
-bool AttributeCache::is_cached(const Inode& inode) const {
-  return inode.timeout && !TimeoutTracker::has_expired(*inode.timeout) &&
-         runtime_.get_time() < inode.lease_expiry;
+void AttributeCache::invalidate_node(const CachedNode& cached) {
+  // With kAll, no check_lease() precedes a request. After the lease, the reply
+  // that an invalidation voids could be the first with changed attributes.
+  if (session_ == nullptr || (mode_ == KernelCacheMode::kAll &&
+                              runtime_.get_time() >= cached.lease_expiry)) {
+    return;
+  }
+  COUNT_EVENT("fuse.attributes_invalidated");
+  // A negative offset keeps the pages. Fails only if the kernel has no such
+  // inode or no such mount any more.
+  fuse_lowlevel_notify_inval_inode(session_, cached.node, -1, 0);
 }
 
 Task<void> AttributeCache::run_eviction() {
@@ -90,7 +99,9 @@ Task<void> AttributeCache::run_eviction() {
     co_await runtime_.sleep_for(TimeoutPolicy::kIdleTime / 2);
     const TimePoint now = runtime_.get_time();
     absl::erase_if(inodes_, [&](const auto& item) {
-      return item.second.policy.is_idle(now) && !is_cached(item.second);
+      const bool is_idle = item.second.policy.is_idle(now);
+      if (is_idle) invalidate_inode(item.first);
+      return is_idle;
     });
   }
   is_eviction_running_ = false;

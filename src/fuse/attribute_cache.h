@@ -1,57 +1,72 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-
-#include <deque>
+#include <fuse_lowlevel.h>
 
 #include "client/client.h"
 #include "fuse/timeout_policy.h"
-#include "fuse/timeout_tracker.h"
 
 namespace arenafs::fuse {
 
-// Lets the kernel cache attributes inside the client's cache lease, with
-// KernelCacheMode::kAll. A recall completes when the timeout has expired.
+// Lets the kernel cache attributes inside the client's cache lease. A recall
+// invalidates them, which takes no lock and also voids replies in flight.
 //
-// Not safe if a caller is paused between a reply and its wake-up until the
-// lease has ended, or if the machine is suspended: see journal/kernel-cache.md.
+// A timeout outlasts the lease if the machine is suspended, or if a caller is
+// paused between a reply and its wake-up. WalkOrigins makes that harmless,
+// except with KernelCacheMode::kAll.
 class AttributeCache : public ExternalCache {
  public:
   struct Grant {
-    TimeoutGrant timeout;
+    // The default is no timeout.
+    Duration timeout{};
     // A later reply must have no timeout.
     TimePoint reply_deadline;
   };
 
-  AttributeCache(Runtime& runtime, Client& client, TimeoutTracker& timeouts,
+  // The kernel extends a timeout by `rounding_margin` at most.
+  AttributeCache(Runtime& runtime, Client& client, Duration rounding_margin,
                  KernelCacheMode mode);
 
-  // Returns the attribute timeout for the reply to `thread_id`.
-  Grant grant_timeout(const proto::Attributes& attributes, pid_t thread_id);
+  // `session` must outlive the client's tasks.
+  void set_session(fuse_session* session) { session_ = session; }
+
+  // Returns the timeout for the reply to a GETATTR of `node` by `thread_id`.
+  Grant grant_timeout(fuse_ino_t node, const proto::Attributes& attributes,
+                      pid_t thread_id);
+  // Invalidates everything unless the client has its cache lease.
+  void check_lease();
+  // As recall_all(), for attributes that have not changed.
+  void invalidate_all();
 
   void recall_inode(InodeId inode_id) override;
   void recall_all() override;
-  Task<void> wait_for_recalls() override;
 
  private:
   struct Inode {
+    fuse_ino_t node = 0;
     TimeoutPolicy policy;
-    // Null before the first timeout.
-    std::shared_ptr<KernelTimeout> timeout;
+    pid_t last_thread_id = 0;
+    // A thread has sent two requests, so the kernel has applied a reply.
+    bool is_known_to_kernel = false;
+  };
+
+  // Attributes that have had a timeout since their last invalidation.
+  struct CachedNode {
+    fuse_ino_t node = 0;
     TimePoint lease_expiry;
   };
 
-  bool is_cached(const Inode& inode) const;
+  void invalidate_inode(InodeId inode_id);
+  void invalidate_node(const CachedNode& cached);
   Task<void> run_eviction();
 
   Runtime& runtime_;
   Client& client_;
-  TimeoutTracker& timeouts_;
-  const bool is_enabled_;
+  const Duration rounding_margin_;
+  const KernelCacheMode mode_;
+  fuse_session* session_ = nullptr;
   absl::flat_hash_map<InodeId, Inode> inodes_;
-  // In the order of their recalls. The first has index `completed_count_`.
-  std::deque<Inode> recalled_inodes_;
-  uint64_t completed_count_ = 0;
+  absl::flat_hash_map<InodeId, CachedNode> cached_nodes_;
   bool is_eviction_running_ = false;
 };
 

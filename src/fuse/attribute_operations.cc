@@ -74,6 +74,15 @@ Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
   co_return std::move(result);
 }
 
+bool is_cacheable(const FileSystem& file_system, fuse_ino_t node,
+                  bool is_directory) {
+  if (file_system.kernel_cache_mode != KernelCacheMode::kAll) {
+    return file_system.origins.is_cacheable(node);
+  }
+  // The pages of an open file depend on the request that precedes each read.
+  return is_directory || !file_system.is_open(get_inode_id(node));
+}
+
 // `request_id` is the `unique` field of the request's header.
 Task<Result<void>> get_attributes(Request request, uint64_t request_id,
                                   fuse_ino_t node, bool has_handle) {
@@ -81,6 +90,7 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   const InodeId inode_id = get_inode_id(node);
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
+  co_await file_system.origins.check_walk(node, thread_id);
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await read_attributes(file_system, inode_id));
   // A request with a handle precedes a buffered read, or lseek(2).
@@ -103,19 +113,18 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   }
   const struct stat status = request.make_entry(attributes).attr;
   AttributeCache::Grant grant;
-  // The pages of an open file depend on the request that precedes each read.
   if (request.can_grant_timeout() &&
-      (is_directory || !file_system.is_open(inode_id))) {
-    grant = file_system.attribute_cache.grant_timeout(attributes, thread_id);
+      is_cacheable(file_system, node, is_directory)) {
+    grant =
+        file_system.attribute_cache.grant_timeout(node, attributes, thread_id);
   }
-  if (grant.timeout.duration == Duration::zero()) {
+  if (grant.timeout == Duration::zero()) {
     co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
     co_return {};
   }
   const GuardedReply reply{file_system.device_descriptor, request_id, status,
-                           grant.timeout.duration, grant.reply_deadline};
+                           grant.timeout, grant.reply_deadline};
   co_await request.reply(send_guarded_reply, &reply);
-  file_system.timeouts.mark_sent(grant.timeout);
   co_return {};
 }
 

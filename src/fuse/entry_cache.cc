@@ -133,7 +133,9 @@ Task<Result<void>> EntryCache::check_directory(InodeId inode_id,
 Duration EntryCache::get_max_timeout(const Lookup& lookup) const {
   if (mode_ == KernelCacheMode::kNone) return {};
   if (lookup.is_directory) return kMaxDirectoryTimeout;
-  return mode_ == KernelCacheMode::kAll ? kMaxLeafTimeout : Duration::zero();
+  const bool is_absent = lookup.inode_id == InodeId{};
+  return is_absent || mode_ == KernelCacheMode::kAll ? kMaxLeafTimeout
+                                                     : Duration::zero();
 }
 
 EntryCache::Entry* EntryCache::find_entry(InodeId parent_id,

@@ -17,6 +17,7 @@
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
 #include "fuse/reply_writer.h"
+#include "fuse/walk_origins.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
@@ -50,9 +51,14 @@ class FileSystem {
              KernelCacheMode cache_mode)
       : runtime(system_runtime),
         client(cluster_client),
+        kernel_cache_mode(cache_mode),
         timeouts(system_runtime),
         entry_cache(system_runtime, cluster_client, timeouts, cache_mode),
-        attribute_cache(system_runtime, cluster_client, timeouts, cache_mode),
+        attribute_cache(system_runtime, cluster_client,
+                        timeouts.get_rounding_margin(), cache_mode),
+        origins(system_runtime, attribute_cache,
+                cache_mode == KernelCacheMode::kDirectories &&
+                    timeouts.can_sample()),
         pages(system_runtime, cluster_client),
         requests_completed_(system_runtime) {}
 
@@ -99,10 +105,12 @@ class FileSystem {
   Client& client;
   // The session's descriptor of /dev/fuse.
   int device_descriptor = -1;
+  const KernelCacheMode kernel_cache_mode;
   TimeoutTracker timeouts;
   EntryCache entry_cache;
   AttributeCache attribute_cache;
   KernelInodes kernel_inodes{runtime};
+  WalkOrigins origins;
   LookupTracker lookups;
   NodeTable nodes;
   // The handles of O_TMPFILE, until they are closed or their file is linked.

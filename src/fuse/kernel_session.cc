@@ -113,6 +113,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
   file_system.buffered_io.set_mount(location);
   file_system.kernel_inodes.set_mount(location);
   file_system.pages.set_session(session.get());
+  file_system.attribute_cache.set_session(session.get());
   file_system.device_descriptor = fuse_session_fd(session.get());
   return session;
 }

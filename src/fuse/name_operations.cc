@@ -76,6 +76,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
 void forget_node(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
   Request(request).get_file_system().kernel_inodes.forget_lookups(node,
                                                                   lookup_count);
+  Request(request).get_file_system().origins.forget_node(node, lookup_count);
   fuse_reply_none(request);
 }
 
@@ -196,15 +197,26 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   rename.set_target_name(target_name);
   rename.set_no_replace((flags & RENAME_NOREPLACE) != 0);
   rename.set_exchange((flags & RENAME_EXCHANGE) != 0);
-  CO_RETURN_IF_ERROR(co_await apply_rename(request, std::move(rename)));
 
   NodeTable& nodes = request.get_file_system().nodes;
   const NodeTable::Location source{source_parent, source_name};
   const NodeTable::Location target{target_parent, target_name};
+  const bool moves_target =
+      target_directory_id != InodeId{} && rename.exchange();
+  WalkOrigins& origins = request.get_file_system().origins;
+  if (source_directory_id != InodeId{}) {
+    origins.prepare_move(nodes.get_node(source, source_directory_id),
+                         target_parent);
+  }
+  if (moves_target) {
+    origins.prepare_move(nodes.get_node(target, target_directory_id),
+                         source_parent);
+  }
+  CO_RETURN_IF_ERROR(co_await apply_rename(request, std::move(rename)));
   if (source_directory_id != InodeId{}) {
     nodes.record_move(source_directory_id, source, target);
   }
-  if (target_directory_id != InodeId{} && (flags & RENAME_EXCHANGE) != 0) {
+  if (moves_target) {
     nodes.record_move(target_directory_id, target, source);
   }
   co_await request.reply(fuse_reply_err, 0);

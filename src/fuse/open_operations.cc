@@ -45,6 +45,7 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
     request.get_file_system().kernel_inodes.clear_size(inode);
   }
   if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
+  request.get_file_system().origins.add_origin(inode);
   co_return co_await request.reply_open(opened, info, /*is_create=*/false);
 }
 

@@ -89,6 +89,7 @@ fuse_entry_param Request::make_entry(
   if (S_ISDIR(attributes.mode())) {
     entry.ino = file_system_.nodes.get_node({parent, name},
                                             InodeId{attributes.inode_id()});
+    file_system_.origins.add_lookup(parent, entry.ino);
   }
   file_system_.kernel_inodes.add_lookup(entry.ino, attributes);
   return entry;

@@ -23,11 +23,25 @@ constexpr Duration kSampleInterval = 50ms;
 // One sample can show a sleep that the reply has already ended, or CPU time
 // that was charged for a pause of the machine.
 constexpr int kRequiredProgressCount = 2;
+// Except for memory reclaim, a reply takes microseconds of system time. In this
+// many samples, a thread has run in the kernel during as many distinct ticks.
+constexpr int kRequiredSystemProgressCount = 25;
 // The kernel rounds a timeout up, honours it through its last tick, and updates
 // the coarse clock out of phase with its tick count.
 constexpr int kRoundingTickCount = 3;
 // In /proc/PID/stat, counted from the state.
+constexpr size_t kFlagsFieldIndex = 6;
 constexpr size_t kUserTimeFieldIndex = 11;
+constexpr size_t kSystemTimeFieldIndex = 12;
+// PF_MEMALLOC.
+constexpr uint64_t kMemoryReclaimFlag = 0x800;
+// The functions that start the timeout of an entry.
+constexpr std::array kLookupFunctions{"fuse_lookup", "fuse_atomic_open",
+                                      "fuse_dentry_revalidate"};
+// Their callees that precede the reply, or that handle only regular files.
+constexpr std::array kUnrelatedFunctions{
+    "fuse_simple_request", "request_wait_answer", "fuse_lock_inode",
+    "truncate_pagecache", "invalidate_inode_pages2"};
 // Prefixes of the outermost function of a kernel stack on x86-64 and AArch64.
 constexpr std::array kEntryPrefixes{" entry_", " asm_", " ret_from_fork",
                                     " el0"};
@@ -67,11 +81,16 @@ std::string read_thread_file(pid_t thread_id, std::string_view name) {
 
 }  // namespace
 
-bool is_stack_outside_fuse(const std::string& stack) {
+bool is_stack_outside_lookup_reply(const std::string& stack) {
   const std::vector<std::string> frames =
       absl::StrSplit(stack, '\n', absl::SkipEmpty());
+  const auto has_frame = [&](const char* function) {
+    return absl::StrContains(stack, function);
+  };
+  const bool is_in_reply = std::ranges::any_of(kLookupFunctions, has_frame) &&
+                           std::ranges::none_of(kUnrelatedFunctions, has_frame);
   // The kernel truncates a deep trace, and that of a thread that has woken.
-  return !frames.empty() && !absl::StrContains(stack, "fuse") &&
+  return !frames.empty() && !is_in_reply &&
          std::ranges::any_of(kEntryPrefixes, [&](const char* prefix) {
            return absl::StrContains(frames.back(), prefix);
          });
@@ -83,15 +102,20 @@ std::optional<ThreadSample> sample_thread(pid_t thread_id) {
   const std::vector<std::string> fields =
       absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
   ThreadSample sample;
-  if (fields.size() > kUserTimeFieldIndex &&
-      absl::SimpleAtoi(fields[kUserTimeFieldIndex], &sample.user_tick_count)) {
+  uint64_t flags = 0;
+  if (fields.size() > kSystemTimeFieldIndex &&
+      absl::SimpleAtoi(fields[kFlagsFieldIndex], &flags) &&
+      absl::SimpleAtoi(fields[kUserTimeFieldIndex], &sample.user_tick_count) &&
+      absl::SimpleAtoi(fields[kSystemTimeFieldIndex],
+                       &sample.system_tick_count)) {
+    sample.is_reclaiming_memory = (flags & kMemoryReclaimFlag) != 0;
     // A thread in state D can be between its wake-up and the timeout's start.
     // But it can also wait for a lock whose holder waits for that timeout.
     const bool is_blocked = fields[0] == "D";
     const std::string stack =
         is_blocked ? read_thread_file(thread_id, "stack") : "";
     sample.is_idle =
-        is_blocked ? is_stack_outside_fuse(stack) : fields[0] != "R";
+        is_blocked ? is_stack_outside_lookup_reply(stack) : fields[0] != "R";
     sample.can_use_pages =
         fields[0] == "R" || absl::StrContains(stack, "_inode_pages");
     return sample;
@@ -100,11 +124,26 @@ std::optional<ThreadSample> sample_thread(pid_t thread_id) {
   return std::nullopt;
 }
 
+bool ProgressDetector::add_sample(const ThreadSample& sample) {
+  const ThreadSample last = last_sample_.value_or(sample);
+  last_sample_ = sample;
+  if (sample.is_idle || sample.user_tick_count > last.user_tick_count) {
+    ++progress_count_;
+  }
+  if (sample.is_reclaiming_memory) {
+    system_progress_count_ = 0;
+  } else if (sample.system_tick_count > last.system_tick_count) {
+    ++system_progress_count_;
+  }
+  return progress_count_ >= kRequiredProgressCount ||
+         system_progress_count_ >= kRequiredSystemProgressCount;
+}
+
 TimeoutTracker::TimeoutTracker(SystemRuntime& runtime)
     : runtime_(runtime),
       rounding_margin_(kRoundingTickCount * get_tick_length()),
-      can_sample_(has_own_proc() &&
-                  is_stack_outside_fuse(read_thread_file(gettid(), "stack"))),
+      can_sample_(has_own_proc() && is_stack_outside_lookup_reply(
+                                        read_thread_file(gettid(), "stack"))),
       own_uid_(geteuid()) {
   if (!can_sample_) {
     spdlog::info(
@@ -201,14 +240,7 @@ void TimeoutTracker::apply_sample(pid_t thread_id, uint64_t reply_id,
   if (position == pending_replies_.end() || position->second.id != reply_id) {
     return;
   }
-  Reply& reply = position->second;
-  const bool has_progress =
-      sample.is_idle || (reply.user_tick_count &&
-                         sample.user_tick_count > *reply.user_tick_count);
-  reply.user_tick_count = sample.user_tick_count;
-  if (has_progress && ++reply.progress_count == kRequiredProgressCount) {
-    observe_request(thread_id);
-  }
+  if (position->second.progress.add_sample(sample)) observe_request(thread_id);
 }
 
 }  // namespace arenafs::fuse

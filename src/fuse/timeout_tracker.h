@@ -23,16 +23,31 @@ struct KernelTimeout {
 
 // The progress of one thread, from /proc.
 struct ThreadSample {
-  // In an interruptible sleep, blocked outside FUSE, stopped or gone.
+  // In an interruptible sleep, blocked outside a lookup, stopped or gone.
   bool is_idle = false;
   uint64_t user_tick_count = 0;
   // Runnable, or blocked while it truncates or invalidates pages.
   bool can_use_pages = false;
+  uint64_t system_tick_count = 0;
+  bool is_reclaiming_memory = false;
+};
+
+// Decides from the samples of a thread that it has processed a reply.
+class ProgressDetector {
+ public:
+  // Returns whether the samples so far prove it.
+  bool add_sample(const ThreadSample& sample);
+
+ private:
+  std::optional<ThreadSample> last_sample_;
+  int progress_count_ = 0;
+  int system_progress_count_ = 0;
 };
 
 // Returns whether `stack`, the text of /proc/PID/stack, is a complete trace
-// without a function of FUSE. Reading that file needs CAP_SYS_ADMIN.
-bool is_stack_outside_fuse(const std::string& stack);
+// of a thread that is not processing the reply to a LOOKUP. Reading that file
+// needs CAP_SYS_ADMIN.
+bool is_stack_outside_lookup_reply(const std::string& stack);
 
 // Can block. Returns nothing if the thread exists, but /proc does not show it.
 std::optional<ThreadSample> sample_thread(pid_t thread_id);
@@ -48,11 +63,12 @@ struct TimeoutGrant {
 //
 // The kernel starts a timeout when the calling thread wakes, which can be any
 // time after the reply. A timeout is therefore pending until that thread sends
-// another request, or until /proc shows that it has slept or run in user mode.
+// another request, or until /proc shows that it has slept or run.
 class TimeoutTracker {
  public:
   explicit TimeoutTracker(SystemRuntime& runtime);
 
+  bool can_sample() const { return can_sample_; }
   // Returns whether a reply to this caller may carry a timeout.
   bool can_track(pid_t thread_id, uid_t uid) const;
   // Call it before a reply to `thread_id` that sets `duration` on an item.
@@ -78,9 +94,7 @@ class TimeoutTracker {
     std::shared_ptr<KernelTimeout> timeout;
     Duration duration{};
     bool is_sent = false;
-    std::optional<uint64_t> user_tick_count;
-    // The samples that have shown the thread idle or advancing.
-    int progress_count = 0;
+    ProgressDetector progress;
   };
 
   Task<void> run_sampler();

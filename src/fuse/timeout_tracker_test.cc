@@ -13,19 +13,46 @@ const std::string kEntryFrames =
     "[<0>] entry_SYSCALL_64_after_hwframe+0x76/0x7e\n";
 
 TEST(KernelStackTest, CompleteTraceWithoutFuseFrameIsOutside) {
-  EXPECT_TRUE(is_stack_outside_fuse(kLockFrames + kEntryFrames));
+  EXPECT_TRUE(is_stack_outside_lookup_reply(kLockFrames + kEntryFrames));
 }
 
 TEST(KernelStackTest, ThreadThatAllocatesAnInodeInLookupIsNotOutside) {
   EXPECT_FALSE(
-      is_stack_outside_fuse("[<0>] reclaim_throttle+0x1a0/0x2b0\n"
-                            "[<0>] fuse_lookup+0x6a/0x190 [fuse]\n" +
-                            kEntryFrames));
+      is_stack_outside_lookup_reply("[<0>] reclaim_throttle+0x1a0/0x2b0\n"
+                                    "[<0>] fuse_lookup+0x6a/0x190 [fuse]\n" +
+                                    kEntryFrames));
+}
+
+TEST(KernelStackTest, ThreadThatWaitsForAnotherReplyIsOutside) {
+  EXPECT_TRUE(is_stack_outside_lookup_reply(
+      "[<0>] request_wait_answer+0x14c/0x2a0 [fuse]\n"
+      "[<0>] fuse_lookup+0x6a/0x190 [fuse]\n" +
+      kEntryFrames));
+}
+
+TEST(ProgressDetectorTest, SystemTimeCountsOnlyOutsideMemoryReclaim) {
+  for (const bool is_reclaiming : {false, true}) {
+    ProgressDetector detector;
+    for (uint64_t tick_count = 0; tick_count < 100; ++tick_count) {
+      EXPECT_EQ(detector.add_sample({.system_tick_count = tick_count,
+                                     .is_reclaiming_memory = is_reclaiming}),
+                !is_reclaiming && tick_count >= 25);
+    }
+  }
+}
+
+TEST(ProgressDetectorTest, TimeThatIsChargedForOnePauseIsNoProgress) {
+  ProgressDetector detector;
+  EXPECT_FALSE(detector.add_sample({}));
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_FALSE(detector.add_sample(
+        {.user_tick_count = 1000, .system_tick_count = 1000}));
+  }
 }
 
 TEST(KernelStackTest, UnreadableOrTruncatedTraceIsNotOutside) {
-  EXPECT_FALSE(is_stack_outside_fuse(""));
-  EXPECT_FALSE(is_stack_outside_fuse(kLockFrames));
+  EXPECT_FALSE(is_stack_outside_lookup_reply(""));
+  EXPECT_FALSE(is_stack_outside_lookup_reply(kLockFrames));
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ constexpr size_t kMaxHelperCount = 8;
 // journal/leader-throughput.md.
 constexpr uint64_t kMinTasksPerTwoBlockingCalls = 256;
 constexpr Duration kMaxBusyTaskInterval = 20us;
+constexpr Duration kTakeoverDelay = 2ms;
 
 // Returns how many queued calls per thread justify waking another helper.
 constexpr uint64_t get_backlog_limit(CallDuration duration) {
@@ -41,6 +42,7 @@ bool add_to_epoll(const Descriptor& epoll, const Descriptor& descriptor,
 // The events of the standby epoll descriptor.
 constexpr uint64_t kArmedEventId = 0;
 constexpr uint64_t kWakeEventId = 1;
+constexpr uint64_t kTakeoverEventId = 2;
 
 }  // namespace
 
@@ -94,11 +96,14 @@ EventLoop::EventLoop(SystemRuntime& runtime)
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       standby_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wake_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  // Neither descriptor is read: each write or expiry is a new edge.
+      timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)),
+      takeover_timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
+  // No descriptor is read: each write or expiry is a new edge.
   const bool is_created =
       add_to_epoll(standby_epoll_, wake_event_, EPOLLIN | EPOLLET,
                    kWakeEventId) &&
+      add_to_epoll(standby_epoll_, takeover_timer_, EPOLLIN | EPOLLET,
+                   kTakeoverEventId) &&
       add_to_epoll(epoll_, timer_, EPOLLIN | EPOLLET, kTimerEventId);
   CHECK(is_created, "cannot create the event loop: {}", describe_errno(errno));
   set_standby_events(EPOLL_CTL_ADD, EPOLLIN);
@@ -128,10 +133,13 @@ void EventLoop::call_unlocked(CallDuration duration,
                               absl::FunctionRef<void()> function) {
   if (duration >= CallDuration::kLong) {
     hand_off_and_release_lock();
+  } else if (duration == CallDuration::kUsuallyShort) {
+    arm_takeover_and_release_lock();
   } else {
     release_lock();
   }
   function();
+  if (duration == CallDuration::kUsuallyShort) claim_poller_role();
   mutex_.lock();
 }
 
@@ -353,8 +361,9 @@ void EventLoop::run_helper() {
 void EventLoop::wait_idle() {
   epoll_event event{};
   if (epoll_wait(standby_epoll_.get(), &event, 1, -1) <= 0) return;
-  (event.data.u64 == kWakeEventId ? is_wake_pending_ : is_standby_armed_) =
-      false;
+  if (event.data.u64 == kArmedEventId) is_standby_armed_ = false;
+  if (event.data.u64 == kWakeEventId) is_wake_pending_ = false;
+  if (event.data.u64 == kTakeoverEventId) is_takeover_armed_ = false;
 }
 
 bool EventLoop::claim_standby_arming() {
@@ -398,6 +407,18 @@ void EventLoop::release_lock() {
     timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
   }
   mutex_.unlock();
+}
+
+void EventLoop::arm_takeover_and_release_lock() {
+  resign_as_poller();
+  if (runtime_.has_ready_task()) is_poller_notified_ = true;
+  if (standby_thread_count_ == 0 && !has_poller()) start_thread();
+  const bool should_arm = !is_takeover_armed_.exchange(true);
+  release_lock();
+  if (should_arm) {
+    const itimerspec setting{.it_value = {0, kTakeoverDelay.count()}};
+    timerfd_settime(takeover_timer_.get(), 0, &setting, nullptr);
+  }
 }
 
 void EventLoop::hand_off_and_release_lock() {

@@ -27,6 +27,9 @@ enum class CallDuration {
   kShort,
   // Up to a few wake-ups. As kShort, but a smaller backlog wakes a helper.
   kMedium,
+  // As kShort, but it can block. Another thread takes over within 2 ms then.
+  // Not for submit_call().
+  kUsuallyShort,
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
   // As kLong. But if such calls are rare among the tasks, submit_call() passes
@@ -185,13 +188,17 @@ class EventLoop {
   void release_lock();
   // Makes sure that another thread serves events and the ready queue.
   void hand_off_and_release_lock();
+  // The same, but only if this thread is not the poller again within 2 ms.
+  void arm_takeover_and_release_lock();
 
   SystemRuntime& runtime_;
   const Descriptor epoll_;
-  // Idle threads wait here. It watches `wake_event_`, and while armed `epoll_`.
+  // Idle threads wait here. It watches `wake_event_` and `takeover_timer_`, and
+  // while armed `epoll_`.
   const Descriptor standby_epoll_;
   const Descriptor wake_event_;
   const Descriptor timer_;
+  const Descriptor takeover_timer_;
 
   CallQueue<SubmittedCall> calls_;
   CpuLoad cpu_load_;
@@ -205,6 +212,7 @@ class EventLoop {
   // Set only under the lock. The thread that the event wakes clears them.
   std::atomic<bool> is_standby_armed_ = true;
   std::atomic<bool> is_wake_pending_ = false;
+  std::atomic<bool> is_takeover_armed_ = false;
 
   // Guards the following members, the scheduler and the state of every task.
   ABSL_CACHELINE_ALIGNED SpinningMutex mutex_;

@@ -211,6 +211,28 @@ TEST(SystemRuntimeTest, BusyLoopPassesBlockingCallsToAnotherThread) {
   EXPECT_EQ(passed_count - initial_count, 20U);
 }
 
+Task<void> fulfil_after_delay(Runtime& runtime, std::promise<void>& promise) {
+  co_await runtime.sleep_for(1ms);
+  promise.set_value();
+}
+
+Task<void> block_in_usually_short_calls(SystemRuntime& runtime) {
+  for (int index = 0; index < 20; ++index) {
+    std::promise<void> promise;
+    const std::future<void> future = promise.get_future();
+    runtime.spawn(fulfil_after_delay(runtime, promise));
+    runtime.get_event_loop().call_unlocked(CallDuration::kUsuallyShort, [&] {
+      EXPECT_EQ(future.wait_for(10s), std::future_status::ready);
+    });
+  }
+  co_return;
+}
+
+TEST(SystemRuntimeTest, TasksRunWhileAUsuallyShortCallBlocks) {
+  SystemRuntime runtime;
+  runtime.run(block_in_usually_short_calls(runtime));
+}
+
 Task<void> raise_after_delay(Runtime& runtime, bool& is_raised) {
   co_await set_after_delay(runtime, 10ms, is_raised);
   raise(SIGTERM);

@@ -6,6 +6,8 @@ import os
 import signal
 import time
 
+import pytest
+
 from harness import BUILD_DIRECTORY, Cluster, wait_until
 from tcp_proxy import Proxy, ProxyGroup, ProxyLoop
 
@@ -142,6 +144,10 @@ class FaultCluster(Cluster):
         status = self.get_status()
         return sum(server.get("counters", {}).get(counter_name, 0)
                    for server in status["metadata_servers"] + status["block_servers"])
+
+    def require_cached_directory_attributes(self):
+        if "may cache attributes of directories" not in self.read_log("mount-0"):
+            pytest.skip("the mount lacks root, or runs on Linux 6.12 to 6.17")
 
     def get_members(self):
         """Waits for a leader and returns the mounts by name."""

@@ -5,6 +5,7 @@ an inherited copy, which flushes the file and blocks while the mount is paused.
 """
 
 import contextlib
+import ctypes
 import dataclasses
 import fcntl
 import json
@@ -20,6 +21,11 @@ from harness import TIMEOUT_SECONDS
 
 # Shared mappings, by descriptor.
 MAPPINGS = {}
+AT_FDCWD = -100
+CLONE_NEWNS = 0x20000
+MS_BIND, MS_REC, MS_PRIVATE = 0x1000, 0x4000, 0x40000
+SYS_OPEN_TREE, OPEN_TREE_CLONE = 428, 1
+SYS_MOVE_MOUNT, MOVE_MOUNT_EMPTY_PATHS = 429, 0x44
 
 
 def generate_data(seed, size):
@@ -57,10 +63,34 @@ def poll_status(path, flag_path):
     return os.stat(path)
 
 
+def call_c_library(name, *arguments):
+    result = getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments)
+    if result < 0:
+        raise OSError(ctypes.get_errno(), name)
+    return result
+
+
+def enter_mount_namespace():
+    call_c_library("unshare", CLONE_NEWNS)
+    call_c_library("mount", None, b"/", None, MS_REC | MS_PRIVATE, None)
+
+
+def bind_directory(source, target):
+    call_c_library("mount", source.encode(), target.encode(), None, MS_BIND, None)
+
+
+def mount_onto_descriptor(descriptor):
+    """Binds /mnt onto an open directory, and returns a descriptor of the new mount's root."""
+    root = call_c_library("syscall", SYS_OPEN_TREE, AT_FDCWD, b"/mnt", OPEN_TREE_CLONE)
+    call_c_library("syscall", SYS_MOVE_MOUNT, root, b"", descriptor, b"", MOVE_MOUNT_EMPTY_PATHS)
+    return root
+
+
 def serve_calls():
     functions = vars(os) | {function.__name__: function for function in
                             [write_data, read_data, map_file, write_mapping, sync_and_unmap_file,
-                             poll_status, fcntl.flock]}
+                             poll_status, enter_mount_namespace, bind_directory,
+                             mount_onto_descriptor, fcntl.flock]}
     print(flush=True)
     for line in sys.stdin:
         name, *arguments = json.loads(line)

@@ -4,6 +4,9 @@
 // reply of KIND ("entry" or "attributes") that lets the kernel cache INODE, the
 // library removes the file, sends SIGCONT to PID unless that is 0, and stops
 // the process "before" or "after" the write.
+//
+// If $ARENAFS_EXTEND_TIMEOUTS is set, each timeout lasts an hour longer than
+// the mount intends, as if the machine had been suspended for that long.
 
 #include <linux/fuse.h>
 #include <sys/syscall.h>
@@ -26,14 +29,23 @@ struct CachedItem {
   uint64_t inode_id = 0;
 };
 
+// Also extends the item's timeout, if that is requested.
 std::optional<CachedItem> find_cached_item(const iovec* vectors, int count) {
+  static const uint64_t extension_seconds =
+      secure_getenv("ARENAFS_EXTEND_TIMEOUTS") == nullptr ? 0 : 3600;
   if (count != 2 || vectors[0].iov_len != sizeof(fuse_out_header)) return {};
   if (vectors[1].iov_len == sizeof(fuse_entry_out)) {
-    const auto& entry = *static_cast<fuse_entry_out*>(vectors[1].iov_base);
-    if (entry.entry_valid_nsec != 0) return {{"entry", entry.attr.ino}};
+    auto& entry = *static_cast<fuse_entry_out*>(vectors[1].iov_base);
+    if (entry.entry_valid_nsec != 0) {
+      entry.entry_valid += extension_seconds;
+      return {{"entry", entry.attr.ino}};
+    }
   } else if (vectors[1].iov_len == sizeof(fuse_attr_out)) {
-    const auto& reply = *static_cast<fuse_attr_out*>(vectors[1].iov_base);
-    if (reply.attr_valid_nsec != 0) return {{"attributes", reply.attr.ino}};
+    auto& reply = *static_cast<fuse_attr_out*>(vectors[1].iov_base);
+    if (reply.attr_valid_nsec != 0) {
+      reply.attr_valid += extension_seconds;
+      return {{"attributes", reply.attr.ino}};
+    }
   }
   return {};
 }

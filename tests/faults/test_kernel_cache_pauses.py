@@ -55,6 +55,8 @@ class PausedReader:
 
     def pause_daemon(self, moment, kind, path, continued_pid=0):
         """The arguments are those of reply_pause.cc, with a path in place of the inode."""
+        if kind == "attributes":
+            self.cluster.require_cached_directory_attributes()
         staged_path = self._trigger_path.with_suffix(".staged")
         inode_id = (self.other_root / path).stat().st_ino
         staged_path.write_text(f"{moment} {kind} {inode_id} {continued_pid}")
@@ -80,6 +82,7 @@ class PausedReader:
 # A lookup refreshes attributes, so only a path without one shows stale attributes.
 each_cached_item = pytest.mark.parametrize("kernel_cache,kind,path,change", [
     ("directories", "entry", "shot", replace_directory),
+    ("directories", "attributes", "shot", replace_directory),
     ("all", "entry", "shot/frame", replace_file),
     ("all", "attributes", ".", change_mode)])
 
@@ -109,7 +112,8 @@ def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kernel_cache, kin
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2,
                     reason="occupies one CPU with a real-time process")
-def test_caller_that_wakes_after_the_lease_has_ended(start_cluster):
+@pytest.mark.parametrize("kind", ["entry", "attributes"])
+def test_caller_that_wakes_after_the_lease_has_ended(start_cluster, kind):
     """The kernel starts a timeout when the caller wakes. No signal can delay that, but a
     process of higher priority on the caller's CPU does, as a pause of the machine would."""
     cluster = start_cluster(mounts=2)
@@ -127,7 +131,7 @@ def test_caller_that_wakes_after_the_lease_has_ended(start_cluster):
         except PermissionError:
             pytest.skip("real-time scheduling is not permitted")
 
-    reader.pause_daemon("after", "entry", "shot", spinner.pid)
+    reader.pause_daemon("after", kind, "shot", spinner.pid)
     reader.apply_change(replace_directory)
     assert get_process_state(reader.pid) == "R"
     spinner.kill()

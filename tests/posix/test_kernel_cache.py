@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import stat
 import sys
 import time
@@ -10,7 +11,8 @@ from subprocess import PIPE
 
 import pytest
 
-from harness import wait_until
+from file_agent import FileAgent
+from harness import get_process_state, wait_until
 from system_calls import (RENAME_EXCHANGE, UNPRIVILEGED_ID, expect_errno, open_descriptor,
                           rename_with_flags, repeat_in_background, requires_root, run_in_parallel,
                           run_program, run_unprivileged, switch_user)
@@ -102,7 +104,10 @@ def test_directory_that_a_rename_has_moved_is_not_stale(mounts, kernel_cache):
         (mounts[0] / "moved").stat()
 
 
-@pytest.mark.parametrize("ending", ["time.sleep(1000)", "while True: pass", "os._exit(0)"])
+@pytest.mark.parametrize("ending", [
+    "time.sleep(1000)", "while True: pass", "os._exit(0)",
+    pytest.param("source, target = os.open('/dev/urandom', 0), os.open('/dev/null', os.O_WRONLY)\n"
+                 "while True: os.sendfile(target, source, None, 1 << 30)", id="kernel_mode")])
 def test_caller_that_sends_no_further_request_delays_no_walk(cluster, mounts, ending):
     """The last request of open(O_PATH) is the lookup that starts the timeout."""
     (mounts[0] / "shot").mkdir()
@@ -143,6 +148,26 @@ def test_caller_in_an_uninterruptible_sleep_delays_no_walk(cluster, mounts):
             (mounts[0] / "shot").stat()
     finally:
         os.close(os.open(fifo_path, os.O_WRONLY))
+
+
+@requires_root
+def test_caller_that_is_blocked_in_another_mount_delays_no_walk(cluster, mounts):
+    """After SIGKILL, a thread waits uninterruptibly for the reply to its FLUSH."""
+    (mounts[0] / "shot").mkdir()
+    agent = FileAgent(cluster)
+    pid = agent.run_call("getpid")
+    descriptor = agent.create_file(mounts[1] / "frame", 1, 1)
+    fill_cache("directories", [mounts[0] / "shot"])
+    time.sleep(0.2)
+    agent.run_call("open", mounts[0] / "shot", os.O_PATH)
+    cluster.pause("mount-1")
+    try:
+        agent.start_call("close", descriptor)
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: get_process_state(pid) == "D", "the caller waits for mount-1")
+        (mounts[0] / "shot").rename(mounts[0] / "moved")
+    finally:
+        cluster.resume("mount-1")
 
 
 @requires_root

@@ -1,0 +1,125 @@
+"""P2: each call reaches the daemon, even if every kernel timeout outlasts the cache lease."""
+
+import errno
+import os
+import re
+import time
+from urllib.request import ProxyHandler, build_opener
+
+from file_agent import FileAgent
+from harness import wait_until
+
+# Longer than a cache lease and its last renewal.
+LAPSE_SECONDS = 2.5
+
+
+class Reader:
+    """Mount 0 of a cluster, with timeouts that never expire."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        cluster.preload_library("libreply_pause.so", ["mount-0"], ARENAFS_EXTEND_TIMEOUTS="1")
+        cluster.require_cached_directory_attributes()
+        self.root = cluster.get_mount_path(0)
+        self.other_root = cluster.get_mount_path(1)
+        self._url = re.findall(r"http://\S+/metrics", cluster.read_log("mount-0"))[-1]
+
+    def get_request_count(self):
+        with build_opener(ProxyHandler({})).open(self._url) as response:
+            return sum(map(int, re.findall(rb'operation="(?:getattr|lookup)".*} (\d+)',
+                                           response.read())))
+
+    def count_requests(self, path):
+        start_count = self.get_request_count()
+        os.path.exists(path)
+        return self.get_request_count() - start_count
+
+    def fill_cache(self, path, expected_request_count):
+        def is_cached():
+            for _ in range(10):
+                os.path.exists(path)
+            return self.count_requests(path) == expected_request_count
+
+        wait_until(is_cached, f"stat of {path} sent {expected_request_count} requests")
+
+
+# Each function makes `agent` keep a reference to `path`, and returns a path that starts there.
+def change_directory(agent, path):
+    agent.run_call("chdir", path)
+    return "."
+
+
+def open_without_request(agent, path):
+    return f"/proc/self/fd/{agent.run_call('open', path, os.O_PATH)}"
+
+
+def duplicate_closed_descriptor(agent, path):
+    descriptor = agent.run_call("open", path, os.O_RDONLY)
+    duplicate_path = open_without_request(agent, f"/proc/self/fd/{descriptor}")
+    agent.run_call("close", descriptor)
+    return duplicate_path
+
+
+def bind_directory(agent, path):
+    agent.run_call("enter_mount_namespace")
+    agent.run_call("bind_directory", path, "/mnt")
+    return "/mnt"
+
+
+def mount_onto_descriptor_of_child(agent, path):
+    agent.run_call("enter_mount_namespace")
+    descriptor = agent.run_call("open", path / "child", os.O_RDONLY)
+    return f"/proc/self/fd/{agent.run_call('mount_onto_descriptor', descriptor)}/.."
+
+
+def move_mount_point(agent, path):
+    """The new parent must not keep its cached attributes."""
+    staged_path = path.with_name("staged")
+    agent.run_call("mkdir", staged_path)
+    agent.run_call("mkdir", staged_path / "child")
+    parent_path = mount_onto_descriptor_of_child(agent, staged_path)
+    (staged_path / "child").rename(path / "moved")
+    return parent_path
+
+
+REFERENCES = [change_directory, open_without_request, duplicate_closed_descriptor,
+              bind_directory, mount_onto_descriptor_of_child, move_mount_point]
+
+
+def test_cached_walk_sends_one_request_until_the_lease_lapses(start_cluster):
+    reader = Reader(start_cluster(mounts=2))
+    (reader.other_root / "show/sequence/shot").mkdir(parents=True)
+    path = reader.root / "show/sequence/shot/absent"
+    reader.fill_cache(path, 1)
+    time.sleep(LAPSE_SECONDS)
+    assert reader.count_requests(path) == 4
+
+
+def test_call_that_starts_at_a_reference_is_not_stale(start_cluster):
+    cluster = start_cluster(mounts=2)
+    reader = Reader(cluster)
+    calls = {}
+    for add_reference in REFERENCES:
+        name = add_reference.__name__
+        (reader.other_root / name / "shot/child").mkdir(parents=True)
+        os.listdir(reader.root / name)
+        reader.fill_cache(reader.root / name / "shot/child", 2)
+        agent = FileAgent(cluster)
+        calls[name] = agent, add_reference(agent, reader.root / name / "shot")
+    # Returns once the mount sets timeouts again.
+    (reader.other_root / "other/shot").mkdir(parents=True)
+    reader.fill_cache(reader.root / "other/shot", 2)
+    for name in list(calls) * 20:
+        (reader.root / name / "shot").stat()
+
+    cluster.pause("mount-0")
+    for name, (agent, path) in calls.items():
+        (reader.other_root / name / "shot").chmod(0o700)
+        agent.start_call("stat", path)
+    # The callers run first, as they can after a pause of the whole machine.
+    time.sleep(0.2)
+    cluster.resume("mount-0")
+    outcomes = {name: agent.wait_for_outcome() for name, (agent, _) in calls.items()}
+    # The pause can outlast the membership lease.
+    assert not [name for name, outcome in outcomes.items()
+                if outcome.error_number != errno.EIO and outcome.value[0] & 0o777 != 0o700]
