@@ -10,18 +10,25 @@ namespace {
 // A request that another follows has 256 pages, and each buffer of the call can
 // leave two of them partly unused. This bound therefore covers 64 buffers.
 constexpr uint64_t kMinSplitLength = kMaxTransferSize / 2;
+// See supports_call_inspection() for the kernels that can reach it.
+constexpr Duration kInspectionTimeout = 3s;
 
-Task<WriteCall> inspect_call(SystemRuntime& runtime, pid_t thread_id) {
+Task<WriteCall> inspect_call(FileSystem& file_system, pid_t thread_id) {
   COUNT_EVENT("fuse.write_call_inspected");
+  const SystemCall system_call =
+      co_await file_system.inspector.try_wait_for_call(thread_id,
+                                                       kInspectionTimeout);
   WriteCall call;
-  const auto read_call = [&] { call = read_write_call(thread_id); };
-  co_await runtime.run_blocking(read_call);
+  const auto read_call = [&] {
+    call = read_write_call(thread_id, system_call);
+  };
+  co_await file_system.runtime.run_blocking(read_call);
   co_return call;
 }
 
-Task<bool> is_append_call(SystemRuntime& runtime, pid_t thread_id,
+Task<bool> is_append_call(FileSystem& file_system, pid_t thread_id,
                           bool has_append_flag) {
-  const WriteCall call = co_await inspect_call(runtime, thread_id);
+  const WriteCall call = co_await inspect_call(file_system, thread_id);
   co_return call.is_append.value_or(has_append_flag);
 }
 
@@ -30,15 +37,14 @@ Task<bool> is_append_call(SystemRuntime& runtime, pid_t thread_id,
 Task<WriteOptions> make_append_options(Request request, fuse_file_info info,
                                        uint64_t offset, uint64_t length) {
   FileSystem& file_system = request.get_file_system();
-  SystemRuntime& runtime = file_system.runtime;
   const pid_t thread_id = request.get_context().pid;
   OpenHandle& handle = get_handle(info);
   WriteOptions options;
   const bool has_append_flag = (info.flags & O_APPEND) != 0;
   if (has_append_flag || file_system.kernel_inodes.can_be_size(
                              to_integer(handle.inode_id), offset)) {
-    options.is_append = [&runtime, thread_id, has_append_flag] {
-      return is_append_call(runtime, thread_id, has_append_flag);
+    options.is_append = [&file_system, thread_id, has_append_flag] {
+      return is_append_call(file_system, thread_id, has_append_flag);
     };
   }
   if (!has_append_flag) co_return std::move(options);
@@ -48,7 +54,7 @@ Task<WriteOptions> make_append_options(Request request, fuse_file_info info,
   if (length < kMinSplitLength) {
     remaining_length = 0;
   } else if (remaining_length == 0) {
-    const WriteCall call = co_await inspect_call(runtime, thread_id);
+    const WriteCall call = co_await inspect_call(file_system, thread_id);
     remaining_length = call.length;
   }
   remaining_length -= std::min(remaining_length, length);

@@ -23,6 +23,7 @@ namespace {
 constexpr int kImmediateRetryCount = 8;
 constexpr Duration kMinRetryDelay = 20us;
 constexpr Duration kMaxRetryDelay = 2ms;
+constexpr Duration kWaitInterval = 100ms;
 
 // The calls that take a path or check permissions, with Retention::kNone.
 constexpr auto kNonRetainingCalls = std::to_array<int64_t>({
@@ -46,6 +47,7 @@ constexpr auto kNonRetainingCalls = std::to_array<int64_t>({
 // The fields of /proc/PID/syscall.
 enum Field {
   kNumber = 0,
+  kFirstArgument = 1,
   kSecondArgument = 2,
   kThirdArgument = 3,
   kStackPointer = 7,
@@ -145,10 +147,12 @@ std::optional<SystemCall> parse_system_call(std::string_view text) {
     return SystemCall();
   }
   std::array<uint64_t, kFieldCount> values{};
-  for (size_t index = kSecondArgument; index < kFieldCount; ++index) {
+  for (size_t index = kFirstArgument; index < kFieldCount; ++index) {
     if (!absl::SimpleHexAtoi(fields[index], &values[index])) return call;
   }
   call.retention = get_retention(call.number, values);
+  std::copy_n(&values[kFirstArgument], call.arguments.size(),
+              call.arguments.begin());
   call.program_counter = values[kProgramCounter];
   return call;
 }
@@ -186,6 +190,25 @@ Task<Result<SystemCall>> CallInspector::wait_for_call(pid_t thread_id) {
       delay = std::min(2 * delay, kMaxRetryDelay);
     }
   }
+}
+
+Task<SystemCall> CallInspector::try_wait_for_call(pid_t thread_id,
+                                                  Duration timeout) {
+  const auto pending = std::make_shared<PendingCall>(runtime_);
+  runtime_.spawn(store_call(thread_id, pending));
+  // Short waits make a pause of the daemon count as one of them.
+  for (; !pending->call && timeout > Duration::zero();
+       timeout -= kWaitInterval) {
+    co_await pending->completed.wait(runtime_.get_time() + kWaitInterval);
+  }
+  co_return pending->call.value_or(SystemCall());
+}
+
+Task<void> CallInspector::store_call(pid_t thread_id,
+                                     std::shared_ptr<PendingCall> pending) {
+  const Result<SystemCall> call = co_await wait_for_call(thread_id);
+  pending->call = call.has_error() ? SystemCall() : call.get_value();
+  pending->completed.notify_all();
 }
 
 }  // namespace arenafs::fuse

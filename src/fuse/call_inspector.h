@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -31,6 +32,7 @@ struct SystemCall {
   // -1 outside a call.
   int64_t number = -1;
   Retention retention = Retention::kFileHandle;
+  std::array<uint64_t, 6> arguments{};
   uint64_t program_counter = 0;
 };
 
@@ -56,11 +58,22 @@ class CallInspector {
   // As read_call(), but waits until the thread sleeps. Requires that it has an
   // unanswered request.
   Task<Result<SystemCall>> wait_for_call(pid_t thread_id);
+  // The same for any kernel. Returns the default after an error or `timeout`.
+  Task<SystemCall> try_wait_for_call(pid_t thread_id, Duration timeout);
 
  private:
+  struct PendingCall {
+    explicit PendingCall(Scheduler& scheduler) : completed(scheduler) {}
+
+    Condition completed;
+    std::optional<SystemCall> call;
+  };
+
   // About 100 descriptors.
   static constexpr uint64_t kFileCacheSize = 10 * kKiB;
   static constexpr uint64_t kMaxReaderCount = 32;
+
+  Task<void> store_call(pid_t thread_id, std::shared_ptr<PendingCall> pending);
 
   SystemRuntime& runtime_;
   LruCache<pid_t, std::shared_ptr<Descriptor>> files_{kFileCacheSize};

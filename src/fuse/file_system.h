@@ -56,7 +56,7 @@ class FileSystem {
         entry_cache(system_runtime, cluster_client, timeouts, cache_mode),
         attribute_cache(system_runtime, cluster_client,
                         timeouts.get_rounding_margin(), cache_mode),
-        origins(system_runtime, attribute_cache,
+        origins(system_runtime, attribute_cache, inspector,
                 cache_mode == KernelCacheMode::kDirectories &&
                     timeouts.can_sample()),
         pages(system_runtime, cluster_client),
@@ -110,6 +110,7 @@ class FileSystem {
   EntryCache entry_cache;
   AttributeCache attribute_cache;
   KernelInodes kernel_inodes{runtime};
+  CallInspector inspector{runtime};
   WalkOrigins origins;
   LookupTracker lookups;
   NodeTable nodes;

@@ -111,6 +111,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
   }
   const MountLocation location = locate_mount(mount_point);
   file_system.buffered_io.set_mount(location);
+  file_system.origins.set_mount(location);
   file_system.kernel_inodes.set_mount(location);
   file_system.pages.set_session(session.get());
   file_system.attribute_cache.set_session(session.get());

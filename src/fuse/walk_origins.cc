@@ -16,8 +16,8 @@ constexpr uint64_t kMaxDirectoryCount = 400'000;
 }  // namespace
 
 WalkOrigins::WalkOrigins(SystemRuntime& runtime, AttributeCache& cache,
-                         bool is_enabled)
-    : runtime_(runtime), cache_(cache), inspector_(runtime) {
+                         CallInspector& inspector, bool is_enabled)
+    : runtime_(runtime), cache_(cache), inspector_(inspector) {
   utsname system{};
   if (is_enabled && uname(&system) == 0 &&
       supports_call_inspection(system.release)) {
@@ -77,6 +77,8 @@ Task<void> WalkOrigins::check_walk(fuse_ino_t node, pid_t thread_id) {
   if (position == directories_.end()) co_return;
   if (is_origin(position->second)) {
     cache_.check_lease();
+    if (node != FUSE_ROOT_ID)
+      pruner_.count_avoidable_request(runtime_.get_time());
     co_await inspect_caller(thread_id);
   }
   const auto retaining = retaining_calls_.find(thread_id);
@@ -109,7 +111,8 @@ Task<void> WalkOrigins::inspect_caller(pid_t thread_id) {
   const Result<SystemCall> call = co_await inspector_.wait_for_call(thread_id);
   if (call.has_error()) {
     disable(call.get_error().message);
-  } else if (call.get_value().retention == Retention::kNone) {
+  } else if (call.get_value().retention == Retention::kNone ||
+             is_own_thread(thread_id)) {
     retaining_calls_.erase(thread_id);
   } else {
     COUNT_EVENT("fuse.retaining_call");

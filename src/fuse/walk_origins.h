@@ -5,6 +5,7 @@
 
 #include "fuse/attribute_cache.h"
 #include "fuse/call_inspector.h"
+#include "fuse/entry_pruner.h"
 #include "fuse/timeout_tracker.h"
 
 namespace arenafs::fuse {
@@ -21,7 +22,10 @@ namespace arenafs::fuse {
 // forgets it, and its ancestors are origins too. See journal/walk-origins.md.
 class WalkOrigins {
  public:
-  WalkOrigins(SystemRuntime& runtime, AttributeCache& cache, bool is_enabled);
+  WalkOrigins(SystemRuntime& runtime, AttributeCache& cache,
+              CallInspector& inspector, bool is_enabled);
+
+  void set_mount(MountLocation mount) { pruner_.set_mount(std::move(mount)); }
 
   // Call it before each reply that gives the kernel the directory `node`.
   void add_lookup(fuse_ino_t parent, fuse_ino_t node);
@@ -61,7 +65,8 @@ class WalkOrigins {
 
   SystemRuntime& runtime_;
   AttributeCache& cache_;
-  CallInspector inspector_;
+  CallInspector& inspector_;
+  EntryPruner pruner_;
   // The directories that the kernel has. Empty if disabled.
   absl::flat_hash_map<fuse_ino_t, Directory> directories_;
   // Nothing is cached meanwhile, so these calls reveal each searched directory.

@@ -1,45 +1,16 @@
 #include "fuse/write_call.h"
 
-#include <fmt/core.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <array>
 #include <climits>
-#include <fstream>
-#include <thread>
 #include <vector>
-
-#include "base/units.h"
 
 namespace arenafs::fuse {
 namespace {
 
 // RWF_NOAPPEND, from Linux 6.9.
 constexpr uint64_t kNoAppendFlag = 0x20;
-// Bound the wait for a thread that has queued its request but not yet slept.
-constexpr int kMaxAttemptCount = 10'000;
-constexpr Duration kRetryDelay = 50us;
-
-struct SystemCall {
-  int64_t number = -1;
-  std::array<uint64_t, 6> arguments{};
-};
-
-SystemCall read_system_call(pid_t thread_id) {
-  for (int index = 0; index < kMaxAttemptCount; ++index) {
-    std::ifstream file(fmt::format("/proc/{}/syscall", thread_id));
-    // The file holds "running" unless the thread sleeps.
-    if (file.peek() != 'r') {
-      SystemCall call;
-      file >> call.number >> std::hex;
-      for (uint64_t& argument : call.arguments) file >> argument;
-      return file ? call : SystemCall();
-    }
-    std::this_thread::sleep_for(kRetryDelay);
-  }
-  return {};
-}
 
 // Returns zero if the array of `vector_count` iovecs is unreadable.
 uint64_t read_total_length(pid_t thread_id, uint64_t address,
@@ -55,8 +26,9 @@ uint64_t read_total_length(pid_t thread_id, uint64_t address,
 
 }  // namespace
 
-WriteCall read_write_call(pid_t thread_id) {
-  const auto [number, arguments] = read_system_call(thread_id);
+WriteCall read_write_call(pid_t thread_id, const SystemCall& system_call) {
+  const int64_t number = system_call.number;
+  const auto& arguments = system_call.arguments;
   WriteCall call;
   if (number == SYS_write || number == SYS_pwrite64) {
     call.length = arguments[2];

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "fuse/call_inspector.h"
+
 namespace arenafs::fuse {
 
 struct WriteCall {
@@ -15,9 +17,9 @@ struct WriteCall {
   std::optional<bool> is_append;
 };
 
-// Reads from /proc the call in which `thread_id` waits for a reply. Can block.
+// Interprets the call in which `thread_id` waits for a reply. Can block.
 // Returns the default for other calls, such as those of io_uring, and if the
 // daemon may not trace the thread.
-WriteCall read_write_call(pid_t thread_id);
+WriteCall read_write_call(pid_t thread_id, const SystemCall& system_call);
 
 }  // namespace arenafs::fuse

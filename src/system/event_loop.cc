@@ -139,8 +139,8 @@ void EventLoop::call_unlocked(CallDuration duration,
     release_lock();
   }
   function();
-  if (duration == CallDuration::kUsuallyShort) claim_poller_role();
   mutex_.lock();
+  if (is_poller()) may_replace_poller_ = false;
 }
 
 int64_t EventLoop::call_system(CallDuration duration,
@@ -363,7 +363,7 @@ void EventLoop::wait_idle() {
   if (epoll_wait(standby_epoll_.get(), &event, 1, -1) <= 0) return;
   if (event.data.u64 == kArmedEventId) is_standby_armed_ = false;
   if (event.data.u64 == kWakeEventId) is_wake_pending_ = false;
-  if (event.data.u64 == kTakeoverEventId) is_takeover_armed_ = false;
+  if (event.data.u64 == kTakeoverEventId) handle_takeover_timer();
 }
 
 bool EventLoop::claim_standby_arming() {
@@ -409,11 +409,21 @@ void EventLoop::release_lock() {
   mutex_.unlock();
 }
 
+void EventLoop::handle_takeover_timer() {
+  mutex_.lock();
+  is_takeover_armed_ = false;
+  if (std::exchange(may_replace_poller_, false)) poller_ = std::thread::id();
+  mutex_.unlock();
+}
+
 void EventLoop::arm_takeover_and_release_lock() {
-  resign_as_poller();
-  if (runtime_.has_ready_task()) is_poller_notified_ = true;
-  if (standby_thread_count_ == 0 && !has_poller()) start_thread();
-  const bool should_arm = !is_takeover_armed_.exchange(true);
+  if (is_poller()) {
+    may_replace_poller_ = true;
+  } else if (runtime_.has_ready_task()) {
+    is_poller_notified_ = true;
+  }
+  if (standby_thread_count_ == 0) start_thread();
+  const bool should_arm = !std::exchange(is_takeover_armed_, true);
   release_lock();
   if (should_arm) {
     const itimerspec setting{.it_value = {0, kTakeoverDelay.count()}};

@@ -188,8 +188,10 @@ class EventLoop {
   void release_lock();
   // Makes sure that another thread serves events and the ready queue.
   void hand_off_and_release_lock();
-  // The same, but only if this thread is not the poller again within 2 ms.
+  // The same, but only once `takeover_timer_` has expired.
   void arm_takeover_and_release_lock();
+  // Called without the lock.
+  void handle_takeover_timer();
 
   SystemRuntime& runtime_;
   const Descriptor epoll_;
@@ -212,7 +214,6 @@ class EventLoop {
   // Set only under the lock. The thread that the event wakes clears them.
   std::atomic<bool> is_standby_armed_ = true;
   std::atomic<bool> is_wake_pending_ = false;
-  std::atomic<bool> is_takeover_armed_ = false;
 
   // Guards the following members, the scheduler and the state of every task.
   ABSL_CACHELINE_ALIGNED SpinningMutex mutex_;
@@ -227,6 +228,9 @@ class EventLoop {
   // The latest wait for an event was short enough to be worth spinning.
   bool should_spin_ = false;
   bool is_stopping_ = false;
+  bool is_takeover_armed_ = false;
+  // The poller is inside a kUsuallyShort call.
+  bool may_replace_poller_ = false;
   TimePoint armed_deadline_ = kNoDeadline;
   uint64_t call_count_ = 0;
   uint64_t task_count_ = 0;

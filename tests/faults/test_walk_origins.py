@@ -95,16 +95,32 @@ def test_cached_walk_sends_one_request_until_the_lease_lapses(start_cluster):
     assert reader.count_requests(path) == 4
 
 
+def test_closed_directory_is_cached_again_but_a_working_directory_is_not(start_cluster):
+    cluster = start_cluster(mounts=2)
+    reader = Reader(cluster)
+    (reader.other_root / "show/sequence/shot").mkdir(parents=True)
+    agent = FileAgent(cluster)
+    agent.run_call("chdir", reader.root / "show")
+    os.listdir(reader.root / "show/sequence/shot")
+    path = reader.root / "show/sequence/shot/absent"
+    for _ in range(1000):
+        os.path.exists(path)
+    reader.fill_cache(path, 2)
+    assert agent.run_call("getcwd") == str(reader.root / "show")
+    assert os.statvfs(reader.root).f_flag == os.statvfs(reader.other_root).f_flag
+
+
 def test_call_that_starts_at_a_reference_is_not_stale(start_cluster):
     cluster = start_cluster(mounts=2)
     reader = Reader(cluster)
+    # Every entry of the root is an origin from now on.
+    os.close(os.open(f"{reader.root}/.", os.O_PATH))
     calls = {}
     for add_reference in REFERENCES:
         name = add_reference.__name__
         (reader.other_root / name / "shot/child").mkdir(parents=True)
-        os.listdir(reader.root / name)
-        reader.fill_cache(reader.root / name / "shot/child", 2)
         agent = FileAgent(cluster)
+        reader.fill_cache(reader.root / name / "shot/child", 2)
         calls[name] = agent, add_reference(agent, reader.root / name / "shot")
     # Returns once the mount sets timeouts again.
     (reader.other_root / "other/shot").mkdir(parents=True)
