@@ -38,8 +38,7 @@ struct ReplicaOptions {
   std::vector<GroupMember> witnesses;
 
   Timing timing;
-  // A snapshot starts when the log since the last one exceeds both this size
-  // and a quarter of the size of that snapshot.
+  // No snapshot starts until the log since the last one exceeds this size.
   uint64_t min_snapshot_log_size = 64 * kMiB;
   uint64_t segment_size = 16 * kMiB;
   // Bounds the applied entries that stay in memory. Older ones are read back

@@ -214,6 +214,27 @@ TEST_F(ReplicaTest, EmptyDirectoryIsFilledFromSnapshot) {
   EXPECT_GT(get_counter("raft.snapshot_installed"), install_count);
 }
 
+TEST_F(ReplicaTest, LargeStateHasShortReplayAndKeepsLogForStoppedFollower) {
+  Node& leader = start_group(
+      3, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 4 * kKiB});
+  group_->history.snapshot_padding_size = 2 * kMiB;
+  commit_commands(100);
+  group_->simulation.advance_clock(200ms);
+  group_->kill_node(get_next_node(leader));
+  for (int round = 0; round < 10; ++round) {
+    for (int count = 0; count < 500; ++count) {
+      leader.replica->propose("command").get_value();
+    }
+    group_->simulation.advance_clock(200ms);
+    const ReplicaStatus status = leader.replica->get_status();
+    EXPECT_LT(status.applied_index - status.snapshot_index, 1100);
+  }
+  const uint64_t install_count = get_counter("raft.snapshot_installed");
+  group_->start_stopped_nodes();
+  EXPECT_TRUE(group_->wait_until_converged());
+  EXPECT_EQ(get_counter("raft.snapshot_installed"), install_count);
+}
+
 TEST_F(ReplicaTest, ReplicatesCommandsOfMaximumSize) {
   Node& leader = start_group(
       3, {.log_cache_size = 0, .max_backlog_size = 3 * kMaxRecordSize});

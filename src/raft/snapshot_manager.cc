@@ -11,9 +11,11 @@ namespace {
 constexpr const char* kTakenName = "snapshot.taking";
 constexpr const char* kReceivedName = "snapshot.receiving";
 constexpr Duration kRetryInterval = 5s;
-// A byte of log takes several times as long to replay as a byte of snapshot
-// takes to load, so this ratio bounds the time of a restart.
-constexpr uint64_t kSnapshotToLogRatio = 4;
+// A snapshot is due after a byte of log, or after an entry, for this many bytes
+// of the last one. The first bounds the disk space, and the second the replay,
+// which takes most of a restart. See journal/state-store.md.
+constexpr uint64_t kSnapshotBytesPerLogByte = 4;
+constexpr uint64_t kSnapshotBytesPerEntry = 2048;
 // Beyond this size, a snapshot pauses after each chunk, for a multiple of the
 // chunk's time. It so leaves two thirds of the CPU and the disk to the log.
 constexpr uint64_t kUnpacedSize = kMiB;
@@ -54,11 +56,37 @@ Task<Result<void>> SnapshotManager::restore_from_file() {
   co_return {};
 }
 
-bool SnapshotManager::is_snapshot_due() const {
-  return context_.log_store.get_size_between(
-             position_.index, context_.core->get_applied_index()) >
-         std::max(context_.options.min_snapshot_log_size,
-                  size_ / kSnapshotToLogRatio);
+double SnapshotManager::compute_log_growth(uint64_t snapshot_index) const {
+  const uint64_t last_index =
+      std::max(snapshot_index, context_.core->get_applied_index());
+  const uint64_t log_size =
+      context_.log_store.get_size_between(snapshot_index, last_index);
+  const auto divide = [](uint64_t value, uint64_t limit) {
+    return static_cast<double>(value) / static_cast<double>(limit + 1);
+  };
+  return std::min(
+      divide(log_size, context_.options.min_snapshot_log_size),
+      divide(std::max(log_size * kSnapshotBytesPerLogByte,
+                      (last_index - snapshot_index) * kSnapshotBytesPerEntry),
+             size_));
+}
+
+bool SnapshotManager::should_pause(uint64_t snapshot_index,
+                                   uint64_t written_size) const {
+  // A snapshot must end before the next is due, or the replay has no bound.
+  return written_size > kUnpacedSize &&
+         static_cast<double>(written_size) >
+             compute_log_growth(snapshot_index) * static_cast<double>(size_);
+}
+
+uint64_t SnapshotManager::advance_compaction_index(uint64_t older_index) {
+  older_indexes_.push_back(older_index);
+  while (older_indexes_.size() > 1 && context_.log_store.get_size_between(
+                                          older_indexes_[1], position_.index) >=
+                                          size_ / kSnapshotBytesPerLogByte) {
+    older_indexes_.pop_front();
+  }
+  return older_indexes_.front();
 }
 
 Task<void> SnapshotManager::run_snapshot_loop() {
@@ -70,7 +98,8 @@ Task<void> SnapshotManager::run_snapshot_loop() {
         transfer_->term != context_.core->get_state().term) {
       transfer_.reset();
     }
-    if (context_.is_restoring || !is_snapshot_due()) continue;
+    if (context_.is_restoring || compute_log_growth(position_.index) < 1)
+      continue;
     const Result<void> result = co_await take_snapshot();
     source_.reset();
     if (result.has_error()) {
@@ -94,6 +123,7 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
       core.get_state().log.get_terms().get_position(core.get_applied_index());
   const ConfigurationPointer configuration =
       core.get_state().configurations.get_configuration(position.index);
+  const TimePoint open_time = context_.runtime.get_time();
   source_ = context_.application.begin_snapshot();
   SnapshotFileWriter writer(context_.directory, kTakenName);
   wire::SnapshotChunk chunk;
@@ -111,13 +141,16 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
     }
     CO_RETURN_IF_ERROR(co_await writer.write_chunk(chunk));
     chunk.set_chunk_index(chunk.chunk_index() + 1);
-    if (writer.get_size() > kUnpacedSize) {
+    if (should_pause(position.index, writer.get_size())) {
       const Duration elapsed = context_.runtime.get_time() - start_time;
       co_await context_.runtime.sleep_for(
           std::min(kPauseFactor * elapsed, kRetryInterval));
     }
   }
   COUNT_EVENT("raft.snapshot_taken");
+  spdlog::info("wrote a snapshot of size={} at index={} in {} ms",
+               writer.get_size(), position.index,
+               (context_.runtime.get_time() - open_time) / 1ms);
   co_await publish_snapshot(writer, position, /*is_received=*/false);
   co_return {};
 }
@@ -199,7 +232,7 @@ Task<Result<void>> SnapshotManager::replace_snapshot(SnapshotFileWriter& writer,
     context_.is_restoring = true;
   }
   co_return co_await context_.log_store.compact_through(
-      core.compact_log(older_index));
+      core.compact_log(advance_compaction_index(older_index)));
 }
 
 }  // namespace arenafs::raft

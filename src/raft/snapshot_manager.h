@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "raft/applier.h"
@@ -7,8 +8,8 @@
 
 namespace arenafs::raft {
 
-// Takes, loads and receives snapshots, and compacts the log. The log is kept
-// back to the snapshot before the newest, for the followers that lag.
+// Takes, loads and receives snapshots, and compacts the log. For the followers
+// that lag, the log is kept back to an older snapshot.
 class SnapshotManager {
  public:
   SnapshotManager(ReplicaContext& context, Applier& applier);
@@ -40,7 +41,13 @@ class SnapshotManager {
   };
 
   Task<Result<void>> restore_from_file();
-  bool is_snapshot_due() const;
+  // Returns the length of the applied log after `snapshot_index`, as a fraction
+  // of the length at which a snapshot is due.
+  double compute_log_growth(uint64_t snapshot_index) const;
+  bool should_pause(uint64_t snapshot_index, uint64_t written_size) const;
+  // Returns the index up to which the log can be removed, after the snapshot at
+  // `older_index` was replaced.
+  uint64_t advance_compaction_index(uint64_t older_index);
   Task<Result<void>> take_snapshot();
   Task<void> abandon_file(std::string name, Error error);
   Task<void> publish_snapshot(SnapshotFileWriter& writer, LogPosition position,
@@ -54,6 +61,8 @@ class SnapshotManager {
   Applier& applier_;
   LogPosition position_;
   uint64_t size_ = 0;
+  // The replaced snapshots to which the log reaches back.
+  std::deque<uint64_t> older_indexes_;
   std::optional<Configuration> loaded_configuration_;
   Semaphore publish_mutex_;
   // Non-null while take_snapshot() reads the state.

@@ -53,6 +53,9 @@ class TestHistory {
     check_condition(leader_terms_.insert(term).second, "two leaders in a term");
   }
 
+  // If not zero, each snapshot starts with a further chunk of this size.
+  uint64_t snapshot_padding_size = 0;
+
  private:
   std::map<uint64_t, uint64_t> digests_;
   std::set<uint64_t> leader_terms_;
@@ -79,7 +82,7 @@ class TestApplication final : public Application {
   }
   std::unique_ptr<SnapshotSource> begin_snapshot() override {
     history_.check_condition(!is_discarded_, "snapshot of a discarded state");
-    return std::make_unique<Source>(state_);
+    return std::make_unique<Source>(state_, history_.snapshot_padding_size);
   }
   Task<void> discard_state() override {
     state_ = {};
@@ -100,15 +103,18 @@ class TestApplication final : public Application {
   // Yields the state one byte at a time.
   class Source final : public SnapshotSource {
    public:
-    explicit Source(TestState state)
-        : bytes_(to_string_view(std::as_bytes(std::span(&state, 1)))) {}
+    Source(TestState state, uint64_t padding_size)
+        : bytes_(to_string_view(std::as_bytes(std::span(&state, 1)))),
+          padding_(padding_size, ' ') {}
     std::optional<std::string> read_chunk() override {
+      if (!padding_.empty()) return std::exchange(padding_, {});
       if (offset_ == bytes_.size()) return std::nullopt;
       return bytes_.substr(offset_++, 1);
     }
 
    private:
     std::string bytes_;
+    std::string padding_;
     size_t offset_ = 0;
   };
 
@@ -117,7 +123,7 @@ class TestApplication final : public Application {
     explicit Sink(TestApplication& application) : application_(application) {}
     ChunkInstaller decode_chunk(std::string_view chunk) override {
       return [this, chunk] {
-        bytes_ += chunk;
+        if (chunk.size() <= sizeof(TestState)) bytes_ += chunk;
         return Result<void>();
       };
     }
