@@ -113,8 +113,7 @@ class FaultHarness:
         was_farm_running = self._is_farm_running()
         farm_report = self._farm.stop(check=False)
         self._run.stop_recorders()
-        for name, directory in self._test_directories.items():
-            self._run.record_final_reads(name, directory)
+        self._run.record_concurrent_final_reads(self._test_directories)
         report = self._run.check_history()
         print(report, dict(self.fault_counts), sep="\n")
         assert not report["violations"], "\n".join(report["violations"])

@@ -51,7 +51,13 @@ class HistoryRun:
             assert process.wait(TIMEOUT_SECONDS) == 0
 
     def record_final_reads(self, node: str, test_directory: Path) -> None:
-        assert self._start_process("read-final", node, test_directory).wait(TIMEOUT_SECONDS) == 0
+        self.record_concurrent_final_reads({node: test_directory})
+
+    def record_concurrent_final_reads(self, directories_by_node: dict[str, Path]) -> None:
+        processes = [self._start_process("read-final", node, directory)
+                     for node, directory in directories_by_node.items()]
+        for process in processes:
+            assert process.wait(TIMEOUT_SECONDS) == 0
 
     def get_recorded_size(self) -> int:
         return sum(path.stat().st_size for path in self.record_directory.iterdir())

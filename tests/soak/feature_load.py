@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -24,6 +24,7 @@ KIB = 1 << 10
 MIB = 1 << 20
 QUOTA_BYTE_LIMIT = MIB
 QUOTA_INODE_LIMIT = 5
+APPEND_COUNT = 8
 MAX_IDLE_SECONDS = 1.0
 # Exceeds the delays before an unlinked inode is reclaimed and before a file is compacted.
 BACKGROUND_WORK_SECONDS = 0.7
@@ -128,6 +129,38 @@ def check_fragmented_file(local, remote, generator):
     assert_contents(local / "copy", data[:copied_size])
 
 
+def append_records(path, record):
+    with open(path, "ab", buffering=0) as file:
+        for _ in range(APPEND_COUNT):
+            assert file.write(record) == len(record)
+            os.fsync(file.fileno())
+
+
+def read_with_sendfile(descriptor, size, offset):
+    """Reads through the page cache, which pread can bypass."""
+    with open(os.memfd_create("copy"), "rb") as copy:
+        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, offset, size), 0)
+
+
+def check_appends(local, remote, generator):
+    """Each append of two mounts lands once and whole, and a concurrent reader sees prefixes."""
+    size = generator.randint(100, 9000)
+    records = {directory / "data": generator.randbytes(size) for directory in (local, remote)}
+    read_range = generator.choice([os.pread, read_with_sendfile])
+    observed_contents = set()
+    (remote / "data").touch()
+    with open(local / "data", "rb") as file, ThreadPoolExecutor() as executor:
+        futures = [executor.submit(append_records, *item) for item in records.items()]
+        while wait(futures, timeout=0.002).not_done:
+            observed_contents.add(read_range(file.fileno(), MIB, 0))
+    for future in futures:
+        future.result()
+    data = (remote / "data").read_bytes()
+    assert sorted(data[offset:offset + size] for offset in range(0, len(data), size)) == sorted(
+        APPEND_COUNT * list(records.values()))
+    assert all(map(data.startswith, observed_contents)), f"{read_range.__name__} saw wrong bytes"
+
+
 def check_large_file(local, remote, generator):
     """A file of several extents is whole after a close without fsync."""
     data = generator.randbytes(MIB + 1) * generator.randint(1, 40)
@@ -137,7 +170,7 @@ def check_large_file(local, remote, generator):
 
 
 CHECKS = (check_quota, check_locks, check_unlinked_file, check_extended_attributes,
-          check_fragmented_file, check_large_file)
+          check_fragmented_file, check_appends, check_large_file)
 
 
 def clear_directory(directories):
