@@ -130,11 +130,13 @@ Task<Result<void>> Directory::mark_incomplete() {
 }
 
 Task<Result<std::unique_ptr<File>>> Directory::open_file(std::string name) {
-  return storage_.open_file(get_path(name), {});
+  return storage_.open_file(get_path(name),
+                            {.log_writes = name.starts_with(kSegmentPrefix)});
 }
 
 Task<Result<std::unique_ptr<File>>> Directory::create_file(std::string name) {
-  const OpenOptions options{.create = true};
+  const OpenOptions options{.create = true,
+                            .log_writes = name.starts_with(kSegmentPrefix)};
   CO_ASSIGN_OR_RETURN(std::unique_ptr<File> file,
                       co_await storage_.open_file(get_path(name), options));
   CO_RETURN_IF_ERROR(co_await file->set_size(0));

@@ -59,9 +59,12 @@ struct OpenOptions {
   // A hint: the file keeps its size, and gets large concurrent writes that are
   // synced soon.
   bool bulk_writes = false;
+  // A hint: writes are aligned to 512 bytes, and each is synced at once.
+  bool log_writes = false;
 };
 
-// The local file system. A missing path is kNotFound. Creations, renames and
+// The local file system. A missing path is kNotFound, and a lack of descriptors
+// is kNoSpace. Creations, renames and
 // removals are durable only after sync_directory() on their parent.
 class Storage {
  public:

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/counter.h"
+#include "system/direct_writer.h"
 #include "system/file_mapping.h"
 #include "system/pipe.h"
 
@@ -29,7 +30,10 @@ Result<void> check_result(int64_t result, std::string_view operation,
   if (result >= 0) return {};
   ErrorCode code = ErrorCode::kIoError;
   if (result == -ENOENT) code = ErrorCode::kNotFound;
-  if (result == -ENOSPC || result == -EDQUOT) code = ErrorCode::kNoSpace;
+  if (result == -ENOSPC || result == -EDQUOT || result == -EMFILE ||
+      result == -ENFILE) {
+    code = ErrorCode::kNoSpace;
+  }
   return make_error(code, "cannot {} {}: {}", operation, path,
                     describe_errno(-result));
 }
@@ -55,14 +59,20 @@ class DiskExecutor {
 
   Scheduler& get_scheduler() { return loop_.get_scheduler(); }
   PipePool& get_pipes() { return pipes_; }
+  // Returns null if the kernel provides none.
+  DirectWriter* get_direct_writer() {
+    if (!direct_writer_) direct_writer_ = DirectWriter::try_create(loop_);
+    return direct_writer_.get();
+  }
 
  private:
   EventLoop& loop_;
   Semaphore calls_;
   PipePool pipes_;
+  std::unique_ptr<DirectWriter> direct_writer_;
 };
 
-class SystemFile final : public File {
+class SystemFile : public File {
  public:
   SystemFile(DiskExecutor& executor, std::string path, Descriptor descriptor,
              bool is_block_device, const OpenOptions& options)
@@ -199,6 +209,9 @@ class SystemFile final : public File {
     co_return std::move(ranges);
   }
 
+ protected:
+  const std::string& get_path() const { return path_; }
+
  private:
   // As pwrite(2).
   int64_t write_some(uint64_t offset, ByteSpan source) const {
@@ -230,6 +243,58 @@ class SystemFile final : public File {
   Result<void> sync_result_;
 };
 
+// A file whose writes are durable when they complete, so that sync() makes no
+// call. Linux keeps the cached pages of its other descriptors coherent.
+class LogFile final : public SystemFile {
+ public:
+  // `direct_descriptor` has O_DIRECT and O_DSYNC.
+  LogFile(DiskExecutor& executor, std::string path, Descriptor descriptor,
+          Descriptor direct_descriptor)
+      : SystemFile(executor, std::move(path), std::move(descriptor),
+                   /*is_block_device=*/false, {}),
+        writer_(executor.get_direct_writer()),
+        direct_descriptor_(std::move(direct_descriptor)) {}
+
+  Task<Result<void>> write(uint64_t offset, ByteSpan source) override {
+    while (writer_ != nullptr && !source.empty()) {
+      const int64_t size =
+          co_await writer_->write_some(direct_descriptor_, offset, source);
+      if (size == -EINVAL) {
+        // The device has larger sectors.
+        writer_ = nullptr;
+        break;
+      }
+      Result<void> result = check_result(size, "write", get_path());
+      // The error can be that of the cache flush.
+      if (size == -EIO) flush_result_ = result;
+      if (result.has_error()) co_return std::move(result);
+      COUNT_EVENT("system.direct_log_write");
+      offset += size;
+      source = source.subspan(size);
+    }
+    co_return co_await SystemFile::write(offset, source);
+  }
+
+  Task<Result<void>> sync() override {
+    if (writer_ != nullptr || flush_result_.has_error())
+      co_return flush_result_;
+    co_return co_await SystemFile::sync();
+  }
+
+  Task<Result<void>> set_size(uint64_t size) override {
+    CO_RETURN_IF_ERROR(co_await SystemFile::set_size(size));
+    const Result<void> result = co_await SystemFile::sync();
+    if (result.has_error()) flush_result_ = result;
+    co_return result;
+  }
+
+ private:
+  // Null if writes go through the page cache.
+  DirectWriter* writer_;
+  const Descriptor direct_descriptor_;
+  Result<void> flush_result_;
+};
+
 class SystemStorage final : public Storage {
  public:
   explicit SystemStorage(EventLoop& loop) : executor_(loop) {}
@@ -256,6 +321,15 @@ class SystemStorage final : public Storage {
                              "{} is locked by another process", path);
       }
       CO_RETURN_IF_ERROR(check_result(result, "lock", path));
+    }
+    if (options.log_writes) {
+      Result<Descriptor> direct =
+          co_await open_descriptor(path, O_WRONLY | O_DIRECT | O_DSYNC);
+      if (!direct.has_error()) {
+        co_return std::make_unique<LogFile>(executor_, std::move(path),
+                                            std::move(descriptor),
+                                            std::move(direct.get_value()));
+      }
     }
     struct stat status {};
     const auto call_fstat = [&] { return fstat(descriptor.get(), &status); };

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -41,6 +42,58 @@ TEST_F(SystemStorageTest, ReadsWhatWasWritten) {
   const Result<void> past_end = runtime_.run(file->read(11, buffer.get_span()));
   ASSERT_TRUE(past_end.has_error(ErrorCode::kIoError));
   EXPECT_THAT(past_end.get_error().message, testing::HasSubstr(directory_));
+}
+
+TEST_F(SystemStorageTest, OverlappingLogWritesReplaceCachedPages) {
+  constexpr size_t kSectorSize = 512;
+  constexpr size_t kSectorCount = 20;
+  const auto file =
+      open_file("/log", {.create = true, .log_writes = true}).get_value();
+  const auto reader = open_file("/log", {.read_only = true}).get_value();
+  const Buffer actual = Buffer::allocate_zeroed(kSectorCount * kSectorSize);
+  expect_success(file->write(0, actual.get_span()));
+  expect_success(reader->read(0, actual.get_span()));
+
+  const Buffer expected = Buffer::allocate(actual.size());
+  runtime_.fill_random(expected.get_span());
+  std::vector<Task<Result<void>>> writes;
+  for (size_t offset = 0; offset < expected.size(); offset += kSectorSize) {
+    writes.push_back(
+        file->write(offset, expected.get_span().subspan(offset, kSectorSize)));
+  }
+  for (const auto& result :
+       runtime_.run(collect_all(runtime_, std::move(writes)))) {
+    EXPECT_FALSE(result.has_error());
+  }
+  expect_success(file->sync());
+  expect_success(reader->read(0, actual.get_span()));
+  EXPECT_EQ(to_string_view(actual.get_span()),
+            to_string_view(expected.get_span()));
+}
+
+// O_DIRECT refuses this write as it refuses 512 bytes on a disk with 4 KiB
+// sectors.
+TEST_F(SystemStorageTest, UnalignedLogWriteUsesThePageCache) {
+  const auto file =
+      open_file("/log", {.create = true, .log_writes = true}).get_value();
+  expect_success(file->write(10, to_bytes("frame")));
+  expect_success(file->sync());
+  const Buffer buffer = Buffer::allocate(5);
+  expect_success(file->read(10, buffer.get_span()));
+  EXPECT_EQ(to_string_view(buffer.get_span()), "frame");
+}
+
+// A replica repeats the creation of a segment only after kNoSpace.
+TEST_F(SystemStorageTest, LackOfDescriptorsIsNoSpace) {
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted{0, limit.rlim_max};
+  // The first call initializes whatever a sanitizer needs descriptors for.
+  ASSERT_TRUE(open_file("/file", {}).has_error(ErrorCode::kNotFound));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  const auto file = open_file("/file", {.create = true});
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_TRUE(file.has_error(ErrorCode::kNoSpace));
 }
 
 TEST_F(SystemStorageTest, DiscardKeepsTheSize) {

@@ -3,9 +3,13 @@
 // sync) is at least the number in that file. It then appends a line to the
 // file.
 
+#include <dlfcn.h>
+#include <linux/aio_abi.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstdarg>
 #include <cstdlib>
 #include <fstream>
 #include <string>
@@ -45,5 +49,21 @@ extern "C" int fdatasync(int descriptor) {
 extern "C" int fsync(int descriptor) {
   wait_while_stalled(0);
   return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
+
+// The C library has no function for io_submit.
+extern "C" ssize_t syscall(ssize_t number, ...) noexcept {
+  static const auto call_system =
+      reinterpret_cast<decltype(&syscall)>(dlsym(RTLD_NEXT, "syscall"));
+  std::array<void*, 6> arguments{};
+  va_list list;
+  va_start(list, number);
+  for (void*& argument : arguments) argument = va_arg(list, void*);
+  va_end(list);
+  if (number == SYS_io_submit) {
+    wait_while_stalled((*static_cast<iocb**>(arguments[2]))->aio_nbytes);
+  }
+  return call_system(number, arguments[0], arguments[1], arguments[2],
+                     arguments[3], arguments[4], arguments[5]);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
