@@ -14,6 +14,10 @@ namespace {
 
 // About the cost of putting a core to sleep and waking it.
 constexpr Duration kSpinDuration = 100us;
+// Covers a log write, so that a series of mutations wakes no thread. A round of
+// heartbeats is too short for a burst. See journal/mutation-latency.md.
+constexpr Duration kBurstSpinDuration = 1ms;
+constexpr uint64_t kMinBurstLength = 8;
 // A helper starts with kSpinDuration, and earns twice the duration of each
 // call.
 constexpr Duration kMaxHelperSpinDuration = 300us;
@@ -224,6 +228,8 @@ bool EventLoop::poll() {
         run_queued_call();
         return 0;
       }
+      // A disk flush needs kernel workers, which can be bound to this CPU.
+      std::this_thread::yield();
     }
   });
   CHECK(event_count >= 0, "epoll_wait: {}", describe_errno(-event_count));
@@ -234,6 +240,8 @@ bool EventLoop::poll() {
   const TimePoint now = runtime_.get_time();
   if (wait_start_time_ && (event_count > 0 || runtime_.has_ready_task())) {
     should_spin_ = now - *wait_start_time_ < 2 * kSpinDuration;
+    burst_length_ =
+        now - *wait_start_time_ < kBurstSpinDuration ? burst_length_ + 1 : 0;
     wait_start_time_.reset();
   }
   // After the events, so that a reply wins over a simultaneous timeout.
@@ -245,6 +253,9 @@ TimePoint EventLoop::get_spin_deadline() {
   if (runtime_.has_ready_task()) return TimePoint::min();
   const TimePoint now = runtime_.get_time();
   if (!wait_start_time_) wait_start_time_ = now;
+  if (burst_length_ >= kMinBurstLength && cpu_load_.has_spare_cpu(now)) {
+    return *wait_start_time_ + kBurstSpinDuration;
+  }
   const bool may_spin = should_spin_ && cpu_load_.has_spare_cpu(now);
   return may_spin ? *wait_start_time_ + kSpinDuration : now;
 }

@@ -227,6 +227,8 @@ class EventLoop {
   std::optional<TimePoint> wait_start_time_;
   // The latest wait for an event was short enough to be worth spinning.
   bool should_spin_ = false;
+  // The number of consecutive waits that were shorter than kBurstSpinDuration.
+  uint64_t burst_length_ = 0;
   bool is_stopping_ = false;
   bool is_takeover_armed_ = false;
   // The poller is inside a kUsuallyShort call.
