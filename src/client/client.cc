@@ -274,6 +274,15 @@ Task<Result<proto::Attributes>> Client::get_attributes(InodeId inode_id) {
   co_return co_await components_->read_attributes(operation, inode_id);
 }
 
+std::optional<proto::Attributes> Client::find_permissions(InodeId inode_id) {
+  const SharedQueryResult result =
+      components_->session.find_permissions(inode_id);
+  if (!result || components_->membership.begin_operation().has_error()) {
+    return std::nullopt;
+  }
+  return result->attributes();
+}
+
 Task<Result<uint64_t>> Client::get_remote_data_version(InodeId inode_id) {
   const std::shared_ptr<OpenInode> inode = components_->inodes.find(inode_id);
   uint64_t data_version = 0;
@@ -322,6 +331,10 @@ Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {
 
 Task<Result<std::vector<proto::ExtendedAttribute>>>
 Client::get_extended_attributes(InodeId inode_id) {
+  if (const auto permissions = find_permissions(inode_id);
+      permissions && !permissions->has_extended_attributes()) {
+    co_return std::vector<proto::ExtendedAttribute>();
+  }
   proto::Query query = make_inode_query(inode_id);
   CO_ASSIGN_OR_RETURN(SharedQueryResult result,
                       co_await read_metadata(*components_, query));

@@ -94,6 +94,9 @@ class Client {
 
   // Inodes.
   Task<Result<proto::Attributes>> get_attributes(InodeId inode_id);
+  // For a hot directory, whose attributes are not cached: returns older ones in
+  // which the mode, the owner, the group and the ACL version are current.
+  std::optional<proto::Attributes> find_permissions(InodeId inode_id);
   // For an open inode: returns a data version that is at least that of the last
   // change by another member, and that this client's writes do not raise.
   Task<Result<uint64_t>> get_remote_data_version(InodeId inode_id);

@@ -1,5 +1,7 @@
 #include "client/metadata_cache.h"
 
+#include "protocol/permission_key.h"
+
 namespace arenafs {
 namespace {
 
@@ -45,6 +47,10 @@ void MetadataCache::insert(const proto::Query& query,
     entries_.insert({query.lookup().parent_id(), query.lookup().name()},
                     inode_id, 2 * query.lookup().name().size());
   }
+  if (query.has_get_inode() && result->is_entry_leased()) {
+    inodes_.insert({inode_id, Part::kPermissions}, result,
+                   estimate_heap_size(*result));
+  }
   if (!result->is_inode_leased()) return;
   Part part = Part::kAttributes;
   if (query.has_list_directory()) {
@@ -59,6 +65,9 @@ void MetadataCache::insert(const proto::Query& query,
 }
 
 void MetadataCache::erase(const proto::CacheKey& key) {
+  if (key.name() == kPermissionKeyName) {
+    inodes_.erase({key.inode_id(), Part::kPermissions});
+  }
   if (!key.name().empty()) {
     entries_.erase({key.inode_id(), key.name()});
     return;

@@ -27,13 +27,17 @@ class MetadataCache {
   bool has_attributes(uint64_t inode_id) {
     return find_part(inode_id, Part::kAttributes) != nullptr;
   }
+  // Returns a result in which only what kPermissionKeyName covers is current.
+  SharedQueryResult find_permissions(uint64_t inode_id) {
+    return find_part(inode_id, Part::kPermissions);
+  }
   // Stores the leased parts of `result`.
   void insert(const proto::Query& query, const SharedQueryResult& result);
   void erase(const proto::CacheKey& key);
   void clear();
 
  private:
-  enum class Part { kAttributes, kExtendedAttributes, kListing };
+  enum class Part { kAttributes, kExtendedAttributes, kListing, kPermissions };
 
   SharedQueryResult find_part(uint64_t inode_id, Part part);
 

@@ -72,6 +72,14 @@ std::optional<InodeId> Session::find_entry(uint64_t parent_id,
   return cache_.find_entry(parent_id, name);
 }
 
+SharedQueryResult Session::find_permissions(InodeId inode_id) {
+  SharedQueryResult result = cache_.find_permissions(to_integer(inode_id));
+  if (!result || cache_.has_attributes(to_integer(inode_id)) || !use_cache()) {
+    return nullptr;
+  }
+  return result;
+}
+
 Task<Result<SharedQueryResult>> Session::fetch(Operation operation,
                                                proto::Query query) {
   query.set_session_id(id_);

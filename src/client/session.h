@@ -54,6 +54,9 @@ class Session : public Membership::Observer,
   // Returns nothing unless the cache can resolve the name. Zero is absent.
   std::optional<InodeId> find_entry(uint64_t parent_id,
                                     const std::string& name);
+  // Returns null unless the directory's permissions are cached, and its other
+  // attributes are not.
+  SharedQueryResult find_permissions(InodeId inode_id);
   // As read(), always from the leader.
   Task<Result<SharedQueryResult>> fetch(Operation operation,
                                         proto::Query query);

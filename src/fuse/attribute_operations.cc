@@ -7,6 +7,7 @@
 #include "fuse/guarded_reply.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
+#include "fuse/permission_check.h"
 #include "fuse/request_reader.h"
 #include "protocol/file_mode.h"
 #include "protocol/limits.h"
@@ -62,7 +63,11 @@ proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
 }
 
 Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
-                                                InodeId inode_id) {
+                                                InodeId inode_id,
+                                                pid_t thread_id) {
+  std::optional<proto::Attributes> cached =
+      co_await find_attributes_for_check(file_system, inode_id, thread_id);
+  if (cached) co_return std::move(*cached);
   Result<proto::Attributes> result =
       co_await file_system.client.get_attributes(inode_id);
   if (result.has_error(ErrorCode::kStaleInode)) {
@@ -91,8 +96,9 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
   co_await file_system.origins.check_walk(node, thread_id);
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      co_await read_attributes(file_system, inode_id));
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await read_attributes(file_system, inode_id, thread_id));
   // A request with a handle precedes a buffered read, or lseek(2).
   if (has_handle) {
     CO_RETURN_IF_ERROR(

@@ -57,7 +57,7 @@ TimeoutGrant EntryCache::grant_timeout(const Lookup& lookup, pid_t thread_id) {
   }
   const TimePoint now = runtime_.get_time();
   const Duration duration = entry.policy.record_use(now, max_timeout);
-  const Directory& directory = directories_.at(lookup.parent_id);
+  Directory& directory = directories_.at(lookup.parent_id);
   if (duration == Duration::zero() || entry.move_count > 0 ||
       directory.version == 0 || directory.epoch > lookup.epoch) {
     return {};
@@ -68,6 +68,7 @@ TimeoutGrant EntryCache::grant_timeout(const Lookup& lookup, pid_t thread_id) {
   }
 
   COUNT_EVENT("fuse.entry_cached");
+  directory.has_granted_timeout = true;
   entry.version = directory.version;
   if (lookup.is_directory && !entry.ownership) {
     entry.ownership = track_ownership(lookup);
@@ -128,6 +129,14 @@ Task<Result<void>> EntryCache::check_directory(InodeId inode_id,
         std::max(directory->second.checked_version, version);
   }
   co_return {};
+}
+
+bool EntryCache::try_skip_check(InodeId inode_id) {
+  const auto position = directories_.find(inode_id);
+  if (position == directories_.end()) return true;
+  if (position->second.has_granted_timeout) return false;
+  position->second.epoch = ++epoch_;
+  return true;
 }
 
 Duration EntryCache::get_max_timeout(const Lookup& lookup) const {

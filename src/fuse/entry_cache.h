@@ -92,6 +92,9 @@ class EntryCache {
   // Completes when the kernel has no valid entry in the directory that was
   // already outdated at its data version `version`.
   Task<Result<void>> check_directory(InodeId inode_id, uint64_t version);
+  // Returns whether the kernel may receive attributes with an old data version.
+  // If so, no lookup in progress in the directory gets a timeout.
+  bool try_skip_check(InodeId inode_id);
 
  private:
   struct CachedOwnership {
@@ -133,6 +136,7 @@ class EntryCache {
     TimePoint change_time;
     // No entry gets a timeout before this time.
     TimePoint backoff_end;
+    bool has_granted_timeout = false;
     absl::flat_hash_map<std::string, Entry> entries;
   };
 

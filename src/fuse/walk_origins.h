@@ -27,6 +27,9 @@ class WalkOrigins {
 
   void set_mount(MountLocation mount) { pruner_.set_mount(std::move(mount)); }
 
+  // False if system calls cannot be inspected.
+  bool is_enabled() const { return !directories_.empty(); }
+
   // Call it before each reply that gives the kernel the directory `node`.
   void add_lookup(fuse_ino_t parent, fuse_ino_t node);
   void forget_node(fuse_ino_t node, uint64_t lookup_count);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/units.h"
+#include "protocol/permission_key.h"
 
 namespace arenafs::metadata {
 
@@ -52,6 +53,14 @@ InodeRow& edit_inode(Context& context, InodeId inode_id) {
 InodeRow& touch_inode(Context& context, InodeId inode_id) {
   InodeRow& inode = edit_inode(context, inode_id);
   inode.change_time = context.time;
+  return inode;
+}
+
+InodeRow& touch_permissions(Context& context, InodeId inode_id) {
+  InodeRow& inode = touch_inode(context, inode_id);
+  if (S_ISDIR(inode.mode)) {
+    context.effects.changed_keys.push_back({inode_id, kPermissionKeyName});
+  }
   return inode;
 }
 

@@ -25,6 +25,8 @@ Result<const InodeRow*> read_regular_file(Context& context, InodeId inode_id);
 // change time.
 InodeRow& edit_inode(Context& context, InodeId inode_id);
 InodeRow& touch_inode(Context& context, InodeId inode_id);
+// As touch_inode(), for a change of what kPermissionKeyName covers.
+InodeRow& touch_permissions(Context& context, InodeId inode_id);
 
 // Stores `inode` under a new id, with all times set to the command's.
 InodeId insert_inode(Context& context, InodeRow inode);

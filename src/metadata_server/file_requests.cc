@@ -1,8 +1,11 @@
+#include <sys/stat.h>
+
 #include "base/counter.h"
 #include "metadata_server/cache_updates.h"
 #include "metadata_server/early_recall.h"
 #include "metadata_server/requests.h"
 #include "protocol/limits.h"
+#include "protocol/permission_key.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -42,9 +45,10 @@ Task<Result<void>> wait_until_readable(LeaderTerm& term) {
   co_return co_await term.wait_for_barrier(std::move(initial_barrier));
 }
 
-void lease_result(LeaderTerm& term, Generation generation,
+void lease_result(LeaderTerm& term, const proto::Query& request,
                   const metadata::CacheKeyList& read_keys,
                   proto::QueryResult& result) {
+  const Generation generation{request.generation()};
   const proto::Attributes& attributes = result.attributes();
   result.set_notice_sequence(
       term.sessions.get_notices(generation).get_last_sequence());
@@ -57,6 +61,12 @@ void lease_result(LeaderTerm& term, Generation generation,
     } else if (key.inode_id == InodeId{attributes.inode_id()} &&
                attributes.link_count() > 0) {
       result.set_is_inode_leased(term.coherence.lease_key(generation, key));
+      if (!result.is_inode_leased() && request.has_get_inode() &&
+          S_ISDIR(attributes.mode())) {
+        COUNT_EVENT("metadata_server.hot_directory_read");
+        result.set_is_entry_leased(term.coherence.lease_key(
+            generation, {key.inode_id, kPermissionKeyName}));
+      }
     }
   }
 }
@@ -183,7 +193,7 @@ void record_query_outcome(LeaderTerm& term, const proto::Query& request,
                                InodeId{result.attributes().inode_id()});
   }
   if (is_session_current) {
-    lease_result(term, generation, outcome.read_keys, result);
+    lease_result(term, request, outcome.read_keys, result);
   }
 }
 

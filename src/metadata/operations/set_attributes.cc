@@ -81,7 +81,7 @@ MutationOutcome apply_set_attributes(Context& context,
 
   State& state = context.state;
   const InodeId inode_id{request.inode_id()};
-  InodeRow& inode = touch_inode(context, inode_id);
+  InodeRow& inode = touch_permissions(context, inode_id);
   const auto old_ownership = get_ownership(inode);
   const bool has_acl_changed =
       request.has_mode() && change_mode(state, inode_id, inode, request.mode());

@@ -87,7 +87,7 @@ Result<void> set_plain_attribute(Context& context,
     RETURN_IF_ERROR(check_capacity(state, key, request.value()));
     value = request.value();
   }
-  store_extended_attribute(state, touch_inode(context, key.inode_id), key,
+  store_extended_attribute(state, touch_permissions(context, key.inode_id), key,
                            std::move(value));
   return {};
 }
@@ -120,7 +120,7 @@ Result<void> set_acl(Context& context,
   const std::string* stored = context.state.extended_attributes.find_row(key);
   const bool is_changed =
       stored == nullptr ? value.has_value() : value != *stored;
-  InodeRow& inode = touch_inode(context, key.inode_id);
+  InodeRow& inode = touch_permissions(context, key.inode_id);
   inode.mode = mode;
   store_extended_attribute(context.state, inode, key, std::move(value));
   if (is_changed && S_ISDIR(mode)) record_acl_change(context, key.inode_id);
