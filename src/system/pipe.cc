@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
 
 namespace arenafs {
@@ -10,6 +11,7 @@ namespace {
 // Without privileges, a user's pipes are limited to 64 MiB in all.
 constexpr size_t kMaxPrivilegedPipeCount = 256;
 constexpr size_t kMaxUnprivilegedPipeCount = 16;
+constexpr Duration kIdlePeriod = 5s;
 
 }  // namespace
 
@@ -37,7 +39,20 @@ std::unique_ptr<PipePool::Pipe> PipePool::acquire_pipe() {
   }
   auto pipe = std::make_unique<Pipe>(*this, std::move(idle_pipes_.back()));
   idle_pipes_.pop_back();
+  unused_count_ = std::min(unused_count_, idle_pipes_.size());
+  if (!std::exchange(is_closer_running_, true))
+    scheduler_.spawn(close_unused_pipes());
   return pipe;
+}
+
+Task<void> PipePool::close_unused_pipes() {
+  while (pipe_count_ > 0) {
+    unused_count_ = idle_pipes_.size();
+    co_await scheduler_.sleep_for(kIdlePeriod);
+    pipe_count_ -= unused_count_;
+    for (; unused_count_ > 0; --unused_count_) idle_pipes_.pop_front();
+  }
+  is_closer_running_ = false;
 }
 
 }  // namespace arenafs

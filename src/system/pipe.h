@@ -1,15 +1,16 @@
 #pragma once
 
+#include <deque>
 #include <memory>
-#include <vector>
 
 #include "base/units.h"
 #include "runtime/pinned_bytes.h"
+#include "runtime/scheduler.h"
 #include "system/descriptor.h"
 
 namespace arenafs {
 
-// Keeps pipes for reuse, and bounds their number.
+// Keeps pipes for reuse, bounds their number, and closes unused ones.
 class PipePool {
  public:
   // The default of fs.pipe-max-size.
@@ -34,11 +35,20 @@ class PipePool {
     uint64_t size = 0;
   };
 
+  explicit PipePool(Scheduler& scheduler) : scheduler_(scheduler) {}
+
   // Returns null at the pool's or the kernel's limit.
   std::unique_ptr<Pipe> acquire_pipe();
 
  private:
-  std::vector<Descriptors> idle_pipes_;
+  Task<void> close_unused_pipes();
+
+  Scheduler& scheduler_;
+  // The most recently used is last.
+  std::deque<Descriptors> idle_pipes_;
+  // The lowest size of `idle_pipes_` in the current period.
+  size_t unused_count_ = 0;
+  bool is_closer_running_ = false;
   size_t pipe_count_ = 0;
 };
 

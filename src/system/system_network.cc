@@ -178,7 +178,7 @@ class SystemNetwork final : public Network {
 
   EventLoop& loop_;
   Semaphore resolver_calls_;
-  PipePool pipes_;
+  PipePool pipes_{loop_.get_scheduler()};
 };
 
 }  // namespace

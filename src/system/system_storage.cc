@@ -68,7 +68,7 @@ class DiskExecutor {
  private:
   EventLoop& loop_;
   Semaphore calls_;
-  PipePool pipes_;
+  PipePool pipes_{loop_.get_scheduler()};
   std::unique_ptr<DirectWriter> direct_writer_;
 };
 
