@@ -31,6 +31,7 @@ bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
     case proto::BlockRequest::kWrite:
     case proto::BlockRequest::kRead:
     case proto::BlockRequest::kFlush:
+    case proto::BlockRequest::kProbeLunId:
       return role == Role::kMount || role == Role::kScrubber;
     case proto::BlockRequest::kScrub:
       return role == Role::kAdministrator || role == Role::kScrubber;
@@ -70,6 +71,7 @@ class BlockServer::Implementation {
                                    {Role::kBlockServer, name_}),
                 config_.metadata_servers),
         watermark_written_(runtime),
+        disk_calls_(runtime),
         attachment_mutex_(runtime, 1),
         server_(runtime, cluster_key, config.volume_id) {}
 
@@ -125,8 +127,9 @@ class BlockServer::Implementation {
 
   // Requests find the LUN only after its storage is open.
   Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count) {
-    const Lun::Context context{runtime_, config_, server_config_, leader_,
-                               watermark_written_};
+    const Lun::Context context{runtime_,           config_,
+                               server_config_,     leader_,
+                               watermark_written_, disk_calls_};
     const uint64_t max_call_count =
         std::max(kMaxDiskCallCount / lun_count, kMinDiskCallCountPerLun);
     std::map<LunId, Lun> opened_luns;
@@ -211,6 +214,10 @@ class BlockServer::Implementation {
                           find_lun(LunId{request.flush().lun_id()}));
       CO_RETURN_IF_ERROR(
           co_await lun->flush_writes(principal.name, request.flush()));
+    } else if (request.has_probe_lun_id()) {
+      CO_ASSIGN_OR_RETURN(Lun* const lun,
+                          find_lun(LunId{request.probe_lun_id()}));
+      reply.message = lun->describe_backlog();
     } else if (request.has_scrub()) {
       CO_ASSIGN_OR_RETURN(Lun* const lun,
                           find_lun(LunId{request.scrub().lun_id()}));
@@ -380,6 +387,7 @@ class BlockServer::Implementation {
   const std::string name_;
   LeaderChannel leader_;
   Condition watermark_written_;
+  block::CallTracker disk_calls_;
   Semaphore attachment_mutex_;
   // As at the start.
   BlockServerConfig server_config_;

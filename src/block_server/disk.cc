@@ -6,9 +6,16 @@
 #include "protocol/limits.h"
 
 namespace arenafs::block {
+namespace {
 
-Disk::Disk(Runtime& runtime, LunConfig config, uint64_t max_call_count)
+constexpr Duration kMinBacklogAge = 250ms;
+
+}  // namespace
+
+Disk::Disk(Runtime& runtime, CallTracker& calls, LunConfig config,
+           uint64_t max_call_count)
     : runtime_(runtime),
+      calls_(calls),
       config_(std::move(config)),
       permits_(runtime, max_call_count),
       sync_completed_(runtime) {}
@@ -33,16 +40,54 @@ Task<Result<void>> Disk::open() {
 
 std::string Disk::get_problem() const {
   if (sync_error_) return "a sync has failed: " + sync_error_->message;
-  const TimePoint limit = runtime_.get_time() - kMaxServerWait;
-  const bool is_stalled = (queued_count_ > 0 && queue_progress_time_ < limit) ||
-                          (is_syncing_ && sync_start_time_ < limit);
+  const bool is_stalled = (queued_count_ > 0 || running_sync_) &&
+                          get_idle_duration() > kMaxServerWait;
   return is_stalled ? "the disk is stalled" : "";
 }
 
-Task<Result<Semaphore::Permit>> Disk::acquire_permit() {
-  const TimePoint now = runtime_.get_time();
-  if (queued_count_ == 0) queue_progress_time_ = now;
-  if (now - queue_progress_time_ > kMaxServerWait) {
+bool Disk::has_backlog() const {
+  const TimePoint limit = runtime_.get_time() - kMinBacklogAge;
+  const auto call = calls_.find_oldest_call(config_.id);
+  return (call && call->start_time < limit) ||
+         (queued_count_ > 0 && queue_start_time_ < limit);
+}
+
+Duration Disk::get_idle_duration() const {
+  const auto call = calls_.find_oldest_call(config_.id);
+  return call ? runtime_.get_time() - call->progress_time : Duration();
+}
+
+void Disk::watch_running_sync() {
+  if (running_sync_ && direct_file_ &&
+      !std::exchange(is_following_writeback_, true)) {
+    runtime_.spawn(follow_writeback());
+  }
+}
+
+// Linux reports a writeback error once per descriptor, so this must not use the
+// descriptor of the sync.
+Task<void> Disk::follow_writeback() {
+  while (!syncing_ranges_.empty()) {
+    const auto [start, end] = *syncing_ranges_.get_ranges().begin();
+    const uint64_t length = std::min(end - start, kMiB);
+    syncing_ranges_.erase(start, length);
+    const Result<void> result =
+        co_await direct_file_->write_back(start, length);
+    if (result.has_error()) break;
+    if (running_sync_) running_sync_->record_progress();
+  }
+  is_following_writeback_ = false;
+}
+
+bool Disk::is_queue_stalled() const {
+  return runtime_.get_time() - queue_progress_time_ > kMaxServerWait &&
+         get_idle_duration() > kMaxServerWait;
+}
+
+Task<Result<Disk::Permit>> Disk::acquire_permit() {
+  if (queued_count_ == 0)
+    queue_start_time_ = queue_progress_time_ = runtime_.get_time();
+  if (queued_count_ > 0 && is_queue_stalled()) {
     COUNT_EVENT("block.stalled_disk_refused");
     co_return make_error(
         ErrorCode::kUnavailable,
@@ -52,7 +97,8 @@ Task<Result<Semaphore::Permit>> Disk::acquire_permit() {
   ++queued_count_;
   Semaphore::Permit permit = co_await permits_.acquire();
   if (--queued_count_ > 0) queue_progress_time_ = runtime_.get_time();
-  co_return std::move(permit);
+  Permit tracked{std::move(permit), CallTracker::Call(calls_, config_.id)};
+  co_return std::move(tracked);
 }
 
 Result<void> Disk::check_bounds(uint64_t offset, uint64_t length) const {
@@ -87,6 +133,7 @@ Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
   const Result<void> result = co_await file_->write(offset, source);
   // A failed write can have changed part of its range.
   ++completed_write_count_;
+  dirty_ranges_.insert(offset, source.size());
   if (result.has_error()) COUNT_EVENT("block.write_failed");
   co_return result;
 }
@@ -115,7 +162,7 @@ Task<Result<void>> Disk::flush(TimePoint deadline) {
   const uint64_t required_count = completed_write_count_;
   while (durable_write_count_ < required_count) {
     if (sync_error_) co_return *sync_error_;
-    if (!is_syncing_) {
+    if (!running_sync_) {
       co_await sync_file();
       continue;
     }
@@ -131,11 +178,12 @@ Task<Result<void>> Disk::flush(TimePoint deadline) {
 
 Task<void> Disk::sync_file() {
   const uint64_t covered_count = completed_write_count_;
-  is_syncing_ = true;
-  sync_start_time_ = runtime_.get_time();
+  running_sync_.emplace(calls_, config_.id);
+  syncing_ranges_ = std::exchange(dirty_ranges_, {});
   COUNT_EVENT("block.sync");
   const Result<void> result = co_await file_->sync();
-  is_syncing_ = false;
+  running_sync_.reset();
+  syncing_ranges_ = {};
   sync_completed_.notify_all();
   if (!result.has_error()) {
     durable_write_count_ = covered_count;

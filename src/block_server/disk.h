@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "block_server/call_tracker.h"
 #include "config/config.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
@@ -12,18 +13,30 @@ namespace arenafs::block {
 // The locked descriptor through which the file data of one LUN passes.
 class Disk {
  public:
+  struct Permit {
+    Semaphore::Permit unit;
+    CallTracker::Call call;
+  };
+
   // At most `max_call_count` permits exist, so that a stalled disk occupies a
   // bounded number of threads.
-  Disk(Runtime& runtime, LunConfig config, uint64_t max_call_count);
+  Disk(Runtime& runtime, CallTracker& calls, LunConfig config,
+       uint64_t max_call_count);
 
   Task<Result<void>> open();
   uint64_t get_size() const { return size_; }
   // Describes a failed sync or a stall, or returns an empty string.
   std::string get_problem() const;
+  // Whether a running call or the queue for permits is unusually old.
+  bool has_backlog() const;
+  // Returns the longest time that a running call has not advanced.
+  Duration get_idle_duration() const;
+  // Makes the running sync, if any, advance with each range that it writes.
+  void watch_running_sync();
 
   // Waits for the right to call read() or write(). Returns kUnavailable instead
-  // of joining a queue that has not moved for kMaxServerWait.
-  Task<Result<Semaphore::Permit>> acquire_permit();
+  // of joining a queue whose calls have not advanced for kMaxServerWait.
+  Task<Result<Permit>> acquire_permit();
 
   // Both fail with kIoError beyond the end of the file, which never grows.
   Task<Result<void>> read(uint64_t offset, MutableByteSpan destination);
@@ -49,9 +62,12 @@ class Disk {
 
  private:
   Result<void> check_bounds(uint64_t offset, uint64_t length) const;
+  bool is_queue_stalled() const;
   Task<void> sync_file();
+  Task<void> follow_writeback();
 
   Runtime& runtime_;
+  CallTracker& calls_;
   const LunConfig config_;
   std::unique_ptr<File> file_;
   // Null on a file system without O_DIRECT, such as tmpfs before Linux 6.6.
@@ -60,14 +76,19 @@ class Disk {
 
   Semaphore permits_;
   uint64_t queued_count_ = 0;
-  // When the queue for permits last formed or advanced.
+  // When the queue for permits formed, and when it last advanced.
+  TimePoint queue_start_time_;
   TimePoint queue_progress_time_;
 
   // Starts at 1, for the unsynced writes of earlier processes.
   uint64_t completed_write_count_ = 1;
   uint64_t durable_write_count_ = 0;
-  bool is_syncing_ = false;
-  TimePoint sync_start_time_;
+  std::optional<CallTracker::Call> running_sync_;
+  // Written since the last sync started.
+  RangeSet dirty_ranges_;
+  // What the running sync covers and follow_writeback() has not yet awaited.
+  RangeSet syncing_ranges_;
+  bool is_following_writeback_ = false;
   Condition sync_completed_;
   std::optional<Error> sync_error_;
 };

@@ -14,7 +14,7 @@ Lun::Lun(const Context& context, const LunConfig& config,
          uint64_t max_call_count)
     : context_(context),
       config_(config),
-      disk_(context.runtime, config, max_call_count),
+      disk_(context.runtime, context.disk_calls, config, max_call_count),
       reserved_area_(context.runtime, context.server, config,
                      context.watermark_written),
       follower_(context.runtime, context.leader, context.server, reserved_area_,
@@ -38,6 +38,16 @@ void Lun::spawn_tasks() {
   context_.runtime.spawn(reserved_area_.run_writer());
   context_.runtime.spawn(reserved_area_.get_ownership().run_monitor());
   follower_.spawn_tasks();
+}
+
+proto::BlockResponse Lun::describe_backlog() {
+  disk_.watch_running_sync();
+  proto::BlockResponse response;
+  if (disk_.has_backlog()) {
+    response.set_backlog_idle_ms(static_cast<uint32_t>(
+        std::min<int64_t>(disk_.get_idle_duration() / 1ms, UINT32_MAX)));
+  }
+  return response;
 }
 
 Result<void> Lun::check_range(uint64_t address, uint64_t length) const {

@@ -20,6 +20,7 @@ class Lun {
     const BlockServerConfig& server;
     LeaderChannel& leader;
     Condition& watermark_written;
+    CallTracker& disk_calls;
   };
 
   Lun(const Context& context, const LunConfig& config, uint64_t max_call_count);
@@ -34,6 +35,8 @@ class Lun {
   std::string get_problem() const {
     return is_open() ? disk_.get_problem() : follower_.describe_closure();
   }
+  // Returns the response to `probe_lun_id`.
+  proto::BlockResponse describe_backlog();
   ReservedArea& get_reserved_area() { return reserved_area_; }
   const ReservedArea& get_reserved_area() const { return reserved_area_; }
   StoreFollower& get_follower() { return follower_; }

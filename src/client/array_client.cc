@@ -13,6 +13,8 @@ constexpr uint64_t kBulkTransferSize = 256 * kKiB;
 constexpr Duration kProbeInterval = 100ms;
 // A probe only reads, so it cannot tell when a failing disk takes writes again.
 constexpr Duration kDiskErrorDelay = 5s;
+// A backlog that has not advanced for this long is stalled.
+constexpr Duration kBacklogTimeout = 3s;
 constexpr Duration kReloadInterval = 1s;
 
 bool is_server_error(const Error& error) {
@@ -28,7 +30,8 @@ ArrayClient::ArrayClient(Runtime& runtime, const Config& config,
       credentials_(std::move(credentials)),
       membership_(membership),
       metadata_(metadata),
-      addresses_(config.block_servers) {}
+      addresses_(config.block_servers),
+      max_backlog_wait_(config.timers.operation_timeout / 4 * 3) {}
 
 Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
                                               proto::ReadBlocks request) {
@@ -108,10 +111,21 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
       !payload.empty() && transfer_size >= kBulkTransferSize
           ? PayloadMode::kByReference
           : PayloadMode::kCopy;
+  ProgressMonitor& monitor = get_monitor(lun_id);
+  std::optional<decltype(monitor.track_request())> tracking;
+  DeadlineExtension extension;
+  if (request.has_read() || request.has_write() || request.has_flush()) {
+    tracking.emplace(monitor.track_request());
+    const TimePoint limit =
+        std::min(operation.deadline, start_time + max_backlog_wait_);
+    extension = [&monitor, limit] {
+      return std::min(limit, monitor.get_progress_time() + kBacklogTimeout);
+    };
+  }
   Result<Reply<proto::BlockResponse>> reply =
       co_await select_channel(lun->second, transfer_size)
           .call<proto::BlockResponse>(ServiceId::kBlock, request, deadline,
-                                      payload, mode);
+                                      payload, mode, extension);
   if (reply.has_error()) {
     membership_.observe_error(operation.generation, reply.get_error());
     if (is_server_error(reply.get_error()) &&
@@ -154,6 +168,25 @@ Channel& ArrayClient::select_channel(const proto::Lun& lun,
     channel = std::make_unique<Channel>(runtime_, credentials_, address);
   }
   return *channel;
+}
+
+ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {
+  const auto probe = [this, lun_id] { return probe_backlog(lun_id); };
+  return monitors_.try_emplace(lun_id, runtime_, probe).first->second;
+}
+
+Task<std::optional<Duration>> ArrayClient::probe_backlog(LunId lun_id) {
+  proto::BlockRequest request;
+  request.set_probe_lun_id(to_integer(lun_id));
+  // A timeout can close the connection, so it must not precede those of the
+  // requests that share it.
+  const Result<Reply<proto::BlockResponse>> reply =
+      co_await call(membership_.begin_background_operation(), lun_id, request,
+                    runtime_.get_time() + max_backlog_wait_);
+  if (reply.has_error() || !reply.get_value().message.has_backlog_idle_ms()) {
+    co_return std::nullopt;
+  }
+  co_return 1ms * reply.get_value().message.backlog_idle_ms();
 }
 
 Error ArrayClient::explain_write_error(Error error) const {

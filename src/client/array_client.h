@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/metadata_client.h"
+#include "client/progress_monitor.h"
 #include "config/address_overrides.h"
 #include "net/channel.h"
 #include "protocol/block.pb.h"
@@ -30,7 +31,8 @@ class ArrayClient {
   Task<Result<void>> flush_lun(Operation operation, LunId lun_id,
                                uint64_t incarnation, Duration timeout);
 
-  // Sends any request to the server of `lun_id`, once.
+  // Sends any request to the server of `lun_id`, once. A read, write or flush
+  // outlasts `deadline` while the LUN has a backlog that advances.
   Task<Result<Reply<proto::BlockResponse>>> call(
       Operation operation, LunId lun_id, const proto::BlockRequest& request,
       TimePoint deadline, BufferList payload = {});
@@ -53,6 +55,8 @@ class ArrayClient {
   // Finds the new server or address of a LUN that has moved.
   Task<void> reload_luns();
   Channel& select_channel(const proto::Lun& lun, uint64_t transfer_size);
+  ProgressMonitor& get_monitor(LunId lun_id);
+  Task<std::optional<Duration>> probe_backlog(LunId lun_id);
   void suspend_lun(LunId lun_id, const Error& error);
   Task<void> probe_lun(LunId lun_id, Duration delay);
 
@@ -61,11 +65,14 @@ class ArrayClient {
   Membership& membership_;
   MetadataClient& metadata_;
   AddressOverrides addresses_;
+  // Leaves time to send a write to another LUN before its operation fails.
+  const Duration max_backlog_wait_;
 
   std::map<LunId, proto::Lun> luns_;
   bool is_reloading_luns_ = false;
   // By address.
   std::map<std::string, Connections> connections_;
+  std::map<LunId, ProgressMonitor> monitors_;
   std::set<LunId> suspended_luns_;
   TimePoint no_space_expiry_ = TimePoint::min();
 };

@@ -43,7 +43,7 @@ class CallerConnection {
 
   static Task<Result<Reply<Buffer>>> call(
       std::shared_ptr<CallerConnection> self, EncodedFrame frame,
-      bool has_payload, TimePoint deadline) {
+      bool has_payload, TimePoint deadline, DeadlineExtension extension) {
     const uint64_t request_id = frame.request_id;
     const uint64_t initial_byte_count = self->get_received_byte_count();
     PendingCall pending_call(self->runtime_, has_payload);
@@ -56,13 +56,16 @@ class CallerConnection {
     const TimePoint start_time =
         has_payload ? self->runtime_.get_time() : TimePoint();
     co_await pending_call.completed.wait(deadline);
-    while (!pending_call.result && pending_call.restart_time &&
-           deadline != kNoDeadline) {
-      const Duration timeout = deadline - start_time;
-      const TimePoint restart_time =
-          *std::exchange(pending_call.restart_time, std::nullopt);
-      co_await pending_call.completed.wait(std::min(
-          restart_time + timeout, start_time + kMaxTimeoutFactor * timeout));
+    while (!pending_call.result) {
+      TimePoint later_deadline = extension ? extension() : deadline;
+      if (pending_call.restart_time) {
+        const Duration timeout = deadline - start_time;
+        later_deadline = std::max(
+            later_deadline, std::min(*pending_call.restart_time + timeout,
+                                     start_time + kMaxTimeoutFactor * timeout));
+      }
+      if (later_deadline <= self->runtime_.get_time()) break;
+      co_await pending_call.completed.wait(later_deadline);
     }
     if (pending_call.result) co_return std::move(*pending_call.result);
 
@@ -172,7 +175,8 @@ class Channel::Implementation {
   // The task must be awaited before any other task runs.
   Task<Result<Reply<Buffer>>> call(ServiceId service_id, const Buffer& request,
                                    BufferList payload, PayloadMode payload_mode,
-                                   TimePoint deadline) {
+                                   TimePoint deadline,
+                                   DeadlineExtension extension) {
     const Result<void> validity =
         check_frame_sizes(request.size(), get_total_size(payload));
     if (validity.has_error()) return fail_call(validity.get_error());
@@ -194,7 +198,7 @@ class Channel::Implementation {
         encode_frame(header, request.get_span(), std::move(payload));
     frame.payload_mode = payload_mode;
     return CallerConnection::call(std::move(connection), std::move(frame),
-                                  has_payload, deadline);
+                                  has_payload, deadline, std::move(extension));
   }
 
   void disconnect() {
@@ -220,13 +224,11 @@ Channel::~Channel() = default;
 
 void Channel::disconnect() { implementation_->disconnect(); }
 
-Task<Result<Reply<Buffer>>> Channel::call_serialized(ServiceId service_id,
-                                                     Buffer request,
-                                                     BufferList payload,
-                                                     PayloadMode payload_mode,
-                                                     TimePoint deadline) {
+Task<Result<Reply<Buffer>>> Channel::call_serialized(
+    ServiceId service_id, Buffer request, BufferList payload,
+    PayloadMode payload_mode, TimePoint deadline, DeadlineExtension extension) {
   return implementation_->call(service_id, request, std::move(payload),
-                               payload_mode, deadline);
+                               payload_mode, deadline, std::move(extension));
 }
 
 }  // namespace arenafs

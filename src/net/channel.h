@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -8,6 +9,9 @@
 #include "runtime/runtime.h"
 
 namespace arenafs {
+
+// Called when the deadline of a call has passed. A future result replaces it.
+using DeadlineExtension = std::function<TimePoint()>;
 
 // The calling side of one authenticated connection, which it opens on demand.
 // Calls are concurrent and pipelined, and are never retried. The channel must
@@ -27,11 +31,13 @@ class Channel {
   Task<Result<Reply<Response>>> call(
       ServiceId service_id, const google::protobuf::MessageLite& request,
       TimePoint deadline, BufferList payload = {},
-      PayloadMode payload_mode = PayloadMode::kCopy) {
+      PayloadMode payload_mode = PayloadMode::kCopy,
+      DeadlineExtension extension = {}) {
     CO_ASSIGN_OR_RETURN(
         Reply<Buffer> serialized,
         co_await call_serialized(service_id, serialize_message(request),
-                                 std::move(payload), payload_mode, deadline));
+                                 std::move(payload), payload_mode, deadline,
+                                 std::move(extension)));
     Reply<Response> reply;
     reply.payload = std::move(serialized.payload);
     CO_RETURN_IF_ERROR(
@@ -49,7 +55,8 @@ class Channel {
                                               Buffer request,
                                               BufferList payload,
                                               PayloadMode payload_mode,
-                                              TimePoint deadline);
+                                              TimePoint deadline,
+                                              DeadlineExtension extension);
 
   std::shared_ptr<Implementation> implementation_;
 };

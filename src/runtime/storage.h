@@ -32,6 +32,13 @@ class File {
   // Makes durable the size and every write that completed before the call.
   // After one failure, every later call fails too.
   virtual Task<Result<void>> sync() = 0;
+  // Waits until the range's dirty pages are on the device. Unlike sync(), it
+  // makes nothing durable.
+  virtual Task<Result<void>> write_back(uint64_t /*offset*/,
+                                        uint64_t /*length*/) {
+    co_return make_error(ErrorCode::kNotSupported,
+                         "the file has no page cache");
+  }
   virtual Task<Result<uint64_t>> get_size() = 0;
   // Regular files only. Growth is sparse.
   virtual Task<Result<void>> set_size(uint64_t size) = 0;

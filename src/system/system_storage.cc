@@ -148,6 +148,16 @@ class SystemFile : public File {
     co_return sync_result_;
   }
 
+  Task<Result<void>> write_back(uint64_t offset, uint64_t length) override {
+    const auto call = [&] {
+      return sync_file_range(
+          descriptor_.get(), offset, length,
+          SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    };
+    CO_RETURN_IF_ERROR(co_await run_call("write back", call));
+    co_return {};
+  }
+
   Task<Result<uint64_t>> get_size() override {
     // Unlike fstat, this also covers block devices.
     const auto call = [&] { return lseek(descriptor_.get(), 0, SEEK_END); };

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "base/identifiers.h"
+#include "runtime/scheduler.h"
+
+namespace arenafs::block {
+
+// Distinguishes a saturated disk from a stalled one. The LUNs of a server can
+// share a device queue, so a running call advances whenever an earlier call of
+// any LUN does. A call that only later ones overtake is stalled.
+class CallTracker {
+ public:
+  struct CallTimes {
+    LunId lun_id;
+    TimePoint start_time;
+    TimePoint progress_time;
+  };
+
+  // One disk call, which completes on destruction.
+  class Call {
+   public:
+    Call(CallTracker& tracker, LunId lun_id);
+    Call(Call&& other) noexcept
+        : tracker_(std::exchange(other.tracker_, nullptr)),
+          position_(other.position_) {}
+    ~Call();
+
+    // Records that a part of this call has completed.
+    void record_progress();
+
+   private:
+    CallTracker* tracker_;
+    std::list<CallTimes>::iterator position_;
+  };
+
+  explicit CallTracker(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // No other running call of `lun_id` has an earlier `progress_time`.
+  std::optional<CallTimes> find_oldest_call(LunId lun_id) const;
+
+ private:
+  Scheduler& scheduler_;
+  // In order of `start_time`.
+  std::list<CallTimes> calls_;
+};
+
+}  // namespace arenafs::block
