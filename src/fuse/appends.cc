@@ -13,8 +13,10 @@ constexpr uint64_t kMinSplitLength = kMaxTransferSize / 2;
 // See supports_call_inspection() for the kernels that can reach it.
 constexpr Duration kInspectionTimeout = 3s;
 
-Task<WriteCall> inspect_call(FileSystem& file_system, pid_t thread_id) {
+Task<WriteCall> inspect_call(Request request) {
   COUNT_EVENT("fuse.write_call_inspected");
+  FileSystem& file_system = request.get_file_system();
+  const pid_t thread_id = request.get_context().pid;
   const SystemCall system_call =
       co_await file_system.inspector.try_wait_for_call(thread_id,
                                                        kInspectionTimeout);
@@ -26,10 +28,19 @@ Task<WriteCall> inspect_call(FileSystem& file_system, pid_t thread_id) {
   co_return call;
 }
 
-Task<bool> is_append_call(FileSystem& file_system, pid_t thread_id,
-                          bool has_append_flag) {
-  const WriteCall call = co_await inspect_call(file_system, thread_id);
-  co_return call.is_append.value_or(has_append_flag);
+// The kernel's size stays stale through a series of appends, so only the first
+// is inspected. That takes a clock tick on some kernels.
+Task<bool> is_append_call(Request request, OpenHandle& handle,
+                          bool has_append_flag, uint64_t offset,
+                          uint64_t length) {
+  WriteCall call;
+  if (!has_append_flag || handle.stale_append_end != offset) {
+    call = co_await inspect_call(request);
+  }
+  const bool is_append = call.is_append.value_or(has_append_flag);
+  handle.stale_append_end.reset();
+  if (is_append) handle.stale_append_end = offset + length;
+  co_return is_append;
 }
 
 }  // namespace
@@ -37,14 +48,13 @@ Task<bool> is_append_call(FileSystem& file_system, pid_t thread_id,
 Task<WriteOptions> make_append_options(Request request, fuse_file_info info,
                                        uint64_t offset, uint64_t length) {
   FileSystem& file_system = request.get_file_system();
-  const pid_t thread_id = request.get_context().pid;
   OpenHandle& handle = get_handle(info);
   WriteOptions options;
   const bool has_append_flag = (info.flags & O_APPEND) != 0;
   if (has_append_flag || file_system.kernel_inodes.can_be_size(
                              to_integer(handle.inode_id), offset)) {
-    options.is_append = [&file_system, thread_id, has_append_flag] {
-      return is_append_call(file_system, thread_id, has_append_flag);
+    options.is_append = [=, &handle] {
+      return is_append_call(request, handle, has_append_flag, offset, length);
     };
   }
   if (!has_append_flag) co_return std::move(options);
@@ -54,7 +64,7 @@ Task<WriteOptions> make_append_options(Request request, fuse_file_info info,
   if (length < kMinSplitLength) {
     remaining_length = 0;
   } else if (remaining_length == 0) {
-    const WriteCall call = co_await inspect_call(file_system, thread_id);
+    const WriteCall call = co_await inspect_call(request);
     remaining_length = call.length;
   }
   remaining_length -= std::min(remaining_length, length);

@@ -62,19 +62,32 @@ proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
   return update;
 }
 
+// The kernel uses a FIFO or a working directory without opening it, so nothing
+// delays its reclaim.
 Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
-                                                InodeId inode_id,
+                                                fuse_ino_t node,
                                                 pid_t thread_id) {
+  const InodeId inode_id = get_inode_id(node);
   std::optional<proto::Attributes> cached =
       co_await find_attributes_for_check(file_system, inode_id, thread_id);
   if (cached) co_return std::move(*cached);
   Result<proto::Attributes> result =
       co_await file_system.client.get_attributes(inode_id);
-  if (result.has_error(ErrorCode::kStaleInode)) {
-    if (const auto* fifo = file_system.find_fifo_attributes(inode_id)) {
-      result = *fifo;
-      result.get_value().set_link_count(0);
-    }
+  if (!result.has_error(ErrorCode::kStaleInode)) co_return std::move(result);
+  const KernelInodes::Permissions permissions =
+      file_system.kernel_inodes.get_permissions(node);
+  if (const auto* fifo = file_system.find_fifo_attributes(inode_id)) {
+    result = *fifo;
+    result.get_value().set_link_count(0);
+  } else if (S_ISDIR(permissions.mode)) {
+    proto::Attributes directory;
+    directory.set_inode_id(to_integer(inode_id));
+    directory.set_mode(permissions.mode);
+    directory.set_uid(permissions.uid);
+    directory.set_gid(permissions.gid);
+    // Every cached entry is outdated.
+    directory.set_data_version(UINT64_MAX);
+    result = std::move(directory);
   }
   co_return std::move(result);
 }
@@ -90,23 +103,22 @@ bool is_cacheable(const FileSystem& file_system, fuse_ino_t node,
 
 // `request_id` is the `unique` field of the request's header.
 Task<Result<void>> get_attributes(Request request, uint64_t request_id,
-                                  fuse_ino_t node, bool has_handle) {
+                                  fuse_ino_t node, const OpenHandle* handle) {
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
   co_await file_system.origins.check_walk(node, thread_id);
-  CO_ASSIGN_OR_RETURN(
-      const proto::Attributes attributes,
-      co_await read_attributes(file_system, inode_id, thread_id));
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await read_attributes(file_system, node, thread_id));
   // A request with a handle precedes a buffered read, or lseek(2).
-  if (has_handle) {
+  if (handle != nullptr && handle->is_buffered) {
     CO_RETURN_IF_ERROR(
         co_await file_system.buffered_io.prepare_read(attributes, thread_id));
   } else {
     co_await file_system.buffered_io.prepare_attributes(attributes, thread_id);
   }
-  const KernelInodes::Usage usage = has_handle
+  const KernelInodes::Usage usage = handle != nullptr
                                         ? KernelInodes::Usage::kDescriptor
                                         : file_system.get_usage(inode_id);
   CO_RETURN_IF_ERROR(
@@ -138,9 +150,10 @@ void dispatch_get_attributes(fuse_req_t raw_request, fuse_ino_t inode,
                              fuse_file_info* info) {
   fuse_in_header header{};
   std::memcpy(&header, BorrowedRequest().get_bytes().data(), sizeof(header));
+  const OpenHandle* handle =
+      info == nullptr || info->fh == 0 ? nullptr : &get_handle(*info);
   const Request request(raw_request);
-  request.start_handler(get_attributes(request, header.unique, inode,
-                                       info != nullptr && info->fh != 0));
+  request.start_handler(get_attributes(request, header.unique, inode, handle));
 }
 
 // Whether the kernel has derived the mode of `update` from its cached one, to

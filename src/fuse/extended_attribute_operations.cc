@@ -46,9 +46,21 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
     co_return {};
   }
   CO_RETURN_IF_ERROR(check_name(name));
-  CO_ASSIGN_OR_RETURN(const std::string value,
-                      co_await read_extended_attribute(
-                          request.get_client(), get_inode_id(inode), name));
+  FileSystem& file_system = request.get_file_system();
+  Result<std::string> result = co_await read_extended_attribute(
+      file_system.client, get_inode_id(inode), name);
+  if (name == kAccessAclName || name == kDefaultAclName) {
+    // fgetxattr(2) would return a cached ACL without a request, for ever.
+    const bool is_open = file_system.is_open(get_inode_id(inode));
+    if (is_open) file_system.pages.invalidate_attributes(inode);
+    file_system.kernel_inodes.exchange_acl_flag(inode, !is_open);
+    // A permission check of a removed working directory must not fail.
+    if (result.has_error(ErrorCode::kStaleInode) &&
+        S_ISDIR(file_system.kernel_inodes.get_permissions(inode).mode)) {
+      co_return make_error(ErrorCode::kNoAttribute, "the inode was reclaimed");
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const std::string value, std::move(result));
   co_await reply_value(request, value, capacity);
   co_return {};
 }

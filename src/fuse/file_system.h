@@ -34,6 +34,9 @@ struct OpenHandle {
   bool is_flushed = false;
   // The rest of an append that the kernel has split into several requests.
   uint64_t remaining_append_length = 0;
+  // The kernel's offset after the last write, if it was an append at a stale
+  // size.
+  std::optional<uint64_t> stale_append_end;
   // For a directory: the last page, and the cookie that precedes it.
   DirectoryPage page;
   uint64_t page_cookie = 0;
@@ -59,7 +62,7 @@ class FileSystem {
         origins(system_runtime, attribute_cache, inspector,
                 cache_mode == KernelCacheMode::kDirectories &&
                     timeouts.can_sample()),
-        pages(system_runtime, cluster_client),
+        pages(system_runtime, cluster_client, kernel_inodes),
         requests_completed_(system_runtime) {}
 
   // Runs `handler`, which either replies to `request` or returns an error.
@@ -113,6 +116,8 @@ class FileSystem {
   CallInspector inspector{runtime};
   WalkOrigins origins;
   LookupTracker lookups;
+  // For lost_races.h, by the hash of a thread and a name.
+  LruCache<size_t, TimePoint> race_loss_times{kMiB};
   NodeTable nodes;
   // The handles of O_TMPFILE, until they are closed or their file is linked.
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;

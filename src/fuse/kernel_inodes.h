@@ -66,6 +66,11 @@ class KernelInodes {
   // Call it when the inode gets its first handle.
   void record_first_open(fuse_ino_t node);
 
+  // Sets whether the kernel can hold an ACL, and returns the previous value.
+  bool exchange_acl_flag(fuse_ino_t node, bool has_cached_acl) {
+    return std::exchange(inodes_[node].has_cached_acl, has_cached_acl);
+  }
+
   // Whether the kernel can have chosen `offset` for an append.
   bool can_be_size(fuse_ino_t node, uint64_t offset) {
     const Inode& inode = inodes_[node];
@@ -95,6 +100,7 @@ class KernelInodes {
     bool is_unverified = false;
     // The kernel can have had another size since the first open.
     bool was_resized = false;
+    bool has_cached_acl = false;
 
     void observe_attributes(const proto::Attributes& attributes);
   };

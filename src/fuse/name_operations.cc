@@ -1,6 +1,7 @@
 // Requests that look up, create, remove and rename directory entries.
 #include <cstdio>
 
+#include "fuse/lost_races.h"
 #include "fuse/operations.h"
 #include "protocol/limits.h"
 
@@ -157,8 +158,11 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   remove.set_parent_id(to_integer(get_inode_id(parent)));
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
+  const auto apply_remove = [&] {
+    return apply_removal(request, &Client::remove_entry, remove);
+  };
   co_return co_await request.reply_status(
-      apply_removal(request, &Client::remove_entry, std::move(remove)));
+      retry_lost_race(request, parent, remove.name(), apply_remove));
 }
 
 Task<Result<void>> apply_rename(Request request, proto::Rename rename) {
@@ -212,7 +216,9 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
     origins.prepare_move(nodes.get_node(target, target_directory_id),
                          source_parent);
   }
-  CO_RETURN_IF_ERROR(co_await apply_rename(request, std::move(rename)));
+  const auto apply_mutation = [&] { return apply_rename(request, rename); };
+  CO_RETURN_IF_ERROR(co_await retry_lost_race(request, target_parent,
+                                              target_name, apply_mutation));
   if (source_directory_id != InodeId{}) {
     nodes.record_move(source_directory_id, source, target);
   }

@@ -3,6 +3,7 @@
 
 #include "base/counter.h"
 #include "fuse/conversion.h"
+#include "fuse/lost_races.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
 #include "system/kernel_features.h"
@@ -38,14 +39,20 @@ fuse_file_info add_cache_flags(const Request& request, fuse_file_info info) {
 
 Task<Result<void>> open_file(Request request, fuse_ino_t inode,
                              fuse_file_info info) {
-  CO_ASSIGN_OR_RETURN(
-      const OpenedFile opened,
-      co_await open_inode(request, get_inode_id(inode), info.flags));
-  if ((info.flags & O_TRUNC) != 0) {
-    request.get_file_system().kernel_inodes.clear_size(inode);
+  FileSystem& file_system = request.get_file_system();
+  KernelInodes& inodes = file_system.kernel_inodes;
+  Result<OpenedFile> result =
+      co_await open_inode(request, get_inode_id(inode), info.flags);
+  if (S_ISDIR(inodes.get_permissions(inode).mode)) {
+    result = convert_stale_to_absent(std::move(result));
+  }
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened, std::move(result));
+  if ((info.flags & O_TRUNC) != 0) inodes.clear_size(inode);
+  if (inodes.exchange_acl_flag(inode, false)) {
+    file_system.pages.invalidate_attributes(inode);
   }
   if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
-  request.get_file_system().origins.add_origin(inode);
+  file_system.origins.add_origin(inode);
   co_return co_await request.reply_open(opened, info, /*is_create=*/false);
 }
 
@@ -108,9 +115,12 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
   CO_ASSIGN_OR_RETURN(
       const proto::Create create,
       co_await make_create(request, parent, std::move(name), mode));
+  const auto apply_create = [&] {
+    return create_or_open_file(request, create, info.flags);
+  };
   CO_ASSIGN_OR_RETURN(
       const std::optional<OpenedFile> opened,
-      co_await create_or_open_file(request, create, info.flags));
+      co_await retry_lost_race(request, parent, create.name(), apply_create));
   if (!opened) {
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};

@@ -31,6 +31,12 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   if (entry == data_versions_.end() || entry->second >= data_version) {
     co_return {};
   }
+  // An access to a mapping past the kernel's size raises SIGBUS.
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await client_.get_attributes(inode_id));
+  CO_RETURN_IF_ERROR(co_await inodes_.update_inode(
+      to_integer(inode_id), attributes, KernelInodes::Usage::kOpenFile,
+      /*caller_id=*/0));
   co_await invalidate_pages(inode_id);
   entry = data_versions_.find(inode_id);
   if (entry != data_versions_.end()) entry->second = data_version;
@@ -51,9 +57,9 @@ Task<void> PageCache::invalidate_pages(InodeId inode_id, uint64_t offset,
   co_await runtime_.run_blocking(invalidate);
 }
 
-void PageCache::invalidate_attributes(InodeId inode_id) {
+void PageCache::invalidate_attributes(fuse_ino_t node) {
   if (session_ == nullptr) return;
-  fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), -1, 0);
+  fuse_lowlevel_notify_inval_inode(session_, node, -1, 0);
 }
 
 Task<void> PageCache::run_revalidation() {

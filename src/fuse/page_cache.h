@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "client/client.h"
+#include "fuse/kernel_inodes.h"
 #include "runtime/synchronization.h"
 #include "system/system_runtime.h"
 
@@ -13,8 +14,11 @@ namespace arenafs::fuse {
 // kernel checks them in open(2) and read(2), but never for a mapping.
 class PageCache {
  public:
-  PageCache(SystemRuntime& runtime, Client& client)
-      : runtime_(runtime), client_(client), invalidation_mutex_(runtime, 1) {}
+  PageCache(SystemRuntime& runtime, Client& client, KernelInodes& inodes)
+      : runtime_(runtime),
+        client_(client),
+        inodes_(inodes),
+        invalidation_mutex_(runtime, 1) {}
 
   // `session` must stay valid until stop() has completed.
   void set_session(fuse_session* session) { session_ = session; }
@@ -31,15 +35,19 @@ class PageCache {
     return data_versions_.contains(inode_id);
   }
 
-  // Invalidates the pages if another member has changed the data.
+  // Updates the size and invalidates the pages if another member has changed
+  // the data.
   Task<Result<void>> revalidate_pages(InodeId inode_id);
   // Writes the dirty pages that overlap the range to the client, then drops all
   // that overlap it. A `length` of zero extends to the end.
   Task<void> invalidate_pages(InodeId inode_id, uint64_t offset = 0,
                               uint64_t length = 0);
   // Makes the kernel discard the attributes of the replies to its earlier
-  // requests, as every invalidation does. Does not block.
-  void invalidate_attributes(InodeId inode_id);
+  // requests, as every invalidation does. Also drops its ACLs. Does not block.
+  void invalidate_attributes(fuse_ino_t node);
+  void invalidate_attributes(InodeId inode_id) {
+    invalidate_attributes(to_integer(inode_id));
+  }
 
  private:
   Task<void> run_revalidation();
@@ -47,6 +55,7 @@ class PageCache {
 
   SystemRuntime& runtime_;
   Client& client_;
+  KernelInodes& inodes_;
   // Null after stop().
   fuse_session* session_ = nullptr;
   // The result of Client::get_remote_data_version() that the pages reflect.

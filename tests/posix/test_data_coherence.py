@@ -187,6 +187,18 @@ def test_concurrent_appends_are_whole(paths, record_count, max_size, reopens):
     assert next_indexes == [record_count] * 16
 
 
+def test_append_without_its_last_part_releases_the_write_lease(paths):
+    """The second half of the buffer is past the end of its file, so the call ends early."""
+    with open(os.memfd_create("buffer"), "r+b") as file:
+        file.truncate(2 * MIB)
+        with mmap.mmap(file.fileno(), 0) as buffer, open(paths[0], "ab", 0) as first:
+            file.truncate(MIB)
+            assert first.write(buffer) == MIB
+            with open(paths[1], "ab", 0) as second:
+                second.write(b"x")
+    assert paths[0].read_bytes() == bytes(MIB) + b"x"
+
+
 @pytest.mark.parametrize("size", [0, 3000, 20_000])
 @pytest.mark.parametrize("sets_flag_later", [False, True])
 def test_append_after_a_remote_resize(paths, size, sets_flag_later):

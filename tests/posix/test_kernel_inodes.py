@@ -1,6 +1,8 @@
 """B changes a size, a mode or an owner, and the kernel of A still holds the old one."""
 
+import ctypes
 import errno
+import fcntl
 import os
 import signal
 import stat
@@ -10,9 +12,10 @@ import sys
 import pytest
 
 from harness import wait_until
-from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_OTHER, ACL_USER_OBJ, MIB,
-                          UNPRIVILEGED_ID, allocate_range, encode_acl, expect_errno,
-                          open_descriptor, requires_root, switch_user)
+from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, ACL_USER,
+                          ACL_USER_OBJ, MIB, PAGE_SIZE, UNPRIVILEGED_ID, allocate_range, call_libc,
+                          encode_acl, expect_errno, map_shared, open_descriptor, requires_root,
+                          switch_user)
 
 ROUND_COUNT = 300
 RWF_NOAPPEND = 0x20
@@ -46,7 +49,7 @@ def switch_to_unprivileged_user():
 @pytest.mark.parametrize("is_detached", [False, True])
 def test_seek_finds_the_new_end_beside_other_readers(cluster, paths, is_detached):
     """The daemon reaches a detached mount as an unprivileged one does: through /proc/PID/fd."""
-    with open_descriptor(paths[0], os.O_CREAT) as descriptor:
+    with open_descriptor(paths[0], os.O_CREAT | os.O_WRONLY) as descriptor:
         start_status_loops(cluster, paths[0])
         if is_detached:
             subprocess.run(["fusermount3", "-uz", paths[0].parent], check=True)
@@ -169,3 +172,38 @@ def test_change_of_data_clears_set_user_id_of_another_mount(paths, change_data):
             assert stat.S_IMODE(os.fstat(descriptor).st_mode) == 0o755
             os.fsync(descriptor)
             assert stat.S_IMODE(paths[1].stat().st_mode) == 0o755
+
+
+@requires_root
+def test_mapping_reaches_the_new_end_after_a_lock(paths):
+    paths[1].write_bytes(b"a" * PAGE_SIZE)
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, open(
+            os.memfd_create("copy"), "r+b", 0) as copy:
+        address = map_shared(descriptor, 2 * PAGE_SIZE)
+        try:
+            assert ctypes.string_at(address, 1) == b"a"
+            paths[1].write_bytes(b"b" * 2 * PAGE_SIZE)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            # A system call gives EFAULT where a load would raise SIGBUS.
+            copy.write((ctypes.c_char * 1).from_address(address.value + PAGE_SIZE))
+            assert os.pread(copy.fileno(), 1, 0) == b"b"
+        finally:
+            call_libc("munmap", address, ctypes.c_size_t(2 * PAGE_SIZE))
+
+
+@pytest.mark.parametrize("create_inode", [os.mknod, os.mkdir])
+def test_acl_of_an_open_inode_is_never_stale(paths, create_inode):
+    def set_remote_acl(uid):
+        acl = encode_acl([(ACL_USER_OBJ, 7, -1), (ACL_USER, 7, uid), (ACL_GROUP_OBJ, 7, -1),
+                          (ACL_MASK, 7, -1), (ACL_OTHER, 7, -1)])
+        os.setxattr(paths[1], ACCESS_ACL_NAME, acl)
+        return acl
+
+    create_inode(paths[1])
+    # The permission check of the open caches the ACL, unless the caller is the owner.
+    if os.geteuid() == 0:
+        os.chown(paths[1], UNPRIVILEGED_ID, -1)
+    set_remote_acl(1)
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+        for uid in (2, 3):
+            assert set_remote_acl(uid) == os.getxattr(descriptor, ACCESS_ACL_NAME)

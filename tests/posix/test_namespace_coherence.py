@@ -81,6 +81,47 @@ def test_relative_path_follows_a_directory_that_was_moved(mounts):
             os.mkdir("frames", dir_fd=directory)
 
 
+def test_removed_working_directory_is_empty(mounts):
+    first, second = mounts
+    (first / "shot").mkdir(0o700)
+    (first / "frame").touch()
+    with open_descriptor(first / "shot", os.O_PATH) as directory:
+        (second / "shot").rmdir()
+        wait_for_reclaim(second)
+        status = os.fstat(directory)
+        assert (status.st_mode, status.st_nlink) == (stat.S_IFDIR | 0o700, 0)
+        assert os.stat("../frame", dir_fd=directory).st_ino == (second / "frame").stat().st_ino
+        for call in [lambda: os.mkdir("new", dir_fd=directory),
+                     lambda: os.open("new", os.O_CREAT, dir_fd=directory),
+                     lambda: os.link(first / "frame", "new", dst_dir_fd=directory),
+                     lambda: os.rename(first / "frame", "new", dst_dir_fd=directory)]:
+            with expect_errno(errno.ENOENT):
+                call()
+
+
+def test_create_succeeds_while_another_mount_creates_symbolic_links(paths):
+    def create_and_remove_link(_):
+        with suppress(FileExistsError):
+            paths[1].symlink_to("target")
+        paths[1].unlink()
+
+    with repeat_in_background(create_and_remove_link):
+        for _ in range(1000):
+            os.close(os.open(paths[0], os.O_WRONLY | os.O_CREAT))
+
+
+def test_rename_succeeds_while_another_mount_exchanges_its_target(mounts):
+    first, second = mounts
+    for name in "xy":
+        (first / name).mkdir()
+    with repeat_in_background(
+            lambda _: rename_with_flags(second / "x", second / "y", RENAME_EXCHANGE)):
+        for _ in range(100):
+            (first / "new").mkdir()
+            (first / "new").rename(first / "x")
+    assert sorted(os.listdir(second)) == ["x", "y"]
+
+
 def test_directory_that_both_mounts_move_can_be_renamed(mounts):
     parents = ["incoming", "work", "published"]
     for name in parents:
