@@ -123,8 +123,9 @@ std::string get_replica_state(const Result<proto::ReplicaStatus>& status) {
 }
 
 std::string get_replica_problem(const Result<proto::ReplicaStatus>& status) {
-  return status.has_error() ? status.get_error().message
-                            : status.get_value().recovery_reason();
+  if (status.has_error()) return status.get_error().message;
+  const std::string& reason = status.get_value().recovery_reason();
+  return reason.empty() ? status.get_value().log_problem() : reason;
 }
 
 }  // namespace arenafs

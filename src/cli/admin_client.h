@@ -56,7 +56,8 @@ void set_report_action(
 // Returns "leader", "follower", "recovering" or "unreachable".
 std::string get_replica_state(const Result<proto::ReplicaStatus>& status);
 
-// Returns why a replica is unreachable or recovering, or an empty string.
+// Returns why a replica is unreachable, recovering or stalled, or an empty
+// string.
 std::string get_replica_problem(const Result<proto::ReplicaStatus>& status);
 
 }  // namespace arenafs

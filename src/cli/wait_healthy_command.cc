@@ -23,8 +23,8 @@ void add_replica_problems(MaintenanceClient& client,
         name, overrides.resolve_address(name, replica.address()));
     if (status.has_error()) {
       problems.push_back(status.get_error().message);
-    } else if (!status.get_value().recovery_reason().empty()) {
-      problems.push_back(name + ": " + status.get_value().recovery_reason());
+    } else if (!get_replica_problem(status).empty()) {
+      problems.push_back(name + ": " + get_replica_problem(status));
     } else if (topology.replica_problems().contains(name)) {
       problems.push_back(name + ": " + topology.replica_problems().at(name));
     }

@@ -245,6 +245,7 @@ class MetadataServer::Implementation final : public raft::Application {
     status.set_term(replica_status.term);
     status.set_is_leader(replica_status.role == raft::ReplicaRole::kLeader);
     status.set_recovery_reason(replica_status.recovery_reason);
+    status.set_log_problem(replica_status.log_problem);
     status.set_applied_index(replica_status.applied_index);
     *status.mutable_group() = replica_->get_configuration();
     if (principal.role == Role::kMetadataServer) {

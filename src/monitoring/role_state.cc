@@ -11,6 +11,10 @@ double to_unix_seconds(const proto::Timestamp& time) {
 }
 
 std::string get_replica_problem(const ReplicaReport& report) {
+  if (report.replica.recovery_reason.empty() &&
+      !report.replica.log_problem.empty()) {
+    return report.replica.log_problem;
+  }
   switch (report.replica.role) {
     case raft::ReplicaRole::kRecovering:
       return "recovering: " + report.replica.recovery_reason;

@@ -55,6 +55,9 @@ struct CoreState {
   const Configuration& get_configuration() const {
     return *configurations.get_latest();
   }
+  bool is_disk_stalled() const {
+    return write_start_time && now - *write_start_time >= timing.stall_timeout;
+  }
   bool is_voter(size_t member_index) const {
     return raft::is_voter(get_configuration(), member_index);
   }

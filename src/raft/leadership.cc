@@ -40,11 +40,6 @@ Duration Leadership::get_quorum_silence() const {
                                      &Followers::Progress::contact_time);
 }
 
-bool Leadership::is_disk_stalled() const {
-  return state_.write_start_time &&
-         state_.now - *state_.write_start_time >= state_.timing.stall_timeout;
-}
-
 bool Leadership::must_step_down() const {
   // Nothing is replicated before the first entry is durable.
   const bool cannot_start =
@@ -193,7 +188,7 @@ TimePoint Leadership::get_next_deadline() const {
 // An entry that commits without this disk proves that the others can elect a
 // leader. The delay after it excludes disks that all resume together.
 void Leadership::handle_stalled_disk() {
-  if (!is_disk_stalled() || transfer_) {
+  if (!state_.is_disk_stalled() || transfer_) {
     probe_index_ = 0;
     handover_time_ = kNoDeadline;
   } else if (probe_index_ == 0) {

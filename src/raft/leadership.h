@@ -51,7 +51,6 @@ class Leadership {
   };
 
   Duration get_quorum_silence() const;
-  bool is_disk_stalled() const;
   bool is_transfer_candidate(size_t member_index) const;
   Result<void> check_successor(const Configuration& successor) const;
   void append_configuration(const Configuration& configuration);

@@ -373,6 +373,10 @@ ReplicaStatus Replica::get_status() const {
   if (context.is_restoring && status.recovery_reason.empty()) {
     status.recovery_reason = "loading the leader's snapshot";
   }
+  if (state.is_disk_stalled()) {
+    status.log_problem =
+        "a log write does not complete: the disk is full or stalled";
+  }
   status.leader_name = core.get_leader_name();
   const std::string& exclusion =
       implementation_->transport.get_exclusion_message();

@@ -40,6 +40,8 @@ struct ReplicaStatus {
   uint64_t snapshot_index = 0;
   // What a recovering replica waits for, or why its storage has failed.
   std::string recovery_reason;
+  // Set while a log write is stalled or retried, as on a full disk.
+  std::string log_problem;
 };
 
 // One member of a Raft group. See docs/consensus.md.

@@ -204,3 +204,16 @@ def test_configuration_selects_the_address(start_cluster):
     expect_failure("mount", "--config", path, "--name", "mount-0", cluster.directory / "log",
                    message="cannot serve metrics as [monitoring] says")
     assert cluster.get_member("mount-0")["generation"] == generation
+
+
+def test_follower_with_a_stalled_log_is_unhealthy(start_cluster):
+    cluster = start_cluster(mounts=1)
+    cluster.enable_disk_stalls("metadata-0")
+    cluster.run_command("transfer-leadership", "metadata-1")
+    with cluster.stall_disks("metadata-0"):
+        os.utime(cluster.get_mount_path(0))
+        cluster.wait_for_health("metadata-0", 503, "log")
+        assert "log write" in cluster.get_server("metadata-0")["problem"]
+        result = cluster.run_command("wait-healthy", "--timeout", "1s", check=False)
+        assert result.returncode == 1 and "metadata-0: a log write" in result.stderr
+    cluster.wait_for_health("metadata-0", 200, "ok")
