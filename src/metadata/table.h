@@ -61,24 +61,29 @@ class Table {
       const Map& rows = table_.rows_;
       auto live = visited_key_ ? rows.upper_bound(*visited_key_) : rows.begin();
       const auto end = rows.upper_bound(*last_key_);
-      while (live != end || !saved_rows_.empty()) {
-        const auto saved = saved_rows_.begin();
+      auto saved = saved_rows_.begin();
+      bool should_continue = true;
+      while (should_continue && (live != end || saved != saved_rows_.end())) {
         if (saved == saved_rows_.end() ||
             (live != end && live->first < saved->first)) {
           visited_key_ = live->first;
-          if (!visit(live->first, live->second)) return false;
+          should_continue = visit(live->first, live->second);
           ++live;
           continue;
         }
         if (live != end && live->first == saved->first) ++live;
-        visited_key_ = saved->first;
-        const std::optional<Row> row = std::move(saved->second);
-        saved_rows_.erase(saved);
-        if (row && !visit(*visited_key_, *row)) return false;
+        if (saved->second) {
+          visited_key_ = saved->first;
+          should_continue = visit(saved->first, *saved->second);
+        }
+        ++saved;
       }
-      last_key_.reset();
-      return true;
+      saved_rows_.erase(saved_rows_.begin(), saved);
+      if (should_continue) last_key_.reset();
+      return should_continue;
     }
+
+    size_t get_saved_key_count() const { return saved_rows_.size(); }
 
    private:
     friend class Table;
@@ -89,6 +94,14 @@ class Table {
       const auto [saved, is_first_change] = saved_rows_.try_emplace(key);
       if (!is_first_change) return;
       if (const Row* row = table_.find_row(key)) saved->second = *row;
+    }
+
+    // Otherwise every short-lived row would leave a key, and visit_rows() would
+    // skip them all in one call.
+    void drop_key_if_new(const Key& key) {
+      const auto saved = saved_rows_.find(key);
+      if (saved != saved_rows_.end() && !saved->second)
+        saved_rows_.erase(saved);
     }
 
     const Table& table_;
@@ -151,6 +164,7 @@ class Table {
   // Returns whether `key` was present.
   bool erase_row(Key key) {
     save_row(key);
+    for (Cursor* cursor : cursors_) cursor->drop_key_if_new(key);
     return rows_.erase_row(key);
   }
 

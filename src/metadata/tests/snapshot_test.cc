@@ -56,6 +56,18 @@ TEST(TableTest, EachCursorSeesTheRowsAtItsConstruction) {
   EXPECT_GT(finished_count, 1000);
 }
 
+TEST(TableTest, CursorKeepsNoKeyOfAShortLivedRow) {
+  Table<int, int> table;
+  table.put_row(1000, 0);
+  Table<int, int>::Cursor cursor(table);
+  for (int key = 0; key < 1000; ++key) {
+    table.put_row(key, 0);
+    table.erase_row(key);
+  }
+  EXPECT_EQ(cursor.get_saved_key_count(), 0);
+  EXPECT_TRUE(cursor.visit_rows([](int key, int) { return key == 1000; }));
+}
+
 TEST_F(SnapshotTest, ZeroArenaSizeIsRefused) {
   get_state().luns.edit_row(LunId{0}).arena_size = 0;
   SnapshotReader reader(machine);
