@@ -31,16 +31,17 @@ void CacheCoherence::mark_synchronized(Generation generation) {
 BarrierPointer CacheCoherence::apply_changes(
     std::span<const CacheKey> changed_keys,
     std::span<const CacheKey> read_keys) {
-  for (const CacheKey& key : changed_keys) sessions_.prefetch_key(key);
+  const KeyDigestList changed = compute_digests(changed_keys);
+  for (const KeyDigest& key : changed) sessions_.prefetch_key(key);
   BarrierList barriers;
-  collect_barriers(changed_keys, barriers);
-  collect_barriers(read_keys, barriers);
-  if (BarrierPointer recalls = recall_keys(changed_keys)) {
+  collect_barriers(changed, barriers);
+  collect_barriers(compute_digests(read_keys), barriers);
+  if (BarrierPointer recalls = recall_keys(changed_keys, changed)) {
     barriers.push_back(std::move(recalls));
   }
   BarrierPointer barrier = combine_barriers(barriers);
   if (barrier != nullptr) {
-    for (const CacheKey& key : changed_keys) key_barriers_[key] = barrier;
+    for (const KeyDigest& key : changed) key_barriers_[key] = barrier;
   }
   return barrier;
 }
@@ -55,11 +56,17 @@ void CacheCoherence::recall_early(std::span<const CacheKey> keys) {
 BarrierPointer CacheCoherence::get_barrier(
     std::span<const CacheKey> read_keys) {
   BarrierList barriers;
-  collect_barriers(read_keys, barriers);
+  collect_barriers(compute_digests(read_keys), barriers);
   return combine_barriers(barriers);
 }
 
-bool CacheCoherence::lease_key(Generation generation, const CacheKey& key) {
+bool CacheCoherence::has_barrier(std::span<const KeyDigest> read_keys) const {
+  BarrierList barriers;
+  collect_barriers(read_keys, barriers);
+  return !barriers.empty();
+}
+
+bool CacheCoherence::lease_key(Generation generation, const KeyDigest& key) {
   return !is_hot(key) && sessions_.lease_key(generation, key);
 }
 
@@ -82,7 +89,7 @@ void CacheCoherence::abandon_barriers() {
   sessions_.abandon_sessions();
 }
 
-void CacheCoherence::collect_barriers(std::span<const CacheKey> keys,
+void CacheCoherence::collect_barriers(std::span<const KeyDigest> keys,
                                       BarrierList& barriers) const {
   const auto add_barrier = [&barriers](const BarrierPointer& barrier) {
     if (is_settled(barrier)) return;
@@ -93,7 +100,7 @@ void CacheCoherence::collect_barriers(std::span<const CacheKey> keys,
   };
   add_barrier(initial_barrier_);
   if (key_barriers_.empty()) return;
-  for (const CacheKey& key : keys) {
+  for (const KeyDigest& key : keys) {
     const auto entry = key_barriers_.find(key);
     if (entry != key_barriers_.end()) add_barrier(entry->second);
   }
@@ -109,12 +116,16 @@ BarrierPointer CacheCoherence::combine_barriers(const BarrierList& barriers) {
   return combined;
 }
 
-BarrierPointer CacheCoherence::recall_keys(std::span<const CacheKey> keys) {
-  const TimePoint now = scheduler_.get_time();
+BarrierPointer CacheCoherence::recall_keys(std::span<const CacheKey> keys,
+                                           std::span<const KeyDigest> digests) {
   std::map<Generation, proto::Notice> notices;
-  for (const CacheKey& key : keys) {
-    const HolderList holders = sessions_.take_key_holders(key);
-    hot_keys_.record_change(key, /*caused_recall=*/!holders.empty(), now);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const CacheKey& key = keys[index];
+    const KeyDigest& digest = digests[index];
+    const HolderList holders = sessions_.take_key_holders(digest);
+    if (holders.empty() && !hot_keys_.has_key(digest)) continue;
+    hot_keys_.record_change(digest, /*caused_recall=*/!holders.empty(),
+                            scheduler_.get_time());
     for (const Generation generation : holders) {
       proto::CacheKey& recalled =
           *notices[generation].mutable_recall()->add_keys();

@@ -34,12 +34,15 @@ class CacheCoherence {
   void recall_early(std::span<const metadata::CacheKey> keys);
   // Returns the barrier of a reply that depends on `read_keys`.
   BarrierPointer get_barrier(std::span<const metadata::CacheKey> read_keys);
+  // Returns whether get_barrier() would return a barrier.
+  bool has_barrier(std::span<const KeyDigest> read_keys) const;
   // Returns whether `key` changes too often to be leased.
-  bool is_hot(const metadata::CacheKey& key) const {
-    return hot_keys_.is_hot(key, scheduler_.get_time());
+  bool is_hot(const KeyDigest& key) const {
+    return hot_keys_.has_key(key) &&
+           hot_keys_.is_hot(key, scheduler_.get_time());
   }
   // Returns whether the member may cache `key`.
-  bool lease_key(Generation generation, const metadata::CacheKey& key);
+  bool lease_key(Generation generation, const KeyDigest& key);
 
   // Settles whatever waited for an expired lease, and frees settled barriers.
   void expire_leases();
@@ -49,16 +52,17 @@ class CacheCoherence {
  private:
   using BarrierList = absl::InlinedVector<BarrierPointer, 4>;
 
-  void collect_barriers(std::span<const metadata::CacheKey> keys,
+  void collect_barriers(std::span<const KeyDigest> keys,
                         BarrierList& barriers) const;
   BarrierPointer combine_barriers(const BarrierList& barriers);
-  BarrierPointer recall_keys(std::span<const metadata::CacheKey> keys);
+  BarrierPointer recall_keys(std::span<const metadata::CacheKey> keys,
+                             std::span<const KeyDigest> digests);
   void settle_initial_barrier();
 
   Scheduler& scheduler_;
   SessionTable& sessions_;
   HotKeyDetector hot_keys_;
-  absl::flat_hash_map<metadata::CacheKey, BarrierPointer> key_barriers_;
+  absl::flat_hash_map<KeyDigest, BarrierPointer> key_barriers_;
   absl::flat_hash_set<Generation> unsynchronized_members_;
   TimePoint inherited_lease_expiry_;
   // Null once it is settled.

@@ -44,9 +44,9 @@ void prefetch_keys(LeaderTerm& term, Generation generation, uint64_t session_id,
     query.set_generation(to_integer(generation));
     query.set_session_id(session_id);
     metadata::QueryOutcome outcome = term.state.run_query(query);
-    record_query_outcome(term, query, outcome);
-    if (outcome.result.has_error() ||
-        term.coherence.get_barrier(outcome.read_keys) != nullptr) {
+    const KeyDigestList digests = compute_digests(outcome.read_keys);
+    record_query_outcome(term, query, outcome, digests);
+    if (outcome.result.has_error() || term.coherence.has_barrier(digests)) {
       continue;
     }
     proto::QueryResult& result = outcome.result.get_value();

@@ -85,7 +85,6 @@ bool DirectMutations::try_propose(ServerCall& call) {
       request.unsafe_arena_release_mutation());
   const Result<uint64_t> log_index = term_.proposer.propose_command(command);
   if (log_index.has_error()) return false;
-  call.discard_message();
   calls_.push_back({log_index.get_value(), std::move(call),
                     std::move(ticket.get_value()), std::move(*permit),
                     std::move(update)});

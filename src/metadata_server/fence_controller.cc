@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/counter.h"
 #include "metadata_server/clock_drift.h"
 #include "protocol/limits.h"
@@ -48,13 +50,18 @@ void FenceController::record_committed_fence(Generation generation) {
 
 std::vector<FenceDecision> FenceController::collect_fences(TimePoint now) {
   engage_brake(now);
-  std::vector<FenceDecision> decisions;
-  for (auto& [generation, member] : members_) {
-    if (member.state != State::kLive ||
-        health_.get_healthy_duration(member.renewal_time, now) <
+  std::vector<Generation> expired_generations;
+  for (const auto& [generation, member] : members_) {
+    if (member.state == State::kLive &&
+        health_.get_healthy_duration(member.renewal_time, now) >=
             add_drift_margin(timers_.membership_lease)) {
-      continue;
+      expired_generations.push_back(generation);
     }
+  }
+  std::ranges::sort(expired_generations);
+  std::vector<FenceDecision> decisions;
+  for (const Generation generation : expired_generations) {
+    Member& member = members_.at(generation);
     if (std::optional<std::string> cause = admit_fence(member, now)) {
       member.state = State::kFenceProposed;
       decisions.push_back({generation, std::move(*cause)});
@@ -74,6 +81,7 @@ std::vector<Generation> FenceController::collect_releases(TimePoint now) {
       generations.push_back(generation);
     }
   }
+  std::ranges::sort(generations);
   return generations;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <optional>
 #include <string>
@@ -71,7 +71,7 @@ class FenceController {
 
   TimerConfig timers_;
   const LeaderHealth& health_;
-  absl::btree_map<Generation, Member> members_;
+  absl::flat_hash_map<Generation, Member> members_;
   bool is_mass_silence_ = false;
   TimePoint next_braked_fence_time_ = TimePoint::min();
 };

@@ -47,20 +47,23 @@ Task<Result<void>> wait_until_readable(LeaderTerm& term) {
 
 void lease_result(LeaderTerm& term, const proto::Query& request,
                   const metadata::CacheKeyList& read_keys,
+                  std::span<const KeyDigest> digests,
                   proto::QueryResult& result) {
   const Generation generation{request.generation()};
   const proto::Attributes& attributes = result.attributes();
   result.set_notice_sequence(
       term.sessions.get_notices(generation).get_last_sequence());
-  for (const metadata::CacheKey& key : read_keys) {
+  for (size_t index = 0; index < read_keys.size(); ++index) {
+    const metadata::CacheKey& key = read_keys[index];
     if (!key.name.empty()) {
       // In a hot directory, an absent name is usually about to be created.
       result.set_is_entry_leased(
           (result.has_attributes() || !term.coherence.is_hot({key.inode_id})) &&
-          term.coherence.lease_key(generation, key));
+          term.coherence.lease_key(generation, digests[index]));
     } else if (key.inode_id == InodeId{attributes.inode_id()} &&
                attributes.link_count() > 0) {
-      result.set_is_inode_leased(term.coherence.lease_key(generation, key));
+      result.set_is_inode_leased(
+          term.coherence.lease_key(generation, digests[index]));
       if (!result.is_inode_leased() && request.has_get_inode() &&
           S_ISDIR(attributes.mode())) {
         COUNT_EVENT("metadata_server.hot_directory_read");
@@ -80,7 +83,8 @@ metadata::QueryOutcome run_query(LeaderTerm& term,
                                  request.get_inode().inode_id())};
   }
   metadata::QueryOutcome outcome = term.state.run_query(request);
-  record_query_outcome(term, request, outcome);
+  record_query_outcome(term, request, outcome,
+                       compute_digests(outcome.read_keys));
   return outcome;
 }
 
@@ -182,7 +186,8 @@ bool is_open_refused(const LeaderTerm& term, const proto::Query& request) {
 }
 
 void record_query_outcome(LeaderTerm& term, const proto::Query& request,
-                          metadata::QueryOutcome& outcome) {
+                          metadata::QueryOutcome& outcome,
+                          std::span<const KeyDigest> digests) {
   if (outcome.result.has_error()) return;
   const Generation generation{request.generation()};
   proto::QueryResult& result = outcome.result.get_value();
@@ -193,7 +198,7 @@ void record_query_outcome(LeaderTerm& term, const proto::Query& request,
                                InodeId{result.attributes().inode_id()});
   }
   if (is_session_current) {
-    lease_result(term, request, outcome.read_keys, result);
+    lease_result(term, request, outcome.read_keys, digests, result);
   }
 }
 

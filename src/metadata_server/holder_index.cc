@@ -1,52 +1,14 @@
 #include "metadata_server/holder_index.h"
 
-#include <sodium.h>
-
 #include <algorithm>
-#include <cstring>
+
+#include "base/prefetch.h"
 
 namespace arenafs::metadata_server {
-namespace {
-
-using HashKey = std::array<uint64_t, 2>;
-static_assert(sizeof(HashKey) == crypto_shorthash_siphashx24_KEYBYTES);
-
-// Secret, so that nobody can choose names that collide. No behaviour depends on
-// its value, so it need not come from the Runtime.
-HashKey get_hash_key() {
-  static const HashKey key = [] {
-    HashKey generated{};
-    randombytes_buf(generated.data(), sizeof(generated));
-    return generated;
-  }();
-  return key;
-}
-
-}  // namespace
-
-KeyDigest::KeyDigest(InodeId inode_id) {
-  std::memcpy(words.data(), &inode_id, sizeof(inode_id));
-}
-
-KeyDigest::KeyDigest(const metadata::CacheKey& key) : KeyDigest(key.inode_id) {
-  if (key.name.empty()) return;
-  absl::InlinedVector<unsigned char, 128> input(sizeof(key.inode_id) +
-                                                key.name.size());
-  std::memcpy(input.data(), &key.inode_id, sizeof(key.inode_id));
-  std::copy(key.name.begin(), key.name.end(), &input[sizeof(key.inode_id)]);
-  const HashKey hash_key = get_hash_key();
-  std::array<unsigned char, crypto_shorthash_siphashx24_BYTES> hash{};
-  crypto_shorthash_siphashx24(
-      hash.data(), input.data(), input.size(),
-      reinterpret_cast<const unsigned char*>(hash_key.data()));
-  std::memcpy(words.data(), hash.data(), sizeof(words));
-  words[2] |= 1;
-}
 
 size_t HolderIndex::add_holder(const KeyDigest& key, Generation generation) {
   Shard& shard = shards_[get_shard_index(key)];
-  const Token token = acquire_token(generation);
-  size_t& key_count = holders_.at(token).key_count;
+  auto& [token, key_count] = acquire_holder(generation);
   if (!insert_token(shard, key, token)) return key_count;
   ++pair_count_;
   ++stored_pair_count_;
@@ -61,73 +23,105 @@ size_t HolderIndex::add_holder(const KeyDigest& key, Generation generation) {
 
 bool HolderIndex::has_holder(const KeyDigest& key,
                              Generation generation) const {
-  const auto token = tokens_.find(generation);
-  return token != tokens_.end() &&
-         std::ranges::binary_search(find_tokens(key), token->second);
+  const auto holder = holders_.find(generation);
+  return holder != holders_.end() &&
+         std::ranges::binary_search(find_tokens(key), holder->second.token);
 }
 
 HolderList HolderIndex::get_holders(const KeyDigest& key) const {
-  HolderList generations;
-  for (const Token token : find_tokens(key)) {
-    const auto holder = holders_.find(token);
-    if (holder != holders_.end()) {
-      generations.push_back(holder->second.generation);
-    }
-  }
-  std::sort(generations.begin(), generations.end());
-  return generations;
+  return list_generations(find_tokens(key));
 }
 
 HolderList HolderIndex::take_holders(const KeyDigest& key) {
-  const size_t token_count = find_tokens(key).size();
-  if (token_count == 0) return {};
-  HolderList generations = get_holders(key);
+  Shard& shard = shards_[get_shard_index(key)];
+  const auto entry = shard.tokens.find(key);
+  if (entry == shard.tokens.end()) return {};
+  const std::span<const Token> tokens = get_tokens(entry->second);
+  HolderList generations = list_generations(tokens);
   for (const Generation generation : generations) {
-    --holders_.at(tokens_.at(generation)).key_count;
+    --holders_.at(generation).key_count;
   }
   pair_count_ -= generations.size();
-  Shard& shard = shards_[get_shard_index(key)];
-  shard.pair_count -= token_count;
-  stored_pair_count_ -= token_count;
-  if (shard.tokens.extract(key).mapped() == kSeveralTokens) {
-    shard.token_lists.erase(key);
-  }
+  shard.pair_count -= tokens.size();
+  stored_pair_count_ -= tokens.size();
+  erase_tokens(entry->second, [](Token /*token*/) { return true; });
+  shard.tokens.erase(entry);
   return generations;
 }
 
 void HolderIndex::remove_pair(const KeyDigest& key, Generation generation) {
   if (!has_holder(key, generation)) return;
-  if (find_tokens(key).size() == 1) {
-    take_holders(key);
-    return;
-  }
-  const Token token = tokens_.at(generation);
+  Holder& holder = holders_.at(generation);
   Shard& shard = shards_[get_shard_index(key)];
-  std::erase(shard.token_lists.at(key), token);
+  const auto entry = shard.tokens.find(key);
+  erase_tokens(entry->second,
+               [&](Token token) { return token == holder.token; });
+  if (entry->second == kNoToken) shard.tokens.erase(entry);
   --shard.pair_count;
   --stored_pair_count_;
-  --holders_.at(token).key_count;
+  --holder.key_count;
   --pair_count_;
 }
 
 void HolderIndex::remove_holder(Generation generation) {
-  const auto token = tokens_.extract(generation);
-  if (token.empty()) return;
-  pair_count_ -= holders_.extract(token.mapped()).mapped().key_count;
+  const auto holder = holders_.extract(generation);
+  if (holder.empty()) return;
+  pair_count_ -= holder.mapped().key_count;
+  generations_.erase(holder.mapped().token);
+}
+
+void HolderIndex::prefetch_holders(const KeyDigest& key) const {
+  const auto& tokens = shards_[get_shard_index(key)].tokens;
+  const auto entry = tokens.find(key);
+  if (entry != tokens.end() && entry->second >= kFirstList) {
+    prefetch_bytes(&token_lists_[entry->second - kFirstList],
+                   sizeof(TokenList));
+  }
 }
 
 bool HolderIndex::insert_token(Shard& shard, const KeyDigest& key,
                                Token token) {
   const auto [entry, is_new] = shard.tokens.try_emplace(key, token);
-  if (entry->second == token) return is_new;
-  std::vector<Token>& tokens = shard.token_lists[key];
-  if (entry->second != kSeveralTokens) {
-    tokens.push_back(std::exchange(entry->second, kSeveralTokens));
+  Token& value = entry->second;
+  if (value == token) return is_new;
+  if (value < kFirstList) {
+    if (free_lists_.empty()) {
+      free_lists_.push_back(kFirstList + token_lists_.size());
+      token_lists_.emplace_back();
+    }
+    token_lists_[free_lists_.back() - kFirstList].push_back(value);
+    value = free_lists_.back();
+    free_lists_.pop_back();
   }
-  const auto position = std::ranges::lower_bound(tokens, token);
+  TokenList& tokens = token_lists_[value - kFirstList];
+  auto* const position = std::ranges::lower_bound(tokens, token);
   if (position != tokens.end() && *position == token) return false;
   tokens.insert(position, token);
   return true;
+}
+
+size_t HolderIndex::erase_tokens(Token& value,
+                                 absl::FunctionRef<bool(Token)> should_erase) {
+  if (value < kFirstList) {
+    if (!should_erase(value)) return 0;
+    value = kNoToken;
+    return 1;
+  }
+  TokenList& tokens = token_lists_[value - kFirstList];
+  const size_t erased_count =
+      tokens.end() - std::remove_if(tokens.begin(), tokens.end(), should_erase);
+  tokens.resize(tokens.size() - erased_count);
+  if (tokens.empty()) {
+    tokens.shrink_to_fit();
+    free_lists_.push_back(std::exchange(value, kNoToken));
+  }
+  return erased_count;
+}
+
+std::span<const HolderIndex::Token> HolderIndex::get_tokens(
+    const Token& value) const {
+  if (value < kFirstList) return {&value, 1};
+  return token_lists_[value - kFirstList];
 }
 
 std::span<const HolderIndex::Token> HolderIndex::find_tokens(
@@ -135,39 +129,46 @@ std::span<const HolderIndex::Token> HolderIndex::find_tokens(
   const Shard& shard = shards_[get_shard_index(key)];
   const auto entry = shard.tokens.find(key);
   if (entry == shard.tokens.end()) return {};
-  if (entry->second != kSeveralTokens) return {&entry->second, 1};
-  return shard.token_lists.at(key);
+  return get_tokens(entry->second);
 }
 
-HolderIndex::Token HolderIndex::acquire_token(Generation generation) {
-  Token& token = tokens_[generation];
+HolderList HolderIndex::list_generations(std::span<const Token> tokens) const {
+  HolderList generations;
+  for (const Token token : tokens) {
+    const auto entry = generations_.find(token);
+    if (entry != generations_.end()) generations.push_back(entry->second);
+  }
+  std::sort(generations.begin(), generations.end());
+  return generations;
+}
+
+HolderIndex::Holder& HolderIndex::acquire_holder(Generation generation) {
+  Holder& holder = holders_[generation];
   // A token is reused only after a sweep has freed its pairs.
-  while (token == kSeveralTokens) {
-    if (++last_token_ == kSeveralTokens) {
+  while (holder.token == kNoToken) {
+    if (++last_token_ == kFirstList) {
+      last_token_ = kNoToken;
       for (Shard& shard : shards_) sweep_shard(shard);
       reserved_tokens_.clear();
-      for (const auto& [used, holder] : holders_) reserved_tokens_.insert(used);
+      for (const auto& entry : generations_)
+        reserved_tokens_.insert(entry.first);
     } else if (!reserved_tokens_.contains(last_token_)) {
-      token = last_token_;
-      holders_[token].generation = generation;
+      holder.token = last_token_;
+      generations_[holder.token] = generation;
     }
   }
-  return token;
+  return holder;
 }
 
 void HolderIndex::sweep_shard(Shard& shard) {
   const auto is_removed = [this](Token token) {
-    return !holders_.contains(token);
+    return !generations_.contains(token);
   };
   addition_count_ = 0;
   stored_pair_count_ -= shard.pair_count;
-  absl::erase_if(shard.token_lists, [&](auto& entry) {
-    shard.pair_count -= std::erase_if(entry.second, is_removed);
-    if (entry.second.empty()) shard.tokens.erase(entry.first);
-    return entry.second.empty();
-  });
-  shard.pair_count -= absl::erase_if(shard.tokens, [&](const auto& entry) {
-    return entry.second != kSeveralTokens && is_removed(entry.second);
+  absl::erase_if(shard.tokens, [&](auto& entry) {
+    shard.pair_count -= erase_tokens(entry.second, is_removed);
+    return entry.second == kNoToken;
   });
   stored_pair_count_ += shard.pair_count;
   shard.sweep_size = std::max(kMinSweepSize, shard.pair_count * 3 / 2);

@@ -4,8 +4,8 @@
 
 namespace arenafs::metadata_server {
 
-void HotKeyDetector::record_change(const metadata::CacheKey& key,
-                                   bool caused_recall, TimePoint now) {
+void HotKeyDetector::record_change(const KeyDigest& key, bool caused_recall,
+                                   TimePoint now) {
   if (is_hot(key, now)) {
     entries_.at(key).expiry = now + kQuietPeriod;
     return;
@@ -19,8 +19,7 @@ void HotKeyDetector::record_change(const metadata::CacheKey& key,
   }
 }
 
-bool HotKeyDetector::is_hot(const metadata::CacheKey& key,
-                            TimePoint now) const {
+bool HotKeyDetector::is_hot(const KeyDigest& key, TimePoint now) const {
   const auto entry = entries_.find(key);
   return entry != entries_.end() && now < entry->second.expiry &&
          entry->second.recall_count >= kHotRecallCount;

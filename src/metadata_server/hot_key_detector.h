@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/units.h"
-#include "metadata/effects.h"
+#include "metadata_server/key_digest.h"
 
 namespace arenafs::metadata_server {
 
@@ -17,9 +17,10 @@ class HotKeyDetector {
   static constexpr Duration kRecallWindow = 2s;
   static constexpr Duration kQuietPeriod = 1s;
 
-  void record_change(const metadata::CacheKey& key, bool caused_recall,
-                     TimePoint now);
-  bool is_hot(const metadata::CacheKey& key, TimePoint now) const;
+  void record_change(const KeyDigest& key, bool caused_recall, TimePoint now);
+  bool is_hot(const KeyDigest& key, TimePoint now) const;
+  // False implies that `key` is not hot, and saves reading the clock.
+  bool has_key(const KeyDigest& key) const { return entries_.contains(key); }
   // Frees expired entries. Scans at most once per kRecallWindow.
   void remove_expired(TimePoint now);
 
@@ -29,7 +30,7 @@ class HotKeyDetector {
     TimePoint expiry = TimePoint::min();
   };
 
-  absl::flat_hash_map<metadata::CacheKey, Entry> entries_;
+  absl::flat_hash_map<KeyDigest, Entry> entries_;
   TimePoint next_scan_time_ = TimePoint::min();
 };
 

@@ -31,7 +31,7 @@ Task<size_t> query_searching_mounts(Runtime& runtime,
 std::optional<size_t> count_remaining_members(const LeaderTerm& term) {
   const size_t silent_count =
       term.fences.count_silent_members(term.runtime.get_time());
-  const size_t live_count = term.member_roles.size();
+  const size_t live_count = term.member_principals.size();
   if (2 * silent_count <= live_count) return std::nullopt;
   return live_count - silent_count;
 }

@@ -61,7 +61,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
     handle_fence(generation);
   }
   for (const metadata::MemberIdentity& member : state.list_live_members()) {
-    member_roles[member.generation] = Role{member.role};
+    member_principals[member.generation] = {Role{member.role}, member.name};
   }
   add_unlinked_inodes();
 }
@@ -226,7 +226,7 @@ void LeaderTerm::handle_fence(Generation generation) {
   sessions.fence_member(generation);
   reclaim.remove_member(generation);
   admission.remove_member(generation);
-  member_roles.erase(generation);
+  member_principals.erase(generation);
   member_activities.erase(generation);
 }
 
@@ -249,7 +249,8 @@ void LeaderTerm::apply_membership_effects(const proto::Command& command,
                                           const metadata::Effects& effects) {
   for (const Generation generation : effects.joined_generations) {
     add_member(generation);
-    member_roles[generation] = Role{command.join().role()};
+    member_principals[generation] = {Role{command.join().role()},
+                                     command.join().name()};
   }
   for (const Generation generation : effects.fenced_generations) {
     handle_fence(generation);
@@ -280,6 +281,7 @@ void LeaderTerm::apply_inode_effects(const metadata::Effects& effects,
     reclaim.add_inode(inode, barrier, runtime.get_time());
   }
   if (effects.named_inode_id) reclaim.retain_inode(*effects.named_inode_id);
+  reclaim.prefetch_inodes(effects.reclaimed_inode_ids);
   for (const InodeId inode_id : effects.reclaimed_inode_ids) {
     reclaim.remove_inode(inode_id);
   }

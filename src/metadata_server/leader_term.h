@@ -72,8 +72,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   NewExtentQueue new_extents;
   LockWaitGraph lock_waits;
 
-  // The role of each live generation.
-  absl::flat_hash_map<Generation, Role> member_roles;
+  // The owner of each live generation.
+  absl::flat_hash_map<Generation, Principal> member_principals;
   // Renew.activity of each live generation.
   absl::flat_hash_map<Generation, std::string> member_activities;
 

@@ -20,23 +20,24 @@ bool is_live(const LeaderTerm& term, Generation generation) {
   return term.state.find_live_member_name(generation) != nullptr;
 }
 
-// Requires a live `generation`, whose member has `name`.
+// False if `generation` is not live.
 bool is_owner(const LeaderTerm& term, const Principal& principal,
-              Generation generation, const std::string& name) {
-  return name == principal.name &&
-         term.member_roles.at(generation) == principal.role;
+              Generation generation) {
+  const auto owner = term.member_principals.find(generation);
+  return owner != term.member_principals.end() &&
+         owner->second.role == principal.role &&
+         owner->second.name == principal.name;
 }
 
 // A Join fences the live member of its name, which another role must not do.
 Result<void> check_name_owner(const LeaderTerm& term,
                               const Principal& principal) {
-  for (const auto& [generation, role] : term.member_roles) {
-    if (role != principal.role &&
-        *term.state.find_live_member_name(generation) == principal.name) {
+  for (const auto& [generation, owner] : term.member_principals) {
+    if (owner.role != principal.role && owner.name == principal.name) {
       COUNT_EVENT("metadata_server.access_denied");
       return make_error(ErrorCode::kAccessDenied,
                         "name={} belongs to a live member with role={}",
-                        principal.name, role);
+                        principal.name, owner.role);
     }
   }
   return {};
@@ -51,9 +52,8 @@ Task<Result<void>> authorize_member(LeaderTerm& term,
   if (!is_live(term, generation)) {
     CO_RETURN_IF_ERROR(co_await term.confirm_leadership());
   }
-  const std::string* name = term.state.find_live_member_name(generation);
-  if (name == nullptr) co_return make_fenced_error(generation);
-  if (!is_owner(term, principal, generation, *name)) {
+  if (!is_live(term, generation)) co_return make_fenced_error(generation);
+  if (!is_owner(term, principal, generation)) {
     COUNT_EVENT("metadata_server.access_denied");
     co_return make_error(ErrorCode::kAccessDenied,
                          "generation={} does not belong to name={} role={}",
@@ -76,9 +76,7 @@ Result<void> check_lease(const LeaderTerm& term, Generation generation) {
 
 bool is_admissible(const LeaderTerm& term, const Principal& principal,
                    Generation generation) {
-  if (!term.is_active()) return false;
-  const std::string* name = term.state.find_live_member_name(generation);
-  return name != nullptr && is_owner(term, principal, generation, *name) &&
+  return term.is_active() && is_owner(term, principal, generation) &&
          !term.fences.is_expired(generation, term.runtime.get_time());
 }
 
@@ -153,6 +151,7 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request) {
   if (!request.has_unlisted_creates()) {
     term.sessions.end_unlisted_creates(generation);
   }
+  term.reclaim.prefetch_inodes(request.closed_inode_ids());
   for (const uint64_t inode_id : request.closed_inode_ids()) {
     term.reclaim.record_closed(generation, InodeId{inode_id});
   }

@@ -93,6 +93,7 @@ class MetadataServer::Implementation final : public raft::Application {
         std::bind_front(&Implementation::handle_request, this));
     server_.set_filter(ServiceId::kMetadata,
                        std::bind_front(&Implementation::route_call, this));
+    server_.group_connections(Role::kMount);
     CO_RETURN_IF_ERROR(co_await replica_->start());
     co_return server_.listen(server_config.address);
   }
@@ -190,7 +191,7 @@ class MetadataServer::Implementation final : public raft::Application {
       std::move(call).run_handler();
       return;
     }
-    call.mark_as_bulk();
+    call.get_connection().mark_as_bulk();
     if (is_query) {
       queries_.add_call(term_, std::move(call));
     } else {

@@ -1,70 +1,115 @@
 #include "metadata_server/query_batcher.h"
 
 #include "base/counter.h"
+#include "base/prefetch.h"
 #include "metadata_server/requests.h"
 
 namespace arenafs::metadata_server {
 namespace {
 
-constexpr size_t kMaxBatchSize = 16;
+constexpr size_t kMaxBatchSize = 128;
 // Further batches stay on the calling thread, which then reads fewer requests.
-constexpr size_t kMaxParallelBatchCount = 64;
+constexpr size_t kMaxParallelBatchCount = 24;
+// The time to parse one query and to read the state.
+constexpr Duration kReadDuration = 4us;
+constexpr size_t kPrefetchCount = 16;
 
-struct BatchedQuery {
-  explicit BatchedQuery(ServerCall received) : call(std::move(received)) {}
+// A query that has read the state.
+struct ExecutedQuery final : DeferredReply {
+  ExecutedQuery(const metadata::StateMachine& state, proto::Query query)
+      : request(std::move(query)),
+        outcome(state.run_query(request)),
+        digests(compute_digests(outcome.read_keys)) {}
 
-  // Empty once the handler has taken it.
-  std::optional<ServerCall> call;
-  proto::MetadataRequest request;
-  // Empty unless the query was run.
-  std::optional<metadata::QueryOutcome> outcome;
-  absl::InlinedVector<KeyDigest, 2> digests;
-  EncodedFrame reply;
+  EncodedFrame encode_reply(uint64_t request_id) override {
+    return encode_result(request_id, make_query_response(std::move(outcome)));
+  }
+
+  const proto::Query request;
+  metadata::QueryOutcome outcome;
+  const KeyDigestList digests;
 };
 
-// Needs no lock while no command is applied.
-void read_state(const metadata::StateMachine& state, BatchedQuery& query) {
-  const proto::MetadataRequest& request = query.request;
-  if (parse_message(query.call->get_message(), query.request).has_error() ||
+// Needs no lock while no command is applied. Returns null for a query that
+// needs the handler.
+std::unique_ptr<ExecutedQuery> execute_query(
+    const metadata::StateMachine& state, const ServerCall& call) {
+  proto::MetadataRequest request;
+  if (parse_message(call.get_message(), request).has_error() ||
       !request.query().has_cache_lease() || request.query().has_test_lock() ||
       request.query().prefetched_keys_size() > 0) {
-    return;
+    return nullptr;
   }
-  query.outcome = state.run_query(request.query());
-  for (const metadata::CacheKey& key : query.outcome->read_keys) {
-    query.digests.emplace_back(key);
+  return std::make_unique<ExecutedQuery>(state,
+                                         std::move(*request.mutable_query()));
+}
+
+// Loads what record_result() reads. The cache misses of each stage overlap.
+void prefetch_queries(const LeaderTerm& term,
+                      std::span<const std::unique_ptr<ExecutedQuery>> queries) {
+  for (const auto& query : queries) {
+    prefetch_bytes(query.get(), sizeof(ExecutedQuery));
   }
+  absl::InlinedVector<KeyDigest, 2 * kPrefetchCount> keys;
+  for (const auto& query : queries) {
+    if (query == nullptr || query->outcome.result.has_error()) continue;
+    keys.insert(keys.end(), query->digests.begin(), query->digests.end());
+    prefetch_bytes(&query->request.get_inode(), kCacheLineSize);
+    prefetch_bytes(&query->outcome.result.get_value().attributes(),
+                   sizeof(proto::Attributes));
+  }
+  for (const KeyDigest& key : keys) term.sessions.prefetch_key(key);
+  for (const KeyDigest& key : keys) term.sessions.prefetch_holders(key);
 }
 
 // Returns false, and changes nothing, unless the result can be sent at once.
-bool record_result(LeaderTerm& term, BatchedQuery& query) {
-  const proto::Query& request = query.request.query();
-  const Generation generation{request.generation()};
-  if (!query.outcome ||
-      !is_admissible(term, query.call->get_principal(), generation) ||
+bool record_result(LeaderTerm& term, const Principal& principal,
+                   ExecutedQuery& query) {
+  const proto::Query& request = query.request;
+  if (!is_admissible(term, principal, Generation{request.generation()}) ||
       needs_confirmation(term, request) || is_open_refused(term, request) ||
-      term.coherence.get_barrier(query.outcome->read_keys) != nullptr) {
+      term.coherence.has_barrier(query.digests)) {
     return false;
   }
-  record_query_outcome(term, request, *query.outcome);
+  record_query_outcome(term, request, query.outcome, query.digests);
   return true;
-}
-
-// Needs no lock. Also frees the query's memory.
-void encode_reply(BatchedQuery& query) {
-  if (!query.call) return;
-  query.reply = encode_result(query.call->get_request_id(),
-                              make_query_response(std::move(*query.outcome)));
-  query.outcome.reset();
-  query.request.Clear();
-  query.call->discard_message();
 }
 
 }  // namespace
 
 struct QueryBatcher::Batch {
+  void execute_queries() {
+    queries.reserve(calls.size());
+    for (const ServerCall& call : calls) {
+      queries.push_back(execute_query(term->state, call));
+    }
+  }
+
+  void answer_calls() {
+    queries.resize(calls.size());
+    for (size_t first = 0; first < calls.size(); first += kPrefetchCount) {
+      const size_t count = std::min(kPrefetchCount, calls.size() - first);
+      prefetch_queries(*term, std::span(queries).subspan(first, count));
+      answer_calls(first, count);
+    }
+  }
+
+  void answer_calls(size_t first_index, size_t count) {
+    for (size_t index = first_index; index < first_index + count; ++index) {
+      ServerCall& call = calls[index];
+      if (queries[index] != nullptr &&
+          record_result(*term, call.get_principal(), *queries[index])) {
+        std::move(call).send_reply(std::move(queries[index]));
+      } else {
+        std::move(call).run_handler();
+      }
+    }
+  }
+
   std::shared_ptr<LeaderTerm> term;
-  absl::InlinedVector<BatchedQuery, kMaxBatchSize> queries;
+  std::vector<ServerCall> calls;
+  // One element per call.
+  std::vector<std::unique_ptr<ExecutedQuery>> queries;
 };
 
 QueryBatcher::QueryBatcher(Runtime& runtime, size_t min_parallel_count)
@@ -78,13 +123,14 @@ QueryBatcher::~QueryBatcher() = default;
 void QueryBatcher::add_call(const std::shared_ptr<LeaderTerm>& term,
                             ServerCall call) {
   if (open_batch_ == nullptr || open_batch_->term != term ||
-      open_batch_->queries.size() == kMaxBatchSize) {
-    auto batch = std::make_unique_for_overwrite<Batch>();
+      open_batch_->calls.size() == kMaxBatchSize) {
+    auto batch = std::make_unique<Batch>();
+    batch->calls.reserve(kMaxBatchSize);
     batch->term = term;
     open_batch_ = batch.get();
     runtime_.spawn(run_batch(std::move(batch)));
   }
-  open_batch_->queries.emplace_back(std::move(call));
+  open_batch_->calls.push_back(std::move(call));
 }
 
 Task<void> QueryBatcher::wait_for_readers() {
@@ -95,50 +141,26 @@ Task<void> QueryBatcher::wait_for_readers() {
 
 Task<void> QueryBatcher::run_batch(std::unique_ptr<Batch> batch) {
   if (open_batch_ == batch.get()) open_batch_ = nullptr;
-  LeaderTerm& term = *batch->term;
-  auto& queries = batch->queries;
-  const auto read_batch = [&] {
-    for (BatchedQuery& query : queries) read_state(term.state, query);
-  };
-  const auto encode_batch = [&] {
-    for (BatchedQuery& query : queries) encode_reply(query);
-  };
-
-  const bool is_parallel = queries.size() >= min_parallel_count_ &&
+  const auto execute_queries = [&] { batch->execute_queries(); };
+  const bool is_parallel = batch->calls.size() >= min_parallel_count_ &&
                            parallel_batch_count_ < kMaxParallelBatchCount;
   if (is_parallel) {
     COUNT_EVENT("metadata_server.parallel_query_batch");
     ++parallel_batch_count_;
     while (waiting_writer_count_ > 0) co_await writers_finished_.wait();
   }
-  if (!term.is_active()) {
+  if (!batch->term->is_active()) {
     // The state may be in the middle of a restore.
   } else if (is_parallel) {
     ++reader_count_;
-    co_await runtime_.run_in_parallel(read_batch);
+    co_await runtime_.run_in_parallel(kReadDuration * batch->calls.size(),
+                                      execute_queries);
     if (--reader_count_ == 0) readers_finished_.notify_all();
   } else {
-    read_batch();
+    execute_queries();
   }
-
-  for (const BatchedQuery& query : queries) {
-    for (const KeyDigest& key : query.digests) term.sessions.prefetch_key(key);
-  }
-  for (BatchedQuery& query : queries) {
-    if (record_result(term, query)) continue;
-    std::move(*query.call).run_handler();
-    query.call.reset();
-  }
-
-  if (is_parallel) {
-    co_await runtime_.run_in_parallel(encode_batch);
-    --parallel_batch_count_;
-  } else {
-    encode_batch();
-  }
-  for (BatchedQuery& query : queries) {
-    if (query.call) std::move(*query.call).send_reply(std::move(query.reply));
-  }
+  if (is_parallel) --parallel_batch_count_;
+  batch->answer_calls();
 }
 
 }  // namespace arenafs::metadata_server

@@ -7,6 +7,7 @@ namespace {
 
 // Bounds the duration of one advance_time().
 constexpr size_t kMaxRequestInodeCount = 16 * 1024;
+constexpr size_t kPrefetchCount = 32;
 
 }  // namespace
 
@@ -41,6 +42,7 @@ void ReclaimTracker::retain_inode(InodeId inode_id) {
     // A later unlink must ask this member again.
     if (inode_ids.erase(inode_id) > 0) {
       sessions_.reveal_inode(holder->first, inode_id);
+      std::erase(holder->second.unsent_inode_ids, inode_id);
     }
     holder = inode_ids.empty() ? holders_.erase(holder) : std::next(holder);
   }
@@ -85,7 +87,8 @@ void ReclaimTracker::remove_member(Generation generation) {
 
 void ReclaimTracker::advance_time(TimePoint now) {
   start_grace_periods(now);
-  request_reports(now);
+  end_grace_periods(now);
+  send_queued_requests();
   for (auto& [generation, holder] : holders_) {
     update_holder(generation, holder, now);
   }
@@ -105,6 +108,7 @@ bool ReclaimTracker::has_pending_inode(TimePoint time) const {
     return true;
   }
   for (const auto& [generation, holder] : holders_) {
+    if (holder.unsent_unlink_time <= time) return true;
     for (const Request& request : holder.recent_requests) {
       if (request.unlink_time <= time) return true;
     }
@@ -122,44 +126,63 @@ void ReclaimTracker::start_grace_periods(TimePoint now) {
   });
 }
 
-void ReclaimTracker::request_reports(TimePoint now) {
+void ReclaimTracker::end_grace_periods(TimePoint now) {
   if (sessions_.has_member_without_session()) return;
-  std::map<Generation, std::vector<InodeId>> requests;
-  for (size_t count = 0; count < kMaxRequestInodeCount; ++count) {
-    if (grace_inodes_.empty() || grace_inodes_.begin()->first > now) break;
-    const InodeId inode_id = grace_inodes_.begin()->second;
-    grace_inodes_.erase(grace_inodes_.begin());
-    const HolderList holders = sessions_.take_inode_holders(inode_id);
-    Inode& inode = inodes_.at(inode_id);
-    inode.is_requested = true;
-    inode.holder_count = holders.size();
-    if (holders.empty()) {
-      reclaimable_inodes_.emplace(inode.unlink_time, inode_id);
-    } else {
-      pending_inodes_.erase({inode.unlink_time, inode_id});
+  for (size_t count = 0; count < kMaxRequestInodeCount;
+       count += kPrefetchCount) {
+    absl::InlinedVector<InodeId, kPrefetchCount> inode_ids;
+    auto entry = grace_inodes_.begin();
+    for (; entry != grace_inodes_.end() && entry->first <= now &&
+           inode_ids.size() < kPrefetchCount;
+         ++entry) {
+      inode_ids.push_back(entry->second);
+      sessions_.prefetch_key(entry->second);
     }
-    for (const Generation generation : holders) {
-      requests[generation].push_back(inode_id);
-    }
+    if (inode_ids.empty()) return;
+    prefetch_inodes(inode_ids);
+    grace_inodes_.erase(grace_inodes_.begin(), entry);
+    for (const InodeId inode_id : inode_ids) queue_requests(inode_id, now);
   }
-  for (const auto& [generation, inode_ids] : requests) {
-    send_request(generation, inode_ids);
+}
+
+void ReclaimTracker::queue_requests(InodeId inode_id, TimePoint now) {
+  const HolderList holders = sessions_.take_inode_holders(inode_id);
+  Inode& inode = inodes_.at(inode_id);
+  inode.is_requested = true;
+  inode.holder_count = holders.size();
+  if (holders.empty()) {
+    reclaimable_inodes_.emplace(inode.unlink_time, inode_id);
+  } else {
+    pending_inodes_.erase({inode.unlink_time, inode_id});
+  }
+  for (const Generation generation : holders) {
     Holder& holder = holders_[generation];
     if (holder.inode_ids.empty()) holder.repeat_time = now + kRepeatInterval;
-    holder.inode_ids.insert(inode_ids.begin(), inode_ids.end());
-    Request request{.notice_sequence =
-                        sessions_.get_notices(generation).get_last_sequence(),
-                    .unlink_time = now};
-    for (const InodeId inode_id : inode_ids) {
-      request.unlink_time =
-          std::min(request.unlink_time, inodes_.at(inode_id).unlink_time);
-    }
-    holder.recent_requests.push_back(request);
+    if (holder.unsent_inode_ids.empty()) unsent_members_.push_back(generation);
+    holder.inode_ids.insert(inode_id);
+    holder.unsent_inode_ids.push_back(inode_id);
+    holder.unsent_unlink_time =
+        std::min(holder.unsent_unlink_time, inode.unlink_time);
+  }
+}
+
+void ReclaimTracker::send_queued_requests() {
+  for (size_t count = 0; count < kMaxRequestCount && !unsent_members_.empty();
+       ++count, unsent_members_.pop_front()) {
+    const auto entry = holders_.find(unsent_members_.front());
+    if (entry == holders_.end()) continue;
+    auto& [generation, holder] = *entry;
+    send_request(generation, std::exchange(holder.unsent_inode_ids, {}));
+    holder.recent_requests.push_back(
+        {.notice_sequence =
+             sessions_.get_notices(generation).get_last_sequence(),
+         .unlink_time = std::exchange(holder.unsent_unlink_time, kNoDeadline)});
   }
 }
 
 void ReclaimTracker::send_request(Generation generation,
                                   std::span<const InodeId> inode_ids) {
+  if (inode_ids.empty()) return;
   proto::Notice notice;
   for (const InodeId inode_id : inode_ids) {
     notice.mutable_report_when_closed()->add_inode_ids(to_integer(inode_id));

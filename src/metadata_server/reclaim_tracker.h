@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 #include <span>
 #include <vector>
@@ -25,6 +26,9 @@ class ReclaimTracker {
   // has the inode open.
   static constexpr Duration kReportTimeout = 250ms;
   static constexpr Duration kRepeatInterval = 5s;
+  // The members that one advance_time() asks. A request costs the leader two
+  // polls, however many inodes it names.
+  static constexpr size_t kMaxRequestCount = 24;
 
   // `sessions` must outlive the tracker.
   explicit ReclaimTracker(SessionTable& sessions) : sessions_(sessions) {}
@@ -37,6 +41,12 @@ class ReclaimTracker {
   void retain_inode(InodeId inode_id);
   // Whether the members have been asked, so that a new open must be refused.
   bool is_open_refused(InodeId inode_id) const;
+
+  // Shortens the following calls for these inodes.
+  template <typename InodeIdList>
+  void prefetch_inodes(const InodeIdList& inode_ids) const {
+    for (const auto inode_id : inode_ids) inodes_.prefetch(InodeId{inode_id});
+  }
 
   void record_closed(Generation generation, InodeId inode_id);
   // Asks a member's new session about the inodes that it still has open.
@@ -76,13 +86,18 @@ class ReclaimTracker {
   // A member with unanswered requests.
   struct Holder {
     absl::btree_set<InodeId> inode_ids;
+    // Those that await their first request, and their earliest unlink time.
+    std::vector<InodeId> unsent_inode_ids;
+    TimePoint unsent_unlink_time = kNoDeadline;
     TimePoint repeat_time;
     // The requests whose `report_deadline` has not passed.
     std::vector<Request> recent_requests;
   };
 
   void start_grace_periods(TimePoint now);
-  void request_reports(TimePoint now);
+  void end_grace_periods(TimePoint now);
+  void queue_requests(InodeId inode_id, TimePoint now);
+  void send_queued_requests();
   void send_request(Generation generation, std::span<const InodeId> inode_ids);
   void repeat_requests(Generation generation, Holder& holder, TimePoint now);
   void update_holder(Generation generation, Holder& holder, TimePoint now);
@@ -98,6 +113,8 @@ class ReclaimTracker {
   // By unlink time.
   TimedInodeSet reclaimable_inodes_;
   std::map<Generation, Holder> holders_;
+  // The holders with unsent inodes, in the order of their requests.
+  std::deque<Generation> unsent_members_;
 };
 
 }  // namespace arenafs::metadata_server

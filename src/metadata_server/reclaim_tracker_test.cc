@@ -61,6 +61,31 @@ TEST_F(ReclaimTrackerTest, OnlyMembersThatSawTheInodeAreAsked) {
   EXPECT_TRUE(is_reclaimable());
 }
 
+TEST_F(ReclaimTrackerTest, OneTickAsksABoundedNumberOfMembers) {
+  constexpr size_t kMemberCount = ReclaimTracker::kMaxRequestCount + 1;
+  for (size_t index = 1; index <= kMemberCount; ++index) {
+    const Generation generation{100 + index};
+    sessions_.add_member(generation);
+    replace_session(generation, {to_integer(kInode)});
+  }
+  const TimePoint unlink_time = scheduler_.get_time();
+  unlink_inode();
+  advance_clock(ReclaimTracker::kGracePeriod);
+  for (size_t index = 1; index < kMemberCount; ++index) {
+    EXPECT_EQ(take_notices(Generation{100 + index}).size(), 1);
+    tracker_.record_closed(Generation{100 + index}, kInode);
+  }
+  constexpr Generation kLast{100 + kMemberCount};
+  EXPECT_TRUE(take_notices(kLast).empty());
+  EXPECT_TRUE(tracker_.has_pending_inode(unlink_time));
+  EXPECT_FALSE(is_reclaimable());
+
+  advance_clock(0s);
+  EXPECT_EQ(take_notices(kLast).size(), 1);
+  tracker_.record_closed(kLast, kInode);
+  EXPECT_TRUE(is_reclaimable());
+}
+
 TEST_F(ReclaimTrackerTest, UnansweredRequestIsRepeated) {
   request_report_from_first();
   take_notices(kFirst);

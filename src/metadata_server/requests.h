@@ -40,9 +40,11 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request);
 bool needs_confirmation(const LeaderTerm& term, const proto::Query& request);
 bool is_open_refused(const LeaderTerm& term, const proto::Query& request);
 // Records what the member learns, and sets the leases of the result. No command
-// may be applied between the read of the state and this call.
+// may be applied between the read of the state and this call. `digests` are
+// those of the read keys.
 void record_query_outcome(LeaderTerm& term, const proto::Query& request,
-                          metadata::QueryOutcome& outcome);
+                          metadata::QueryOutcome& outcome,
+                          std::span<const KeyDigest> digests);
 Response make_query_response(metadata::QueryOutcome outcome);
 
 Task<Response> serve_query(LeaderTerm& term, const proto::Query& request);

@@ -19,8 +19,8 @@ constexpr Duration kBusyDuration = 1s;
 // Returns the scrubbers that hold a membership lease, in ascending order.
 std::vector<Generation> list_scrubbers(const LeaderTerm& term) {
   std::vector<Generation> generations;
-  for (const auto& [generation, role] : term.member_roles) {
-    if (role == Role::kScrubber &&
+  for (const auto& [generation, owner] : term.member_principals) {
+    if (owner.role == Role::kScrubber &&
         !term.fences.is_expired(generation, term.runtime.get_time())) {
       generations.push_back(generation);
     }

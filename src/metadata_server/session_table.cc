@@ -141,8 +141,7 @@ const NoticeQueue& SessionTable::get_notices(Generation generation) const {
   return session == nullptr ? empty_notices_ : session->notices;
 }
 
-bool SessionTable::lease_key(Generation generation,
-                             const metadata::CacheKey& key) {
+bool SessionTable::lease_key(Generation generation, const KeyDigest& key) {
   if (!has_active_session(generation)) return false;
   const size_t key_count = leased_keys_.add_holder(key, generation);
   if (exceeds_limits(key_count, leased_keys_.get_pair_count())) {
@@ -152,8 +151,7 @@ bool SessionTable::lease_key(Generation generation,
   return true;
 }
 
-HolderList SessionTable::list_cache_holders(
-    const metadata::CacheKey& key) const {
+HolderList SessionTable::list_cache_holders(const KeyDigest& key) const {
   HolderList holders;
   for (const Generation generation : leased_keys_.get_holders(key)) {
     if (scheduler_.get_time() < sessions_.at(generation).cache_expiry) {

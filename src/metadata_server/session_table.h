@@ -85,13 +85,18 @@ class SessionTable {
     leased_keys_.prefetch_key(key);
     if (key.is_inode()) revealed_inodes_.prefetch_key(key);
   }
+  // See HolderIndex::prefetch_holders().
+  void prefetch_holders(const KeyDigest& key) const {
+    leased_keys_.prefetch_holders(key);
+    if (key.is_inode()) revealed_inodes_.prefetch_holders(key);
+  }
   // Returns whether the key is leased, which requires an active session.
-  bool lease_key(Generation generation, const metadata::CacheKey& key);
-  bool has_key_holder(const metadata::CacheKey& key) const {
+  bool lease_key(Generation generation, const KeyDigest& key);
+  bool has_key_holder(const KeyDigest& key) const {
     return !leased_keys_.get_holders(key).empty();
   }
   // Requires that the member no longer caches `key`.
-  void release_key(Generation generation, const metadata::CacheKey& key) {
+  void release_key(Generation generation, const KeyDigest& key) {
     leased_keys_.remove_pair(key, generation);
   }
   // Returns whether `sequence` is above that of the session's earlier cache
@@ -101,11 +106,11 @@ class SessionTable {
     return sequence >
            std::exchange(last_sequence, std::max(last_sequence, sequence));
   }
-  HolderList take_key_holders(const metadata::CacheKey& key) {
+  HolderList take_key_holders(const KeyDigest& key) {
     return leased_keys_.take_holders(key);
   }
   // Returns the holders of `key` whose cache lease has not expired.
-  HolderList list_cache_holders(const metadata::CacheKey& key) const;
+  HolderList list_cache_holders(const KeyDigest& key) const;
   void reveal_inode(Generation generation, InodeId inode_id);
   // Every inode counts as revealed to the member between these calls, unless
   // its session ends. See StartSession.has_unlisted_creates.

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "net/connection_group.h"
 #include "net/handshake.h"
-#include "net/round_robin.h"
 #include "net/server.h"
 #include "protocol/types.pb.h"
 #include "simulation/simulation.h"
@@ -63,7 +63,8 @@ Task<CallResult> call_server(Runtime& runtime, Channel& channel,
       ServiceId::kRaft, request, runtime.get_time() + timeout, payload);
 }
 
-class ChannelTest : public testing::Test {
+// The parameter tells whether the server groups its connections.
+class ChannelTest : public testing::TestWithParam<bool> {
  protected:
   ChannelTest() {
     start_server();
@@ -79,10 +80,11 @@ class ChannelTest : public testing::Test {
                                           std::ref(received_values_)));
     server.set_filter(ServiceId::kRaft, [](ServerCall call) {
       if (call.get_principal().name == "bulk") {
-        call.mark_as_bulk();
+        call.get_connection().mark_as_bulk();
       }
       std::move(call).run_handler();
     });
+    if (GetParam()) server.group_connections(Role::kMount);
     ASSERT_FALSE(server.listen(kAddress).has_error());
   }
 
@@ -137,7 +139,12 @@ class ChannelTest : public testing::Test {
   FrameReader* reader_ = nullptr;
 };
 
-TEST_F(ChannelTest, ReplyToEarlierPayloadRestartsTimeoutUpToALimit) {
+using GroupedChannelTest = ChannelTest;
+
+INSTANTIATE_TEST_SUITE_P(, ChannelTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, GroupedChannelTest, testing::Values(true));
+
+TEST_P(ChannelTest, ReplyToEarlierPayloadRestartsTimeoutUpToALimit) {
   // Returns how many calls succeed, with a timeout of 1.4 s each.
   const auto count_successes = [&](const std::vector<int>& delay_seconds,
                                    const BufferList& payload) {
@@ -161,7 +168,7 @@ TEST_F(ChannelTest, ReplyToEarlierPayloadRestartsTimeoutUpToALimit) {
       11);
 }
 
-TEST_F(ChannelTest, TransfersPayloadsOfAnySize) {
+TEST_P(ChannelTest, TransfersPayloadsOfAnySize) {
   simulation_.get_network().get_options().fragment_probability = 0.7;
   for (const uint64_t size :
        {0UL, 1UL, 8 * kKiB - 1, 8 * kKiB, kMiB + 3, kMaxPayloadSize}) {
@@ -177,7 +184,7 @@ TEST_F(ChannelTest, TransfersPayloadsOfAnySize) {
   }
 }
 
-TEST_F(ChannelTest, ReturnsTheErrorOfTheHandler) {
+TEST_P(ChannelTest, ReturnsTheErrorOfTheHandler) {
   const CallResult result = call("fail");
   ASSERT_TRUE(result.has_error(ErrorCode::kBusy));
   EXPECT_EQ(result.get_error().message, "busy");
@@ -188,7 +195,7 @@ TEST_F(ChannelTest, ReturnsTheErrorOfTheHandler) {
           .has_error(ErrorCode::kNotSupported));
 }
 
-TEST_F(ChannelTest, WaitingRequestsKeepTheirOrderAndBlockNoOther) {
+TEST_P(ChannelTest, WaitingRequestsKeepTheirOrderAndBlockNoOther) {
   std::vector<std::string> expected_values;
   for (int index = 0; index < 2000; ++index) {
     expected_values.push_back(std::to_string(index));
@@ -200,7 +207,7 @@ TEST_F(ChannelTest, WaitingRequestsKeepTheirOrderAndBlockNoOther) {
   EXPECT_EQ(received_values_, expected_values);
 }
 
-TEST_F(ChannelTest, RefusesWrongCredentials) {
+TEST_P(ChannelTest, RefusesWrongCredentials) {
   Credentials other_role = make_credentials();
   other_role.principal.role = Role::kAdministrator;
   Credentials other_name = make_credentials();
@@ -217,7 +224,7 @@ TEST_F(ChannelTest, RefusesWrongCredentials) {
   EXPECT_TRUE(received_values_.empty());
 }
 
-TEST_F(ChannelTest, ServerRunsNoRequestAfterAWrongProof) {
+TEST_P(ChannelTest, ServerRunsNoRequestAfterAWrongProof) {
   open_raw_stream(/*is_authenticated=*/false);
   ASSERT_TRUE(
       simulation_
@@ -229,7 +236,7 @@ TEST_F(ChannelTest, ServerRunsNoRequestAfterAWrongProof) {
   EXPECT_TRUE(received_values_.empty());
 }
 
-TEST_F(ChannelTest, ServerReportsAnotherWireVersion) {
+TEST_P(ChannelTest, ServerReportsAnotherWireVersion) {
   open_raw_stream(/*is_authenticated=*/false);
   write_raw_bytes({encode_frame({.version = kWireVersion + 1}, {}).prefix});
   const auto reply = decode_reply(read_raw_frame().get_value());
@@ -237,14 +244,14 @@ TEST_F(ChannelTest, ServerReportsAnotherWireVersion) {
   EXPECT_THAT(reply.get_error().message, HasSubstr("wire version"));
 }
 
-TEST_F(ChannelTest, SenderRefusesAnOversizedFrame) {
+TEST_P(ChannelTest, SenderRefusesAnOversizedFrame) {
   EXPECT_TRUE(call("echo", {Buffer::allocate(kMaxPayloadSize + 1)})
                   .has_error(ErrorCode::kInvalidArgument));
   EXPECT_TRUE(call("oversized").has_error(ErrorCode::kInvalidArgument));
   EXPECT_FALSE(call("echo").has_error());
 }
 
-TEST_F(ChannelTest, ReceiverClosesOnAnOversizedFrame) {
+TEST_P(ChannelTest, ReceiverClosesOnAnOversizedFrame) {
   for (const bool is_authenticated : {false, true}) {
     open_raw_stream(is_authenticated);
     const Buffer payload =
@@ -254,7 +261,7 @@ TEST_F(ChannelTest, ReceiverClosesOnAnOversizedFrame) {
   }
 }
 
-TEST_F(ChannelTest, ReceiverClosesOnACorruptFrame) {
+TEST_P(ChannelTest, ReceiverClosesOnACorruptFrame) {
   for (const size_t offset :
        {offsetof(FrameHeader, message_size) + 1,
         offsetof(FrameHeader, request_id), sizeof(FrameHeader) + 3}) {
@@ -267,13 +274,13 @@ TEST_F(ChannelTest, ReceiverClosesOnACorruptFrame) {
   EXPECT_TRUE(received_values_.empty());
 }
 
-TEST_F(ChannelTest, ServerClosesASilentUnauthenticatedConnection) {
+TEST_P(ChannelTest, ServerClosesASilentUnauthenticatedConnection) {
   open_raw_stream(/*is_authenticated=*/false);
   EXPECT_FALSE(call("echo", {}, 100ms).has_error());
   EXPECT_TRUE(read_raw_frame(6s).has_error(ErrorCode::kUnavailable));
 }
 
-TEST_F(ChannelTest, PeerThatReadsNoRepliesIsThrottledAlone) {
+TEST_P(ChannelTest, PeerThatReadsNoRepliesIsThrottledAlone) {
   constexpr size_t kRequestCount = 300;
   open_raw_stream(/*is_authenticated=*/true);
   write_raw_bytes(BufferList(kRequestCount, encode_request("large").prefix));
@@ -285,7 +292,7 @@ TEST_F(ChannelTest, PeerThatReadsNoRepliesIsThrottledAlone) {
   }
 }
 
-TEST_F(ChannelTest, DeadlineEndsABlockedWriteAndTheSilentConnection) {
+TEST_P(ChannelTest, DeadlineEndsABlockedWriteAndTheSilentConnection) {
   ASSERT_FALSE(call("echo").has_error());
   server_->pause();
   const auto other_call =
@@ -301,7 +308,7 @@ TEST_F(ChannelTest, DeadlineEndsABlockedWriteAndTheSilentConnection) {
   EXPECT_FALSE(call("echo").has_error());
 }
 
-TEST_F(ChannelTest, TimeoutKeepsAResponsiveConnection) {
+TEST_P(ChannelTest, TimeoutKeepsAResponsiveConnection) {
   ASSERT_FALSE(call("echo").has_error());
   const auto long_call =
       simulation_.start_task(caller_, make_call(make_message("wait"), {}, 2h));
@@ -314,7 +321,7 @@ TEST_F(ChannelTest, TimeoutKeepsAResponsiveConnection) {
   EXPECT_FALSE((*long_call)->has_error());
 }
 
-TEST_F(ChannelTest, DisconnectEndsABlockedConnect) {
+TEST_P(ChannelTest, DisconnectEndsABlockedConnect) {
   simulation_.get_network().partition("caller", "server");
   const auto result =
       simulation_.start_task(caller_, make_call(make_message("echo")));
@@ -327,9 +334,9 @@ TEST_F(ChannelTest, DisconnectEndsABlockedConnect) {
   EXPECT_EQ(received_values_.size(), 1U);
 }
 
-TEST_F(ChannelTest, BulkConnectionsTakeTurnsAndDelayAnotherByOnePass) {
-  constexpr size_t kConnectionCount = 8 * RoundRobin::kTurnsPerPass;
-  constexpr size_t kCallsPerTurn = 32;
+TEST_P(GroupedChannelTest, BulkConnectionsTakeTurnsAndDelayAnotherByOnePass) {
+  constexpr size_t kConnectionCount = 256;
+  constexpr size_t kCallsPerTurn = ConnectionGroup::kMaxRequestsPerTurn;
   constexpr size_t kCallsPerConnection = 3 * kCallsPerTurn;
   const auto start_calls = [&](Channel& channel, const std::string& value,
                                size_t call_count) {
@@ -368,14 +375,15 @@ TEST_F(ChannelTest, BulkConnectionsTakeTurnsAndDelayAnotherByOnePass) {
            received_values_.begin();
   };
   EXPECT_LE(get_first_index("renewal"),
-            RoundRobin::kTurnsPerPass * kCallsPerTurn);
+            Server::kGroupCount * ConnectionGroup::kBulkRequestLimit);
+  // Groups run independently, so a few second turns precede the last first one.
   for (size_t index = 0; index < kConnectionCount; ++index) {
     EXPECT_LE(get_first_index(std::to_string(index)),
-              kConnectionCount * kCallsPerTurn);
+              2 * kConnectionCount * kCallsPerTurn);
   }
 }
 
-TEST_F(ChannelTest, ReconnectsAfterARestart) {
+TEST_P(ChannelTest, ReconnectsAfterARestart) {
   ASSERT_FALSE(call("echo").has_error());
   server_->crash();
   EXPECT_TRUE(call("echo").has_error(ErrorCode::kUnavailable));

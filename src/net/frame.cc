@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
+#include "base/counter.h"
 #include "base/identifiers.h"
 
 namespace arenafs {
@@ -19,6 +20,20 @@ void store_header(FrameHeader header, EncodedFrame& frame) {
   header.message_checksum = compute_checksum(message);
   header.header_checksum = compute_header_checksum(header);
   std::memcpy(frame.prefix.data(), &header, sizeof(header));
+}
+
+Result<void> check_header_fields(const FrameHeader& header,
+                                 FrameLimits limits) {
+  if (header.version != kWireVersion) {
+    return make_error(ErrorCode::kUnauthenticated,
+                      "wire version mismatch: expected={} actual={}",
+                      kWireVersion, header.version);
+  }
+  if (compute_header_checksum(header) != header.header_checksum) {
+    return make_error(ErrorCode::kChecksumMismatch,
+                      "frame header checksum mismatch");
+  }
+  return check_frame_sizes(header.message_size, header.payload_size, limits);
 }
 
 }  // namespace
@@ -39,6 +54,23 @@ Result<void> check_frame_sizes(uint64_t message_size, uint64_t payload_size,
 uint64_t compute_header_checksum(const FrameHeader& header) {
   return compute_checksum(std::as_bytes(std::span(&header, 1))
                               .first(offsetof(FrameHeader, header_checksum)));
+}
+
+Result<void> check_header(const FrameHeader& header, FrameLimits limits) {
+  Result<void> validity = check_header_fields(header, limits);
+  if (validity.has_error()) COUNT_EVENT("net.invalid_frame_header");
+  return validity;
+}
+
+Result<void> check_message(const ReceivedFrame& frame) {
+  if (compute_checksum(frame.message.get_span()) ==
+      frame.header.message_checksum) {
+    return {};
+  }
+  COUNT_EVENT("net.frame_checksum_mismatch");
+  return make_error(ErrorCode::kChecksumMismatch,
+                    "frame checksum mismatch: request_id={}",
+                    frame.header.request_id);
 }
 
 EncodedFrame encode_frame(FrameHeader header, ByteSpan message,

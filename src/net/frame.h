@@ -58,6 +58,10 @@ Result<void> check_frame_sizes(uint64_t message_size, uint64_t payload_size,
 
 uint64_t compute_header_checksum(const FrameHeader& header);
 
+// The errors are those of FrameReader::read_frame().
+Result<void> check_header(const FrameHeader& header, FrameLimits limits);
+Result<void> check_message(const ReceivedFrame& frame);
+
 // Fills in the sizes and the checksums of `header`.
 EncodedFrame encode_frame(
     FrameHeader header, ByteSpan message, BufferList payload = {},

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-#include "base/counter.h"
-
 namespace arenafs {
 namespace {
 
@@ -14,19 +11,6 @@ namespace {
 constexpr uint64_t kMaxFramesPerYield = 32;
 constexpr uint64_t kMaxBytesPerYield = 64 * kKiB;
 constexpr uint64_t kMinBulkPayloadSize = 128 * kKiB;
-
-Result<void> check_header(const FrameHeader& header, FrameLimits limits) {
-  if (header.version != kWireVersion) {
-    return make_error(ErrorCode::kUnauthenticated,
-                      "wire version mismatch: expected={} actual={}",
-                      kWireVersion, header.version);
-  }
-  if (compute_header_checksum(header) != header.header_checksum) {
-    return make_error(ErrorCode::kChecksumMismatch,
-                      "frame header checksum mismatch");
-  }
-  return check_frame_sizes(header.message_size, header.payload_size, limits);
-}
 
 }  // namespace
 
@@ -42,22 +26,12 @@ Task<Result<ReceivedFrame>> FrameReader::read_frame(FrameLimits limits) {
   MutableByteSpan missing =
       take_buffered_bytes(std::as_writable_bytes(std::span(&frame.header, 1)));
   if (!missing.empty()) CO_RETURN_IF_ERROR(co_await receive_exactly(missing));
-  const Result<void> validity = check_header(frame.header, limits);
-  if (validity.has_error()) {
-    COUNT_EVENT("net.invalid_frame_header");
-    co_return validity.get_error();
-  }
+  CO_RETURN_IF_ERROR(check_header(frame.header, limits));
 
   frame.message = Buffer::allocate(frame.header.message_size);
   missing = take_buffered_bytes(frame.message.get_span());
   if (!missing.empty()) CO_RETURN_IF_ERROR(co_await receive_exactly(missing));
-  if (compute_checksum(frame.message.get_span()) !=
-      frame.header.message_checksum) {
-    COUNT_EVENT("net.frame_checksum_mismatch");
-    co_return make_error(ErrorCode::kChecksumMismatch,
-                         "frame checksum mismatch: request_id={}",
-                         frame.header.request_id);
-  }
+  CO_RETURN_IF_ERROR(check_message(frame));
 
   ++frames_since_yield_;
   bytes_since_yield_ += frame.message.size() + frame.header.payload_size;

@@ -23,6 +23,8 @@ class FrameReader {
   Task<Result<ReceivedFrame>> read_frame(FrameLimits limits = {});
 
   uint64_t get_received_byte_count() const { return received_byte_count_; }
+  // The bytes that were received after the last frame.
+  ByteSpan get_buffered_bytes() const { return buffered_bytes_; }
 
  private:
   // Moves buffered bytes to `destination` and returns its unfilled suffix.

@@ -3,13 +3,13 @@
 #include <absl/container/btree_map.h>
 #include <spdlog/spdlog.h>
 
-#include <map>
+#include <deque>
 
 #include "base/counter.h"
 #include "base/identifiers.h"
+#include "net/connection_group.h"
 #include "net/frame_writer.h"
 #include "net/handshake.h"
-#include "net/round_robin.h"
 
 namespace arenafs {
 namespace {
@@ -20,52 +20,39 @@ constexpr size_t kMaxHandshakeCount = 4096;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 1s;
 
-// At any of these limits, a connection's requests stay in the stream.
-constexpr uint64_t kMaxActiveRequestCount = 8192;
-constexpr uint64_t kMaxActiveRequestBytes = 64 * kMiB;
-constexpr uint64_t kMaxUnsentReplyBytes = 32 * kMiB;
-// Admitted requests can still add replies. This many close the connection.
-constexpr uint64_t kReplyOverflowBytes = 512 * kMiB;
-
-struct Service {
-  Server::Handler<Buffer, Buffer> handler;
-  std::function<void(ServerCall)> filter;
-};
-// Running requests refer to the elements.
-using ServiceMap = std::map<uint16_t, Service>;
-
-}  // namespace
-
 // Shared by the connection's reader, its writer and its requests.
-struct AcceptedConnection {
+struct AcceptedConnection final : ServerConnection {
   AcceptedConnection(Scheduler& scheduler, const ServiceMap& services,
                      std::unique_ptr<Stream> accepted)
-      : scheduler(scheduler),
-        services(services),
+      : ServerConnection(scheduler, services),
         stream(std::move(accepted)),
         reader(scheduler, *stream),
         writer(scheduler),
         request_completed(scheduler) {}
 
+  void send_reply(ServerCall&& call, EncodedFrame reply) override {
+    writer.enqueue_frame(std::move(reply));
+    flow_control.remove_request(call);
+    request_completed.notify_one();
+    if (!writer.is_stopped() &&
+        FlowControl::has_reply_overflow(writer.get_unsent_byte_count())) {
+      close();
+    }
+  }
+
   void close() {
     writer.stop();
-    stream->close();
+    if (stream != nullptr) stream->close();
     request_completed.notify_all();
   }
 
-  Scheduler& scheduler;
-  const ServiceMap& services;
+  // Null once a group has taken it.
   std::unique_ptr<Stream> stream;
   FrameReader reader;
   FrameWriter writer;
-  Principal principal;
-  uint64_t active_request_count = 0;
-  uint64_t active_request_bytes = 0;
+  FlowControl flow_control;
   Condition request_completed;
-  bool is_bulk = false;
 };
-
-namespace {
 
 Task<void> write_replies(std::shared_ptr<AcceptedConnection> connection) {
   const Result<void> result =
@@ -73,66 +60,7 @@ Task<void> write_replies(std::shared_ptr<AcceptedConnection> connection) {
   if (result.has_error()) connection->close();
 }
 
-EncodedFrame encode_reply(uint64_t request_id, Result<Reply<Buffer>> result) {
-  if (result.has_error()) {
-    return encode_error_frame(request_id, result.get_error());
-  }
-  Reply<Buffer>& reply = result.get_value();
-  const Result<void> validity =
-      check_frame_sizes(reply.message.size(), reply.payload.size());
-  if (validity.has_error()) {
-    return encode_error_frame(request_id, validity.get_error());
-  }
-  BufferList payload;
-  if (!reply.payload.empty()) payload.push_back(std::move(reply.payload));
-  return encode_frame({.request_id = request_id}, reply.message.get_span(),
-                      std::move(payload), std::move(reply.pinned_payload));
-}
-
 }  // namespace
-
-const Principal& ServerCall::get_principal() const {
-  return connection_->principal;
-}
-
-void ServerCall::mark_as_bulk() { connection_->is_bulk = true; }
-
-void ServerCall::send_reply(EncodedFrame reply) && {
-  AcceptedConnection& connection = *connection_;
-  connection.writer.enqueue_frame(std::move(reply));
-  --connection.active_request_count;
-  connection.active_request_bytes -=
-      frame_.header.message_size + frame_.header.payload_size;
-  connection.request_completed.notify_one();
-  if (!connection.writer.is_stopped() &&
-      connection.writer.get_unsent_byte_count() >= kReplyOverflowBytes) {
-    COUNT_EVENT("net.reply_overflow");
-    connection.close();
-  }
-}
-
-void ServerCall::run_handler() && {
-  Scheduler& scheduler = connection_->scheduler;
-  scheduler.spawn(serve_request(std::move(*this)));
-}
-
-Task<void> ServerCall::serve_request(ServerCall call) {
-  ReceivedFrame& frame = call.frame_;
-  const ServiceMap& services = call.connection_->services;
-  const auto service = services.find(frame.header.service_id);
-  if (service == services.end()) {
-    EncodedFrame refusal = encode_error_frame(
-        call.get_request_id(),
-        make_error(ErrorCode::kNotSupported, "the server has no service_id={}",
-                   frame.header.service_id));
-    std::move(call).send_reply(std::move(refusal));
-    co_return;
-  }
-  Result<Reply<Buffer>> result = co_await service->second.handler(
-      call.get_principal(), std::move(frame.message), std::move(frame.payload));
-  EncodedFrame reply = encode_reply(call.get_request_id(), std::move(result));
-  std::move(call).send_reply(std::move(reply));
-}
 
 class Server::Implementation {
  public:
@@ -140,8 +68,7 @@ class Server::Implementation {
                  std::string volume_id)
       : runtime_(runtime),
         cluster_key_(cluster_key),
-        volume_id_(std::move(volume_id)),
-        bulk_turns_(runtime) {}
+        volume_id_(std::move(volume_id)) {}
 
   void add_service(ServiceId service_id, Handler<Buffer, Buffer> handler) {
     const bool is_new =
@@ -154,6 +81,8 @@ class Server::Implementation {
                   std::function<void(ServerCall)> filter) {
     services_.at(to_integer(service_id)).filter = std::move(filter);
   }
+
+  void group_connections(Role role) { grouped_role_ = role; }
 
   Result<void> listen(const std::string& address) {
     ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
@@ -184,15 +113,27 @@ class Server::Implementation {
 
   Task<void> serve_connection(std::shared_ptr<AcceptedConnection> connection) {
     Result<void> result = co_await authenticate(connection);
-    if (!result.has_error()) {
+    if (!result.has_error() && connection->principal.role == grouped_role_) {
+      result = move_to_group(*connection);
+    } else if (!result.has_error()) {
       runtime_.spawn(write_replies(connection));
       result = co_await receive_requests(connection);
     }
-    if (result.has_error() && !result.has_error(ErrorCode::kUnavailable)) {
-      COUNT_EVENT("net.connection_rejected");
-      log_warning(result.get_error());
-    }
+    if (result.has_error()) report_error(result.get_error());
     connection->close();
+  }
+
+  Result<void> move_to_group(AcceptedConnection& connection) {
+    if (groups_.size() < kGroupCount) {
+      ASSIGN_OR_RETURN(std::unique_ptr<StreamSet> streams,
+                       runtime_.get_network().make_stream_set());
+      groups_.emplace_back(
+          runtime_, services_, std::move(streams),
+          std::bind_front(&Implementation::report_error, this));
+    }
+    return groups_[grouped_connection_count_++ % kGroupCount].add_connection(
+        std::move(connection.stream), connection.principal,
+        connection.reader.get_buffered_bytes());
   }
 
   Task<Result<void>> authenticate(
@@ -230,44 +171,30 @@ class Server::Implementation {
     handshakes_.erase(handshakes_.begin());
   }
 
-  Task<Result<void>> receive_requests(
+  static Task<Result<void>> receive_requests(
       std::shared_ptr<AcceptedConnection> connection) {
-    uint64_t pass = 0;
-    while (!connection->writer.is_stopped()) {
-      if (connection->writer.get_unsent_byte_count() >= kMaxUnsentReplyBytes) {
-        COUNT_EVENT("net.reply_backpressure");
-        co_await connection->writer.wait_for_progress();
-      } else if (connection->active_request_count >= kMaxActiveRequestCount ||
-                 connection->active_request_bytes >= kMaxActiveRequestBytes) {
-        COUNT_EVENT("net.request_backpressure");
+    FrameWriter& writer = connection->writer;
+    while (!writer.is_stopped()) {
+      if (FlowControl::has_reply_backlog(writer.get_unsent_byte_count())) {
+        co_await writer.wait_for_progress();
+      } else if (connection->flow_control.has_request_backlog()) {
         co_await connection->request_completed.wait();
       } else {
         CO_ASSIGN_OR_RETURN(ReceivedFrame frame,
                             co_await connection->reader.read_frame());
-        if (connection->is_bulk && pass != bulk_turns_.get_pass()) {
-          if (!bulk_turns_.try_take_turn()) {
-            co_await bulk_turns_.wait_for_turn();
-          }
-          pass = bulk_turns_.get_pass();
-        }
-        start_request(connection, std::move(frame));
+        ServerCall call(connection, std::move(frame));
+        connection->flow_control.add_request(call);
+        std::move(call).dispatch_request();
       }
     }
     co_return {};
   }
 
-  void start_request(const std::shared_ptr<AcceptedConnection>& connection,
-                     ReceivedFrame frame) {
-    ++connection->active_request_count;
-    connection->active_request_bytes +=
-        frame.message.size() + frame.payload.size();
-    const auto service = services_.find(frame.header.service_id);
-    ServerCall call(connection, std::move(frame));
-    if (service != services_.end() && service->second.filter) {
-      service->second.filter(std::move(call));
-    } else {
-      std::move(call).run_handler();
-    }
+  // `error` has ended a connection.
+  void report_error(const Error& error) {
+    if (error.code == ErrorCode::kUnavailable) return;
+    COUNT_EVENT("net.connection_rejected");
+    log_warning(error);
   }
 
   // Rate-limited, because any host can cause these errors.
@@ -282,7 +209,9 @@ class Server::Implementation {
   const Key cluster_key_;
   const std::string volume_id_;
   ServiceMap services_;
-  RoundRobin bulk_turns_;
+  std::optional<Role> grouped_role_;
+  std::deque<ConnectionGroup> groups_;
+  uint64_t grouped_connection_count_ = 0;
   // In order of deadline.
   absl::btree_map<uint64_t, Handshake> handshakes_;
   uint64_t last_handshake_id_ = 0;
@@ -298,6 +227,10 @@ Server::~Server() = default;
 
 Result<void> Server::listen(const std::string& address) {
   return implementation_->listen(address);
+}
+
+void Server::group_connections(Role role) {
+  implementation_->group_connections(role);
 }
 
 void Server::set_filter(ServiceId service_id,

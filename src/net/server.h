@@ -20,6 +20,9 @@ class Server {
   using Handler = std::function<Task<Result<Reply<Response>>>(
       const Principal& principal, Request request, Buffer payload)>;
 
+  // The number of threads that can serve grouped connections at once.
+  static constexpr size_t kGroupCount = 7;
+
   Server(Runtime& runtime, const Key& cluster_key, std::string volume_id);
   ~Server();
 
@@ -35,6 +38,10 @@ class Server {
   // Gives each request of the service to `filter` instead of its handler. It is
   // called by the connection's reader, so it must not compute for long.
   void set_filter(ServiceId service_id, std::function<void(ServerCall)> filter);
+
+  // Serves the connections of `role` in ConnectionGroups, which suits many
+  // connections with small frames.
+  void group_connections(Role role);
 
   // Serves `address` until the process stops.
   Result<void> listen(const std::string& address);

@@ -5,8 +5,9 @@
 namespace arenafs::raft {
 namespace {
 
-// Other tasks run after this many entries.
-constexpr uint64_t kApplyBatchCount = 256;
+// Other tasks run after this many entries. It must exceed the proposals of one
+// pass through the ready queue, or the backlog grows to its limit.
+constexpr uint64_t kApplyBatchCount = 1024;
 
 }  // namespace
 

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kEntryOverhead = 64;
 // A batch ends with the entry that reaches this size.
 constexpr uint64_t kBatchSize = kMiB;
+constexpr size_t kMaxSpareListCount = 12;
+constexpr size_t kMaxSpareCommandSize = 256;
 
 }  // namespace
 
@@ -41,6 +43,10 @@ uint64_t Log::get_size_after(uint64_t index) const {
 void Log::copy_entries(uint64_t previous_index, wire::EntryBatch& batch) const {
   encode_position(terms_.get_position(previous_index),
                   *batch.mutable_previous());
+  if (!spare_entries_.empty()) {
+    batch.mutable_entries()->Swap(&spare_entries_.back());
+    spare_entries_.pop_back();
+  }
   uint64_t size = 0;
   for (uint64_t index = previous_index + 1;
        index <= get_last().index && size < kBatchSize; ++index) {
@@ -49,6 +55,15 @@ void Log::copy_entries(uint64_t previous_index, wire::EntryBatch& batch) const {
     entry.set_command(get_command(index));
     size += entry.command().size() + kEntryOverhead;
   }
+}
+
+void Log::recycle_entries(wire::EntryBatch& batch) const {
+  if (spare_entries_.size() == kMaxSpareListCount) return;
+  for (wire::Entry& entry : *batch.mutable_entries()) {
+    if (entry.command().size() > kMaxSpareCommandSize) entry = wire::Entry();
+  }
+  batch.clear_entries();
+  spare_entries_.emplace_back().Swap(batch.mutable_entries());
 }
 
 void Log::append_entry(uint64_t term, std::string command) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "raft/messages.h"
 #include "raft/term_map.h"
@@ -34,6 +35,8 @@ class Log {
   // Fills `batch` with a bounded number of the entries after `previous_index`,
   // which must be at least get_uncached_index().
   void copy_entries(uint64_t previous_index, wire::EntryBatch& batch) const;
+  // Takes the entries of `batch`, so that copy_entries() need not allocate.
+  void recycle_entries(wire::EntryBatch& batch) const;
 
   void append_entry(uint64_t term, std::string command);
   void truncate_after(uint64_t index);
@@ -60,6 +63,9 @@ class Log {
 
   TermMap terms_;
   std::deque<CachedEntry> cache_;
+  // Cleared lists, which keep the memory of their elements.
+  mutable std::vector<google::protobuf::RepeatedPtrField<wire::Entry>>
+      spare_entries_;
   uint64_t end_offset_ = 0;
   uint64_t durable_index_;
   // The durable index once the write in progress completes.

@@ -157,7 +157,7 @@ class Replica::Implementation {
   }
 
   Task<Result<void>> write_record() {
-    const wire::LogRecord record = context.core->begin_write();
+    wire::LogRecord record = context.core->begin_write();
     const TimePoint start_time = context.runtime.get_time();
     Result<void> result = co_await context.log_store.append_record(record);
     // To the core, a full disk is a stalled one.
@@ -170,6 +170,7 @@ class Replica::Implementation {
     if (result.has_error()) co_return result.get_error();
     process_metrics.log_syncs.record_duration(context.runtime.get_time() -
                                               start_time);
+    context.core->get_state().log.recycle_entries(*record.mutable_batch());
     context.update_core().complete_write();
     write_completed_.notify_all();
     co_return {};

@@ -70,6 +70,10 @@ Task<void> Transport::run_peer_request(PeerRequest request) {
   }
   context_.update_core().handle_response(
       request, response.has_error() ? nullptr : &response.get_value());
+  if (request.message.has_append()) {
+    context_.core->get_state().log.recycle_entries(
+        *request.message.mutable_append());
+  }
 }
 
 Task<Result<wire::Response>> Transport::call_peer(const PeerRequest& request) {

@@ -45,6 +45,8 @@ class Listener {
   virtual Task<Result<std::unique_ptr<Stream>>> accept() = 0;
 };
 
+class StreamSet;
+
 // An address is "host:port".
 class Network {
  public:
@@ -54,6 +56,7 @@ class Network {
                                                         TimePoint deadline) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(
       const std::string& address) = 0;
+  virtual Result<std::unique_ptr<StreamSet>> make_stream_set() = 0;
 };
 
 }  // namespace arenafs

@@ -32,9 +32,12 @@ class Runtime : public Scheduler {
   // to another thread first. `function` must outlive the task, so name it.
   virtual Task<void> run_unlocked(uint64_t byte_count,
                                   absl::FunctionRef<void()> function) = 0;
-  // As run_unlocked(), for 5 to 200 microseconds of computation. Under load
+  // As run_unlocked(), for up to a few milliseconds of work that never blocks.
+  // Under load, or if `expected_duration` exceeds the cost of a wake-up,
   // another thread calls `function`, while this one continues with other tasks.
-  virtual Task<void> run_in_parallel(absl::FunctionRef<void()> function) {
+  // Callers bound the number of such calls, because each can take a thread.
+  virtual Task<void> run_in_parallel(Duration /*expected_duration*/,
+                                     absl::FunctionRef<void()> function) {
     return run_unlocked(/*byte_count=*/0, function);
   }
 

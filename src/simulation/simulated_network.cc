@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "runtime/synchronization.h"
 #include "simulation/simulated_process.h"
+#include "simulation/simulated_stream_set.h"
 
 namespace arenafs {
 namespace {
@@ -217,6 +218,10 @@ class SimulatedNetwork::Endpoint final : public Network {
       return make_error(ErrorCode::kBusy, "address={} is in use", address);
     }
     return std::make_unique<SocketListener>(network_, process_, address);
+  }
+
+  Result<std::unique_ptr<StreamSet>> make_stream_set() override {
+    return make_simulated_stream_set(process_);
   }
 
  private:

@@ -1,49 +1,65 @@
 #include "system/blocking_pool.h"
 
+#include <algorithm>
 #include <system_error>
+#include <utility>
 
 namespace arenafs {
 
-bool BlockingPool::try_run(std::function<void()> function) {
-  {
-    const std::lock_guard lock(mutex_);
+bool BlockingPool::try_run(std::function<void()> function,
+                           Duration spin_duration) {
+  Worker* idle_worker = nullptr;
+  for (Worker& worker : workers_) {
+    const State state = worker.state;
+    if (state == State::kRunning) continue;
+    if (idle_worker == nullptr || state == State::kSpinning) {
+      idle_worker = &worker;
+    }
+    if (state == State::kSpinning) break;
+  }
+  if (idle_worker == nullptr) {
+    idle_worker = &workers_.emplace_back();
     try {
-      if (running_count_ + functions_.size() == threads_.size()) {
-        threads_.emplace_back([this] { run_thread(); });
-      }
+      idle_worker->thread = std::thread(&Worker::run_functions, idle_worker);
     } catch (const std::system_error&) {
+      workers_.pop_back();
       return false;
     }
-    functions_.push_back(std::move(function));
   }
-  changed_.notify_one();
+  idle_worker->start_function(std::move(function), spin_duration);
   return true;
 }
 
 void BlockingPool::join_threads() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
+  for (Worker& worker : workers_) {
+    while (worker.state == State::kRunning) std::this_thread::sleep_for(100us);
+    worker.start_function(nullptr, Duration());
+    worker.thread.join();
   }
-  changed_.notify_all();
-  for (std::thread& thread : threads_) thread.join();
-  threads_.clear();
-  is_stopping_ = false;
+  workers_.clear();
 }
 
-void BlockingPool::run_thread() {
-  std::unique_lock lock(mutex_);
+void BlockingPool::Worker::run_functions() {
+  using std::chrono::steady_clock;
   while (true) {
-    changed_.wait(lock, [this] { return is_stopping_ || !functions_.empty(); });
-    if (functions_.empty()) return;
-    const std::function<void()> function = std::move(functions_.front());
-    functions_.pop_front();
-    ++running_count_;
-    lock.unlock();
-    function();
-    lock.lock();
-    --running_count_;
+    state.wait(State::kSleeping);
+    if (function == nullptr) return;
+    std::exchange(function, nullptr)();
+    const auto deadline = steady_clock::now() + spin_duration;
+    state = State::kSpinning;
+    while (state == State::kSpinning && steady_clock::now() < deadline) {
+      std::this_thread::yield();
+    }
+    State expected = State::kSpinning;
+    state.compare_exchange_strong(expected, State::kSleeping);
   }
+}
+
+void BlockingPool::Worker::start_function(std::function<void()> next,
+                                          Duration next_spin_duration) {
+  function = std::move(next);
+  spin_duration = next_spin_duration;
+  if (state.exchange(State::kRunning) == State::kSleeping) state.notify_one();
 }
 
 }  // namespace arenafs

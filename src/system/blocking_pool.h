@@ -1,11 +1,13 @@
 #pragma once
 
-#include <condition_variable>
+#include <absl/base/optimization.h>
+
+#include <atomic>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <thread>
-#include <vector>
+
+#include "base/units.h"
 
 namespace arenafs {
 
@@ -16,21 +18,30 @@ class BlockingPool {
  public:
   ~BlockingPool() { join_threads(); }
 
-  // Returns false if no thread is idle and none can be started.
-  bool try_run(std::function<void()> function);
+  // After `function`, its thread spins for up to `spin_duration`, during which
+  // it needs no wake-up. Returns false if no thread is idle and none can be
+  // started.
+  bool try_run(std::function<void()> function, Duration spin_duration = {});
   // Waits for every function. The pool can be used again afterwards.
   void join_threads();
 
  private:
-  void run_thread();
+  enum class State { kRunning, kSpinning, kSleeping };
 
-  std::vector<std::thread> threads_;
-  // Guards the following members.
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<std::function<void()>> functions_;
-  size_t running_count_ = 0;
-  bool is_stopping_ = false;
+  struct ABSL_CACHELINE_ALIGNED Worker {
+    void run_functions();
+    // Requires that the worker is not running. An empty function ends it.
+    void start_function(std::function<void()> next,
+                        Duration next_spin_duration);
+
+    std::atomic<State> state = State::kSleeping;
+    // In kRunning, only `thread` accesses these two.
+    std::function<void()> function;
+    Duration spin_duration{};
+    std::thread thread;
+  };
+
+  std::deque<Worker> workers_;
 };
 
 }  // namespace arenafs

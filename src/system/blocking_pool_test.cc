@@ -16,10 +16,12 @@ TEST(BlockingPoolTest, BlockedFunctionsDoNotDelayEachOther) {
     std::latch started(kFunctionCount);
     std::atomic<int> completed_count = 0;
     for (int index = 0; index < kFunctionCount; ++index) {
-      ASSERT_TRUE(pool.try_run([&] {
-        started.arrive_and_wait();
-        ++completed_count;
-      }));
+      ASSERT_TRUE(pool.try_run(
+          [&] {
+            started.arrive_and_wait();
+            ++completed_count;
+          },
+          /*spin_duration=*/round * 1ms));
     }
     pool.join_threads();
     EXPECT_EQ(completed_count, kFunctionCount);

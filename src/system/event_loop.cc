@@ -25,17 +25,18 @@ constexpr Duration kMaxHelperSpinDuration = 300us;
 constexpr size_t kMaxSpareHelperCount = 2;
 // The lock holder cannot keep more helpers busy.
 constexpr size_t kMaxHelperCount = 8;
-// Only a metadata leader near its peak exceeds both rates. Below it, the two
-// wake-ups would cost more than the cold cache. See
-// journal/leader-throughput.md.
-constexpr uint64_t kMinTasksPerTwoBlockingCalls = 256;
-constexpr Duration kMaxBusyTaskInterval = 20us;
 constexpr Duration kTakeoverDelay = 2ms;
-
-// Returns how many queued calls per thread justify waking another helper.
-constexpr uint64_t get_backlog_limit(CallDuration duration) {
-  return duration == CallDuration::kShort ? 6 : 2;
-}
+// This many queued calls per thread justify waking another helper.
+constexpr uint64_t kBacklogLimit = 6;
+// The threads of the pool spin for this long while the ParallelLoad is high.
+constexpr Duration kLoadedSpinDuration = 500us;
+// The tasks of such a loop handle batches, so kTasksPerPoll would take too
+// long.
+constexpr Duration kLoadedPollInterval = 200us;
+// Further short calls are queued, because each pooled one takes a thread.
+constexpr int kMaxPooledShortCallCount = 12;
+// About four times the cost of sending a wake-up.
+constexpr Duration kMinPooledCallDuration = 60us;
 
 bool add_to_epoll(const Descriptor& epoll, const Descriptor& descriptor,
                   uint32_t event_mask, uint64_t event_id) {
@@ -69,12 +70,12 @@ WatchedDescriptor::~WatchedDescriptor() {
 SubmittedCall::SubmittedCall(EventLoop& loop, CallDuration duration,
                              absl::FunctionRef<int64_t()> system_call)
     : loop_(loop),
-      duration_(duration),
+      duration_(loop.adjust_duration(duration)),
       system_call_(system_call),
       waiter_(loop.get_scheduler(), nullptr, kNoDeadline) {}
 
 bool SubmittedCall::await_ready() {
-  if (duration_ == CallDuration::kBlocking) return false;
+  if (duration_ == CallDuration::kPooled) return false;
   // A long call stays on this thread, whose CPU cache has its data.
   if (duration_ != CallDuration::kLong && loop_.should_queue_call()) {
     return false;
@@ -84,10 +85,9 @@ bool SubmittedCall::await_ready() {
 }
 
 bool SubmittedCall::await_suspend(std::coroutine_handle<> handle) {
-  if (duration_ != CallDuration::kBlocking) {
+  if (duration_ != CallDuration::kPooled) {
     loop_.queue_call(*this);
-  } else if (!loop_.should_use_blocking_pool() ||
-             !loop_.try_run_in_blocking_pool(*this)) {
+  } else if (!loop_.try_run_in_blocking_pool(*this)) {
     result_ = loop_.call_system(CallDuration::kLong, system_call_);
     return false;
   }
@@ -185,11 +185,15 @@ void EventLoop::run_worker() {
 }
 
 void EventLoop::run_ready_tasks() {
+  const TimePoint start_time =
+      parallel_load_.has_calls() ? runtime_.get_time() : TimePoint();
+  const bool is_loaded = parallel_load_.is_high(start_time);
   for (uint64_t task_count = 0;
        task_count < kTasksPerPoll && runtime_.has_ready_task() && !is_stopping_;
        ++task_count) {
-    ++task_count_;
     runtime_.run_next_task();
+    if (is_loaded && runtime_.get_time() >= start_time + kLoadedPollInterval)
+      break;
   }
 }
 
@@ -285,8 +289,7 @@ void EventLoop::queue_call(SubmittedCall& call) {
   calls_.push(&call);
   const size_t helper_count = helper_count_;
   if (helper_count < kMaxHelperCount &&
-      calls_.get_size() >=
-          get_backlog_limit(call.duration_) * (helper_count + 1)) {
+      calls_.get_size() >= kBacklogLimit * (helper_count + 1)) {
     request_helper();
   }
 }
@@ -297,22 +300,40 @@ void EventLoop::request_helper() {
   wake_idle_thread();
 }
 
-bool EventLoop::should_use_blocking_pool() {
+CallDuration EventLoop::classify_parallel_call(Duration expected_duration) {
   const TimePoint now = runtime_.get_time();
-  const auto [start_time, start_count] = blocking_calls_[0];
-  blocking_calls_ = {blocking_calls_[1], {now, task_count_}};
-  const uint64_t task_count = task_count_ - start_count;
-  return task_count >= kMinTasksPerTwoBlockingCalls &&
-         now - start_time <= kMaxBusyTaskInterval * task_count;
+  parallel_load_.record_call(expected_duration, now);
+  return expected_duration >= kMinPooledCallDuration ? CallDuration::kPooled
+                                                     : CallDuration::kShort;
+}
+
+CallDuration EventLoop::adjust_duration(CallDuration duration) {
+  if (!parallel_load_.has_calls()) return duration;
+  const TimePoint now = runtime_.get_time();
+  const bool is_pooled = duration == CallDuration::kShort
+                             ? is_spinning_under_load(now) &&
+                                   pooled_call_count_ < kMaxPooledShortCallCount
+                             : parallel_load_.is_high(now);
+  return is_pooled ? CallDuration::kPooled : duration;
+}
+
+bool EventLoop::is_spinning_under_load(TimePoint now) {
+  return parallel_load_.is_high(now) && cpu_load_.has_spare_cpu(now);
 }
 
 bool EventLoop::try_run_in_blocking_pool(SubmittedCall& call) {
   COUNT_EVENT("system.blocking_call_passed");
-  return blocking_pool_.try_run([this, &call] {
+  const auto make_call = [this, &call] {
     call.result_ = retry_system_call(call.system_call_);
+    --pooled_call_count_;
     calls_.push_completed(&call);
     if (!has_poller()) wake_idle_thread();
-  });
+  };
+  const bool should_spin = is_spinning_under_load(runtime_.get_time());
+  const bool is_started = blocking_pool_.try_run(
+      make_call, should_spin ? kLoadedSpinDuration : Duration());
+  if (is_started) ++pooled_call_count_;
+  return is_started;
 }
 
 bool EventLoop::run_queued_call() {

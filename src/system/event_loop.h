@@ -15,6 +15,7 @@
 #include "system/call_queue.h"
 #include "system/cpu_load.h"
 #include "system/descriptor.h"
+#include "system/parallel_load.h"
 #include "system/spinning_mutex.h"
 
 namespace arenafs {
@@ -25,16 +26,15 @@ class SystemRuntime;
 enum class CallDuration {
   // Shorter than a thread wake-up, so ready tasks wait for the call.
   kShort,
-  // Up to a few wake-ups. As kShort, but a smaller backlog wakes a helper.
-  kMedium,
   // As kShort, but it can block. Another thread takes over within 2 ms then.
   // Not for submit_call().
   kUsuallyShort,
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
-  // As kLong. But if such calls are rare among the tasks, submit_call() passes
-  // them to another thread, so that the tasks keep this thread's CPU cache.
-  kBlocking,
+  // Only for submit_call(). A thread of the BlockingPool makes the call, so
+  // that
+  // the tasks keep this thread's CPU cache.
+  kPooled,
 };
 
 // Returns the duration of a call that copies or checksums `byte_count` bytes.
@@ -120,13 +120,15 @@ class EventLoop {
   // As call_unlocked(). Returns what retry_system_call() returns.
   int64_t call_system(CallDuration duration,
                       absl::FunctionRef<int64_t()> system_call);
-  // As call_system(), but under load a kShort or kMedium call is queued, and
+  // As call_system(), but under load a kShort call is queued, and
   // can run on any thread in parallel with others. It must not block then.
   // `system_call` must outlive the co_await expression, so name it.
   SubmittedCall submit_call(CallDuration duration,
                             absl::FunctionRef<int64_t()> system_call) {
     return {*this, duration, system_call};
   }
+  // Counts a call of Runtime::run_in_parallel(), and returns its kind.
+  CallDuration classify_parallel_call(Duration expected_duration);
   // True now and then. A task whose calls all complete without suspension must
   // yield then, or it would starve the ready queue.
   bool should_yield() { return ++call_count_ % kTasksPerPoll == 0; }
@@ -165,8 +167,9 @@ class EventLoop {
   bool should_queue_call() const;
   void queue_call(SubmittedCall& call);
   void request_helper();
-  // Counts a kBlocking call, and returns whether another thread should make it.
-  bool should_use_blocking_pool();
+  // Returns kPooled instead of `duration` if the ParallelLoad requires it.
+  CallDuration adjust_duration(CallDuration duration);
+  bool is_spinning_under_load(TimePoint now);
   bool try_run_in_blocking_pool(SubmittedCall& call);
   // Runs without the lock. Returns false if the queue is empty.
   bool run_queued_call();
@@ -214,6 +217,7 @@ class EventLoop {
   // Set only under the lock. The thread that the event wakes clears them.
   std::atomic<bool> is_standby_armed_ = true;
   std::atomic<bool> is_wake_pending_ = false;
+  ABSL_CACHELINE_ALIGNED std::atomic<int> pooled_call_count_ = 0;
 
   // Guards the following members, the scheduler and the state of every task.
   ABSL_CACHELINE_ALIGNED SpinningMutex mutex_;
@@ -235,9 +239,7 @@ class EventLoop {
   bool may_replace_poller_ = false;
   TimePoint armed_deadline_ = kNoDeadline;
   uint64_t call_count_ = 0;
-  uint64_t task_count_ = 0;
-  // The time and `task_count_` at the last two kBlocking calls, oldest first.
-  std::array<std::pair<TimePoint, uint64_t>, 2> blocking_calls_{};
+  ParallelLoad parallel_load_;
   BlockingPool blocking_pool_;
 };
 

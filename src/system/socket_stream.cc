@@ -124,6 +124,8 @@ class SocketStream final : public Stream {
 
   void close() override { fail("the stream is closed"); }
 
+  const Descriptor& get_descriptor() const { return socket_->descriptor; }
+
  private:
   Task<Result<void>> send_buffers(const BufferList& buffers, int flags) {
     std::vector<iovec> vectors = make_vectors(buffers);
@@ -194,6 +196,12 @@ class SocketStream final : public Stream {
 std::unique_ptr<Stream> make_socket_stream(
     std::unique_ptr<WatchedDescriptor> socket, PipePool& pipes) {
   return std::make_unique<SocketStream>(std::move(socket), pipes);
+}
+
+Descriptor duplicate_socket(const Stream& stream) {
+  const Descriptor& socket =
+      static_cast<const SocketStream&>(stream).get_descriptor();
+  return Descriptor(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
 }
 
 }  // namespace arenafs

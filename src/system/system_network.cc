@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/counter.h"
+#include "system/socket_set.h"
 #include "system/socket_stream.h"
 
 namespace arenafs {
@@ -139,6 +140,10 @@ class SystemNetwork final : public Network {
     ASSIGN_OR_RETURN(std::unique_ptr<WatchedDescriptor> watched,
                      loop_.watch(std::move(descriptor)));
     return std::make_unique<SocketListener>(std::move(watched), pipes_);
+  }
+
+  Result<std::unique_ptr<StreamSet>> make_stream_set() override {
+    return make_socket_set(loop_);
   }
 
  private:

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "base/counter.h"
+#include "runtime/stream_set.h"
 #include "system/descriptor.h"
 #include "system/system_runtime.h"
 
@@ -102,6 +103,44 @@ TEST_F(SystemNetworkTest, EndOfStreamFollowsAShortRead) {
   open_streams();
   runtime_.run(write_and_close(*caller_, {Buffer::copy_from(to_bytes("ab"))}));
   EXPECT_EQ(runtime_.run(read_to_end(*accepted_)), "ab");
+}
+
+Task<void> write_through_set(StreamSet& set,
+                             std::unique_ptr<NonBlockingStream> stream,
+                             ByteSpan bytes) {
+  while (!bytes.empty()) {
+    co_await set.wait_for_event();
+    for (const StreamEvent& event : set.take_events()) {
+      EXPECT_EQ(event.stream_id, 7U);
+      bytes = bytes.subspan(stream->try_write(bytes).get_value());
+    }
+  }
+}
+
+TEST_F(SystemNetworkTest, StreamSetAnnouncesThatABlockedWriteCanContinue) {
+  open_streams();
+  BufferList buffers;
+  const std::string expected = add_random_buffers(runtime_, buffers);
+  const auto set = runtime_.get_network().make_stream_set().get_value();
+  runtime_.spawn(write_through_set(
+      *set, set->add_stream(std::move(caller_), 7).get_value(),
+      to_bytes(expected)));
+  EXPECT_TRUE(runtime_.run(read_to_end(*accepted_)) == expected);
+}
+
+TEST_F(SystemNetworkTest, StreamSetReportsAHangUpBeforeTheLastBytes) {
+  open_streams();
+  const auto set = runtime_.get_network().make_stream_set().get_value();
+  const auto stream = set->add_stream(std::move(accepted_), 7).get_value();
+  const Buffer buffer = Buffer::allocate(8);
+  EXPECT_EQ(stream->try_read(buffer.get_span()).get_value(), 0U);
+  runtime_.run(write_and_close(*caller_, {Buffer::copy_from(to_bytes("ab"))}));
+  while (std::ranges::none_of(set->take_events(), &StreamEvent::is_hung_up)) {
+    runtime_.run(set->wait_for_event());
+  }
+  EXPECT_EQ(stream->try_read(buffer.get_span()).get_value(), 2U);
+  EXPECT_TRUE(
+      stream->try_read(buffer.get_span()).has_error(ErrorCode::kUnavailable));
 }
 
 Task<void> close_after_delay(Runtime& runtime, Stream& stream) {

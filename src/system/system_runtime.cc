@@ -106,12 +106,14 @@ Task<void> SystemRuntime::run_unlocked(uint64_t byte_count,
   return run_function(*event_loop_, estimate_duration(byte_count), function);
 }
 
-Task<void> SystemRuntime::run_in_parallel(absl::FunctionRef<void()> function) {
+Task<void> SystemRuntime::run_in_parallel(Duration expected_duration,
+                                          absl::FunctionRef<void()> function) {
   const auto call = [&] {
     function();
     return 0;
   };
-  co_await event_loop_->submit_call(CallDuration::kMedium, call);
+  co_await event_loop_->submit_call(
+      event_loop_->classify_parallel_call(expected_duration), call);
   if (event_loop_->should_yield()) co_await yield();
 }
 

@@ -47,7 +47,8 @@ class SystemRuntime final : public Runtime {
   Storage& get_storage() override { return *storage_; }
   Task<void> run_unlocked(uint64_t byte_count,
                           absl::FunctionRef<void()> function) override;
-  Task<void> run_in_parallel(absl::FunctionRef<void()> function) override;
+  Task<void> run_in_parallel(Duration expected_duration,
+                             absl::FunctionRef<void()> function) override;
   // As run_unlocked(), for a `function` that can block for any time.
   Task<void> run_blocking(absl::FunctionRef<void()> function);
 

@@ -118,7 +118,7 @@ Task<bool> wait_for_parties(Runtime& runtime, std::atomic<int>& arrival_count,
       std::this_thread::yield();
     }
   };
-  co_await runtime.run_in_parallel(wait);
+  co_await runtime.run_in_parallel(/*expected_duration=*/0us, wait);
   co_return runtime.get_time() < deadline;
 }
 
@@ -151,7 +151,7 @@ Task<void> make_mixed_calls(Runtime& runtime, uint64_t seed, int step_count,
     const uint64_t choice = random() % 8;
     if (choice == 0) co_await runtime.sleep_for(duration);
     Task<void> call = choice == 1 ? runtime.run_unlocked(kMiB, compute)
-                                  : runtime.run_in_parallel(compute);
+                                  : runtime.run_in_parallel(duration, compute);
     co_await call;
     completed_count += has_run ? 1 : 0;
   }
@@ -186,11 +186,13 @@ TEST(SystemRuntimeTest, RunEndsWhileCallsAreQueued) {
   EXPECT_GT(completed_count, 0U);
 }
 
-// Makes blocking calls, each after many tasks, until `call_count` of them have
-// run on another thread.
-Task<void> make_rare_blocking_calls(SystemRuntime& runtime, int call_count) {
+// Makes blocking calls, each after much parallel work, until `call_count` of
+// them have run on another thread.
+Task<void> make_blocking_calls_under_load(SystemRuntime& runtime,
+                                          int call_count) {
   while (call_count > 0) {
-    for (int index = 0; index < 1000; ++index) co_await runtime.yield();
+    EXPECT_EQ(runtime.get_event_loop().classify_parallel_call(10ms),
+              CallDuration::kPooled);
     const std::thread::id task_thread = std::this_thread::get_id();
     const auto call = [&]() -> int64_t {
       // The loop goes to sleep meanwhile, so the completion must wake it.
@@ -198,7 +200,7 @@ Task<void> make_rare_blocking_calls(SystemRuntime& runtime, int call_count) {
       return std::this_thread::get_id() == task_thread ? 0 : 1;
     };
     const int64_t result = co_await runtime.get_event_loop().submit_call(
-        CallDuration::kBlocking, call);
+        CallDuration::kLong, call);
     call_count -= static_cast<int>(result);
   }
 }
@@ -207,7 +209,7 @@ TEST(SystemRuntimeTest, BusyLoopPassesBlockingCallsToAnotherThread) {
   const auto& passed_count = get_counter("system.blocking_call_passed");
   const uint64_t initial_count = passed_count;
   SystemRuntime runtime;
-  runtime.run(make_rare_blocking_calls(runtime, /*call_count=*/20));
+  runtime.run(make_blocking_calls_under_load(runtime, /*call_count=*/20));
   EXPECT_EQ(passed_count - initial_count, 20U);
 }
 

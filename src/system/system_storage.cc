@@ -54,7 +54,7 @@ class DiskExecutor {
   Task<int64_t> run_call(SystemCall system_call) {
     if (loop_.should_yield()) co_await get_scheduler().yield();
     const Semaphore::Permit permit = co_await calls_.acquire();
-    co_return co_await loop_.submit_call(CallDuration::kBlocking, system_call);
+    co_return co_await loop_.submit_call(CallDuration::kLong, system_call);
   }
 
   Scheduler& get_scheduler() { return loop_.get_scheduler(); }

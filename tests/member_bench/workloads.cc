@@ -13,6 +13,7 @@ namespace {
 
 // The files that a worker keeps before it removes the oldest.
 constexpr uint64_t kRetainedFileCount = 4;
+// With the open, a frame makes 14 queries and 4 mutations, which are 22%.
 constexpr int kAbsentLookupsPerFrame = 10;
 constexpr int kPresentLookupsPerFrame = 3;
 constexpr Duration kErrorDelay = 100ms;
@@ -110,8 +111,10 @@ std::string get_output_name(uint64_t worker_index, uint64_t sequence) {
   return absl::StrCat("beauty-", worker_index, ".", sequence, ".exr");
 }
 
-Task<Result<void>> remove_oldest_file(Worker& worker, Output& output) {
-  if (output.names.size() < kRetainedFileCount) co_return {};
+Task<Result<void>> remove_oldest_file(
+    Worker& worker, Output& output,
+    uint64_t retained_count = kRetainedFileCount) {
+  if (output.names.size() < retained_count) co_return {};
   std::string name = std::move(output.names.front());
   output.names.pop_front();
   CO_RETURN_IF_ERROR(co_await worker.measure_call(
@@ -224,7 +227,9 @@ Task<Result<void>> render_frame(Worker& worker, Output& output) {
   }
   CO_RETURN_IF_ERROR(co_await worker.measure_call(
       "open", access_random_file(worker, /*should_open=*/true)));
-  CO_RETURN_IF_ERROR(co_await remove_oldest_file(worker, output));
+  // Only the first frame lacks a remove, so short runs have the whole mix.
+  CO_RETURN_IF_ERROR(
+      co_await remove_oldest_file(worker, output, /*retained_count=*/1));
   co_return co_await publish_frame(worker, output);
 }
 
