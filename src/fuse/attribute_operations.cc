@@ -5,6 +5,7 @@
 
 #include "fuse/conversion.h"
 #include "fuse/guarded_reply.h"
+#include "fuse/inode_overwrite.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
 #include "fuse/permission_check.h"
@@ -191,11 +192,14 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
                                   struct stat values, int fields,
                                   fuse_file_info info) {
   FileHandle* file = info.fh == 0 ? nullptr : get_handle(info).file;
+  constexpr int kTrackedFields = FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_MODE |
+                                 FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID;
+  InodeOverwrite overwrite(request, node);
   CO_ASSIGN_OR_RETURN(
       const proto::Attributes attributes,
-      co_await apply_update(request, node, make_update(node, values, fields),
-                            file));
-  request.get_file_system().kernel_inodes.set_attributes(node, attributes);
+      co_await overwrite.run_mutation(
+          apply_update(request, node, make_update(node, values, fields), file),
+          (fields & kTrackedFields) != 0));
   const pid_t thread_id = request.get_context().pid;
   BufferedIo& buffered_io = request.get_file_system().buffered_io;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {

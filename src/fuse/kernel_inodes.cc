@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fuse/caller_set.h"
 
 namespace arenafs::fuse {
 namespace {
+
+// Bounds the wait for a thread that runs only in the kernel.
+constexpr Duration kWakeUpTimeout = 5s;
 
 KernelInodes::Permissions extract_permissions(
     const proto::Attributes& attributes) {
@@ -78,11 +82,22 @@ Task<void> KernelInodes::wait_until_idle(fuse_ino_t node) {
   }
 }
 
-void KernelInodes::set_attributes(fuse_ino_t node,
-                                  const proto::Attributes& attributes) {
+void KernelInodes::begin_overwrite(fuse_ino_t node,
+                                   const proto::Attributes& attributes,
+                                   pid_t thread_id) {
   Inode& inode = inodes_[node];
   inode.size = attributes.size();
   inode.permissions = extract_permissions(attributes);
+  // The caller holds the inode's lock, so the previous overwrite is applied.
+  inode.overwriter_id = thread_id;
+  ++inode.overwrite_count;
+  ++inode.lookup_count;
+}
+
+void KernelInodes::end_overwrite(fuse_ino_t node) {
+  --inodes_.at(node).overwrite_count;
+  forget_lookups(node, 1);
+  overwrite_ended_.notify_all();
 }
 
 void KernelInodes::extend_size(fuse_ino_t node, uint64_t min_size) {
@@ -96,13 +111,27 @@ void KernelInodes::record_first_open(fuse_ino_t node) {
       inode.is_unverified || inode.refreshed_version < inode.version;
 }
 
+Task<void> KernelInodes::wait_for_overwrite(fuse_ino_t node, pid_t caller_id) {
+  while (inodes_.at(node).overwrite_count > 0) co_await overwrite_ended_.wait();
+  const pid_t thread_id = std::exchange(inodes_.at(node).overwriter_id, 0);
+  if (thread_id == caller_id) co_return;
+  CallerSet callers(runtime_);
+  callers.add_thread(thread_id);
+  const TimePoint deadline = runtime_.get_time() + kWakeUpTimeout;
+  const std::function<bool()> is_cancelled = [&] {
+    return is_stopped_ || runtime_.get_time() >= deadline;
+  };
+  co_await callers.wait_for_progress(is_cancelled);
+}
+
 Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
   COUNT_EVENT("fuse.inode_refreshed");
   refreshing_nodes_.insert(node);
   // Keeps the record through a FORGET.
   ++inodes_.at(node).lookup_count;
-  const Semaphore::Permit permit = co_await refresh_permits_.acquire();
   const uint64_t version = inodes_.at(node).version;
+  co_await wait_for_overwrite(node, caller_id);
+  const Semaphore::Permit permit = co_await refresh_permits_.acquire();
   RefreshOutcome outcome{};
   const auto refresh = [&] {
     outcome = refresh_inode(mount_, node, caller_id);

@@ -58,9 +58,18 @@ class KernelInodes {
   }
   Task<void> wait_until_idle(fuse_ino_t node);
 
-  // Record what the kernel applies unconditionally: the reply to SETATTR, and
-  // the size after O_TRUNC or a write.
-  void set_attributes(fuse_ino_t node, const proto::Attributes& attributes);
+  // For InodeOverwrite. A refresh starts only after end_overwrite(), and after
+  // `thread_id` has applied the reply.
+  uint64_t get_version(fuse_ino_t node) { return inodes_[node].version; }
+  void observe_attributes(fuse_ino_t node,
+                          const proto::Attributes& attributes) {
+    inodes_[node].observe_attributes(attributes);
+  }
+  void begin_overwrite(fuse_ino_t node, const proto::Attributes& attributes,
+                       pid_t thread_id);
+  void end_overwrite(fuse_ino_t node);
+
+  // Record the kernel's own changes of the size, after O_TRUNC or a write.
   void clear_size(fuse_ino_t node) { inodes_[node].size = 0; }
   void extend_size(fuse_ino_t node, uint64_t min_size);
   // Call it when the inode gets its first handle.
@@ -96,6 +105,9 @@ class KernelInodes {
     uint64_t refreshed_version = 0;
     // Zero before the first reply.
     Permissions permissions;
+    // The caller of the last overwrite, until a refresh has waited for it.
+    pid_t overwriter_id = 0;
+    uint8_t overwrite_count = 0;
     // The outcome of the last refresh was kUnverified.
     bool is_unverified = false;
     // The kernel can have had another size since the first open.
@@ -108,15 +120,18 @@ class KernelInodes {
   // Each blocks two threads.
   static constexpr uint64_t kMaxRefreshCount = 16;
 
+  Task<void> wait_for_overwrite(fuse_ino_t node, pid_t caller_id);
   Task<Result<void>> run_refresh(fuse_ino_t node, pid_t caller_id);
 
   SystemRuntime& runtime_;
   MountLocation mount_;
   // The kernel never looks up the root.
-  absl::flat_hash_map<fuse_ino_t, Inode> inodes_{{FUSE_ROOT_ID, Inode()}};
+  absl::flat_hash_map<fuse_ino_t, Inode> inodes_{
+      {FUSE_ROOT_ID, Inode{.lookup_count = 1}}};
   absl::flat_hash_set<fuse_ino_t> refreshing_nodes_;
   Semaphore refresh_permits_{runtime_, kMaxRefreshCount};
   Condition refresh_ended_{runtime_};
+  Condition overwrite_ended_{runtime_};
   bool is_stopped_ = false;
 };
 

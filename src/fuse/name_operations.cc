@@ -1,6 +1,7 @@
 // Requests that look up, create, remove and rename directory entries.
 #include <cstdio>
 
+#include "fuse/inode_overwrite.h"
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
 #include "protocol/limits.h"
@@ -128,9 +129,12 @@ Task<Result<void>> make_link(Request request, fuse_ino_t inode,
   link.set_inode_id(to_integer(get_inode_id(inode)));
   link.set_parent_id(to_integer(get_inode_id(parent)));
   link.set_name(name);
+  InodeOverwrite overwrite(request, inode);
   co_return co_await request.reply_entry(
       parent, std::move(name),
-      link_inode(request.get_file_system(), std::move(link)));
+      overwrite.run_mutation(
+          link_inode(request.get_file_system(), std::move(link)),
+          /*changes_inode=*/false));
 }
 
 // Applies a Remove or a Rename. The store repeats the kernel's sticky bit check

@@ -46,6 +46,16 @@ def switch_to_unprivileged_user():
     return switch_user(UNPRIVILEGED_ID, [UNPRIVILEGED_ID])
 
 
+def check_access_after_each_chmod(descriptor, remote_path, round_count, check_count):
+    for index in range(round_count):
+        is_readable = index % 2 == 0
+        remote_path.chmod(0o444 if is_readable else 0)
+        with switch_to_unprivileged_user():
+            for _ in range(check_count):
+                assert os.access(f"/proc/self/fd/{descriptor}", os.R_OK,
+                                 effective_ids=True) == is_readable
+
+
 @pytest.mark.parametrize("is_detached", [False, True])
 def test_seek_finds_the_new_end_beside_other_readers(cluster, paths, is_detached):
     """The daemon reaches a detached mount as an unprivileged one does: through /proc/PID/fd."""
@@ -65,12 +75,23 @@ def test_permission_check_uses_the_new_mode_beside_other_readers(cluster, paths,
     create_inode(paths[0])
     with open_descriptor(paths[0], os.O_PATH) as descriptor:
         start_status_loops(cluster, paths[0])
-        for index in range(ROUND_COUNT):
-            is_readable = index % 2 == 0
-            paths[1].chmod(0o444 if is_readable else 0)
-            with switch_to_unprivileged_user():
-                assert os.access(f"/proc/self/fd/{descriptor}", os.R_OK,
-                                 effective_ids=True) == is_readable
+        check_access_after_each_chmod(descriptor, paths[1], ROUND_COUNT, check_count=1)
+
+
+@requires_root
+@pytest.mark.parametrize("statement", [
+    "os.utime(path)", "os.link(path, path + '2'); os.unlink(path + '2')"])
+def test_late_reply_to_a_mutation_does_not_restore_the_old_mode(cluster, paths, statement):
+    """The caller of `statement` wakes late, because it cannot preempt the others on its CPU."""
+    with open_descriptor(paths[0], os.O_CREAT) as descriptor:
+        for body in ["pass"] * 3 + [statement]:
+            script = f"import os; path = '{paths[0]}'; print(flush=True)\nwhile True: {body}"
+            child = cluster.start_child(sys.executable, "-c", script, stdout=subprocess.PIPE)
+            child.stdout.readline()
+            os.sched_setaffinity(child.pid, [max(os.sched_getaffinity(0))])
+            os.sched_setscheduler(child.pid, os.SCHED_BATCH, os.sched_param(0))
+        os.setpriority(os.PRIO_PROCESS, child.pid, 10)
+        check_access_after_each_chmod(descriptor, paths[1], round_count=30, check_count=500)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
