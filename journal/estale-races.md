@@ -32,3 +32,21 @@ ESTALE. It is the only one of the two that a write can meet. The original failur
 
 Only the kernel can follow a link, and it marks the directory that it looked up as dead after any success. An open without
 `O_NOFOLLOW`, or a removal whose directory was renamed, can therefore still lose twice. `docs/posix.md` lists both.
+
+## The second loss
+
+A name that differs from two lookups in a row changes often. After a thread's second loss, the daemon therefore repeats the
+mutation for up to 1 s, until the name matches again. The two new tests, with a link that comes and goes and with exchanged
+directories, failed before and pass now. ESTALE remains if the second change is the last.
+
+| Rejected option | Reason |
+|---|---|
+| ENOENT from `rmdir` | The name is never absent during an exchange |
+| Keep the first result for the lookup of the retry | The retry may take another path, and a later call would get the old result |
+| Let the kernel mark the wrong directory as dead | Every process inside it would get ENOENT |
+
+## A new file
+
+Asking the write lease's holder before a reclaim missed read-only creates and revoked leases. A session now says that creates
+are in progress which it cannot list, and the leader asks it about every inode until they end. Delaying the session until
+then needs no new field, but the creates would wait for the old cache leases, which adds 1 s to a failover.

@@ -60,13 +60,15 @@ mounts did not run, and nothing ran on `9c77c09` or later. The model test has no
    484 of 8,858 calls gave the old size, and 0 of 8,711 without them. Four fixes were rejected by reading the kernel. A
    `stat` by the daemon is one more concurrent GETATTR. `FUSE_NOTIFY_STORE` cannot shrink a file. Skipping the invalidation
    leaves a mapping stale for ever. `lseek` does not retry after any error that a daemon may send.
+   **[Since fixed.](stale-kernel-attributes.md)**
 5. **A new file can be reclaimed while its creator has it open.** If the session ends during a create and another mount
    unlinks the file, the next session does not list it. Since `80edec5` the create succeeds, and reads, writes and `close`
    fail with ESTALE. Before, the kernel repeated the create, which broke P2. Seeds 913, 2110, 7991, 10406, 10732, 14333,
    20125, 24612, 39510, 56951, 61464, 90809, 96366 and 97839; 4228 and 9416 with maintenance; 203, 7004 and 8200 with
    scrubbers. Only 913 and 10406 were traced; the others end with the same error. **Fixed for creates with write access:**
    the leader now also asks the holder of the write lease before it reclaims, and all 19 seeds pass. Waiting for the
-   lease's release instead would leak the file of a create that timed out. Read-only creates and revoked leases remain.
+   lease's release instead would leak the file of a create that timed out. Read-only creates and revoked leases were
+   [fixed later](estale-races.md#a-new-file).
 6. **A mount can read its own write after another mount has truncated it** (P2, seed 54044). Its commit was applied at
    5.2 s, but the reply was lost. The leader revoked its write lease at 7.6 s, and another mount truncated the file. At
    9.3 s, before the retry was answered, a read laid the write over the empty file. `FileWriter::is_superseded` allows
