@@ -63,7 +63,7 @@ Retention get_retention(int64_t number,
                         const std::array<uint64_t, kFieldCount>& values) {
   // A 32-bit program has other numbers. A kernel thread, such as a worker of
   // io_uring, has a meaningless number and a stack pointer of zero.
-  if (values[kStackPointer] <= UINT32_MAX) return Retention::kFileHandle;
+  if (values[kStackPointer] <= UINT32_MAX) return Retention::kEntry;
   switch (number) {
 #ifdef __x86_64__
     case SYS_open:
@@ -78,7 +78,7 @@ Retention get_retention(int64_t number,
     default:
       return std::ranges::count(kNonRetainingCalls, number) > 0
                  ? Retention::kNone
-                 : Retention::kFileHandle;
+                 : Retention::kEntry;
   }
 }
 
@@ -121,7 +121,7 @@ Result<std::optional<SystemCall>> read_call_file(
   std::optional<SystemCall> call =
       parse_system_call(std::string_view(text.data(), size));
   if (call && may_be_32_bit_call(thread_id, *call)) {
-    call->retention = Retention::kFileHandle;
+    call->retention = Retention::kEntry;
   }
   return call;
 }

@@ -20,18 +20,16 @@ enum class Retention {
   kNone,
   // To a directory whose permissions the call checks, as chdir does.
   kSearchedDirectory,
-  // Also to an entry of such a directory, as open with O_PATH does.
+  // Also to an entry of such a directory, as open with O_PATH does. The value
+  // for every call that is not known to retain less.
   kEntry,
-  // Also file handles, which outlive the kernel's inode. The value for every
-  // call that is not known to retain less.
-  kFileHandle,
 };
 
 // The system call in which a thread sleeps.
 struct SystemCall {
   // -1 outside a call.
   int64_t number = -1;
-  Retention retention = Retention::kFileHandle;
+  Retention retention = Retention::kEntry;
   std::array<uint64_t, 6> arguments{};
   uint64_t program_counter = 0;
 };

@@ -22,13 +22,13 @@ TEST(SystemCallTest, RetentionDependsOnTheNumberAndTheFlags) {
   EXPECT_EQ(get_retention(SYS_chdir), Retention::kSearchedDirectory);
   EXPECT_EQ(get_retention(SYS_openat, O_PATH | O_CLOEXEC), Retention::kEntry);
   EXPECT_EQ(get_retention(SYS_openat2), Retention::kEntry);
-  EXPECT_EQ(get_retention(SYS_mount), Retention::kFileHandle);
-  EXPECT_EQ(get_retention(100'000), Retention::kFileHandle);
+  EXPECT_EQ(get_retention(SYS_mount), Retention::kEntry);
+  EXPECT_EQ(get_retention(100'000), Retention::kEntry);
 }
 
 TEST(SystemCallTest, NumberOfAKernelThreadOr32BitProgramIsIgnored) {
-  EXPECT_EQ(get_retention(SYS_statx, 0, 0), Retention::kFileHandle);
-  EXPECT_EQ(get_retention(SYS_statx, 0, 0xffd01000), Retention::kFileHandle);
+  EXPECT_EQ(get_retention(SYS_statx, 0, 0), Retention::kEntry);
+  EXPECT_EQ(get_retention(SYS_statx, 0, 0xffd01000), Retention::kEntry);
 }
 
 TEST(SystemCallTest, ReleasesWithBlockingInspectionAreExcluded) {
@@ -45,7 +45,7 @@ TEST(SystemCallTest, OnlyARunningThreadHasNoResult) {
   EXPECT_FALSE(parse_system_call("running\n"));
   for (const char* text : {"", "-1 0x7ffd8e905028 0x401000\n"}) {
     const std::optional<SystemCall> call = parse_system_call(text);
-    EXPECT_TRUE(call && call->retention == Retention::kFileHandle) << text;
+    EXPECT_TRUE(call && call->retention == Retention::kEntry) << text;
   }
 }
 

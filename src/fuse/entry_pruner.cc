@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t kMinRequestCount = 2000;
 constexpr Duration kMinInterval = 10s;
+constexpr Duration kIdleTime = 100ms;
 
 // A reconfiguration, even without a parameter, shrinks the dentry cache of the
 // mount. A failure only leaves the entries.
@@ -30,10 +31,29 @@ void prune_entries(const MountLocation& mount) {
 
 }  // namespace
 
-void EntryPruner::count_avoidable_request(TimePoint now) {
-  if (++request_count_ < kMinRequestCount || now < next_start_time_) return;
-  request_count_ = 0;
-  next_start_time_ = now + kMinInterval;
+void EntryPruner::count_request(bool is_avoidable) {
+  has_new_request_ = true;
+  if (is_avoidable) ++avoidable_count_;
+  if (avoidable_count_ >= kMinRequestCount &&
+      !std::exchange(is_running_, true)) {
+    runtime_.spawn(run_pruning());
+  }
+}
+
+Task<void> EntryPruner::run_pruning() {
+  // A walk in progress refers to its directories.
+  const TimePoint deadline = runtime_.get_time() + kMinInterval;
+  while (std::exchange(has_new_request_, false) &&
+         runtime_.get_time() < deadline) {
+    co_await runtime_.sleep_for(kIdleTime);
+  }
+  start_thread();
+  avoidable_count_ = 0;
+  co_await runtime_.sleep_until(deadline);
+  is_running_ = false;
+}
+
+void EntryPruner::start_thread() {
   if (completion_.valid() &&
       completion_.wait_for(0s) != std::future_status::ready) {
     return;

@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "base/units.h"
 #include "fuse/own_mount.h"
+#include "runtime/runtime.h"
 
 namespace arenafs::fuse {
 
@@ -11,15 +11,21 @@ namespace arenafs::fuse {
 // directory is the only proof that no walk can start there any more.
 class EntryPruner {
  public:
+  explicit EntryPruner(Runtime& runtime) : runtime_(runtime) {}
+
   void set_mount(MountLocation mount) { mount_ = std::move(mount); }
-  // Counts a request that pruning might have saved. Prunes in the background
-  // after enough of them.
-  void count_avoidable_request(TimePoint now);
+  // Prunes in the background after enough requests that this might have saved.
+  void count_request(bool is_avoidable);
 
  private:
+  Task<void> run_pruning();
+  void start_thread();
+
+  Runtime& runtime_;
   MountLocation mount_;
-  uint64_t request_count_ = 0;
-  TimePoint next_start_time_ = TimePoint::min();
+  uint64_t avoidable_count_ = 0;
+  bool has_new_request_ = false;
+  bool is_running_ = false;
   std::future<void> completion_;
 };
 

@@ -76,9 +76,9 @@ RefreshOutcome verify_on_new_thread(absl::FunctionRef<int()> open_inode) {
 }  // namespace
 
 RefreshOutcome refresh_inode(const MountLocation& mount, fuse_ino_t node,
-                             pid_t caller_id) {
+                             uint32_t generation, pid_t caller_id) {
   const RefreshOutcome outcome =
-      verify_on_new_thread([&] { return open_node(mount, node); });
+      verify_on_new_thread([&] { return open_node(mount, node, generation); });
   if (outcome != RefreshOutcome::kUnverified) return outcome;
   const std::string path = find_descriptor_path(mount, node, caller_id);
   if (path.empty()) return outcome;

@@ -42,8 +42,9 @@ class KernelInodes {
   // Ends all refreshes. Requests must still be served.
   Task<void> stop();
 
-  // Call these for each reply with an entry, and for each FORGET.
-  void add_lookup(fuse_ino_t node, const proto::Attributes& attributes);
+  // Call these for each reply with an entry, and for each FORGET. The first
+  // returns the entry's generation.
+  uint32_t add_lookup(fuse_ino_t node, const proto::Attributes& attributes);
   void forget_lookups(fuse_ino_t node, uint64_t lookup_count);
 
   // Records the current `attributes`, and waits for a refresh if the kernel may
@@ -108,6 +109,9 @@ class KernelInodes {
     // The caller of the last overwrite, until a refresh has waited for it.
     pid_t overwriter_id = 0;
     uint8_t overwrite_count = 0;
+    // Zero except for a directory, whose file handles must not outlive this
+    // record: WalkOrigins would not know of them.
+    uint32_t generation = 0;
     // The outcome of the last refresh was kUnverified.
     bool is_unverified = false;
     // The kernel can have had another size since the first open.
@@ -132,6 +136,7 @@ class KernelInodes {
   Semaphore refresh_permits_{runtime_, kMaxRefreshCount};
   Condition refresh_ended_{runtime_};
   Condition overwrite_ended_{runtime_};
+  uint32_t last_generation_ = 0;
   bool is_stopped_ = false;
 };
 

@@ -55,7 +55,8 @@ int open_path(const std::string& path, int flags) {
   return syscall(SYS_openat, AT_FDCWD, path.c_str(), flags);
 }
 
-int open_node(const MountLocation& mount, fuse_ino_t node) {
+int open_node(const MountLocation& mount, fuse_ino_t node,
+              uint32_t generation) {
   const int root = open_path(mount.path, O_DIRECTORY);
   if (root < 0) return -1;
   // The mount can be detached, or covered by another.
@@ -64,7 +65,8 @@ int open_node(const MountLocation& mount, fuse_ino_t node) {
     return -1;
   }
   const NodeHandle handle{.node_id_high = static_cast<uint32_t>(node >> 32),
-                          .node_id_low = static_cast<uint32_t>(node)};
+                          .node_id_low = static_cast<uint32_t>(node),
+                          .generation = generation};
   return syscall(SYS_open_by_handle_at, root, &handle, O_PATH);
 }
 

@@ -32,6 +32,7 @@ bool clear_descriptor_table();
 // These require clear_descriptor_table(), and return a descriptor or -1.
 int open_path(const std::string& path, int flags);
 // Needs CAP_DAC_READ_SEARCH. Unlike a path walk, it takes no inode's lock.
-int open_node(const MountLocation& mount, fuse_ino_t node);
+int open_node(const MountLocation& mount, fuse_ino_t node,
+              uint32_t generation = 0);
 
 }  // namespace arenafs::fuse

@@ -93,7 +93,8 @@ fuse_entry_param Request::make_entry(
                                             InodeId{attributes.inode_id()});
     file_system_.origins.add_lookup(parent, entry.ino);
   }
-  file_system_.kernel_inodes.add_lookup(entry.ino, attributes);
+  entry.generation =
+      file_system_.kernel_inodes.add_lookup(entry.ino, attributes);
   return entry;
 }
 

@@ -10,7 +10,11 @@ namespace arenafs::fuse {
 namespace {
 
 constexpr Duration kSampleInterval = 10ms;
-// At most 17 MiB.
+// After this many inspections, an origin gives up on its subdirectories unless
+// a cacheable one was looked up within the time.
+constexpr uint32_t kMaxUselessInspectionCount = 32;
+constexpr Duration kChildIdleTime = 1s;
+// At most 25 MiB.
 constexpr uint64_t kMaxDirectoryCount = 400'000;
 
 }  // namespace
@@ -29,11 +33,17 @@ WalkOrigins::WalkOrigins(SystemRuntime& runtime, AttributeCache& cache,
 
 void WalkOrigins::add_lookup(fuse_ino_t parent, fuse_ino_t node) {
   if (directories_.empty()) return;
-  Directory& directory =
-      directories_.try_emplace(node, Directory{parent}).first->second;
-  ++directory.lookup_count;
-  // The record of a file handle outlives those of its ancestors.
-  if (directory.retention != Retention::kNone) add_origin(parent);
+  const auto [position, is_new] =
+      directories_.try_emplace(node, Directory{parent});
+  ++position->second.lookup_count;
+  const auto parent_position = directories_.find(parent);
+  if (position->second.retention == Retention::kNone &&
+      parent_position != directories_.end()) {
+    Directory& parent_directory = parent_position->second;
+    if (is_new) ++parent_directory.unretained_child_count;
+    parent_directory.inspection_count = 0;
+    parent_directory.child_lookup_time = runtime_.get_time();
+  }
   // The node IDs of two locations can collide.
   prepare_move(node, parent);
   if (directories_.size() > kMaxDirectoryCount) {
@@ -47,10 +57,10 @@ void WalkOrigins::forget_node(fuse_ino_t node, uint64_t lookup_count) {
   if (position == directories_.end()) return;
   Directory& directory = position->second;
   directory.lookup_count -= std::min(directory.lookup_count, lookup_count);
-  if (directory.lookup_count == 0 &&
-      directory.retention != Retention::kFileHandle) {
-    directories_.erase(position);
-  }
+  if (directory.lookup_count > 0) return;
+  if (directory.retention == Retention::kNone)
+    remove_unretained_child(directory.parent);
+  directories_.erase(position);
 }
 
 void WalkOrigins::add_origin(fuse_ino_t node) {
@@ -59,6 +69,7 @@ void WalkOrigins::add_origin(fuse_ino_t node) {
        position->second.retention == Retention::kNone;
        position = directories_.find(position->second.parent)) {
     position->second.retention = Retention::kSearchedDirectory;
+    remove_unretained_child(position->second.parent);
     cache_.recall_inode(get_inode_id(position->first));
   }
 }
@@ -77,8 +88,8 @@ Task<void> WalkOrigins::check_walk(fuse_ino_t node, pid_t thread_id) {
   if (position == directories_.end()) co_return;
   if (is_origin(position->second)) {
     cache_.check_lease();
-    if (node != FUSE_ROOT_ID)
-      pruner_.count_avoidable_request(runtime_.get_time());
+    pruner_.count_request(/*is_avoidable=*/node != FUSE_ROOT_ID);
+    if (!prepare_inspection(position->second)) co_return;
     co_await inspect_caller(thread_id);
   }
   const auto retaining = retaining_calls_.find(thread_id);
@@ -100,7 +111,28 @@ bool WalkOrigins::is_origin(const Directory& directory) const {
   if (directory.retention != Retention::kNone) return true;
   const auto parent = directories_.find(directory.parent);
   return parent == directories_.end() ||
-         parent->second.retention >= Retention::kEntry;
+         parent->second.retention == Retention::kEntry;
+}
+
+void WalkOrigins::remove_unretained_child(fuse_ino_t parent) {
+  const auto position = directories_.find(parent);
+  if (position != directories_.end()) --position->second.unretained_child_count;
+}
+
+bool WalkOrigins::prepare_inspection(Directory& origin) {
+  if (origin.retention == Retention::kEntry) return false;
+  const bool is_useful =
+      origin.unretained_child_count > 0 &&
+      runtime_.get_time() < origin.child_lookup_time + kChildIdleTime;
+  // The kernel never forgets the root, so that decision would be final.
+  if (is_useful || origin.parent == 0 ||
+      ++origin.inspection_count <= kMaxUselessInspectionCount) {
+    return true;
+  }
+  COUNT_EVENT("fuse.inspections_ended");
+  origin.retention = Retention::kEntry;
+  cache_.invalidate_all();
+  return false;
 }
 
 Task<void> WalkOrigins::inspect_caller(pid_t thread_id) {

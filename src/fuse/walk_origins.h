@@ -50,6 +50,10 @@ class WalkOrigins {
     uint64_t lookup_count = 0;
     // The highest value of the calls that have searched it or a descendant.
     Retention retention = Retention::kNone;
+    // These only decide whether inspections here are worth their cost.
+    uint32_t inspection_count = 0;
+    uint32_t unretained_child_count = 0;
+    TimePoint child_lookup_time;
   };
 
   // A system call that can add origins, and may not have returned yet.
@@ -60,6 +64,9 @@ class WalkOrigins {
   };
 
   bool is_origin(const Directory& directory) const;
+  void remove_unretained_child(fuse_ino_t parent);
+  // Returns whether a walk from `origin` can reach cached attributes next.
+  bool prepare_inspection(Directory& origin);
   Task<void> inspect_caller(pid_t thread_id);
   Task<void> run_sampler();
   Task<void> sample_call(pid_t thread_id, RetainingCall retaining);
@@ -69,7 +76,7 @@ class WalkOrigins {
   SystemRuntime& runtime_;
   AttributeCache& cache_;
   CallInspector& inspector_;
-  EntryPruner pruner_;
+  EntryPruner pruner_{runtime_};
   // The directories that the kernel has. Empty if disabled.
   absl::flat_hash_map<fuse_ino_t, Directory> directories_;
   // Nothing is cached meanwhile, so these calls reveal each searched directory.

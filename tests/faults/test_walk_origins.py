@@ -1,16 +1,19 @@
 """P2: each call reaches the daemon, even if every kernel timeout outlasts the cache lease."""
 
+import ctypes
 import errno
 import os
 import re
 import time
 from urllib.request import ProxyHandler, build_opener
 
-from file_agent import FileAgent
+from file_agent import AT_FDCWD, FileAgent, call_c_library
 from harness import wait_until
+from system_calls import open_descriptor
 
 # Longer than a cache lease and its last renewal.
 LAPSE_SECONDS = 2.5
+MS_REMOUNT = 0x20
 
 
 class Reader:
@@ -105,9 +108,35 @@ def test_closed_directory_is_cached_again_but_a_working_directory_is_not(start_c
     path = reader.root / "show/sequence/shot/absent"
     for _ in range(1000):
         os.path.exists(path)
-    reader.fill_cache(path, 2)
+    # The mount prunes the kernel's entries when it is idle.
+    time.sleep(LAPSE_SECONDS)
+    # Callers are no longer inspected in `show`, so `sequence` stays an origin too.
+    reader.fill_cache(path, 3)
     assert agent.run_call("getcwd") == str(reader.root / "show")
     assert os.statvfs(reader.root).f_flag == os.statvfs(reader.other_root).f_flag
+
+
+def test_file_handle_does_not_outlive_its_origin(start_cluster):
+    cluster = start_cluster(mounts=1)
+    root = cluster.get_mount_path(0)
+    (root / "shot").mkdir()
+    handle = (ctypes.c_uint32 * 34)(128)
+    call_c_library("name_to_handle_at", AT_FDCWD, bytes(root / "shot"), handle,
+                   ctypes.byref(ctypes.c_int()), 0)
+    with open_descriptor(root, os.O_RDONLY) as descriptor:
+        os.close(call_c_library("open_by_handle_at", descriptor, handle, os.O_PATH))
+
+        def is_handle_stale():
+            # Drops the unused entries.
+            call_c_library("mount", None, bytes(root), None, MS_REMOUNT, None)
+            time.sleep(0.1)
+            (root / "shot").stat()
+            try:
+                os.close(call_c_library("open_by_handle_at", descriptor, handle, os.O_PATH))
+            except OSError as error:
+                return error.errno == errno.ESTALE
+
+        wait_until(is_handle_stale, "the handle was stale")
 
 
 def test_call_that_starts_at_a_reference_is_not_stale(start_cluster):
