@@ -27,6 +27,14 @@ std::string get_parent_path(std::string_view path) {
   return std::string(path.substr(0, std::max<size_t>(length, 1)));
 }
 
+// Replacing a cached snapshot frees gigabytes at once, which stalls a virtual
+// machine. See journal/state-store.md.
+OpenOptions make_open_options(std::string_view name, bool should_create) {
+  return {.create = should_create,
+          .log_writes = name.starts_with(kSegmentPrefix),
+          .single_pass = name.starts_with(kSnapshotName)};
+}
+
 }  // namespace
 
 Directory::Directory(Storage& storage, const ReplicaOptions& options)
@@ -131,12 +139,11 @@ Task<Result<void>> Directory::mark_incomplete() {
 
 Task<Result<std::unique_ptr<File>>> Directory::open_file(std::string name) {
   return storage_.open_file(get_path(name),
-                            {.log_writes = name.starts_with(kSegmentPrefix)});
+                            make_open_options(name, /*should_create=*/false));
 }
 
 Task<Result<std::unique_ptr<File>>> Directory::create_file(std::string name) {
-  const OpenOptions options{.create = true,
-                            .log_writes = name.starts_with(kSegmentPrefix)};
+  const OpenOptions options = make_open_options(name, /*should_create=*/true);
   CO_ASSIGN_OR_RETURN(std::unique_ptr<File> file,
                       co_await storage_.open_file(get_path(name), options));
   CO_RETURN_IF_ERROR(co_await file->set_size(0));

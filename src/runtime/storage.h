@@ -68,6 +68,9 @@ struct OpenOptions {
   bool bulk_writes = false;
   // A hint: writes are aligned to 512 bytes, and each is synced at once.
   bool log_writes = false;
+  // A hint: the file is read or written once, in order, so the page cache need
+  // not keep what has been read or synced.
+  bool single_pass = false;
 };
 
 // The local file system. A missing path is kNotFound, and a lack of descriptors

@@ -80,6 +80,7 @@ class SystemFile : public File {
         path_(std::move(path)),
         descriptor_(std::move(descriptor)),
         is_block_device_(is_block_device),
+        is_single_pass_(options.single_pass),
         mapping_(options.bulk_writes
                      ? FileMapping::map_if_in_memory(descriptor_)
                      : nullptr),
@@ -89,6 +90,7 @@ class SystemFile : public File {
   Task<Result<void>> read(uint64_t offset,
                           MutableByteSpan destination) override {
     const auto call = [&] {
+      drop_passed_pages(offset);
       return pread(descriptor_.get(), destination.data(), destination.size(),
                    offset);
     };
@@ -140,7 +142,11 @@ class SystemFile : public File {
     const Semaphore::Permit permit = co_await sync_mutex_.acquire();
     if (!sync_result_.has_error() && sync_count_ == earlier_sync_count) {
       ++sync_count_;
-      const auto call = [&] { return fdatasync(descriptor_.get()); };
+      const auto call = [&] {
+        const int status = fdatasync(descriptor_.get());
+        if (status == 0) drop_passed_pages(INT64_MAX);
+        return status;
+      };
       const int64_t result = co_await executor_.run_call(call);
       if (result < 0) COUNT_EVENT("system.sync_failed");
       sync_result_ = check_result(result, "sync", path_);
@@ -223,6 +229,13 @@ class SystemFile : public File {
   const std::string& get_path() const { return path_; }
 
  private:
+  void drop_passed_pages(uint64_t end_offset) const {
+    if (!is_single_pass_ || end_offset == 0) return;
+    // A failure only leaves the pages cached.
+    posix_fadvise(descriptor_.get(), 0, static_cast<off_t>(end_offset),
+                  POSIX_FADV_DONTNEED);
+  }
+
   // As pwrite(2).
   int64_t write_some(uint64_t offset, ByteSpan source) const {
     if (mapping_) {
@@ -244,6 +257,7 @@ class SystemFile : public File {
   const std::string path_;
   const Descriptor descriptor_;
   const bool is_block_device_;
+  const bool is_single_pass_;
   // Null unless writes go through it.
   const std::unique_ptr<FileMapping> mapping_;
   Semaphore calls_;

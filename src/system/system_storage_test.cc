@@ -1,10 +1,15 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <filesystem>
 
 #include "base/counter.h"
+#include "system/descriptor.h"
 #include "system/system_runtime.h"
 
 namespace arenafs {
@@ -42,6 +47,26 @@ TEST_F(SystemStorageTest, ReadsWhatWasWritten) {
   const Result<void> past_end = runtime_.run(file->read(11, buffer.get_span()));
   ASSERT_TRUE(past_end.has_error(ErrorCode::kIoError));
   EXPECT_THAT(past_end.get_error().message, testing::HasSubstr(directory_));
+}
+
+TEST_F(SystemStorageTest, SinglePassFileLeavesThePageCacheAtSync) {
+  const auto file =
+      open_file("/file", {.create = true, .single_pass = true}).get_value();
+  const Descriptor descriptor(
+      open((directory_ + "/file").c_str(), O_RDONLY | O_CLOEXEC));
+  struct statfs status {};
+  ASSERT_EQ(fstatfs(descriptor.get(), &status), 0);
+  if (status.f_type != EXT4_SUPER_MAGIC) GTEST_SKIP() << "requires ext4";
+  const Buffer data = Buffer::allocate_zeroed(4 * kMiB);
+  expect_success(file->write(0, data.get_span()));
+  expect_success(file->sync());
+
+  void* mapping =
+      mmap(nullptr, data.size(), PROT_READ, MAP_SHARED, descriptor.get(), 0);
+  std::vector<unsigned char> residency(data.size() / getpagesize());
+  ASSERT_EQ(mincore(mapping, data.size(), residency.data()), 0);
+  EXPECT_GT(std::ranges::count(residency, 0), residency.size() / 2);
+  munmap(mapping, data.size());
 }
 
 TEST_F(SystemStorageTest, OverlappingLogWritesReplaceCachedPages) {
