@@ -47,4 +47,4 @@ that mode, probably a read that was cut short when the daemon died.
 
 Invalidating the pages before the reply does not work: the invalidation advances `attr_version`, so the kernel
 discards that reply's size. Every handle now bypasses the page cache. Before Linux 6.6 that costs shared mappings,
-which fail with ENODEV. The design wants them there too, so this remains open; an error was preferred to wrong bytes.
+which fail with ENODEV. An error was preferred to wrong bytes, until `buffered-reads.md` found a way to avoid both.

@@ -59,6 +59,9 @@ struct MountConfig {
   // Bounds write buffers and caches together.
   uint64_t memory_limit = 512 * kMiB;
   KernelCacheMode kernel_cache = KernelCacheMode::kDirectories;
+  // Before Linux 6.6, false makes reads faster and shared mappings fail. See
+  // journal/buffered-reads.md.
+  bool shared_mmap = true;
 };
 
 // Where each role serves /metrics and /health. Port 0 selects a free port.

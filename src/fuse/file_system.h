@@ -109,6 +109,7 @@ class FileSystem {
   // The session's descriptor of /dev/fuse.
   int device_descriptor = -1;
   const KernelCacheMode kernel_cache_mode;
+  bool needs_shared_mmap = true;
   TimeoutTracker timeouts;
   EntryCache entry_cache;
   AttributeCache attribute_cache;

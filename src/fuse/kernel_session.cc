@@ -33,8 +33,9 @@ void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->max_write = kMaxTransferSize;
   connection->max_read = kMaxTransferSize;
   connection->max_background = kMaxBackgroundRequestCount;
-  if (!negotiate_direct_io(*connection)) {
-    static_cast<FileSystem*>(user_data)->buffered_io.enable_buffering();
+  auto& file_system = *static_cast<FileSystem*>(user_data);
+  if (!negotiate_direct_io(*connection) && file_system.needs_shared_mmap) {
+    file_system.buffered_io.enable_buffering();
   }
   spdlog::info("FUSE protocol {}.{}, libfuse {}", connection->proto_major,
                connection->proto_minor, fuse_pkgversion());

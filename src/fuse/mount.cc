@@ -37,6 +37,7 @@ class Mount {
         reader_(runtime.get_event_loop(), file_system_.replies,
                 client_.get_write_budget()),
         flags_(std::move(flags)) {
+    file_system_.needs_shared_mmap = config.mount.shared_mmap;
     flags_.push_back("fsname=" + get_mount_source(config.volume_id));
   }
 

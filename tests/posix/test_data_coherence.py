@@ -119,6 +119,19 @@ def test_locks_order_stores_to_shared_mappings(paths, lock_file):
     assert paths[0].read_bytes() == bytes([80])
 
 
+@pytest.mark.parametrize("kernel_features", ["baseline"], indirect=True)
+def test_shared_mmap_can_be_disabled_on_an_old_kernel(cluster, paths):
+    cluster.stop()
+    with open(cluster.config_path, "a") as config:
+        config.write("\n[mount]\nshared_mmap = false\n")
+    cluster.start()
+    paths[0].write_bytes(b"frame")
+    with open(paths[0], "r+b") as file:
+        assert file.read() == b"frame"
+        with expect_errno(errno.ENODEV):
+            mmap.mmap(file.fileno(), 0)
+
+
 def test_mappings_of_two_mounts_keep_stores_to_different_pages(paths):
     paths[0].write_bytes(bytes(2 * PAGE_SIZE))
     with open(paths[0], "r+b") as first, open(paths[1], "r+b") as second:

@@ -1,0 +1,45 @@
+# Reads through the page cache
+
+## Problem
+
+Before Linux 6.6, `fuse_file_mmap` refuses a shared mapping of a direct handle, and `mmap` sends no request. The headers
+of Enterprise Linux 9.5 (5.14.0-503) have protocol 7.36 and no backport of the later flag. So every handle that might be
+mapped must use the page cache, also for `read`. `kernel-coherence.md` dropped such handles because reads returned zeros.
+
+The same race existed on a current kernel. With 8 threads in `sendfile` during 400 appends, 7 to 17 calls per run returned zeros
+on Linux 7.3. `fuse_splice_read` of 6.12.124 bypasses the cache for a direct handle, so this depends on the version.
+
+## Where zeros and stale sizes come from
+
+| Kernel behaviour | Defence in `BufferedIo` |
+|---|---|
+| A short READ leaves zeros in the last page. `fuse_change_attributes` raises the size before it drops that page | Record the offset of each short READ. Invalidate from there before any reply or direct write raises the size |
+| `filemap_read` takes a page reference, and reads the size afterwards | After the invalidation, wait until each reader has slept or run in user mode |
+| The caller that applies a new size calls `truncate_pagecache` later, and so zeroes newer data in that page | Before a larger size is sent, wait for those callers too |
+| Any invalidation, write or other reply makes the kernel discard an attribute reply | Track the range of sizes that the kernel can have. If it is not one value, a thread of the daemon calls `statx` on the inode until the cached size is right |
+| After a truncation, a short READ lowers the size only if nothing else touched the inode | Hold the READ until a probe shows that the size is low enough |
+| `AUTO_INVAL_DATA` drops pages in one caller, while others already read them | The daemon invalidates before it answers the GETATTR of a read. This replaces the altered modification time |
+| Before 6.6, a direct write neither writes back nor drops pages | The daemon does both |
+
+A file whose size never changes while the mount knows it needs no probe and no invalidation.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Buffer only `O_RDWR` handles | Not built. Read-only shared mappings, the default of Python's `mmap`, would still fail |
+| Wait for every `read` in progress before a size changes | Rejected on paper. A reader can wait for a page or an inode lock that the delayed write holds |
+| Accept a probed size if any recent reply carried it | 13 wrong reads in a run of 400 appends. A delayed reply can carry an old size. The probe now compares with its own reply |
+| Without the third row above | 5 wrong reads in 1 of 3 runs, and later failures in 4 of 4. The first guess, a stale size, was wrong or incomplete |
+| Raise the size with an empty `FUSE_NOTIFY_STORE`, which truncates nothing | The sources of 5.10 and 6.12 allow it. On 7.3 the call succeeds and leaves the size: about 300 short reads per run |
+| Readahead of 1 MiB instead of 128 KiB, through sysfs | `farm` on a loaded machine: 11.6, 11.3 and 12.5 frames/s against 9.9, 10.6 and 11.6. Not adopted: it was not measured on a quiet one, and it multiplies the bytes that a page fault reads |
+
+## What remains
+
+- A buffered write or a truncation holds locks that an invalidation needs, so it cannot wait. A `read` that overlaps it can see
+  zeros below the new end: in a range that another mount wrote during that `read`, or if a third thread is preempted
+  while it applies the previous size. No test has shown either.
+- Callers outside the daemon's PID namespace cannot be awaited, and a daemon without `CAP_DAC_READ_SEARCH` cannot probe. It
+  keeps direct handles, and its `sendfile` has no defence.
+- A probe opens the mount point, so after a lazy unmount a buffered read of a resized file gives EIO.
+- Invalidations are more frequent before 6.6, and a daemon that is killed inside one hangs until `umount -f`.
