@@ -16,6 +16,8 @@ on Linux 7.3. `fuse_splice_read` of 6.12.124 bypasses the cache for a direct han
 | A short READ leaves zeros in the last page. `fuse_change_attributes` raises the size before it drops that page | Record the offset of each short READ. Invalidate from there before any reply or direct write raises the size |
 | `filemap_read` takes a page reference, and reads the size afterwards | After the invalidation, wait until each reader has slept or run in user mode |
 | The caller that applies a new size calls `truncate_pagecache` later, and so zeroes newer data in that page | Before a larger size is sent, wait for those callers too |
+| A buffered write cannot wait for them | Make the kernel discard the other replies until the writer has applied its own, for 1 s at most |
+| A buffered write unlocks its page before it is sent, so another thread can replace the page. `sendfile` returned zeros in 4 of 21 runs; the previous row was the wrong guess at the cause | Invalidate the range if another thread has read it since the last write. Wait 20 ms at most, because the page can also be locked by that write |
 | Any invalidation, write or other reply makes the kernel discard an attribute reply | Track the range of sizes that the kernel can have. If it is not one value, a thread of the daemon calls `statx` on the inode until the cached size is right |
 | After a truncation, a short READ lowers the size only if nothing else touched the inode | Hold the READ until a probe shows that the size is low enough |
 | `AUTO_INVAL_DATA` drops pages in one caller, while others already read them | The daemon invalidates before it answers the GETATTR of a read. This replaces the altered modification time |
@@ -37,9 +39,8 @@ A file whose size never changes while the mount knows it needs no probe and no i
 ## What remains
 
 - A buffered write or a truncation holds locks that an invalidation needs, so it cannot wait. A `read` that overlaps it can see
-  zeros below the new end: in a range that another mount wrote during that `read`, or if a third thread is preempted
-  while it applies the previous size. No test has shown either.
+  zeros in a range that another mount wrote during that `read`. No test has shown that.
 - Callers outside the daemon's PID namespace cannot be awaited, and a daemon without `CAP_DAC_READ_SEARCH` cannot probe. It
   keeps direct handles, and its `sendfile` has no defence.
-- A probe opens the mount point, so after a lazy unmount a buffered read of a resized file gives EIO.
+- After a lazy unmount, a probe needs a caller's descriptor. Without one, the last page of a truncated file cannot be read.
 - Invalidations are more frequent before 6.6, and a daemon that is killed inside one hangs until `umount -f`.

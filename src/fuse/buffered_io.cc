@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 10ms;
 constexpr Duration kRefreshTimeout = 30s;
+// A write that fails late never sets the size.
+constexpr Duration kWriteReplyTimeout = 1s;
+// An invalidation that takes longer waits for a page that the write has locked,
+// and that therefore cannot have been replaced.
+constexpr Duration kReplacedPageTimeout = 20ms;
 // With doubling waits from kMinPollInterval, they take about 26 s.
 constexpr int kMaxLoweringAttemptCount = 18;
 
@@ -140,8 +145,51 @@ void BufferedIo::record_buffered_write(InodeId inode_id, uint64_t end_offset,
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
   if (!file) return;
   file->record_write(end_offset, thread_id);
+  if (is_buffering_)
+    file->buffered_write_deadline = runtime_.get_time() + kWriteReplyTimeout;
   // Zeros that precede the write are now a hole.
   file->zero_fill_offset = std::max(file->zero_fill_offset, end_offset);
+}
+
+Task<void> BufferedIo::invalidate_replaced_pages(InodeId inode_id,
+                                                 uint64_t offset,
+                                                 uint64_t length,
+                                                 pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) co_return;
+  const PageReads reads = std::exchange(file->page_reads, PageReads());
+  if ((thread_id != 0 && reads.thread_id == thread_id) ||
+      reads.offsets.max_size <= offset ||
+      reads.offsets.min_size >= offset + length) {
+    co_return;
+  }
+  const auto completed = std::make_shared<Condition>(runtime_);
+  runtime_.spawn(run_invalidation(inode_id, file, offset, length, completed));
+  co_await completed->wait(runtime_.get_time() + kReplacedPageTimeout);
+}
+
+Task<void> BufferedIo::run_invalidation(InodeId inode_id,
+                                        std::shared_ptr<OpenFile> file,
+                                        uint64_t offset, uint64_t length,
+                                        std::shared_ptr<Condition> completed) {
+  co_await pages_.invalidate_pages(inode_id, offset, length);
+  const std::function<bool()> is_stopped = [this] {
+    return pages_.is_stopped();
+  };
+  co_await file->callers.wait_for_progress(is_stopped);
+  completed->notify_all();
+}
+
+void BufferedIo::record_page_read(InodeId inode_id, uint64_t offset,
+                                  uint64_t length, pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) return;
+  file->callers.add_thread(thread_id);
+  PageReads& reads = file->page_reads;
+  reads.offsets.add_size(offset);
+  reads.offsets.add_size(offset + length);
+  reads.thread_id =
+      reads.thread_id.value_or(thread_id) == thread_id ? thread_id : 0;
 }
 
 // A dirty page would later overwrite the direct write.
@@ -163,7 +211,7 @@ Task<void> BufferedIo::complete_direct_write(InodeId inode_id, uint64_t offset,
 }
 
 bool BufferedIo::accept_short_read(InodeId inode_id, uint64_t end_offset,
-                                   TimePoint start_time, pid_t thread_id) {
+                                   TimePoint start_time) {
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
   if (!file) return true;
   // A probe cannot see the reply to a write that is still in flight.
@@ -172,7 +220,6 @@ bool BufferedIo::accept_short_read(InodeId inode_id, uint64_t end_offset,
     return false;
   }
   file->zero_fill_offset = std::min(file->zero_fill_offset, end_offset);
-  file->callers.add_thread(thread_id);
   return true;
 }
 
@@ -225,7 +272,13 @@ Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
   if (file.writer_id == thread_id) file.writer_id.reset();
   const bool can_change_size =
       file.writer_id || file.kernel_size.min_size != file.kernel_size.max_size;
-  if (is_discarded) {
+  // The next buffered write cannot wait for a caller that applies the size of
+  // this one, so only the writer may apply it.
+  const bool is_write_pending =
+      file.writer_id && runtime_.get_time() < file.buffered_write_deadline &&
+      file.kernel_size.min_size == file.kernel_size.max_size &&
+      !is_own_thread(thread_id);
+  if (is_discarded || is_write_pending) {
     pages_.invalidate_attributes(inode_id);
   } else if (can_change_size &&
              (is_buffering_ || pages_.can_have_pages(inode_id))) {
@@ -293,11 +346,12 @@ Task<Result<ProbedSize>> BufferedIo::probe_size(
   const auto position = file.probe_sizes.emplace(file.probe_sizes.end());
   if (refresh_time) {
     pages_.invalidate_attributes(inode_id);
-    start_size_probe(mount_, inode_id, /*should_refresh=*/true);
+    start_size_probe(mount_, inode_id, file.callers.list_threads(),
+                     /*should_refresh=*/true);
     co_await runtime_.sleep_for(*refresh_time);
   }
-  std::future<Result<ProbedSize>> probe =
-      start_size_probe(mount_, inode_id, !refresh_time);
+  std::future<Result<ProbedSize>> probe = start_size_probe(
+      mount_, inode_id, file.callers.list_threads(), !refresh_time);
   for (Duration interval = kMinPollInterval;
        !pages_.is_stopped() && probe.wait_for(0s) != std::future_status::ready;
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {

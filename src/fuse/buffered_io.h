@@ -54,6 +54,14 @@ class BufferedIo {
   // itself, and that ends at `end_offset`. The caller can hold a page's lock.
   void record_buffered_write(InodeId inode_id, uint64_t end_offset,
                              pid_t thread_id);
+  // Call it after record_buffered_write() for a write(2). The kernel unlocks a
+  // page before it sends the write, so another thread can replace that page
+  // with one that lacks the data.
+  Task<void> invalidate_replaced_pages(InodeId inode_id, uint64_t offset,
+                                       uint64_t length, pid_t thread_id);
+  // Call it at the start of a READ that fills pages.
+  void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
+                        pid_t thread_id);
   // Call them before and after a change that bypasses the page cache.
   Task<void> prepare_direct_write(InodeId inode_id, uint64_t offset,
                                   uint64_t length);
@@ -65,7 +73,7 @@ class BufferedIo {
   // exceed `end_offset`: call lower_size() with the number of earlier attempts,
   // and read again.
   bool accept_short_read(InodeId inode_id, uint64_t end_offset,
-                         TimePoint start_time, pid_t thread_id);
+                         TimePoint start_time);
   Task<Result<void>> lower_size(InodeId inode_id, int attempt_index);
 
  private:
@@ -90,6 +98,12 @@ class BufferedIo {
     int64_t modification_seconds = 0;
     int64_t modification_nanoseconds = 0;
     uint64_t write_count = 0;
+  };
+
+  struct PageReads {
+    SizeRange offsets;
+    // Zero if there were several threads.
+    std::optional<pid_t> thread_id;
   };
 
   struct OpenFile {
@@ -121,6 +135,9 @@ class BufferedIo {
     uint64_t write_count = 0;
     // The thread of the last write, until it has certainly applied the reply.
     std::optional<pid_t> writer_id;
+    TimePoint buffered_write_deadline = TimePoint::min();
+    // The READ requests since the last buffered write.
+    PageReads page_reads;
     CallerSet callers;
     Semaphore zero_fill_mutex;
   };
@@ -137,6 +154,10 @@ class BufferedIo {
   // Returns whether that needed an invalidation.
   Task<bool> remove_zero_fill(InodeId inode_id, OpenFile& file,
                               uint64_t min_size);
+  // Notifies `completed` at the end.
+  Task<void> run_invalidation(InodeId inode_id, std::shared_ptr<OpenFile> file,
+                              uint64_t offset, uint64_t length,
+                              std::shared_ptr<Condition> completed);
   // Completes once the kernel has `size` or a later one.
   Task<Result<void>> refresh_attributes(InodeId inode_id, OpenFile& file,
                                         uint64_t size);

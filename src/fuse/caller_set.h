@@ -18,6 +18,9 @@ class CallerSet {
 
   // Ignores zero, the ID of a thread outside the daemon's PID namespace.
   void add_thread(pid_t thread_id);
+  std::vector<pid_t> list_threads() const {
+    return {thread_ids_.begin(), thread_ids_.end()};
+  }
   // Completes once each thread has been outside those steps, or `is_cancelled`
   // returns true.
   Task<void> wait_for_progress(std::function<bool()> is_cancelled);

@@ -33,14 +33,15 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
   BufferedIo& buffered_io = file_system.buffered_io;
   file_system.pages.add_inode(inode_id,
                               file_system.get_initial_data_version(inode_id));
+  buffered_io.record_page_read(inode_id, offset, length,
+                               request.get_context().pid);
   for (int attempt_index = 0;; ++attempt_index) {
     const TimePoint start_time = file_system.runtime.get_time();
     CO_ASSIGN_OR_RETURN(BufferList buffers, co_await file_system.client.read(
                                                 handle.file, offset, length));
     const uint64_t size = get_total_size(buffers);
     if (size == length ||
-        buffered_io.accept_short_read(inode_id, offset + size, start_time,
-                                      request.get_context().pid)) {
+        buffered_io.accept_short_read(inode_id, offset + size, start_time)) {
       co_return std::move(buffers);
     }
     CO_RETURN_IF_ERROR(
@@ -118,6 +119,8 @@ Task<Result<void>> write_data(Request request, Buffer data,
   } else if (!info.writepage) {
     buffered_io.record_buffered_write(handle.inode_id, kernel_offset + length,
                                       request.get_context().pid);
+    co_await buffered_io.invalidate_replaced_pages(
+        handle.inode_id, kernel_offset, length, request.get_context().pid);
   }
 
   // O_SYNC includes O_DSYNC. munmap(2) after close(2) waits for its page

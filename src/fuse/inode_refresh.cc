@@ -2,13 +2,11 @@
 
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
-#include <fmt/core.h>
 
-#include <filesystem>
 #include <thread>
 #include <tuple>
 
-#include "fuse/node_table.h"
+#include "base/units.h"
 #include "system/blocking_pool.h"
 
 namespace arenafs::fuse {
@@ -23,23 +21,6 @@ constexpr Duration kRetryDelay = 1ms;
 auto get_verified_fields(const struct statx& status) {
   return std::tuple(status.stx_size, status.stx_mode, status.stx_uid,
                     status.stx_gid);
-}
-
-// Returns an empty path if the thread has no descriptor of `node`.
-std::string find_descriptor_path(const MountLocation& mount, fuse_ino_t node,
-                                 pid_t thread_id) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(
-           fmt::format("/proc/{}/fd", thread_id), error);
-       entry != end(entry); entry.increment(error)) {
-    const struct statx status =
-        read_cached_status(AT_FDCWD, entry->path().c_str());
-    if (mount.contains_inode(status) &&
-        InodeId{status.stx_ino} == get_inode_id(node)) {
-      return entry->path();
-    }
-  }
-  return {};
 }
 
 // With AT_STATX_FORCE_SYNC, the kernel returns a reply even if it discards it.

@@ -1,12 +1,16 @@
 #include "fuse/own_mount.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <csignal>
+#include <filesystem>
+
+#include "fuse/node_table.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -40,6 +44,22 @@ struct statx read_cached_status(int descriptor, const char* path) {
   statx(descriptor, path, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS,
         &status);
   return status;
+}
+
+std::string find_descriptor_path(const MountLocation& mount, fuse_ino_t node,
+                                 pid_t thread_id) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(
+           fmt::format("/proc/{}/fd", thread_id), error);
+       entry != end(entry); entry.increment(error)) {
+    const struct statx status =
+        read_cached_status(AT_FDCWD, entry->path().c_str());
+    if (mount.contains_inode(status) &&
+        InodeId{status.stx_ino} == get_inode_id(node)) {
+      return entry->path();
+    }
+  }
+  return {};
 }
 
 bool is_own_thread(pid_t thread_id) {

@@ -21,6 +21,11 @@ MountLocation locate_mount(std::string path);
 // Returns zeros on failure. Sends no FUSE request.
 struct statx read_cached_status(int descriptor, const char* path = "");
 
+// Returns an empty path if the thread has no descriptor of `node`. Sends no
+// FUSE request.
+std::string find_descriptor_path(const MountLocation& mount, fuse_ino_t node,
+                                 pid_t thread_id);
+
 // Other requests wait for those of such a thread, so never delay them in turn.
 bool is_own_thread(pid_t thread_id);
 

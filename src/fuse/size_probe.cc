@@ -17,11 +17,28 @@ Error make_probe_error(std::string_view call_name) {
                     call_name, describe_errno(errno));
 }
 
+// Returns an empty path if the mount point still leads to the mount.
+std::string find_detached_path(const MountLocation& mount, InodeId inode_id,
+                               const std::vector<pid_t>& caller_ids) {
+  if (mount.contains_inode(read_cached_status(AT_FDCWD, mount.path.c_str()))) {
+    return {};
+  }
+  for (const pid_t caller_id : caller_ids) {
+    std::string path =
+        find_descriptor_path(mount, to_integer(inode_id), caller_id);
+    if (!path.empty()) return path;
+  }
+  return {};
+}
+
 Result<ProbedSize> probe_size(const MountLocation& mount, InodeId inode_id,
+                              const std::vector<pid_t>& caller_ids,
                               bool should_refresh) {
+  const std::string path = find_detached_path(mount, inode_id, caller_ids);
   if (!clear_descriptor_table()) return make_probe_error("close_range");
-  const int file = open_node(mount, to_integer(inode_id));
-  if (file < 0) return make_probe_error("open_by_handle_at");
+  const int file = path.empty() ? open_node(mount, to_integer(inode_id))
+                                : open_path(path, O_PATH);
+  if (file < 0) return make_probe_error("open");
   const auto read_status = [&](int flags, struct statx& status) {
     return statx(file, "", AT_EMPTY_PATH | flags, STATX_SIZE, &status) == 0;
   };
@@ -38,14 +55,18 @@ Result<ProbedSize> probe_size(const MountLocation& mount, InodeId inode_id,
 
 }  // namespace
 
-std::future<Result<ProbedSize>> start_size_probe(const MountLocation& mount,
-                                                 InodeId inode_id,
-                                                 bool should_refresh) {
+std::future<Result<ProbedSize>> start_size_probe(
+    const MountLocation& mount, InodeId inode_id,
+    const std::vector<pid_t>& caller_ids, bool should_refresh) {
   const auto promise = std::make_shared<std::promise<Result<ProbedSize>>>();
   std::future<Result<ProbedSize>> future = promise->get_future();
   try {
     std::thread([=] {
-      promise->set_value(probe_size(mount, inode_id, should_refresh));
+      Result<ProbedSize> result =
+          probe_size(mount, inode_id, caller_ids, should_refresh);
+      // An open descriptor would fail an unmount.
+      clear_descriptor_table();
+      promise->set_value(std::move(result));
     }).detach();
   } catch (const std::system_error& error) {
     errno = error.code().value();

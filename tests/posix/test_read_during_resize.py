@@ -24,7 +24,8 @@ def read_with_sendfile(descriptor):
 pytestmark = [
     pytest.mark.parametrize("kernel_features, read_file", [
         ("baseline", read_with_pread), ("current", read_with_pread),
-        ("current", read_with_sendfile)], indirect=["kernel_features"]),
+        ("baseline", read_with_sendfile), ("current", read_with_sendfile)],
+        indirect=["kernel_features"]),
     pytest.mark.parametrize("writer_index, writer_mode", [
         (1, "ab"), pytest.param(0, "ab", marks=pytest.mark.long),
         pytest.param(0, "r+b", marks=pytest.mark.long)])]
