@@ -1,5 +1,7 @@
 # Kernel caching of names and attributes
 
+`walk-origins.md` continues this entry: the default now also caches attributes of directories and absent names.
+
 ## Problem
 
 With zero timeouts and `default_permissions`, `stat` of a path with four components takes nine FUSE round

@@ -46,9 +46,9 @@ struct TimerConfig {
 // What the kernel may cache. See journal/kernel-cache.md.
 enum class KernelCacheMode {
   kNone,
-  // The entries of directories. Safe through any pause.
+  // Directories and absent names. Safe through any pause.
   kDirectories,
-  // Also other entries, absent names and attributes, so that a repeated stat
+  // Also the other entries and the other attributes, so that a repeated stat
   // sends no request. Off by default: after a suspend or a pause of the whole
   // machine, calls can return stale results for up to 250 ms. Turn it on for
   // machines that are never suspended, migrated or starved of CPU time.

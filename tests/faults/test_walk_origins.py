@@ -37,13 +37,13 @@ class Reader:
         os.path.exists(path)
         return self.get_request_count() - start_count
 
-    def fill_cache(self, path, expected_request_count):
+    def fill_cache(self, path, max_request_count):
         def is_cached():
             for _ in range(10):
                 os.path.exists(path)
-            return self.count_requests(path) == expected_request_count
+            return self.count_requests(path) <= max_request_count
 
-        wait_until(is_cached, f"stat of {path} sent {expected_request_count} requests")
+        wait_until(is_cached, f"stat of {path} sent at most {max_request_count} requests")
 
 
 # Each function makes `agent` keep a reference to `path`, and returns a path that starts there.
@@ -112,6 +112,7 @@ def test_closed_directory_is_cached_again_but_a_working_directory_is_not(start_c
     time.sleep(LAPSE_SECONDS)
     # Callers are no longer inspected in `show`, so `sequence` stays an origin too.
     reader.fill_cache(path, 3)
+    assert reader.count_requests(path) >= 3
     assert agent.run_call("getcwd") == str(reader.root / "show")
     assert os.statvfs(reader.root).f_flag == os.statvfs(reader.other_root).f_flag
 
