@@ -38,7 +38,7 @@ The last column names existing tests, which the audit matched by name and did no
 | | Appends are atomic | History, `check_appends` | `test_data_coherence.py` |
 | | Extended attributes are visible at once | `check_extended_attributes` | `test_model.py` |
 | | Permissions, mappings, listings and limits | Trial: access time and refused `ioctl` and `fallocate` modes | The rest of `tests/posix` |
-| `kernel-cache.md` | The default holds through any pause | History with paused mounts and machines | `test_kernel_cache.py` |
+| `kernel-cache.md` | The default holds through any pause | History with paused mounts and machines; `check_cached_path` | `test_kernel_cache.py` |
 | `space.md` | ENOSPC only when the array is full | | `test_capacity.py` |
 | | Compaction and shared extents keep the bytes | `check_fragmented_file` | `test_file_compaction.py` |
 | | Deleted space returns | Every soak. Trial: 1,832 applications killed during calls | |

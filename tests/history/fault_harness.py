@@ -131,6 +131,9 @@ class FaultHarness:
     def _list_replicas(self) -> list[str]:
         return self._cluster.get_names("metadata-")
 
+    def _list_erasable_replicas(self) -> list[str]:
+        return self._list_replicas()
+
     def _is_farm_running(self) -> bool:
         return self._farm.process.poll() is None
 
@@ -205,7 +208,7 @@ class FaultHarness:
 
     @contextmanager
     def erase_replica(self) -> Iterator[None]:
-        name = self._random.choice(self._list_replicas())
+        name = self._random.choice(self._list_erasable_replicas())
         self._cluster.kill(name)
         shutil.rmtree(self._cluster.directory / name)
         yield

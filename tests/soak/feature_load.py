@@ -6,25 +6,31 @@ QUOTA_BYTE_LIMIT and QUOTA_INODE_LIMIT. EIO abandons an iteration. Every other e
 wrong result is a violation. Prints a JSON report, and exits with 1 after a violation.
 """
 
+import ctypes
 import errno
 import fcntl
 import json
 import os
 import random
+import shutil
 import signal
+import stat
 import sys
 import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+LIBC = ctypes.CDLL(None)
+UNPRIVILEGED_USER_ID = 65534
 KIB = 1 << 10
 MIB = 1 << 20
 QUOTA_BYTE_LIMIT = MIB
 QUOTA_INODE_LIMIT = 5
 APPEND_COUNT = 8
+POLL_INTERVAL_SECONDS = 0.002
 MAX_IDLE_SECONDS = 1.0
 # Exceeds the delays before an unlinked inode is reclaimed and before a file is compacted.
 BACKGROUND_WORK_SECONDS = 0.7
@@ -151,7 +157,7 @@ def check_appends(local, remote, generator):
     (remote / "data").touch()
     with open(local / "data", "rb") as file, ThreadPoolExecutor() as executor:
         futures = [executor.submit(append_records, *item) for item in records.items()]
-        while wait(futures, timeout=0.002).not_done:
+        while wait(futures, timeout=POLL_INTERVAL_SECONDS).not_done:
             observed_contents.add(read_range(file.fileno(), MIB, 0))
     for future in futures:
         future.result()
@@ -159,6 +165,59 @@ def check_appends(local, remote, generator):
     assert sorted(data[offset:offset + size] for offset in range(0, len(data), size)) == sorted(
         APPEND_COUNT * list(records.values()))
     assert all(map(data.startswith, observed_contents)), f"{read_range.__name__} saw wrong bytes"
+
+
+def stat_without_privileges(path):
+    """Unlike seteuid, setfsuid affects only the calling thread."""
+    previous_user_id = LIBC.setfsuid(UNPRIVILEGED_USER_ID)
+    try:
+        return os.stat(path)
+    finally:
+        LIBC.setfsuid(previous_user_id)
+
+
+@contextmanager
+def repeat_in_background(*functions):
+    is_stopped = threading.Event()
+
+    def repeat_call(function):
+        while not is_stopped.wait(POLL_INTERVAL_SECONDS):
+            with suppress(OSError):
+                function()
+
+    with ThreadPoolExecutor(len(functions)) as executor:
+        executor.map(repeat_call, functions)
+        try:
+            yield
+        finally:
+            is_stopped.set()
+
+
+def create_and_remove_file(path):
+    path.touch()
+    path.unlink()
+
+
+def check_cached_path(local, remote, generator):
+    """A path that the kernel has cached shows each change of a directory in the next call."""
+    relative_path = Path("a/b/c/data")
+    path = local / relative_path
+    (remote / relative_path.parent).mkdir(parents=True)
+    (remote / relative_path).touch()
+    directory = remote / generator.choice(relative_path.parents[:-1])
+    # A directory that changes often is cached differently.
+    third_call = generator.choice([path.stat, lambda: create_and_remove_file(directory / "other")])
+    with repeat_in_background(path.stat, lambda: stat_without_privileges(path), third_call):
+        time.sleep(generator.uniform(0, BACKGROUND_WORK_SECONDS))
+        if generator.random() < 0.5:
+            directory.chmod(0o600)
+            assert fails_with(errno.EACCES, stat_without_privileges, path)
+            directory.chmod(0o755)
+        else:
+            directory.rename(remote / "moved")
+            assert fails_with(errno.ENOENT, path.stat)
+            (remote / "moved").rename(directory)
+        stat_without_privileges(path)
 
 
 def check_large_file(local, remote, generator):
@@ -170,7 +229,15 @@ def check_large_file(local, remote, generator):
 
 
 CHECKS = (check_quota, check_locks, check_unlinked_file, check_extended_attributes,
-          check_fragmented_file, check_appends, check_large_file)
+          check_fragmented_file, check_appends, check_cached_path, check_large_file)
+
+
+def remove_entries(directory):
+    for path in directory.iterdir():
+        if stat.S_ISDIR(path.lstat().st_mode):
+            shutil.rmtree(path)
+        else:
+            path.unlink()
 
 
 def clear_directory(directories):
@@ -178,8 +245,7 @@ def clear_directory(directories):
     for directory in directories:
         directory.mkdir(exist_ok=True)
         os.utime(directory)
-    for path in directories[0].iterdir():
-        path.unlink()
+    remove_entries(directories[0])
 
 
 def repeat_check(check, parent_directories, is_stopped):

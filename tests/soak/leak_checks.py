@@ -1,12 +1,12 @@
 """Detects leaked space, inodes, leases, memory, threads and descriptors."""
 
 import os
-import shutil
 import statistics
 import threading
 from collections import defaultdict
 from pathlib import Path
 
+from feature_load import remove_entries
 from harness import TIMEOUT_SECONDS, wait_until
 
 SAMPLE_INTERVAL_SECONDS = 2.0
@@ -77,11 +77,7 @@ def get_volume_usage(cluster):
 
 
 def delete_all_files(cluster):
-    for path in cluster.get_mount_path(0).iterdir():
-        if path.is_dir():
-            shutil.rmtree(path)
-        else:
-            path.unlink()
+    remove_entries(cluster.get_mount_path(0))
 
 
 def wait_for_empty_volume(cluster, timeout=TIMEOUT_SECONDS):

@@ -54,6 +54,12 @@ class SoakHarness(FaultHarness):
                 [*store_faults, self.transfer_leadership, self.stall_replica_disk],
                 [*array_faults, self.terminate_block_server, self.stall_array_disk]]
 
+    def run_round(self, faults, duration_seconds):
+        pids = {name: self._cluster.get_pid(name) for name in self.long_lived_names}
+        super().run_round(faults, duration_seconds)
+        for name, pid in pids.items():
+            assert self._cluster.get_pid(name) == pid, f"{name} with pid={pid} has exited"
+
     def stop_and_check(self):
         self._feature_load.terminate()
         feature_reports = json.loads(self._feature_load.communicate(timeout=TIMEOUT_SECONDS)[0])
@@ -63,6 +69,9 @@ class SoakHarness(FaultHarness):
             assert not report["violations"], "\n".join(report["violations"])
             assert report["passed_count"] > 0, f"{name} never completed"
         return history_report
+
+    def _list_erasable_replicas(self):
+        return [name for name in self._list_replicas() if name != LONG_LIVED_REPLICA]
 
     @contextmanager
     def _kill_processes(self, *names):
