@@ -132,6 +132,38 @@ take 35 GiB, which an ordinary server has.
 - **A wrong guess: smaller chunks.** Chunks of 128 KiB cut the longest encoding step from 5 to 2 ms, but each chunk
   costs a round trip. With 3 ms round trips a transfer took 95 s and `fsck` 261 s, so they are 512 KiB again.
 
+## Margins at 9 million files
+
+The leader had peaked at 4.1 GiB, a restart took 29 to 35 s, and one mutation took 266 ms. The limits are 4 GiB, 30 s and
+100 ms. [Sizing](../docs/sizing.md#replicas-at-9-million-files) has the results; the old ones are from other machines of that type.
+
+**Restart.** A profile had no single cause. Page faults were its largest item, at 8%, and the tree searches of the replay most
+of the rest. A command costs about 6 µs and can take less than 100 bytes of log, so a quarter of the snapshot's size was
+up to 4 million commands.
+
+| Change | Its own effect |
+|---|---|
+| Eight threads decode chunks into finished pages, which one thread links in order | 11 s until the replica listens became 2.8 to 3.7 s |
+| A snapshot is also due after one entry per 2 KiB of the last, which is 750,000 | 18 s of replay became 3 to 7 s. Under 14,000 mutations/s a replica writes 1.5 GB a minute |
+| A snapshot stops pausing when it falls behind the log | A saturated leader's took 43 s. Under the old pacing, one on a busy shared machine was unfinished after 2 minutes |
+
+One thread per table would have gained a factor of three at most, because inodes and entries are a third of the work each.
+Each thread takes its pages from its own run of 2 MiB, so that the threads do not all fault on one huge page; the
+alternative was not measured. More frequent snapshots would have shortened the log that a lagging follower needs, so that
+length is now set apart.
+
+**Memory.** An entry's name is a pointer instead of a `std::string`. A follower went from 3,333 to 3,083 MiB. The leader's
+sessions add 0.3 GiB.
+
+**Stalls.** A probe printed the time of every mutation above 40 ms, under 14,000 mutations/s.
+
+| When | Longest | Cause and change |
+|---|--:|---|
+| 0.5 s before the leader's snapshot ended | 155 ms | The cursor of the retry records kept a key for each one added since the snapshot began, about 800,000, and skipped them in one step. It now forgets a key when its row is erased |
+| 2 s after each of four snapshots of the leader | 49 to 113 ms | Replacing the old file freed 1.5 GB of page cache. Linux reports free pages to the hypervisor after 2 s, which fits but was not traced. Snapshots now leave the page cache as they are written and read, and the stall is gone. Loading then took 3.1 to 4.5 s |
+
+I had expected the `rename` itself to delay the log's syncs. No stall coincided with it.
+
 ## Options that were not built
 
 - **`fork()` for snapshots.** It cannot run in the simulation.

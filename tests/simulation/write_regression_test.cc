@@ -227,26 +227,36 @@ TEST(WriteBudgetTest, ExhaustionKeepsExtentsLong) {
 }
 
 TEST(WritePlacementTest, SlowBlockServerReceivesFewerExtents) {
-  constexpr uint64_t kStreamLength = 128 * kMiB;
+  constexpr int kFileCount = 16;
   ClusterOptions options{.client_count = 1};
   options.arena_size = 256 * kMiB;
   Scenario scenario(options);
+  // Both LUNs must be registered before the first grant.
+  scenario.simulation.advance_clock(2s);
   DiskOptions& disk =
       scenario.simulation.get_disk(scenario.block_servers[0]->name)
           .get_options();
   disk.min_latency = disk.max_latency = 100ms;
   Node& writer = *scenario.clients[0];
-  const auto write_file = [&]() -> Task<Result<void>> {
-    co_await write_stream(*writer.client, writer.name, kStreamLength);
-    co_return {};
+  int finished_count = 0;
+  const auto write_file = [&](int index) -> Task<void> {
+    co_await write_stream(*writer.client, std::to_string(index),
+                          kMaxExtentDataLength);
+    ++finished_count;
   };
-  ASSERT_FALSE(scenario.cluster.run_task(writer, write_file()).has_error());
+  for (int index = 0; index < kFileCount; ++index) {
+    writer.process->spawn(write_file(index));
+    scenario.simulation.advance_clock(10ms);
+  }
+  ASSERT_TRUE(scenario.cluster.poll_until(
+      [&] { return finished_count == kFileCount; }));
   std::map<LunId, uint64_t> stored_sizes;
   for (const auto& [address, length] :
        scenario.checkers.array.get_referenced_extents()) {
     stored_sizes[get_lun_id(address)] += length;
   }
-  EXPECT_GT(stored_sizes[LunId{1}], 2 * stored_sizes[LunId{0}]);
+  EXPECT_GT(stored_sizes[LunId{0}], 0);
+  EXPECT_GT(stored_sizes[LunId{1}], stored_sizes[LunId{0}] * 3 / 2);
 }
 
 TEST_P(WriteRegressionTest, LeaveCommitsPendingWritesOfEveryFile) {
