@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/counter.h"
 
 namespace arenafs::fuse {
@@ -136,6 +138,8 @@ bool EntryCache::try_skip_check(InodeId inode_id) {
   if (position == directories_.end()) return true;
   if (position->second.has_granted_timeout) return false;
   position->second.epoch = ++epoch_;
+  // The directory is hot, although its observed version stays constant.
+  position->second.change_time = runtime_.get_time();
   return true;
 }
 
@@ -227,6 +231,9 @@ Task<void> EntryCache::run_eviction() {
                !entry.is_cached();
       });
       directory.entries.rehash(0);
+      directory.has_granted_timeout = std::ranges::any_of(
+          directory.entries,
+          [](const auto& item) { return item.second.is_cached(); });
       entry_count_ += directory.entries.size();
     }
     absl::erase_if(directories_, [](const auto& item) {

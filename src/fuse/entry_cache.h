@@ -136,6 +136,7 @@ class EntryCache {
     TimePoint change_time;
     // No entry gets a timeout before this time.
     TimePoint backoff_end;
+    // False only if no entry is cached.
     bool has_granted_timeout = false;
     absl::flat_hash_map<std::string, Entry> entries;
   };

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import time
 
 import pytest
 
@@ -44,6 +45,8 @@ def test_permission_checks_need_no_query(cluster, hot_directories):
     initial_count = cluster.get_counter(READ_COUNTER_NAME)
     for directory in hot_directories * 50:
         add_and_remove_file(directory)
+        # The kernel would cache names in a directory that seemed constant for 1 s.
+        time.sleep(0.02)
     # There are 400 checks. A cache lease can lapse on a busy machine.
     assert cluster.get_counter(READ_COUNTER_NAME) - initial_count < 100
 
