@@ -1,11 +1,15 @@
 #include "metadata_server/early_recall.h"
 
+#include <algorithm>
+
 namespace arenafs::metadata_server {
 namespace {
 
 // Behind a longer queue, a recall is a small part of the latency, and the keys
 // are more often leased again before the mutation is applied.
 constexpr size_t kMaxPendingProposalCount = 64;
+// A proposal passes the Raft core, a peer request and a frame writer.
+constexpr int kAppendTaskCount = 3;
 
 void add_key(metadata::CacheKeyList& keys, metadata::CacheKey key) {
   if (std::find(keys.begin(), keys.end(), key) == keys.end()) {
@@ -61,11 +65,26 @@ metadata::CacheKeyList predict_changed_keys(const LeaderTerm& term,
   return keys;
 }
 
+// The log write takes longer than a recall, so it starts first.
+Task<void> recall_after_appends(std::shared_ptr<LeaderTerm> term,
+                                metadata::CacheKeyList keys) {
+  for (int count = 0; count < kAppendTaskCount; ++count) {
+    co_await term->runtime.yield();
+  }
+  if (term->is_active()) term->coherence.recall_early(keys);
+}
+
 }  // namespace
 
 void send_early_recalls(LeaderTerm& term, const proto::Mutation& mutation) {
   if (term.proposer.get_pending_count() >= kMaxPendingProposalCount) return;
-  term.coherence.recall_early(predict_changed_keys(term, mutation));
+  metadata::CacheKeyList keys = predict_changed_keys(term, mutation);
+  if (std::ranges::any_of(keys, [&](const metadata::CacheKey& key) {
+        return term.sessions.has_key_holder(key);
+      })) {
+    term.runtime.spawn(
+        recall_after_appends(term.shared_from_this(), std::move(keys)));
+  }
 }
 
 }  // namespace arenafs::metadata_server

@@ -151,6 +151,8 @@ class Replica::Implementation {
         result = co_await write_record();
       } else {
         co_await write_needed_.wait();
+        // The followers' writes end last, so their appends are sent first.
+        if (context.core->get_leadership()) co_await context.runtime.yield();
       }
       if (result.has_error()) context.fail_storage(result.get_error());
     }

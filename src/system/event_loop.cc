@@ -139,6 +139,7 @@ void EventLoop::call_unlocked(CallDuration duration,
     hand_off_and_release_lock();
   } else if (duration == CallDuration::kUsuallyShort) {
     arm_takeover_and_release_lock();
+    drain_queued_calls();
   } else {
     release_lock();
   }
@@ -215,11 +216,7 @@ bool EventLoop::poll() {
   const TimePoint spin_deadline = get_spin_deadline();
   std::array<epoll_event, 64> events;
   const int64_t event_count = call_system(CallDuration::kShort, [&] {
-    if (helper_count_ == 0) {
-      for (uint64_t count = calls_.get_size(); count > 0; --count) {
-        run_queued_call();
-      }
-    }
+    drain_queued_calls();
     while (true) {
       const int count =
           epoll_wait(epoll_.get(), events.data(), events.size(), 0);
@@ -342,6 +339,13 @@ bool EventLoop::run_queued_call() {
   call->result_ = retry_system_call(call->system_call_);
   calls_.push_completed(call);
   return true;
+}
+
+void EventLoop::drain_queued_calls() {
+  if (helper_count_ > 0) return;
+  for (uint64_t count = calls_.get_size(); count > 0; --count) {
+    run_queued_call();
+  }
 }
 
 void EventLoop::resume_completed_calls() {

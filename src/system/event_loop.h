@@ -173,6 +173,8 @@ class EventLoop {
   bool try_run_in_blocking_pool(SubmittedCall& call);
   // Runs without the lock. Returns false if the queue is empty.
   bool run_queued_call();
+  // Runs without the lock. Makes the queued calls, unless a helper does.
+  void drain_queued_calls();
   void resume_completed_calls();
 
   // Resigns as the poller, and returns when there may be work.
