@@ -6,14 +6,6 @@
 namespace arenafs::raft {
 namespace {
 
-// Overlapping writes spare an entry the wait for the write in progress. With
-// more entries, the CPU time of the additional writes would limit the rate.
-constexpr uint64_t kMaxOverlappingEntryCount = 32;
-constexpr size_t kMaxWriteCount = 3;
-
-}  // namespace
-namespace {
-
 // The driver calls set_time() at least once per heartbeat interval. A gap of
 // this many intervals is a pause.
 constexpr int kPauseIntervalCount = 3;
@@ -376,33 +368,24 @@ void Core::complete_watermark_request(const WatermarkRequest& request,
 }
 
 bool Core::needs_write() const {
-  const Log& log = state_.log;
-  if (writes_.empty()) {
-    return state_.voted_term > state_.durable_term ||
-           log.get_last().index > log.get_durable_index();
-  }
-  return log.get_last().index > log.get_written_index() &&
-         writes_.size() < kMaxWriteCount &&
-         log.get_last().index - log.get_durable_index() <=
-             kMaxOverlappingEntryCount;
+  return !state_.write_start_time &&
+         (state_.voted_term > state_.durable_term ||
+          state_.log.get_last().index > state_.log.get_durable_index());
 }
 
 wire::LogRecord Core::begin_write() {
   wire::LogRecord record;
-  record.set_term(state_.term);
+  record.set_term(written_term_ = state_.term);
   state_.log.begin_write(*record.mutable_batch());
   state_.configurations.annotate_entries(*record.mutable_batch());
-  writes_.emplace_back(state_.term, state_.now);
-  state_.write_start_time = writes_.front().second;
+  state_.write_start_time = state_.now;
   return record;
 }
 
 void Core::complete_write() {
-  state_.durable_term = writes_.front().first;
+  state_.durable_term = written_term_;
   state_.log.complete_write();
-  writes_.pop_front();
   state_.write_start_time.reset();
-  if (!writes_.empty()) state_.write_start_time = writes_.front().second;
   state_.log.evict_entries(applied_index_, options_.log_cache_size);
   finish_recovery();
 }

@@ -68,7 +68,7 @@ class Core {
   void complete_watermark_request(const WatermarkRequest& request,
                                   std::optional<Watermark> stored_value);
 
-  // Whether begin_write() has a record. Writes complete in order.
+  // Whether begin_write() has a record. At most one write is in progress.
   bool needs_write() const;
   wire::LogRecord begin_write();
   void complete_write();
@@ -125,8 +125,7 @@ class Core {
   // The last term in which a leader was seen.
   uint64_t followed_term_ = 0;
   // The term in the log write in progress.
-  // The term and the start time of each write in progress, oldest first.
-  std::deque<std::pair<uint64_t, TimePoint>> writes_;
+  uint64_t written_term_ = 0;
 
   // These refer to the leader of the current term.
   std::string leader_name_;

@@ -17,7 +17,9 @@ constexpr size_t kMaxSpareCommandSize = 256;
 }  // namespace
 
 Log::Log(TermMap terms)
-    : terms_(std::move(terms)), durable_index_(get_last().index) {}
+    : terms_(std::move(terms)),
+      durable_index_(get_last().index),
+      written_index_(durable_index_) {}
 
 bool Log::matches(LogPosition position) const {
   return position.index < terms_.get_base().index || terms_.contains(position);
@@ -76,7 +78,7 @@ void Log::truncate_after(uint64_t index) {
   cache_.resize(index - std::min(index, get_uncached_index()));
   terms_.truncate_after(index);
   durable_index_ = std::min(durable_index_, index);
-  for (uint64_t& written : written_indexes_) written = std::min(written, index);
+  written_index_ = std::min(written_index_, index);
 }
 
 void Log::compact_through(uint64_t index) {
@@ -91,20 +93,11 @@ void Log::evict_entries(uint64_t index, uint64_t size_limit) {
   while (get_size_after(0) > kept_size) cache_.pop_front();
 }
 
-void Log::reset_to(LogPosition base) {
-  const size_t write_count = written_indexes_.size();
-  *this = Log(TermMap(base));
-  written_indexes_.assign(write_count, base.index);
-}
+void Log::reset_to(LogPosition base) { *this = Log(TermMap(base)); }
 
 void Log::begin_write(wire::EntryBatch& batch) {
-  copy_entries(get_written_index(), batch);
-  written_indexes_.push_back(get_last_index(batch));
-}
-
-void Log::complete_write() {
-  durable_index_ = written_indexes_.front();
-  written_indexes_.pop_front();
+  copy_entries(durable_index_, batch);
+  written_index_ = get_last_index(batch);
 }
 
 }  // namespace arenafs::raft

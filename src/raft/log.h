@@ -47,14 +47,10 @@ class Log {
   // Replaces the log with an empty one after the durable snapshot at `base`.
   void reset_to(LogPosition base);
 
-  // The durable index once the writes in progress complete.
-  uint64_t get_written_index() const {
-    return written_indexes_.empty() ? durable_index_ : written_indexes_.back();
-  }
-  // A write covers the first entries after get_written_index(). Writes complete
-  // in order.
+  // At most one write is in progress. It covers the first entries that are not
+  // durable.
   void begin_write(wire::EntryBatch& batch);
-  void complete_write();
+  void complete_write() { durable_index_ = written_index_; }
 
  private:
   struct CachedEntry {
@@ -72,8 +68,8 @@ class Log {
       spare_entries_;
   uint64_t end_offset_ = 0;
   uint64_t durable_index_;
-  // The durable index after each write in progress, oldest first.
-  std::deque<uint64_t> written_indexes_;
+  // The durable index once the write in progress completes.
+  uint64_t written_index_;
 };
 
 }  // namespace arenafs::raft

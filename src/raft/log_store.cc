@@ -29,8 +29,8 @@ bool is_zero_sector(ByteSpan bytes, uint64_t offset) {
       [](std::byte value) { return value == std::byte{0}; });
 }
 
-// A write that was interrupted lacks a whole sector or its last bytes, and
-// only records whose writes overlapped it follow it.
+// A write that was interrupted lacks a whole sector or its last bytes, and no
+// record follows it.
 bool is_torn_tail(const Directory& directory, uint64_t segment_number,
                   ByteSpan bytes, uint64_t end_offset) {
   const uint64_t size = get_declared_size(bytes.subspan(end_offset));
@@ -45,8 +45,7 @@ bool is_torn_tail(const Directory& directory, uint64_t segment_number,
     if (get_declared_size(bytes.subspan(offset)) > 0 &&
         !decode_record(bytes.subspan(offset),
                        directory.get_salt(segment_number, offset), record)
-             .has_error() &&
-        record.unsynced_size() < offset - end_offset) {
+             .has_error()) {
       return false;
     }
   }
@@ -132,7 +131,7 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
   CO_RETURN_IF_ERROR(co_await tail_file_->read(0, contents.get_span()));
   segment_numbers_.push_back(number);
   end_offset_ = 0;
-  uint64_t synced_offset = 0;
+  uint64_t last_offset = 0;
   wire::LogRecord record;
   while (true) {
     const Result<uint64_t> size =
@@ -142,17 +141,14 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
     if (size.has_error()) co_return size.get_error();
     if (!is_well_formed(record.batch(), record.term())) break;
     replay_record(record, state);
-    synced_offset = end_offset_ - std::min(end_offset_, record.unsynced_size());
-    index_record(record.batch().previous().index(),
-                 !record.batch().entries().empty(),
-                 round_up(size.get_value(), kSectorSize));
+    last_offset = end_offset_;
+    index_record(record.batch(), round_up(size.get_value(), kSectorSize));
   }
-  // The last records can be readable and volatile, after a kill or a failed
+  // The last record can be readable and volatile, after a kill or a failed
   // sync.
   if (end_offset_ > 0) {
     CO_RETURN_IF_ERROR(co_await tail_file_->write(
-        synced_offset,
-        bytes.subspan(synced_offset, end_offset_ - synced_offset)));
+        last_offset, bytes.subspan(last_offset, end_offset_ - last_offset)));
     CO_RETURN_IF_ERROR(co_await tail_file_->sync());
   }
   if (is_torn_tail(directory_, number, bytes, end_offset_)) co_return true;
@@ -162,13 +158,13 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
   co_return false;
 }
 
-void LogStore::index_record(uint64_t previous_index, bool has_entries,
-                            uint64_t size) {
+void LogStore::index_record(const wire::EntryBatch& batch, uint64_t size) {
+  const uint64_t previous_index = batch.previous().index();
   while (!locations_.empty() &&
          locations_.back().previous_index >= previous_index) {
     locations_.pop_back();
   }
-  if (has_entries) {
+  if (!batch.entries().empty()) {
     locations_.push_back({previous_index, segment_numbers_.back(), end_offset_,
                           size, log_offset_});
   }
@@ -198,37 +194,19 @@ Task<Result<void>> LogStore::create_segment() {
   co_return {};
 }
 
-uint64_t LogStore::get_append_offset() const {
-  return appends_.empty()
-             ? end_offset_
-             : appends_.back().offset + appends_.back().bytes.size();
-}
-
-Task<Result<void>> LogStore::grow_tail(uint64_t record_end) {
+Task<Result<void>> LogStore::write_tail(ByteSpan record) {
+  CO_RETURN_IF_ERROR(co_await tail_file_->write(end_offset_, record));
+  const uint64_t record_end = end_offset_ + record.size();
   if (record_end <= tail_size_ || record_end >= segment_size_) co_return {};
   const uint64_t growth_size =
       std::clamp(log_offset_, kMinGrowthSize, kMaxGrowthSize);
-  const uint64_t size =
+  tail_size_ =
       round_up(std::min(record_end + growth_size, segment_size_), kBlockSize);
-  const Buffer zeros = Buffer::allocate_zeroed(size - record_end);
-  CO_RETURN_IF_ERROR(co_await tail_file_->write(record_end, zeros.get_span()));
-  tail_size_ = size;
-  co_return {};
+  const Buffer zeros = Buffer::allocate_zeroed(tail_size_ - record_end);
+  co_return co_await tail_file_->write(record_end, zeros.get_span());
 }
 
-Task<Result<void>> LogStore::append_record(wire::LogRecord record) {
-  CO_ASSIGN_OR_RETURN(Append* const append, co_await begin_append(record));
-  CO_RETURN_IF_ERROR(co_await write_append(*append));
-  co_return {};
-}
-
-bool LogStore::can_begin_append() const {
-  return appends_.empty() || get_append_offset() < segment_size_;
-}
-
-Task<Result<LogStore::Append*>> LogStore::begin_append(
-    wire::LogRecord& record) {
-  CHECK(can_begin_append());
+Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
   can_retry_append_ = false;
   if (!is_trimmed_) CO_RETURN_IF_ERROR(co_await trim_tail());
   if (tail_file_ == nullptr || end_offset_ >= segment_size_) {
@@ -236,37 +214,15 @@ Task<Result<LogStore::Append*>> LogStore::begin_append(
     can_retry_append_ = creation.has_error(ErrorCode::kNoSpace);
     if (creation.has_error()) co_return creation.get_error();
   }
-  const uint64_t offset = get_append_offset();
-  record.set_unsynced_size(offset - end_offset_);
-  if (!appends_.empty()) COUNT_EVENT("raft.log_write_overlapped");
-  Buffer bytes = encode_record(
-      record, directory_.get_salt(segment_numbers_.back(), offset),
+  const Buffer bytes = encode_record(
+      record, directory_.get_salt(segment_numbers_.back(), end_offset_),
       kSectorSize);
-  const Result<void> growth = co_await grow_tail(offset + bytes.size());
-  can_retry_append_ = growth.has_error();
-  if (growth.has_error()) co_return growth.get_error();
-  appends_.push_back({offset, std::move(bytes),
-                      record.batch().previous().index(),
-                      !record.batch().entries().empty()});
-  co_return &appends_.back();
-}
-
-Task<Result<size_t>> LogStore::write_append(Append& append) {
-  Result<void> result =
-      co_await tail_file_->write(append.offset, append.bytes.get_span());
-  const bool is_written = !result.has_error();
-  if (is_written) result = co_await tail_file_->sync();
-  can_retry_append_ = !is_written;
-  if (result.has_error()) co_return result.get_error();
-  append.is_durable = true;
-  size_t completed_count = 0;
-  for (; !appends_.empty() && appends_.front().is_durable; ++completed_count) {
-    const Append& oldest = appends_.front();
-    index_record(oldest.previous_index, oldest.has_entries,
-                 oldest.bytes.size());
-    appends_.pop_front();
-  }
-  co_return completed_count;
+  const Result<void> write = co_await write_tail(bytes.get_span());
+  can_retry_append_ = write.has_error();
+  if (write.has_error()) co_return write.get_error();
+  CO_RETURN_IF_ERROR(co_await tail_file_->sync());
+  index_record(record.batch(), bytes.size());
+  co_return {};
 }
 
 LogStore::Locations::const_iterator LogStore::find_next_location(

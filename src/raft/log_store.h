@@ -11,20 +11,11 @@
 namespace arenafs::raft {
 
 // The log on disk: append-only segments of sector-aligned records. Each record
-// names the earlier ones that were not yet durable, and only those can be torn.
+// is synced before the next is written, so only the last one can be torn.
 //
-// Reads may overlap each other, appends and one compaction.
+// Reads may overlap each other, one append and one compaction.
 class LogStore {
  public:
-  // A record with an offset in the last segment.
-  struct Append {
-    uint64_t offset;
-    Buffer bytes;
-    uint64_t previous_index;
-    bool has_entries;
-    bool is_durable = false;
-  };
-
   LogStore(Directory& directory, uint64_t segment_size);
 
   // Replays the segments, and returns the log that continues the snapshot at
@@ -32,18 +23,10 @@ class LogStore {
   // `is_incomplete`. Nothing is discarded before the first append.
   Task<Result<StoredState>> open_log(LogPosition snapshot_position);
 
-  // Makes `record` durable. No append may be in progress, or follow an error.
-  Task<Result<void>> append_record(wire::LogRecord record);
-
-  // False while a full segment has appends in progress.
-  bool can_begin_append() const;
-  // Assigns the next offset to `record`. Calls must not overlap each other.
-  Task<Result<Append*>> begin_append(wire::LogRecord& record);
-  // Makes `append` durable, after which it is invalid. Calls may overlap, but
-  // appends complete in order. Returns how many this call has completed.
-  Task<Result<size_t>> write_append(Append& append);
-  // Whether the step that has just failed may be repeated: true after a failed
-  // write or a full disk, and false after a failed sync.
+  // Makes `record` durable. After an error, the only valid append is a retry
+  // with the same record, and only if can_retry_append().
+  Task<Result<void>> append_record(const wire::LogRecord& record);
+  // True after a failed write or a full disk, and false after a failed sync.
   bool can_retry_append() const { return can_retry_append_; }
 
   // Adds to `batch` at least one and a bounded number of the entries after
@@ -73,11 +56,8 @@ class LogStore {
   Task<Result<bool>> replay_segment(uint64_t number, StoredState& state);
   Task<Result<void>> trim_tail();
   Task<Result<void>> create_segment();
-  // Returns the end of the last append.
-  uint64_t get_append_offset() const;
-  // Writes zeros after `record_end` if that is beyond the segment's size.
-  Task<Result<void>> grow_tail(uint64_t record_end);
-  void index_record(uint64_t previous_index, bool has_entries, uint64_t size);
+  Task<Result<void>> write_tail(ByteSpan record);
+  void index_record(const wire::EntryBatch& batch, uint64_t size);
   // Returns the first record that starts after the entry that follows `index`.
   Locations::const_iterator find_next_location(uint64_t index) const;
 
@@ -94,8 +74,6 @@ class LogStore {
   std::unique_ptr<File> tail_file_;
   uint64_t end_offset_ = 0;
   uint64_t tail_size_ = 0;
-  // The appends in progress, which follow the end offset.
-  std::deque<Append> appends_;
   bool is_trimmed_ = false;
   bool can_retry_append_ = false;
 };

@@ -59,10 +59,6 @@ class LogStoreTest : public testing::Test {
                       {std::string(900, 'x')});
     }
   }
-  LogStore::Append* begin_append(LogPosition previous) {
-    wire::LogRecord record = make_record(previous, 1, {std::string(900, 'x')});
-    return run_task(store_->begin_append(record)).get_value();
-  }
   std::vector<std::string> read_commands(uint64_t previous_index,
                                          uint64_t last_index) {
     std::vector<std::string> commands;
@@ -129,53 +125,6 @@ TEST_F(LogStoreTest, PowerLossDuringAppendIsNeverCorruption) {
   }
   EXPECT_GT(torn_count, 0);
   EXPECT_EQ(read_commands(0, last.index).size(), last.index);
-}
-
-TEST_F(LogStoreTest, PowerLossDuringOverlappingAppendsIsNeverCorruption) {
-  append_records(1);
-  LogPosition last{1, 1};
-  for (int count = 0; count < 500; ++count) {
-    std::vector<LogStore::Append*> appends;
-    while (appends.size() < 3 && store_->can_begin_append()) {
-      appends.push_back(begin_append({1, last.index + appends.size()}));
-    }
-    std::vector<std::shared_ptr<std::optional<Result<size_t>>>> results;
-    results.reserve(appends.size());
-    for (LogStore::Append* append : appends) {
-      results.push_back(
-          simulation_.start_task(*process_, store_->write_append(*append)));
-    }
-    simulation_.advance_clock(simulation_.get_random().get_between(0s, 1ms));
-    for (const auto& result : results) {
-      if (result->has_value()) last.index += (*result)->get_value();
-    }
-    const StoredState state = open_store();
-    ASSERT_FALSE(state.is_incomplete);
-    ASSERT_GE(state.terms.get_last().index, last.index);
-    last = state.terms.get_last();
-  }
-  EXPECT_EQ(read_commands(0, last.index).size(), last.index);
-}
-
-TEST_F(LogStoreTest, AppendCompletesOnlyAfterTheEarlierOnes) {
-  append_records(1);
-  LogStore::Append* first = begin_append({1, 1});
-  LogStore::Append* second = begin_append({1, 2});
-  EXPECT_EQ(run_task(store_->write_append(*second)).get_value(), 0);
-  EXPECT_EQ(run_task(store_->write_append(*first)).get_value(), 2);
-  EXPECT_EQ(open_store().terms.get_last().index, 3);
-}
-
-TEST_F(LogStoreTest, RecordAfterAnUnwrittenOneIsNeverReplayed) {
-  append_records(1);
-  begin_append({1, 1});
-  run_task(store_->write_append(*begin_append({1, 2}))).get_value();
-  const StoredState state = open_store();
-  EXPECT_FALSE(state.is_incomplete);
-  EXPECT_EQ(state.terms.get_last().index, 1);
-
-  run_task(store_->write_append(*begin_append({1, 1}))).get_value();
-  EXPECT_EQ(open_store().terms.get_last().index, 2);
 }
 
 TEST_F(LogStoreTest, FlippedBitInAnyRecordIsCorruption) {

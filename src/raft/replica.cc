@@ -147,9 +147,8 @@ class Replica::Implementation {
       if (needs_marker()) {
         is_marked_complete_ = true;
         result = co_await context.directory.mark_complete();
-      } else if (context.core->needs_write() &&
-                 context.log_store.can_begin_append()) {
-        result = co_await start_write();
+      } else if (context.core->needs_write()) {
+        result = co_await write_record();
       } else {
         co_await write_needed_.wait();
         // The followers' writes end last, so their appends are sent first.
@@ -159,46 +158,23 @@ class Replica::Implementation {
     }
   }
 
-  Task<Result<void>> start_write() {
+  Task<Result<void>> write_record() {
     wire::LogRecord record = context.core->begin_write();
     const TimePoint start_time = context.runtime.get_time();
-    Result<LogStore::Append*> append =
-        co_await context.log_store.begin_append(record);
-    while (append.has_error()) {
-      CO_RETURN_IF_ERROR(co_await wait_before_retry(append.get_error()));
-      append = co_await context.log_store.begin_append(record);
+    Result<void> result = co_await context.log_store.append_record(record);
+    // To the core, a full disk is a stalled one.
+    while (result.has_error() && context.log_store.can_retry_append()) {
+      COUNT_EVENT("raft.log_write_retried");
+      spdlog::warn("retrying a log write: {}", result.get_error().message);
+      co_await context.runtime.sleep_for(context.options.timing.stall_timeout);
+      result = co_await context.log_store.append_record(record);
     }
-    context.core->get_state().log.recycle_entries(*record.mutable_batch());
-    context.runtime.spawn(complete_write(*append.get_value(), start_time));
-    co_return {};
-  }
-
-  Task<void> complete_write(LogStore::Append& append, TimePoint start_time) {
-    Result<size_t> completed_count =
-        co_await context.log_store.write_append(append);
-    while (completed_count.has_error()) {
-      const Result<void> retry =
-          co_await wait_before_retry(completed_count.get_error());
-      if (retry.has_error()) {
-        context.fail_storage(retry.get_error());
-        co_return;
-      }
-      completed_count = co_await context.log_store.write_append(append);
-    }
+    if (result.has_error()) co_return result.get_error();
     process_metrics.log_syncs.record_duration(context.runtime.get_time() -
                                               start_time);
-    for (size_t count = completed_count.get_value(); count > 0; --count) {
-      context.update_core().complete_write();
-    }
+    context.core->get_state().log.recycle_entries(*record.mutable_batch());
+    context.update_core().complete_write();
     write_completed_.notify_all();
-  }
-
-  // Returns `error` if it is final. To the core, a full disk is a stalled one.
-  Task<Result<void>> wait_before_retry(Error error) {
-    if (!context.log_store.can_retry_append()) co_return error;
-    COUNT_EVENT("raft.log_write_retried");
-    spdlog::warn("retrying a log write: {}", error.message);
-    co_await context.runtime.sleep_for(context.options.timing.stall_timeout);
     co_return {};
   }
 
