@@ -6,19 +6,33 @@
 #include "protocol/limits.h"
 
 namespace arenafs::metadata_server {
+namespace {
+
+// Returns the digests of the first kMaxPrefetchedKeyCount keys, and starts to
+// load their holders into the CPU's cache.
+KeyDigestList load_keys(const LeaderTerm& term, const CacheKeys& keys) {
+  KeyDigestList digests;
+  for (int index = 0; index < std::min(keys.size(), kMaxPrefetchedKeyCount);
+       ++index) {
+    term.sessions.prefetch_key(digests.emplace_back(
+        InodeId{keys[index].inode_id()}, keys[index].name()));
+  }
+  return digests;
+}
+
+}  // namespace
 
 PendingUpdate begin_cache_update(LeaderTerm& term, proto::Mutation& mutation) {
   if (!mutation.has_cache_update()) return {};
   const proto::CacheUpdate& update = mutation.cache_update();
   const Generation generation{mutation.generation()};
+  const KeyDigestList dropped_keys = load_keys(term, update.dropped_keys());
+  // The mutation's application uses these.
+  load_keys(term, update.prefetched_keys());
   if (term.sessions.is_current(generation, update.session_id()) &&
       term.sessions.advance_update_sequence(generation, mutation.sequence())) {
-    const int count =
-        std::min(update.dropped_keys_size(), kMaxPrefetchedKeyCount);
-    for (int index = 0; index < count; ++index) {
-      const proto::CacheKey& key = update.dropped_keys(index);
-      term.sessions.release_key(generation,
-                                {InodeId{key.inode_id()}, key.name()});
+    for (const KeyDigest& key : dropped_keys) {
+      term.sessions.release_key(generation, key);
     }
   }
   PendingUpdate pending{generation, update.session_id(),

@@ -31,6 +31,7 @@ class ConnectionGroup::Connection final
     for (const Buffer& buffer : reply.payload) {
       bytes += to_string_view(buffer.get_span());
     }
+    prefetch_spare_capacity(bytes);
     queue_reply({std::move(call), nullptr, bytes.size() - offset});
   }
 
@@ -59,6 +60,7 @@ class ConnectionGroup::Connection final
     std::vector<QueuedReply>& replies = group.next_outbox_.replies;
     if (replies.empty()) group.streams_->notify();
     replies.push_back(std::move(reply));
+    prefetch_spare_capacity(replies);
   }
 };
 

@@ -52,8 +52,8 @@ Task<int64_t> DirectWriter::write_some(const Descriptor& descriptor,
     return syscall(SYS_io_submit, context_, 1L, &pointer);
   };
   // io_submit blocks if the file grows or the disk is congested.
-  int64_t result =
-      event_->loop.call_system(CallDuration::kUsuallyShort, submit_request);
+  int64_t result = co_await event_->loop.submit_call(
+      CallDuration::kUsuallyShort, submit_request);
   if (result >= 0) {
     for (collect_results(); !write->result; collect_results()) {
       co_await event_->input.changed.wait();

@@ -77,7 +77,7 @@ SubmittedCall::SubmittedCall(EventLoop& loop, CallDuration duration,
 bool SubmittedCall::await_ready() {
   if (duration_ == CallDuration::kPooled) return false;
   // A long call stays on this thread, whose CPU cache has its data.
-  if (duration_ != CallDuration::kLong && loop_.should_queue_call()) {
+  if (duration_ == CallDuration::kShort && loop_.should_queue_call()) {
     return false;
   }
   result_ = loop_.call_system(duration_, system_call_);

@@ -27,7 +27,6 @@ enum class CallDuration {
   // Shorter than a thread wake-up, so ready tasks wait for the call.
   kShort,
   // As kShort, but it can block. Another thread takes over within 2 ms then.
-  // Not for submit_call().
   kUsuallyShort,
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
@@ -122,6 +121,7 @@ class EventLoop {
                       absl::FunctionRef<int64_t()> system_call);
   // As call_system(), but under load a kShort call is queued, and
   // can run on any thread in parallel with others. It must not block then.
+  // While the ParallelLoad is high, the pool makes calls of any duration.
   // `system_call` must outlive the co_await expression, so name it.
   SubmittedCall submit_call(CallDuration duration,
                             absl::FunctionRef<int64_t()> system_call) {

@@ -51,10 +51,15 @@ def describe_report(report: Any) -> str:
 
 def measure_members(arguments: argparse.Namespace, names: list[str]) -> None:
     with run_cluster(arguments.build, "--mounts 0 --size 256G --arena-size 16M") as directory:
+        if arguments.extents == "unwritten":
+            # The scrubber would report every populated file as damaged.
+            run_command(arguments.build / "arenafs", "scrub", "pause", "--config",
+                        directory / "arenafs.toml")
         command = [arguments.build / "arenafs-member-bench", "--config",
                    directory / "arenafs.toml", "--duration", arguments.duration, "--runtimes", 12]
-        run_command(*command, "populate", "--files", arguments.files)
-        for name in names:
+        run_command(*command, "populate", "--files", arguments.files,
+                    "--extents", arguments.extents, "--workers", 32)
+        for name in names * arguments.runs:
             report = json.loads(run_command(*command, *MEMBER_CASES[name].split()))
             print(name, describe_report(report), flush=True)
 
@@ -72,6 +77,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build", type=Path, default=Path("build/release"))
     parser.add_argument("--files", type=int, default=1_000_000)
+    parser.add_argument("--extents", default="written", help="as for arenafs-member-bench")
+    parser.add_argument("--runs", type=int, default=1, help="of each case with library members")
     parser.add_argument("--duration", type=float, default=5)
     parser.add_argument("--cases", nargs="+", choices=names, default=names)
     arguments = parser.parse_args()
