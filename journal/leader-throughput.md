@@ -101,16 +101,88 @@ and replies after the apply, 12% in system calls, 9% on receiving and proposing,
 reports, and about 8% on copies of log entries. No part is large, and a follower alone takes 7 to 9 µs of CPU time per
 mutation, against a budget of 10. With 1,000 connections and one request per segment, an operation takes 24 µs,
 because each connection's buffers, frames and session are cold on each of its four visits. 330,000/s needs
-connections that are owned by other threads, and an apply that runs beside the lock. Neither was built.
+connections that are owned by other threads, and an apply that runs beside the lock. The next section builds the first.
+
+## Connection groups
+
+**The mix was wrong first.** A worker removed no file in its first four frames, so short runs had 16 to 18% of
+mutations instead of 22%, and almost no reclaim. Now only the first frame lacks a remove. With that mix, 1,000
+members reached 68,000 to 95,000 operations/s, not 153,000.
+
+**Design.** A mount's connection joins one of seven groups, each with its own epoll descriptor. A group's task
+alternates between an *exchange*, which runs without the lock, and the dispatch of the requests that it received.
+The exchange encodes and sends all queued replies, reads the ready sockets, and splits and checksums the frames.
+The two sides swap whole vectors, so they need no lock, and the simulation runs the same code.
+
+| Option | |
+|---|---|
+| Threads that own their connections, with mailboxes | Two more wake-ups per request on a lightly loaded leader. Not built |
+| The sockets stay in the poller's epoll descriptor | The lock holder would still pay for each event. Not built |
+| **Exchanges that run on the poller or on another thread** | Light load takes no wake-up, and batches grow with the load |
+
+Single runs of 4 s over 500,000 files, each step on another quiet machine, so differences below 10% mean nothing:
+
+| Per second | Mutations | Mix, 120 | Mix, 1,000 | Lookups | p99 at 40,000/s |
+|---|--:|--:|--:|--:|--:|
+| Groups, and paced reclaim requests | 83,000 | 149,000 | 98,000 | 256,000 | 10.4 ms |
+| With the changes below (`da0d221`) | 102,000 | 196,000 | 174,000 | 476,000 | 4.0 ms |
+
+**Wrong guess.** The groups alone were expected to double the rate of 1,000 members. Their profile showed the
+following costs. The changes were not timed one by one, so each has only its share of the lock holder's samples.
+
+| Cost | Change | Share before and after |
+|---|---|---|
+| Batches made tasks few, so the rule of 256 tasks no longer kept the poller on its core | `ParallelLoad` decides from the rate of parallel work | 26 to 61 changes of thread in 1.5 s (shared machine); 0 to 8 (quiet) |
+| At 40,000/s, a few helpers made all sends, and the log's messages probably queued behind them | Under load, a spinning pool thread takes each call | The open loop's median: 2.1 and 0.43 ms, for 4 more cores |
+| Comparing digests called `memcmp`, and a second holder took three dependent cache misses | Inline comparison, lists by index, prefetches in stages | 43% of 3.2 µs and 40% of 2.1 µs per lookup |
+| Hot keys and barriers were keyed by strings | One digest per key serves all tables | 4 to 7% and 1 to 2% |
+| Three copies of each log entry, with three allocations each | The entries' memory is reused | 8% of a mutation before |
+| A pass applied 256 entries but proposed more, so 4,096 permits ran out and mutations became tasks | 1,024 entries per pass | Part of the gain of 1,000 members |
+| With 1,000 members, nearly every remove caused two polls | 24 members are asked per tick, each about all of its inodes | By calculation; it was in both steps |
+| Two B-tree searches for the sender of each request | Hash tables | 2.7% and 1.8% |
+
+The final comparison, in the order of its runs, over 100,000 files. It includes `8ef16c5`, which moves `io_submit` (3%) to
+the pool. The last column is the time that the virtual CPUs waited for the host, relative to their CPU time.
+
+| | Mutations | Mix, 120 | Mix, 1,000 | Lookups | `hot-directory` | Waited |
+|---|--:|--:|--:|--:|--:|--:|
+| `0bfa638` | 59,526 | 85,590 | 68,683 | 272,203 | 2,101 | 14% |
+| New | 70,873 | 152,323 | 163,484 | 311,122 | 1,912 | 16% |
+| `0bfa638` | 59,813 | 100,036 | 68,481 | 270,956 | 2,255 | 15% |
+| New | 88,461 | 231,301 | 213,768 | 378,378 | 3,516 | 0.5% |
+| `0bfa638` | 80,926 | 131,611 | 94,772 | 370,829 | 3,554 | 2% |
+| New | 107,618 | 233,620 | 223,928 | 500,084 | 3,703 | 0% |
+
+| Tried | Result |
+|---|---|
+| Encoding the replies to mutations in the exchange too | Mix −1, +3 and +3%; mutations +8, −9 and +1%. Dropped |
+| Huge pages for the whole heap, again | Mutations +3%, mix −7%, in one run |
+
+**The load generator is not the limit** of the closed loops: its 12 event loops took 1.6 to 8.8 cores while the lock
+holder ran 94 to 100% of the time, and polled for about a tenth of that in `mutations`.
+It does add to the open loop's p99, which was 6.6 ms with 4 event loops.
+
+**What stops it.** 330,000/s allows the lock holder 3.0 µs per operation, and it takes 4.5. In the mix on the shared
+machine, its samples were: the state machine 14%; recalls, leases and replies after the apply 12%; receiving and
+proposing 14%; the leases of queries 10%; wake-ups 4%; the log's copies and messages 7%; polls and reclaim 6%; and
+most of the rest system calls, which it makes itself without a spare CPU. On the quiet machine no function exceeds
+4% with 1,000 members. Two designs could remove a third of that, and neither was built:
+
+- An apply beside the lock. Every handler reads the state, and none may see a mutation before its barriers exist (I8), so
+  each would have to wait for the batch.
+- Sessions and holders in shards that the queries' threads update. That removes at most the queries' share.
 
 ## Overload
 
 Each connection could put 32 requests into each pass of the ready queue, so 1,000 busy ones could delay a renewal
-by 32,000 requests. Such connections now take turns, 32 in a pass.
+by 32,000 requests. Such connections now take turns: at first 32 in a pass, and now 256 requests per exchange.
 
 That was not enough. With 64,000 lookups in flight on the shared machine, renewals were late, the queries needed
 heartbeat rounds, and one round resumed them all. The leader stepped down, and the rate was 32,000/s. With at most
 1,024 queries waiting for a round, the same load kept its leader at 79,000/s.
+
+With connection groups, on the shared machine at a load average near 100, the same load ran at 130,000 to 166,000/s,
+and 16,000 mutations in flight at 42,000 to 48,000/s, without a fence or an election.
 
 ## A leader that no mount reaches
 
