@@ -57,3 +57,41 @@ The last column names existing tests, which the audit matched by name and did no
 | `commands.md`, `deployment.md` | `fence` waits for a dead block server; `ro` and `noexec` | Trial | `tests/cluster`, `tests/packaging` |
 | `configuration.md` | `memory_limit`; errors name the key | | `test_mount_memory.py`, `test_bad_input.py` |
 | `security.md` | Keys, roles and bounded input | | `test_bad_input.py`, `tests/fuzz` |
+
+## Defects
+
+None gave a wrong byte or lost acknowledged data.
+
+1. **A saturated array made `close` fail, with no fault.** With both array disks capped at 15 MiB/s, 16 files of 24 MiB need
+   13 s. They took 53 to 60 s, six closes gave EIO, and the block servers wrote 2.2 GB in 70 s. Every file started with a write
+   timeout of 3 s, and each expiry sent the extent again into the same queue. The earlier slow-disk faults had missed it because
+   their load was light, and because the checks accept EIO during a fault. `a08f0b8` waits while the LUN makes progress.
+   `test_slow_array.py` failed before it, with 1.6 and 2.2 times the bytes written.
+2. **A replica with a full log disk looked healthy.** `/health` and `status` showed no problem, so no alert fired. With all
+   three disks full, only the leader's `/health` failed. Fixed in `07bfd35`, with a test in `test_role_endpoints.py`.
+3. **A block server's descriptors were not flat.** The medians of the quarters of a soak were 159, 181, 197 and 197. Its pool of
+   pipes was bounded at 256, but kept every peak. After `00e109c`, all four are 118.
+4. **EMFILE for a new log segment stopped a replica** until its restart. Only ENOSPC was retried. The trial passes at `db0ce3f`.
+5. **Three statements of the manual were wrong.** Two nodes with one name do not fence each other in turn: the newer process keeps
+   it. A read-only handle does not survive a fence if its file is unlinked. A writer that cannot reach the array has 6 s, not
+   60 s, if another mount wants the file.
+
+One `rename` in 738,206 operations at `44c889b` gave ESTALE, which the checker treats as an unknown outcome. It was not
+traced. It fits the [known race](estale-races.md#what-remains).
+
+## The soak can fail
+
+| Change | Result of a soak |
+|---|---|
+| Mutations do not wait for recalls | The history had a stale read, within 30 s |
+| One extent in 500 is never freed | The scrub pass had three findings, within 30 s |
+| One inode in 100 is never reclaimed | After 30 s, the scrub pass and `fsck` were clean, but 10 inodes and 8.9 MB remained |
+| None, but only 60 s, in which caches and pools still fill | Memory, threads and descriptors all counted as leaks |
+
+Six recent mutants were run, and each was killed: `leased_query_needs_current_session`,
+`create_is_not_repeated_after_unlink`, `removal_ignores_an_unlinked_expected_directory`, `failed_log_is_freed`,
+`lease_holder_is_asked_before_reclaim` and `superseded_read_after_revocation`, at `4d72922`.
+
+**A mistake.** The first one-hour soak, at `44c889b`, was void: `erase_replica` killed the long-lived replica, and the monitor
+reported that only at the end. Its 3,710,348 operations in 512 rounds had no violation, but the final checks did not run.
+Every round now checks that the long-lived processes have survived.

@@ -85,3 +85,5 @@ and fsx were not repeated on it. That commit gives `NewLeaderReclaimsOnlyWhatNoS
 lease, because its "closed" file still held one. Its assertions are unchanged, and a new test covers the leased case.
 
 At `ad60d8a`, 85 cluster tests of the main job, coherence, locks and metrics passed under TSan with no report from `arenafs`.
+
+The model test passed at full size, a million operations, at `b00d80e`. [The audit](audit.md) continues from there.
