@@ -150,10 +150,11 @@ up to 4 million commands.
 One thread per table would have gained a factor of three at most, because inodes and entries are a third of the work each.
 Each thread takes its pages from its own run of 2 MiB, so that the threads do not all fault on one huge page; the
 alternative was not measured. More frequent snapshots would have shortened the log that a lagging follower needs, so that
-length is now set apart.
+length is now set apart. After a power loss under a saturated leader, catching up still took 19 s after 3.4 s of loading. It
+was not profiled; a leader sends entries from its disk one batch at a time.
 
-**Memory.** An entry's name is a pointer instead of a `std::string`. A follower went from 3,333 to 3,083 MiB. The leader's
-sessions add 0.3 GiB.
+**Memory.** An entry's name is a pointer instead of a `std::string`. The state alone went from 3,245 to 2,988 MiB. The leader's
+sessions add 0.3 to 0.5 GiB.
 
 **Stalls.** A probe printed the time of every mutation above 40 ms, under 14,000 mutations/s.
 
