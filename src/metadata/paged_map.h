@@ -84,6 +84,8 @@ class PagedMap {
     explicit PageList(PagedMap& map) : map_(map) {}
     PageList(PageList&&) noexcept = default;
     ~PageList() {
+      // A malformed chunk's list is destroyed while others are being filled.
+      const std::scoped_lock lock(map_.batch_mutex_);
       for (Page* page : pages_) map_.allocator_.delete_object(page);
     }
 
