@@ -110,8 +110,11 @@ Task<Result<void>> write_data(Request request, Buffer data,
   options.clear_privileges =
       clears_privileges || (handle.is_buffered && !info.writepage &&
                             request.must_clear_privileges());
-  CO_RETURN_IF_ERROR(co_await file_system.client.write(
-      handle.file, kernel_offset, std::move(data), std::move(options)));
+  if (info.writepage) file_system.writeback.begin_write(handle.inode_id);
+  const auto written = co_await file_system.client.write(
+      handle.file, kernel_offset, std::move(data), std::move(options));
+  if (info.writepage) file_system.writeback.end_write(handle.inode_id);
+  if (written.has_error()) co_return written.get_error();
   if (!info.writepage) inodes.extend_size(node, kernel_offset + length);
   if (is_direct) {
     co_await buffered_io.complete_direct_write(

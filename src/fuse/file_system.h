@@ -18,6 +18,7 @@
 #include "fuse/page_cache.h"
 #include "fuse/reply_writer.h"
 #include "fuse/walk_origins.h"
+#include "fuse/writeback_barrier.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
@@ -125,6 +126,7 @@ class FileSystem {
   // The targets of the COPY_FILE_RANGE requests in progress.
   std::multiset<fuse_ino_t> copy_targets;
   PageCache pages;
+  WritebackBarrier writeback{runtime};
   BufferedIo buffered_io{runtime, pages};
 
  private:

@@ -7,7 +7,6 @@
 #include <tuple>
 
 #include "base/units.h"
-#include "system/blocking_pool.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -43,14 +42,7 @@ RefreshOutcome verify_inode(int descriptor) {
 
 RefreshOutcome verify_on_new_thread(absl::FunctionRef<int()> open_inode) {
   RefreshOutcome outcome = RefreshOutcome::kUnverified;
-  BlockingPool pool;
-  pool.try_run([&] {
-    if (!clear_descriptor_table()) return;
-    outcome = verify_inode(open_inode());
-    // The exit would close them after the join, and so could fail an unmount.
-    clear_descriptor_table();
-  });
-  pool.join_threads();
+  run_on_isolated_thread([&] { outcome = verify_inode(open_inode()); });
   return outcome;
 }
 

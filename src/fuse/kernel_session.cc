@@ -111,6 +111,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                       mount_point);
   }
   const MountLocation location = locate_mount(mount_point);
+  file_system.writeback.set_mount(location);
   file_system.buffered_io.set_mount(location);
   file_system.origins.set_mount(location);
   file_system.kernel_inodes.set_mount(location);

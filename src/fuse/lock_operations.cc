@@ -56,8 +56,10 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
   const OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
   if (lock.type() != proto::FileLock::EXCLUSIVE &&
-      file_system.can_have_dirty_pages(handle.inode_id)) {
+      file_system.can_have_dirty_pages(handle.inode_id) &&
+      file_system.pages.can_have_pages(handle.inode_id)) {
     co_await file_system.pages.invalidate_pages(handle.inode_id);
+    co_await file_system.writeback.wait_for_writes(handle.inode_id);
   }
   co_return co_await request.reply_status(
       change_lock(request, handle, std::move(lock), deadline));

@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "fuse/node_table.h"
+#include "system/blocking_pool.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -70,13 +71,24 @@ bool clear_descriptor_table() {
   return close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0;
 }
 
+void run_on_isolated_thread(absl::FunctionRef<void()> function) {
+  BlockingPool pool;
+  pool.try_run([&] {
+    if (!clear_descriptor_table()) return;
+    function();
+    // The exit would close them after the join, and so could fail an unmount.
+    clear_descriptor_table();
+  });
+  pool.join_threads();
+}
+
 // syscall() hides the descriptor from ThreadSanitizer, which assumes one table.
 int open_path(const std::string& path, int flags) {
   return syscall(SYS_openat, AT_FDCWD, path.c_str(), flags);
 }
 
-int open_node(const MountLocation& mount, fuse_ino_t node,
-              uint32_t generation) {
+int open_node(const MountLocation& mount, fuse_ino_t node, uint32_t generation,
+              int flags) {
   const int root = open_path(mount.path, O_DIRECTORY);
   if (root < 0) return -1;
   // The mount can be detached, or covered by another.
@@ -87,7 +99,7 @@ int open_node(const MountLocation& mount, fuse_ino_t node,
   const NodeHandle handle{.node_id_high = static_cast<uint32_t>(node >> 32),
                           .node_id_low = static_cast<uint32_t>(node),
                           .generation = generation};
-  return syscall(SYS_open_by_handle_at, root, &handle, O_PATH);
+  return syscall(SYS_open_by_handle_at, root, &handle, flags);
 }
 
 }  // namespace arenafs::fuse

@@ -1,6 +1,8 @@
 // System calls of the daemon on its own mount.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+#include <fcntl.h>
 #include <fuse_lowlevel.h>
 #include <sys/stat.h>
 
@@ -33,11 +35,14 @@ bool is_own_thread(pid_t thread_id);
 // one, it would keep /dev/fuse open after a SIGKILL, and wait for its reply for
 // ever. Returns false on failure.
 bool clear_descriptor_table();
+// Runs `function` on a new thread with such a table, closes its descriptors and
+// joins it. Does nothing if the thread cannot start.
+void run_on_isolated_thread(absl::FunctionRef<void()> function);
 
 // These require clear_descriptor_table(), and return a descriptor or -1.
 int open_path(const std::string& path, int flags);
 // Needs CAP_DAC_READ_SEARCH. Unlike a path walk, it takes no inode's lock.
 int open_node(const MountLocation& mount, fuse_ino_t node,
-              uint32_t generation = 0);
+              uint32_t generation = 0, int flags = O_PATH);
 
 }  // namespace arenafs::fuse
