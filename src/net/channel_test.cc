@@ -374,12 +374,13 @@ TEST_P(GroupedChannelTest, BulkConnectionsTakeTurnsAndDelayAnotherByOnePass) {
     return std::ranges::find(received_values_, value) -
            received_values_.begin();
   };
-  EXPECT_LE(get_first_index("renewal"),
-            Server::kGroupCount * ConnectionGroup::kBulkRequestLimit);
+  constexpr size_t kCallsPerPass =
+      Server::kGroupCount * ConnectionGroup::kBulkRequestLimit;
+  EXPECT_LE(get_first_index("renewal"), kCallsPerPass);
   // Groups run independently, so a few second turns precede the last first one.
   for (size_t index = 0; index < kConnectionCount; ++index) {
     EXPECT_LE(get_first_index(std::to_string(index)),
-              2 * kConnectionCount * kCallsPerTurn);
+              kConnectionCount * kCallsPerTurn + kCallsPerPass);
   }
 }
 
