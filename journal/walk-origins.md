@@ -82,3 +82,5 @@ and 119, a helper from two queued calls 172 and 137, and reply threads at any lo
   calls in the parent then failed with EIO after 30 s. Only a stack inside the handling of a lookup's reply now counts
   as pending, and system time in 25 samples outside memory reclaim counts as progress. Both cases have a test that
   gives EIO without the change.
+- **Pruning made `umount` fail with EBUSY**, for 10 ms that began 120 ms after a `find` of 3,000 directories. The pruner
+  now closes its descriptor of the root before the reconfiguration, and holds it only for `statx` and `fspick`.

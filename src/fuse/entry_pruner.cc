@@ -23,6 +23,8 @@ void prune_entries(const MountLocation& mount) {
   const int root = open_path(mount.path, O_PATH);
   if (root >= 0 && mount.contains_inode(read_cached_status(root))) {
     const int context = syscall(SYS_fspick, root, "", FSPICK_EMPTY_PATH);
+    // `root` would fail an unmount with EBUSY, and `context` does not.
+    syscall(SYS_close, root);
     syscall(SYS_fsconfig, context, FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr,
             0);
   }

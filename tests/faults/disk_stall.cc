@@ -63,6 +63,8 @@ extern "C" ssize_t syscall(ssize_t number, ...) noexcept {
   if (number == SYS_io_submit) {
     wait_while_stalled((*static_cast<iocb**>(arguments[2]))->aio_nbytes);
   }
+  // A reconfiguration syncs the file system.
+  if (number == SYS_fsconfig) wait_while_stalled(0);
   return call_system(number, arguments[0], arguments[1], arguments[2],
                      arguments[3], arguments[4], arguments[5]);
 }

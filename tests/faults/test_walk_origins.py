@@ -117,6 +117,21 @@ def test_closed_directory_is_cached_again_but_a_working_directory_is_not(start_c
     assert os.statvfs(reader.root).f_flag == os.statvfs(reader.other_root).f_flag
 
 
+def test_unmount_succeeds_while_entries_are_pruned(start_cluster):
+    cluster = start_cluster(mounts=1)
+    cluster.enable_disk_stalls("mount-0")
+    cluster.require_cached_directory_attributes()
+    root = cluster.get_mount_path(0)
+    (root / "shot").mkdir()
+    with cluster.stall_disks("mount-0"):
+        with open_descriptor(root / "shot", os.O_RDONLY) as descriptor:
+            for _ in range(2000):
+                os.fstat(descriptor)
+        cluster.wait_for_stalled_call("mount-0")
+        call_c_library("umount", bytes(root))
+    wait_until(lambda: not cluster.is_running("mount-0"), "the daemon exited")
+
+
 def test_file_handle_does_not_outlive_its_origin(start_cluster):
     cluster = start_cluster(mounts=1)
     root = cluster.get_mount_path(0)
