@@ -33,8 +33,10 @@ std::unique_ptr<PipePool::Pipe> PipePool::acquire_pipe() {
       return nullptr;
     }
     // After a failure the pipe keeps its default capacity, and pins less.
-    fcntl(ends[1], F_SETPIPE_SZ, kPipeCapacity);
-    idle_pipes_.push_back({Descriptor(ends[0]), Descriptor(ends[1])});
+    if (fcntl(ends[1], F_SETPIPE_SZ, capacity_) < 0)
+      fcntl(ends[1], F_SETPIPE_SZ, kPipeCapacity);
+    const uint64_t capacity = fcntl(ends[1], F_GETPIPE_SZ);
+    idle_pipes_.push_back({Descriptor(ends[0]), Descriptor(ends[1]), capacity});
     ++pipe_count_;
   }
   auto pipe = std::make_unique<Pipe>(*this, std::move(idle_pipes_.back()));
