@@ -16,8 +16,6 @@ namespace {
 
 // The reply has a 32-bit length.
 constexpr uint64_t kMaxCopyLength = kGiB;
-// See journal/farm-profile.md.
-constexpr uint64_t kMinSplicedReplySize = 128 * kKiB;
 
 Buffer concatenate_buffers(const BufferList& buffers) {
   Buffer joined = Buffer::allocate(get_total_size(buffers));
@@ -51,7 +49,7 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
   }
 }
 
-Task<Result<void>> read_data(Request request, uint64_t request_id,
+Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
                              size_t length, off_t offset, fuse_file_info info) {
   const OpenHandle& handle = get_handle(info);
   // Only a direct read names a lock owner. Any other fills pages.
@@ -60,8 +58,7 @@ Task<Result<void>> read_data(Request request, uint64_t request_id,
           ? read_pages(request, handle, offset, length)
           : request.get_client().read(handle.file, offset, length);
   CO_ASSIGN_OR_RETURN(BufferList buffers, co_await reading);
-  const uint64_t size = get_total_size(buffers);
-  process_metrics.file_read_bytes.add_amount(size);
+  process_metrics.file_read_bytes.add_amount(get_total_size(buffers));
   // libfuse adds one vector for the header.
   if (buffers.size() >= IOV_MAX)
     buffers.assign(1, concatenate_buffers(buffers));
@@ -70,29 +67,9 @@ Task<Result<void>> read_data(Request request, uint64_t request_id,
   for (const Buffer& buffer : buffers) {
     vectors.push_back({buffer.data(), buffer.size()});
   }
-  const int device_descriptor = request.get_file_system().device_descriptor;
-  std::unique_ptr<PipePool::Pipe> pipe;
-  if (size >= kMinSplicedReplySize)
-    pipe = request.get_file_system().reply_pipes.acquire_pipe();
-  const auto send_reply = [&](fuse_req_t raw_request) {
-    if (!pipe || !splice_reply(device_descriptor, request_id, vectors, *pipe)) {
-      return fuse_reply_iov(raw_request, vectors.data(),
-                            static_cast<int>(vectors.size()));
-    }
-    fuse_reply_none(raw_request);
-    return 0;
-  };
-  co_await request.reply_with_data(size, send_reply);
+  co_await request.reply_with_data(get_total_size(buffers), fuse_reply_iov,
+                                   vectors.data(), vectors.size());
   co_return {};
-}
-
-void dispatch_read(fuse_req_t raw_request, fuse_ino_t /*inode*/, size_t length,
-                   off_t offset, fuse_file_info* info) {
-  const Request request(raw_request);
-  fuse_in_header header{};
-  std::memcpy(&header, BorrowedRequest().get_bytes().data(), sizeof(header));
-  request.start_handler(
-      read_data(request, header.unique, length, offset, *info));
 }
 
 // For a direct write, the kernel leaves the privilege bits to the file system.
@@ -257,7 +234,7 @@ Task<Result<void>> seek_file(Request request, fuse_ino_t /*inode*/,
 }  // namespace
 
 void add_data_operations(fuse_lowlevel_ops& operations) {
-  operations.read = dispatch_read;
+  operations.read = dispatch<read_data>;
   operations.write = dispatch_write;
   operations.fallocate = dispatch<allocate_range>;
   operations.copy_file_range = dispatch<copy_range>;

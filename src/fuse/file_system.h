@@ -17,7 +17,6 @@
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
 #include "fuse/reply_writer.h"
-#include "fuse/spliced_reply.h"
 #include "fuse/walk_origins.h"
 #include "fuse/writeback_barrier.h"
 #include "system/system_runtime.h"
@@ -108,7 +107,6 @@ class FileSystem {
   SystemRuntime& runtime;
   ReplyWriter replies{runtime};
   Client& client;
-  PipePool reply_pipes{runtime, kReplyPipeCapacity};
   // The session's descriptor of /dev/fuse.
   int device_descriptor = -1;
   const KernelCacheMode kernel_cache_mode;

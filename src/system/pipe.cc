@@ -33,10 +33,8 @@ std::unique_ptr<PipePool::Pipe> PipePool::acquire_pipe() {
       return nullptr;
     }
     // After a failure the pipe keeps its default capacity, and pins less.
-    if (fcntl(ends[1], F_SETPIPE_SZ, capacity_) < 0)
-      fcntl(ends[1], F_SETPIPE_SZ, kPipeCapacity);
-    const uint64_t capacity = fcntl(ends[1], F_GETPIPE_SZ);
-    idle_pipes_.push_back({Descriptor(ends[0]), Descriptor(ends[1]), capacity});
+    fcntl(ends[1], F_SETPIPE_SZ, kPipeCapacity);
+    idle_pipes_.push_back({Descriptor(ends[0]), Descriptor(ends[1])});
     ++pipe_count_;
   }
   auto pipe = std::make_unique<Pipe>(*this, std::move(idle_pipes_.back()));

@@ -19,7 +19,6 @@ class PipePool {
   struct Descriptors {
     Descriptor read_end;
     Descriptor write_end;
-    uint64_t capacity;
   };
 
   // A non-blocking pipe that holds references to pages of a file.
@@ -36,8 +35,7 @@ class PipePool {
     uint64_t size = 0;
   };
 
-  explicit PipePool(Scheduler& scheduler, uint64_t capacity = kPipeCapacity)
-      : scheduler_(scheduler), capacity_(capacity) {}
+  explicit PipePool(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // Returns null at the pool's or the kernel's limit.
   std::unique_ptr<Pipe> acquire_pipe();
@@ -46,7 +44,6 @@ class PipePool {
   Task<void> close_unused_pipes();
 
   Scheduler& scheduler_;
-  const uint64_t capacity_;
   // The most recently used is last.
   std::deque<Descriptors> idle_pipes_;
   // The lowest size of `idle_pipes_` in the current period.
