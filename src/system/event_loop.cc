@@ -135,7 +135,6 @@ Task<void> EventLoop::run_main_task(Task<void> main_task) {
 
 void EventLoop::call_unlocked(CallDuration duration,
                               absl::FunctionRef<void()> function) {
-  if (duration == CallDuration::kBulk) return run_bulk_call(function);
   if (duration >= CallDuration::kLong) {
     hand_off_and_release_lock();
   } else if (duration == CallDuration::kUsuallyShort) {
@@ -147,23 +146,6 @@ void EventLoop::call_unlocked(CallDuration duration,
   function();
   mutex_.lock();
   if (is_poller()) may_replace_poller_ = false;
-}
-
-void EventLoop::run_bulk_call(absl::FunctionRef<void()> function) {
-  if (bulk_call_count_++ == 0 || cpu_load_.has_spare_cpu(runtime_.get_time())) {
-    hand_off_and_release_lock();
-  } else {
-    // A woken thread would get a CPU no sooner than the other call returns.
-    resign_as_poller();
-    if (runtime_.has_ready_task()) is_poller_notified_ = true;
-    release_lock();
-    for (uint64_t count = calls_.get_size(); count > 0; --count) {
-      run_queued_call();
-    }
-  }
-  function();
-  mutex_.lock();
-  --bulk_call_count_;
 }
 
 int64_t EventLoop::call_system(CallDuration duration,

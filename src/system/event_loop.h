@@ -28,9 +28,6 @@ enum class CallDuration {
   kShort,
   // As kShort, but it can block. Another thread takes over within 2 ms then.
   kUsuallyShort,
-  // A copy or checksum of about 1 ms at most. As kLong, but without a spare CPU
-  // the first of several threads in such calls takes over when it returns.
-  kBulk,
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
   // Only for submit_call(). A thread of the BlockingPool makes the call, so
@@ -41,8 +38,7 @@ enum class CallDuration {
 
 // Returns the duration of a call that copies or checksums `byte_count` bytes.
 constexpr CallDuration estimate_duration(uint64_t byte_count) {
-  if (byte_count < 384 * kKiB) return CallDuration::kShort;
-  return byte_count <= 2 * kMiB ? CallDuration::kBulk : CallDuration::kLong;
+  return byte_count >= 128 * kKiB ? CallDuration::kLong : CallDuration::kShort;
 }
 
 // Whether an I/O call in one direction may succeed. Events are edge-triggered:
@@ -195,7 +191,6 @@ class EventLoop {
   void start_thread();
   void wake_idle_thread();
   void release_lock();
-  void run_bulk_call(absl::FunctionRef<void()> function);
   // Makes sure that another thread serves events and the ready queue.
   void hand_off_and_release_lock();
   // The same, but only once `takeover_timer_` has expired.
@@ -246,8 +241,6 @@ class EventLoop {
   bool may_replace_poller_ = false;
   TimePoint armed_deadline_ = kNoDeadline;
   uint64_t call_count_ = 0;
-  // The threads that are inside a kBulk call.
-  size_t bulk_call_count_ = 0;
   ParallelLoad parallel_load_;
   BlockingPool blocking_pool_;
 };

@@ -51,11 +51,10 @@ class DiskExecutor {
       : loop_(loop), calls_(loop.get_scheduler(), kMaxDiskCallCount) {}
 
   // Returns what retry_system_call() returns.
-  Task<int64_t> run_call(SystemCall system_call,
-                         CallDuration duration = CallDuration::kLong) {
+  Task<int64_t> run_call(SystemCall system_call) {
     if (loop_.should_yield()) co_await get_scheduler().yield();
     const Semaphore::Permit permit = co_await calls_.acquire();
-    co_return co_await loop_.submit_call(duration, system_call);
+    co_return co_await loop_.submit_call(CallDuration::kLong, system_call);
   }
 
   Scheduler& get_scheduler() { return loop_.get_scheduler(); }
@@ -118,8 +117,7 @@ class SystemFile : public File {
                     pipe->descriptors.write_end.get(), nullptr, length,
                     SPLICE_F_NONBLOCK);
     };
-    const Result<uint64_t> size =
-        co_await run_call("splice", call, classify_call(0));
+    const Result<uint64_t> size = co_await run_call("splice", call);
     if (size.has_error()) co_return nullptr;
     pipe->size = size.get_value();
     if (pipe->size == 0 || pipe->size % kBlockSize != 0) co_return nullptr;
@@ -129,9 +127,8 @@ class SystemFile : public File {
   Task<Result<void>> write(uint64_t offset, ByteSpan source) override {
     const auto call = [&] { return write_some(offset, source); };
     while (!source.empty()) {
-      CO_ASSIGN_OR_RETURN(
-          const uint64_t size,
-          co_await run_call("write", call, classify_call(source.size())));
+      CO_ASSIGN_OR_RETURN(const uint64_t size,
+                          co_await run_call("write", call));
       offset += size;
       source = source.subspan(size);
     }
@@ -150,8 +147,7 @@ class SystemFile : public File {
         if (status == 0) drop_passed_pages(INT64_MAX);
         return status;
       };
-      const int64_t result =
-          co_await executor_.run_call(call, classify_call(0));
+      const int64_t result = co_await executor_.run_call(call);
       if (result < 0) COUNT_EVENT("system.sync_failed");
       sync_result_ = check_result(result, "sync", path_);
     }
@@ -249,15 +245,10 @@ class SystemFile : public File {
     return pwrite(descriptor_.get(), source.data(), source.size(), offset);
   }
 
-  // A call on a file in memory takes only as long as its copy.
-  CallDuration classify_call(uint64_t copied_size) const {
-    return mapping_ ? estimate_duration(copied_size) : CallDuration::kLong;
-  }
-
-  Task<Result<uint64_t>> run_call(const char* operation, SystemCall system_call,
-                                  CallDuration duration = CallDuration::kLong) {
+  Task<Result<uint64_t>> run_call(const char* operation,
+                                  SystemCall system_call) {
     const Semaphore::Permit permit = co_await calls_.acquire();
-    const int64_t result = co_await executor_.run_call(system_call, duration);
+    const int64_t result = co_await executor_.run_call(system_call);
     CO_RETURN_IF_ERROR(check_result(result, operation, path_));
     co_return static_cast<uint64_t>(result);
   }
