@@ -40,4 +40,9 @@ from 4 mounts. One run each. Each cell has the time, and the bytes written per b
 | 32 files, writes block | 28 s | | 28.1 s; 1.00 |
 | 32 files, `fdatasync` blocks | 28 s | | 30.5 s; 1.00 |
 
-The library also models `sync_file_range`. The run on real throttled disks was not repeated, and no test saturates reads.
+The library also models `sync_file_range`. No test saturates reads.
+
+**Open.** On the separate machines, the 16 copies now end without EIO, but take 32 to 36 s. All mounts still timed out
+together, twice per server, so some call reported no progress for 3 s on a busy disk. The likely cause is that a real
+queue is not first-in, first-out, and one LUN starves another. Counting the progress of later calls for a bounded time
+would cover that, and would delay the detection of one stalled LUN by the same time. It was not built.
