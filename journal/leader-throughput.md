@@ -158,6 +158,10 @@ the pool. The last column is the time that the virtual CPUs waited for the host,
 | Encoding the replies to mutations in the exchange too | Mix −1, +3 and +3%; mutations +8, −9 and +1%. Dropped |
 | Huge pages for the whole heap, again | Mutations +3%, mix −7%, in one run |
 
+**A saturated machine.** Over 3 million files, `2038502` ran three times on the shared machine at a load average of 72 to
+83, without an error or a fence. The medians were 57,000 mutations/s, 84,000 and 76,000 operations/s from 120 and 1,000
+members, and 133,000 lookups/s. The open loop held 40,000/s at a p99 of 48 to 119 ms. So the targets need spare CPUs.
+
 **The load generator is not the limit** of the closed loops: its 12 event loops took 1.6 to 8.8 cores while the lock
 holder ran 94 to 100% of the time, and polled for about a tenth of that in `mutations`.
 It does add to the open loop's p99, which was 6.6 ms with 4 event loops.
