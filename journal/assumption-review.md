@@ -15,6 +15,8 @@ A model that had written none of the code compared it with these sources:
 | Shared mappings can wait for Linux 6.6 | Enterprise Linux 9.5 and Debian 12 lack the flag | `buffered-reads.md`; the `baseline` cases of `test_data_coherence.py` |
 | A direct handle never reads pages, except for a mapping | `sendfile` did on Linux 7.3, and returned zeros during appends | The same; `test_read_during_resize.py` |
 | A direct write updates local mappings | Not before 6.6 | `test_mapping_is_coherent_with_a_write_only_descriptor` |
+| An invalidation waits for the writeback of its pages | 5.10 and 6.1 write back a copy, and regard the page as clean. On a real 6.1, two mounts that incremented a mapped counter under a lock reached 74, not 80. The restricted mode on 7.3 did not show it | An unlock opens and closes the file, which waits; `test_locks_order_stores_to_shared_mappings` on 6.1 |
+| `munmap` waits for its page writes | Not on those kernels: on 5.10, another mount missed one page of 256, and had all 0.3 s later | No request reports `munmap`, so it is documented |
 | `flock` keeps others off a block device | It covers one device node. `format --force` overwrote a device that was claimed as a mount claims it | `O_EXCL`; `test_format_refuses_a_device_that_the_kernel_has_claimed` |
 
 ## Confirmed in a source

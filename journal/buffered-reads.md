@@ -36,8 +36,16 @@ A file whose size never changes while the mount knows it needs no probe and no i
 | Raise the size with an empty `FUSE_NOTIFY_STORE`, which truncates nothing | The sources of 5.10 and 6.12 allow it. On 7.3 the call succeeds and leaves the size: about 300 short reads per run |
 | Readahead of 1 MiB instead of 128 KiB, through sysfs | `farm` on a loaded machine: 11.6, 11.3 and 12.5 frames/s against 9.9, 10.6 and 11.6. Not adopted: it was not measured on a quiet one, and it multiplies the bytes that a page fault reads |
 
+## Cost
+
+`farm` on the quiet machine, in frames/s for three alternating rounds: 81.9, 104.2 and 141.9 with direct reads; 62.9, 82.7 and 90.4 buffered.
+The host's load fell from round to round. The loss of 21% to 36% is why `shared_mmap = false` exists.
+
 ## What remains
 
+- `filemap_read` returns the bytes that it has copied when a later page fails. `arenafs-bench` reads a tile with one `pread` and counts
+  missing bytes as wrong, so `test_acknowledged_files_survive_sigkill_of_every_process` failed in 17 of 72 runs with buffered reads.
+  In the 13 failures that a marked build examined, every returned byte was right. A dead daemon cannot prevent this, and the test was not relaxed.
 - A buffered write or a truncation holds locks that an invalidation needs, so it cannot wait. A `read` that overlaps it can see
   zeros in a range that another mount wrote during that `read`. No test has shown that.
 - Callers outside the daemon's PID namespace cannot be awaited, and a daemon without `CAP_DAC_READ_SEARCH` cannot probe. It

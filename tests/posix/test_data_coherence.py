@@ -163,6 +163,9 @@ def test_stores_after_close_reach_another_mount(cluster, paths, call):
         cluster.kill("mount-0", signal_number=signal.SIGTERM)
     else:
         call_libc(call, *mapping, MS_SYNC)
+    if call == "munmap" and tuple(map(int, os.uname().release.split(".")[:2])) < (6, 16):
+        # These kernels can write back copies of the pages, for which munmap does not wait.
+        wait_until(lambda: 0 not in paths[1].read_bytes(), "the pages were written back")
     data = paths[1].read_bytes()
     if call != "munmap":
         call_libc("munmap", *mapping)
