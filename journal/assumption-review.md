@@ -48,3 +48,17 @@ These were compared with the documented behaviour from memory, with no source op
 - Edge-triggered reads treat a short read as drained, except after a hang-up. SIGPIPE is ignored, because `splice` has no flag
   against it. Keepalive does not cover unacknowledged data, but a call that times out in silence closes its connection.
 - A proto3 `string` must be UTF-8. Names and paths are `bytes`, and error messages escape them. Proofs use `sodium_memcmp`.
+
+## Runs
+
+| Platform | Result |
+|---|---|
+| libfuse 3.14 with `ARENAFS_BASELINE_KERNEL=1`, commit `2038502` | `tests/{cluster,posix,faults,scrub,history}`: 432 passed, and the 6 of `O_TMPFILE` were skipped. One test fails intermittently: `buffered-reads.md` |
+| libfuse 3.14 on Linux 7.3 | The 56 tests of data coherence and resizes passed, shared mappings included |
+| Linux 5.10.223 under QEMU | 30 tests of mappings, resizes and the kernel cache passed, on several commits. `test_holes_and_range_copies` failed, probably because 5.10 lacks `FALLOC_FL_ZERO_RANGE` |
+| Linux 6.1.197 under QEMU | 29 tests of mappings, resizes and stale attributes passed, on several commits |
+
+Emulation on a loaded machine took 20 s or more per test, so neither real kernel ran the whole suite. A first run on 5.10, at a
+load average of 130, had five failures whose output was lost. Three of those tests passed later; the two cases of
+`test_next_call_sees_each_change` were not repeated. `test_late_reply_to_a_mutation_does_not_restore_the_old_mode`, with 15,000 calls
+beside busy loops, did not finish within about 10 minutes on 6.1. Whether it was slow or blocked is unknown.
