@@ -1,6 +1,85 @@
-# The comparison after the speed work
+# The comparisons with the peers
 
-The raw figures behind `docs/performance.md`, which gives the machine and the commands. arenafs is `c85f9a9`, and the
+## The second comparison
+
+The raw figures behind `docs/performance.md`, which gives the machine and the commands. arenafs is `faac979`, and the
+baseline is `d0085f1`. A script called `compare.py`'s `measure_system` once per system and round, in the order arenafs, the
+relay, MooseFS, direct MooseFS, the baseline and strict MooseFS. For lack of time, MooseFS ran the workloads other than `farm`
+only in the mode that was faster in the first comparison, and GlusterFS and CephFS did not run. The array is a tmpfs.
+
+| Workload | System | Rate in rounds 1, 2 and 3 | p99 ms | CPU s/GB |
+|---|---|--:|--:|--:|
+| `farm`, frames/s | arenafs | 147; 144; 139 | 312; 328; 322 | 2.74; 2.74; 2.78 |
+| | baseline | 76.0; 74.2; 71.2 | 518; 518; 567 | 5.62; 5.66; 5.67 |
+| | MooseFS | 102; 94.3; 95.2 | 488; 513; 508 | 4.48; 4.59; 4.64 |
+| | MooseFS, direct | 79.0; 80.2; 76.6 | 811; 672; 844 | 4.98; 4.91; 5.04 |
+| | MooseFS, strict | 45.6; 42.6; 34.6 | 861; 914; 1,083 | 7.13; 7.36; 7.90 |
+| `job-start`, jobs/s | arenafs | 214; 214; 209 | 218; 218; 239 | |
+| | baseline | 36.5; 38.5; 38.2 | 861; 861; 924 | |
+| | MooseFS | 104; 88.8; 103 | 331; 421; 348 | |
+| `hot-directory`, creates/s | arenafs | 3,365; 3,355; 3,441 | 16.6; 16.6; 16.8 | |
+| | baseline | 983; 1,045; 995 | 50.0; 51.0; 50.5 | |
+| | MooseFS | 4,170; 3,909; 4,201 | 13.3; 14.1; 13.1 | |
+| `stream` `write`, GB/s | arenafs | 8.49; 8.49; 8.44 | 384; 385; 390 | 2.31; 2.31; 2.25 |
+| | relay | 10.3; 10.4; 9.86 | 315; 318; 335 | 1.79; 1.80; 1.90 |
+| | baseline | 5.19; 5.00; 5.10 | 632; 646; 632 | 3.54; 3.63; 3.55 |
+| | MooseFS, direct | 6.70; 6.75; 6.47 | 496; 485; 503 | 3.79; 3.73; 3.91 |
+| `stream` `read`, GB/s | arenafs | 12.6; 12.7; 12.8 | 263; 284; 269 | |
+| | relay | 16.9; 16.6; 15.9 | 194; 199; 208 | |
+| | baseline | 7.47; 7.33; 7.32 | 435; 446; 441 | |
+| | MooseFS, direct | 8.21; 8.22; 7.79 | 398; 400; 415 | |
+| `stream` `single_write`, GB/s | arenafs | 2.00; 1.89; 2.05 | 564; 570; 549 | |
+| | relay | 2.18; 2.23; 2.08 | 519; 510; 526 | |
+| | baseline | 1.35; 1.34; 1.29 | 811; 810; 833 | |
+| | MooseFS, direct | 0.778; 0.739; 0.694 | 1,380; 1,452; 1,546 | |
+| `stream` `single_read`, GB/s | arenafs | 2.19; 2.24; 2.31 | 501; 485; 471 | |
+| | relay | 2.05; 1.86; 2.13 | 553; 596; 531 | |
+| | baseline | 1.76; 1.73; 1.76 | 612; 630; 632 | |
+| | MooseFS, direct | 1.04; 1.02; 1.01 | 1,028; 1,054; 1,066 | |
+
+| Other figure | Rounds 1, 2 and 3 |
+|---|---|
+| CPU time that the host took | 0.3%; 0.7%; 1.4% |
+| Serial syncs of the log's disk per second | 6,887; 8,586; 6,556 |
+| `farm` on arenafs: GB/s, and busy cores | 7.92; 7.77; 7.58, and 22; 21; 21 |
+| `playback --with-farm`: p99 in ms, and the frames/s of its `farm` | 37.5; 39.4; 29.8, and 124; 117; 122 |
+| p99 of a publication in `job-start`, ms: arenafs, and MooseFS | 53.9; 49.3; 54.1, and 21.8; 24.4; 22.5 |
+
+## Missed targets
+
+**`farm`: 144 frames/s, against a minimum of 190 and a goal of 476.**
+
+- Profile: a frame makes 564 requests and takes about 150 ms of CPU time. A woken thread waits 73 to 280 µs for its core,
+  while a third of the cores are idle or waking (`farm-profile.md`).
+- Attempts: cached directories gave 17% (`walk-origins.md`), and caching everything, which is unsafe, gives 17% more. None
+  of the threading and data path variants in `farm-profile.md` and `threading.md` was both a clear gain and usable.
+- Limit: a frame writes 20 MB and reads 34 MB. At the relay's rates that takes the machine 4.0 ms, which allows 250 frames/s
+  with no small request at all. The goal is beyond that limit. The minimum is not: it is 76% of it, and arenafs has 58%.
+- In a closed loop of 32 threads the p99 follows from the rate: the mean frame takes 222 ms, and the target is 254 ms.
+
+**`job-start`: 214 jobs/s, against 1,028.**
+
+- Profile, at 136 jobs/s under `perf`: 51% of the machine is idle, 37% runs the daemons and 12% the callers. Releasing
+  the locks of wake-ups, where the inter-processor interrupts are charged, takes 15%. Spinning takes about 10%, and
+  reading `/proc/PID/syscall` 2%.
+- Attempts: `kernel-cache.md` and `walk-origins.md` cut a job from about 4,200 requests to 1,442.
+- Limit: the machine served 220,000 to 370,000 requests/s in every mode. P2 through any pause needs one request in each of a job's 541
+  path calls, and its files need 161 more. That allows about 440 jobs/s at the present 308,000 requests/s. Even `"all"`
+  made only 413 to 671.
+
+**Repeated `stat`: 20 to 46 µs, against 4 to 6.** One round trip on the caller's own core takes 10 to 13 µs (`threading.md`), and
+`walk-origins.md` shows why a safe default needs one.
+
+**`stream`: reads at 77% of the relay, and 25 GB/s.** The relay itself reaches 10.3 and 16.6 GB/s here. `data-copies.md` has the
+profile and the attempts.
+
+**`hot-directory`, durable mutations, `du` and `rm -rf`.** One operation of `hot-directory` makes three mutations, each
+durable on two of three replicas that share one disk, and 27 requests. MooseFS syncs no metadata in its default mode.
+`mutation-latency.md` and `leader-throughput.md` have the profiles and the attempts.
+
+## The first comparison
+
+arenafs is `c85f9a9`, and the
 baseline is `d0085f1`. Three later commits (`cf943ee`, `7be151c`, `9c77c09`) fix the kernel's cache of directory entries
 and two races, and were not measured.
 
@@ -8,7 +87,7 @@ A script called `compare.py`'s `measure_system` once per system and round, with 
 arenafs, the relay, the baseline, MooseFS, MooseFS with `DIRECT_IO=1` ("direct"), GlusterFS, CephFS and strict MooseFS.
 The volume had 16 GiB, and 110 GiB were written to a tmpfs and freed beforehand. The array is a tmpfs throughout.
 
-## Each round
+### Each round
 
 Each cell has rounds 1, 2 and 3. CPU s/GB covers all phases of a workload; `job-start` and `hot-directory` move few bytes.
 
@@ -73,7 +152,7 @@ Each cell has rounds 1, 2 and 3. CPU s/GB covers all phases of a workload; `job-
 
 No other run had an error, a wrong byte or a stale result. `fault_latency.py` prints only medians and worst runs.
 
-## What weakens these figures
+### What weakens these figures
 
 - **The host became busy.** The virtual CPUs waited for it for 0.3% of their running time up to MooseFS's first round, and
   for 3% to 11% in the later intervals. `farm` on arenafs fell by 27% from round 1 to round 3, and on MooseFS by 18%.
@@ -84,6 +163,6 @@ No other run had an error, a wrong byte or a stale result. `fault_latency.py` pr
   relay therefore describe this machine in this state, and may be lower on a faster one.
 - **Runs last 4 s.** A thread of the slowest peers completes about five frames, so their p99 is coarse.
 
-## Not measured
+### Not measured
 
 The run's time limit came before `stream` and `farm` with the array on a disk, and before `scrub_rates.py`.

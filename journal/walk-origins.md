@@ -72,7 +72,8 @@ and 119, a helper from two queued calls 172 and 137, and reply threads at any lo
 
 - **Programs became slower.** An inspection takes 3 to 5 µs, and in a listed tree every directory made one. Python's
   imports went from 77 to 98 ms, a build from 204 to 249 ms and `git clone` from 855 to 934 ms. A directory without
-  cacheable subdirectories now declares them all origins and stops inspecting (`19b1c1c`).
+  cacheable subdirectories now declares them all origins and stops inspecting (`19b1c1c`). That change was compared only on a busy machine, whose noise hid
+  any effect. At `faac979`, on another idle machine, the imports took 107 ms and the build 238 ms, so the cost probably remains.
 - **The read can block.** `wait_task_inactive` waits while the thread is queued. The poller therefore arms a timer after
   which another thread replaces it. From Linux 6.12 a sleeping thread can stay queued, and the first fix for that could wait
   until the thread woke (the kernel list's thread "Debugging lost task in wait_task_inactive()"). Here that would be a
