@@ -89,6 +89,16 @@ The waiting reply threads also slowed `tar` here, from 634 to 691 ms to 840 to 9
 fifth. The disk was already taking 10,000 writes with flushes per second. Commit `a3d61ba` has them, with a rule for torn
 records, and `81ef65e` removes them. They may pay where each replica has its own disk, which was not measured.
 
+## What remains of `rm -rf` and `du`
+
+At `faac979`, `compare_programs.py` gave `rm -rf` 230 ms against strict MooseFS's 114. That is 1.1 ms per entry, far above
+the floor and above the 137 to 146 ms of the flat directory on the second machine. **The cause was not found.** The flat
+directory had one other holder per file, and this tree has up to three, so the experiments understated the recalls. The
+leader's connection groups also came in between. Neither was traced on an idle machine.
+
+`du` takes 21 ms against 16. It makes three FUSE requests per entry, of about 15 µs each at best, and no change here
+addressed them.
+
 ## What stops `hot-directory`
 
 The kernel holds the directory's lock from LOOKUP to the reply to CREATE or UNLINK, and a reader's LOOKUP shares it. In the
