@@ -2,12 +2,13 @@
 
 A model that wrote no product code listed the promises of the design, the README and `docs/`, matched each with a check,
 and ran those that need faults under load. The local machine had 32 cores, Linux 7.3, logs and LUNs on ext4, and a load
-average of 60 to 155 from other work, so no time here measures speed.
+average of 30 to 155 from other work, so no time here measures speed.
 
 ## Promises and their checks
 
 *History* is the recorder with its checker, *frames* is `farm` with `verify`, and `check_*` is in `tests/soak/feature_load.py`.
-Those ran in every soak and on the separate machines. *Trial* is a script of this audit that is not in the repository.
+Those ran in the soaks and on the separate machines; `check_appends` and `check_cached_path` only from `07bfd35` on in both.
+*Trial* is a script of this audit that is not in the repository.
 The last column names existing tests, which the audit matched by name and did not run unless [Runs](#runs) says so.
 
 | Source | Promise | Checked by the audit | Other tests |
@@ -58,6 +59,56 @@ The last column names existing tests, which the audit matched by name and did no
 | `configuration.md` | `memory_limit`; errors name the key | | `test_mount_memory.py`, `test_bad_input.py` |
 | `security.md` | Keys, roles and bounded input | | `test_bad_input.py`, `tests/fuzz` |
 
+## Runs
+
+### One machine
+
+A run passes if every check of its test does. The last audited commit is `faac979`.
+
+| Test | Commits | Operations | Result |
+|---|---|--:|---|
+| `test_each_fault_twice`, 120 mounts | `943cf5b`, `db0ce3f`, `faac979` | 714,982; 667,941; 771,177 | Passed |
+| The same | `44c889b` | 738,206 | Clean history. Stopped while all 120 mounts verified every frame; now eight do |
+| The same, 4 mounts | Six from `943cf5b` to `faac979` | 1,280,512 | Passed |
+| The same, with the features of Linux 5.14 | `390728b` | 213,697 | Passed |
+| `test_history_during_administration`, 200 s | The same six | 1,571,902 | Passed |
+| Simulation, 900 new seeds each | The same six | | Passed |
+| 66 replica changes, 57 LUN moves and 9 restores under faults | `4d72922` | 1,043,440 | Passed |
+| The same three tests, 120 s each | `db0ce3f`, `faac979` | 304,674; 389,674 | Passed |
+| The six tests of `test_mass_expiry.py` with 120 mounts | `390728b` | | Passed |
+| `test_soak[no_faults]`, 25 minutes | `44c889b` | 2,139,489 | **Failed** on descriptors only (defect 3) |
+| The same | `32c8f96` | 2,099,003 | Passed |
+| The same | `db0ce3f` | 2,281,471 | **Failed** on threads only (see [Open](#open)) |
+| `test_soak[random_faults]`, **one hour**, 537 rounds, 58,275 frames | `07bfd35` | 3,649,781 | Passed |
+| The same, 45 minutes, 411 rounds | `db0ce3f` | 2,876,394 | **Failed** on the replica's threads only |
+
+In the hour, the medians of the second and last quarters were 86 and 88 MiB for the replica, 19 and 18 MiB for the block server,
+and 39 and 41 MiB for a mount. No process gained more than three threads or one descriptor. No soak ran on `faac979`.
+
+The model test's million operations passed at `b00d80e`, before this audit. `lseek(SEEK_END)` beside a mapping and `fstat` gave
+an old size in 165 of 2,000 trials at `4d72922`, and in none at `8ef16c5`.
+
+### Separate machines
+
+The set-up and the load were those of [the earlier check](separate-machines.md), plus `feature_load.py`. One LUN had `direct_io`,
+and a tenth machine was the reference clock. No run had a violation, a missing or wrong file, a finding or a crash.
+
+| Commit | Faults | Files verified | Operations | Fences | Clock bound, ms |
+|---|---|--:|--:|--:|--:|
+| `44c889b` | The plan below | 15,398 | 207,998 | 37 | 2.4 |
+| `57387c5` | 45 random power losses, partitions, pauses and a slow array disk | 20,049 | 342,514 | 22 | 2.6 |
+| `57387c5` | Six steps of each server's clock, from −3 to +400 days, and five transfers. No call gave EIO | 5,676 | 122,992 | 0 | 2.5 |
+| `8ef16c5` | Half of the plan, and a power loss of the store with its disks at 10 operations/s | 7,692 | 69,891 | 24 | 3.6 |
+| `faac979` | The plan | 13,887 | 176,005 | 37 | 4.5 |
+
+The plan takes 270 s. All machines lose power three times, once with a replica erased, and so do the store and the array.
+Partitions of 9 to 12 s cut off a client (both ways, and one way), each replica with a client, the array and all clients. One
+array disk runs at 20 operations/s and then loses power, both run at 5 MiB/s, the store has slow disks and 10% packet loss, and
+a client is paused. After both runs of the plan, deleting every file returned all space and inodes.
+
+At `faac979`, 2,477 probe calls overlapped a time more than 6.3 s after their machine had last reached the store, and all gave
+EIO. One took longer than 0.5 s, because its whole machine was paused.
+
 ## Defects
 
 None gave a wrong byte or lost acknowledged data.
@@ -94,4 +145,25 @@ Six recent mutants were run, and each was killed: `leased_query_needs_current_se
 
 **A mistake.** The first one-hour soak, at `44c889b`, was void: `erase_replica` killed the long-lived replica, and the monitor
 reported that only at the end. Its 3,710,348 operations in 512 rounds had no violation, but the final checks did not run.
-Every round now checks that the long-lived processes have survived.
+Every round now checks that the long-lived processes have survived. The soak at `07bfd35` was 11 minutes old by then, and had
+not yet erased that replica. A debugger applied the same correction of `erase_replica` to its running harness.
+
+## Open
+
+- **A saturated array still resends.** At `8ef16c5`, the trial of defect 1 had no error, but took 32 to 36 s instead of 13, and all
+  mounts still logged timeouts. Perhaps one LUN starves another on the same disk. The cause was not confirmed, and a longer
+  queue may still end in EIO.
+- **Thread counts are not flat if the machine's load changes.** In the failed soak at `db0ce3f`, the load average fell from about
+  110 to 45. Mounts went from 8 threads to at most 19, and the leader from 8 to 14. In the concurrent soak with faults, the
+  replica went from 8 to 15 and stayed there. Reply threads and helpers start when cores are idle, which probably explains it. The
+  replica of `07bfd35` stayed at 8 meanwhile, so a later commit contributes. The pools are bounded, at 64 threads and 16 reply threads. The test's limit was not changed.
+- **Memory without faults grew within the tolerance, but had not levelled off** after 25 minutes at `db0ce3f`: by 1 to 2 MiB per
+  quarter in the mounts and the leader. At `44c889b`, a mount without `farm` grew by 0.2 MiB. A new cache of 4 MiB may
+  explain the mounts. In a trial, a mount stayed at 8.2 to 8.5 MiB from 50,000 to 275,000 created and deleted files.
+
+## Not covered
+
+- On these virtual disks `O_DIRECT` writes survive a power loss. The log is written that way since `67ebe28`, so the later
+  runs cannot show that it is synced. The source opens it with `O_DSYNC`.
+- On separate machines, the clocks were known only within the bounds above, and the load was light.
+- No real process ran with a full array under random faults. The simulation does.
