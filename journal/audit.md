@@ -130,6 +130,13 @@ None gave a wrong byte or lost acknowledged data.
 One `rename` in 738,206 operations at `44c889b` gave ESTALE, which the checker treats as an unknown outcome. It was not
 traced. It fits the [known race](estale-races.md#what-remains).
 
+## A handover that made progress was revoked
+
+At `faac979`, seed 95597 of the simulation's first 100,000 failed. With no fault, but a nearly full and fragmented array,
+a writer committed its pending data a few blocks at a time. The handover's timeout ignored those commits, so the leader revoked
+the lease and the writer's `write` failed. Each commit now restarts the timeout, during the first six timeouts. Without that
+bound, a holder that never receives the notice would keep the lease until the waiter's own timeout.
+
 ## The soak can fail
 
 | Change | Result of a soak |
@@ -160,6 +167,8 @@ not yet erased that replica. A debugger applied the same correction of `erase_re
 - **Memory without faults grew within the tolerance, but had not levelled off** after 25 minutes at `db0ce3f`: by 1 to 2 MiB per
   quarter in the mounts and the leader. At `44c889b`, a mount without `farm` grew by 0.2 MiB. A new cache of 4 MiB may
   explain the mounts. In a trial, a mount stayed at 8.2 to 8.5 MiB from 50,000 to 275,000 created and deleted files.
+- **Before Linux 6.6, a buffered read that fails partway is short.** `arenafs-bench` counts the missing bytes as wrong, so
+  `test_acknowledged_files_survive_sigkill_of_every_process` failed in 17 of 72 runs with `ARENAFS_BASELINE_KERNEL=1`.
 
 ## Not covered
 

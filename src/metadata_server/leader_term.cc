@@ -94,7 +94,12 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
       coherence.apply_changes(effects.changed_keys, effects.read_keys);
   if (!outcome.result.has_error()) {
     reveal_result(command, outcome.result.get_value());
-    new_extents.record_mutation(command.mutation(), runtime.get_time());
+    const TimePoint now = runtime.get_time();
+    new_extents.record_mutation(command.mutation(), now);
+    if (command.mutation().has_commit() && !effects.is_retry) {
+      lease_queue.extend_handover(
+          InodeId{command.mutation().commit().inode_id()}, now);
+    }
   }
   apply_inode_effects(effects, barrier);
   lun_feed.record_effects(log_index, effects);

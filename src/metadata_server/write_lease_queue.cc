@@ -50,8 +50,10 @@ WriteLeaseQueue::Action WriteLeaseQueue::get_next_action(
     return Action::kNone;
   }
   if (!handover.has_value() || handover->epoch != lease.epoch) {
-    handover = {
-        .epoch = lease.epoch, .start_time = now, .next_notice_time = now};
+    handover = {.epoch = lease.epoch,
+                .first_notice_time = now,
+                .start_time = now,
+                .next_notice_time = now};
   }
   if (handover->is_revoked) return Action::kNone;
   if (health_.get_healthy_duration(handover->start_time, now) >=
@@ -70,6 +72,16 @@ void WriteLeaseQueue::restart_handover(InodeId inode_id, TimePoint now) {
   const auto entry = queues_.find(inode_id);
   if (entry != queues_.end() && entry->second.handover.has_value()) {
     entry->second.handover->start_time = now;
+  }
+}
+
+void WriteLeaseQueue::extend_handover(InodeId inode_id, TimePoint now) {
+  const auto entry = queues_.find(inode_id);
+  if (entry == queues_.end()) return;
+  std::optional<Handover>& handover = entry->second.handover;
+  if (handover.has_value() && now - handover->first_notice_time <
+                                  kMaxExtensionFactor * handover_timeout_) {
+    handover->start_time = now;
   }
 }
 

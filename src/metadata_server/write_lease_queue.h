@@ -22,6 +22,10 @@ class WriteLeaseQueue {
   static constexpr Duration kMinRepeatInterval = 20ms;
   static constexpr Duration kMaxRepeatInterval = 200ms;
 
+  // Commits extend a handover only during this multiple of its timeout, so that
+  // the waiter gets the lease within the default operation timeout.
+  static constexpr int kMaxExtensionFactor = 6;
+
   // `health` must outlive the queue.
   WriteLeaseQueue(Duration handover_timeout, const LeaderHealth& health)
       : handover_timeout_(handover_timeout), health_(health) {}
@@ -39,6 +43,8 @@ class WriteLeaseQueue {
 
   // Counts the timeout of the inode's handover, if it has one, from `now`.
   void restart_handover(InodeId inode_id, TimePoint now);
+  // The same after a commit of the holder, who may have more data to commit.
+  void extend_handover(InodeId inode_id, TimePoint now);
 
   // Drops the positions whose retry is overdue, and returns their inodes.
   std::vector<InodeId> remove_expired(TimePoint now);
@@ -54,6 +60,7 @@ class WriteLeaseQueue {
 
   struct Handover {
     LeaseEpoch epoch{};
+    TimePoint first_notice_time;
     TimePoint start_time;
     TimePoint next_notice_time;
     bool is_revoked = false;
