@@ -105,6 +105,7 @@ Result<void> begin_store_epoch(Runtime& runtime, uint64_t store_epoch,
                                metadata::StateMachine& state) {
   proto::Command command;
   command.set_wall_time_ns(runtime.get_wall_time_ns());
+  command.set_rules_version(metadata::kRulesVersion);
   command.mutable_begin_store_epoch();
   RETURN_IF_ERROR(
       state.apply_command(get_epoch_base(store_epoch), command).result);

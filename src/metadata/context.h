@@ -14,6 +14,9 @@ struct Context {
   Effects& effects;
   uint64_t log_index = 0;
   Time time;
+  // Command.rules_version. A log replays with the rules that it was written
+  // under, so each changed effect or validation depends on this.
+  uint32_t rules_version = 0;
   // The live sender of a mutation.
   Generation sender{};
   // MutationResult.sparse_range, as [start, end).

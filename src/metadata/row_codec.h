@@ -13,6 +13,17 @@
 
 namespace arenafs::metadata {
 
+// A row's get_fields() are followed by those that version 4 of the snapshot
+// has added. A row of version 3 leaves them at their defaults.
+template <typename Row>
+constexpr auto get_version_4_fields() {
+  if constexpr (requires { Row::get_version_4_fields(); }) {
+    return Row::get_version_4_fields();
+  } else {
+    return std::tuple();
+  }
+}
+
 class RowEncoder {
  public:
   explicit RowEncoder(proto::StateChunk& chunk) : chunk_(chunk) {}
@@ -28,8 +39,9 @@ class RowEncoder {
       chunk_.add_integers(static_cast<uint64_t>(value));
       size_ += sizeof(uint64_t);
     } else {
-      std::apply([&](auto... fields) { (encode_value(value.*fields), ...); },
-                 Value::get_fields());
+      std::apply(
+          [&](auto... fields) { (encode_value(value.*fields), ...); },
+          std::tuple_cat(Value::get_fields(), get_version_4_fields<Value>()));
     }
   }
 
@@ -65,9 +77,12 @@ class RowDecoder {
       value = static_cast<Value>(integer);
       return static_cast<uint64_t>(value) == integer;
     } else {
-      return std::apply(
-          [&](auto... fields) { return (decode_value(value.*fields) && ...); },
-          Value::get_fields());
+      const auto decode_fields = [&](auto... fields) {
+        return (decode_value(value.*fields) && ...);
+      };
+      return std::apply(decode_fields, Value::get_fields()) &&
+             (chunk_.version() < 4 ||
+              std::apply(decode_fields, get_version_4_fields<Value>()));
     }
   }
 

@@ -13,7 +13,8 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 3;
+constexpr uint32_t kSnapshotVersion = 4;
+constexpr uint32_t kMinSnapshotVersion = 3;
 // A chunk ends with the row that reaches this size. The digest depends on it.
 constexpr size_t kChunkSize = 512 * kKiB;
 
@@ -161,10 +162,11 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
         ErrorCode::kChecksumMismatch,
         "snapshot chunk of length={} cannot be parsed", chunk.size()));
   }
-  if (parsed.version() != kSnapshotVersion) {
+  if (parsed.version() < kMinSnapshotVersion ||
+      parsed.version() > kSnapshotVersion) {
     return make_failing_installer(make_error(
-        ErrorCode::kNotSupported, "snapshot has version={}, expected {}",
-        parsed.version(), kSnapshotVersion));
+        ErrorCode::kNotSupported, "snapshot has version={}, expected {} to {}",
+        parsed.version(), kMinSnapshotVersion, kSnapshotVersion));
   }
   const size_t table_index = parsed.table_index();
   RowDecoder decoder(parsed);

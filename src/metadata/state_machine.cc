@@ -105,6 +105,20 @@ Result<proto::MetadataResponse> dispatch_command(
 
 }  // namespace
 
+Result<void> check_rules_version(std::string_view serialized_command) {
+  proto::CommandHeader header;
+  // Every version rejects a malformed command in the same way.
+  if (!header.ParseFromArray(serialized_command.data(),
+                             static_cast<int>(serialized_command.size())) ||
+      header.rules_version() <= kRulesVersion) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotSupported,
+                    "the log has a command with rules_version={}, and this "
+                    "program supports at most {}: upgrade it",
+                    header.rules_version(), kRulesVersion);
+}
+
 StateMachine::StateMachine() : state_(std::make_shared<State>()) {}
 
 StateMachine::StateMachine(std::shared_ptr<State> state)
@@ -117,7 +131,8 @@ CommandOutcome StateMachine::apply_command(uint64_t log_index,
   state_->globals.applied_index = log_index;
   CommandOutcome outcome{.result = proto::MetadataResponse()};
   Context context{*state_, outcome.effects, log_index,
-                  convert_wall_time(command.wall_time_ns())};
+                  convert_wall_time(command.wall_time_ns()),
+                  command.rules_version()};
   outcome.result = dispatch_command(context, command);
   return outcome;
 }

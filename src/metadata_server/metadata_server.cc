@@ -121,6 +121,10 @@ class MetadataServer::Implementation final : public raft::Application {
 
   Task<void> prepare_to_apply() override { return queries_.wait_for_readers(); }
 
+  Result<void> check_command(std::string_view serialized) const override {
+    return metadata::check_rules_version(serialized);
+  }
+
   void apply_command(raft::LogPosition position,
                      std::string_view serialized) override {
     CHECK(!queries_.has_readers());

@@ -35,6 +35,7 @@ void Proposer::abandon_commands() {
 Result<uint64_t> Proposer::propose_command(proto::Command& command) {
   if (is_abandoned_) return make_not_leader_error();
   command.set_wall_time_ns(runtime_.get_wall_time_ns());
+  command.set_rules_version(metadata::kRulesVersion);
   if (!state_.is_initialized()) {
     std::string& entropy = *command.mutable_entropy();
     entropy.resize(metadata::kEntropySize);

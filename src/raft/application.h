@@ -53,6 +53,11 @@ class Application {
   // Precedes each batch of apply_command() calls. On a leader, no other task
   // runs between its completion and the batch.
   virtual Task<void> prepare_to_apply() { co_return; }
+  // Precedes each apply_command(). After an error, the replica applies nothing
+  // more and stops participating.
+  virtual Result<void> check_command(std::string_view /*command*/) const {
+    return {};
+  }
   // Applies a committed command, in log order. Indexes have gaps, because the
   // first entry of each term holds no command. The first index is above 1.
   virtual void apply_command(LogPosition position,

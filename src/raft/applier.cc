@@ -65,23 +65,26 @@ Task<void> Applier::run_apply_loop() {
     }
     co_await context_.application.prepare_to_apply();
     if (!has_work()) continue;
+    Result<void> result;
     if (core.get_applied_index() >= core.get_state().log.get_uncached_index()) {
-      apply_cached_entries();
+      result = apply_cached_entries();
     } else {
-      const Result<void> result = co_await apply_stored_entries();
-      if (result.has_error()) context_.fail_storage(result.get_error());
+      result = co_await apply_stored_entries();
     }
+    if (result.has_error()) context_.fail_storage(result.get_error());
     applied_.notify_all();
     if (has_work()) co_await context_.runtime.yield();
   }
 }
 
-void Applier::apply_entry(LogPosition position, std::string_view command) {
+Result<void> Applier::apply_entry(LogPosition position,
+                                  std::string_view command) {
+  RETURN_IF_ERROR(context_.application.check_command(command));
   report_lost_leadership();
   context_.core->record_applied_index(position.index);
   if (!command.empty()) {
     context_.application.apply_command(position, command);
-    return;
+    return {};
   }
   const Leadership* leadership = context_.core->get_leadership();
   if (leadership != nullptr &&
@@ -91,17 +94,19 @@ void Applier::apply_entry(LogPosition position, std::string_view command) {
                  position.index);
     context_.application.on_leadership_gained(position.term);
   }
+  return {};
 }
 
-void Applier::apply_cached_entries() {
+Result<void> Applier::apply_cached_entries() {
   const CoreState& state = context_.core->get_state();
   const uint64_t applied_index = context_.core->get_applied_index();
   const uint64_t last_index =
       std::min(state.commit_index, applied_index + kApplyBatchCount);
   for (uint64_t index = applied_index + 1; index <= last_index; ++index) {
-    apply_entry(state.log.get_terms().get_position(index),
-                state.log.get_command(index));
+    RETURN_IF_ERROR(apply_entry(state.log.get_terms().get_position(index),
+                                state.log.get_command(index)));
   }
+  return {};
 }
 
 Task<Result<void>> Applier::apply_stored_entries() {
@@ -116,7 +121,7 @@ Task<Result<void>> Applier::apply_stored_entries() {
   // A snapshot can have replaced the state meanwhile.
   if (index != core.get_applied_index()) co_return {};
   for (const wire::Entry& entry : batch.entries()) {
-    apply_entry({entry.term(), ++index}, entry.command());
+    CO_RETURN_IF_ERROR(apply_entry({entry.term(), ++index}, entry.command()));
   }
   co_return result;
 }

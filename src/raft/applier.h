@@ -26,8 +26,8 @@ class Applier {
 
  private:
   bool has_work() const;
-  void apply_entry(LogPosition position, std::string_view command);
-  void apply_cached_entries();
+  Result<void> apply_entry(LogPosition position, std::string_view command);
+  Result<void> apply_cached_entries();
   Task<Result<void>> apply_stored_entries();
 
   ReplicaContext& context_;

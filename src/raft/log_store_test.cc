@@ -202,7 +202,7 @@ TEST_F(LogStoreTest, UnknownFormatVersionIsRefused) {
   struct {
     uint64_t checksum = 0;
     uint32_t payload_size = 0;
-    uint32_t version = 2;
+    uint32_t version = 3;
   } header;
   const ByteSpan bytes = std::as_bytes(std::span(&header, 1));
   header.checksum = compute_checksum(

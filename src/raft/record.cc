@@ -9,7 +9,10 @@
 namespace arenafs::raft {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+// Release 0.1.0 writes version 1. It must refuse later logs, whose commands it
+// would apply under other rules.
+constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kMinFormatVersion = 1;
 
 struct RecordHeader {
   // Covers the salt, the rest of the header and the payload.
@@ -66,10 +69,10 @@ Result<uint64_t> decode_record(ByteSpan bytes, uint64_t salt,
       header.checksum != compute_record_checksum(bytes.first(size), salt)) {
     return Error{ErrorCode::kChecksumMismatch, "a record fails its checksum"};
   }
-  if (header.version != kFormatVersion) {
+  if (header.version < kMinFormatVersion || header.version > kFormatVersion) {
     return make_error(ErrorCode::kNotSupported,
-                      "a record has format version={}, expected {}",
-                      header.version, kFormatVersion);
+                      "a record has format version={}, expected {} to {}",
+                      header.version, kMinFormatVersion, kFormatVersion);
   }
   if (parse_message(bytes.first(size).subspan(sizeof(header)), message)
           .has_error()) {

@@ -82,6 +82,17 @@ TEST_F(ReplicaTest, FailoverTakesUnder800MillisecondsOfSimulatedTime) {
   }
 }
 
+TEST_F(ReplicaTest, ReplicaStopsBeforeAnUnsupportedCommand) {
+  Node& follower = get_next_node(start_group(3));
+  const uint64_t applied_index = follower.replica->get_status().applied_index;
+  follower.application->reject_commands();
+  commit_commands(3);
+  group_->simulation.advance_clock(2s);
+  const ReplicaStatus status = follower.replica->get_status();
+  EXPECT_EQ(status.applied_index, applied_index);
+  EXPECT_THAT(status.recovery_reason, HasSubstr("unsupported command"));
+}
+
 TEST_F(ReplicaTest, PauseOfAllReplicasCausesNoElection) {
   Node& leader = start_group(3);
   const uint64_t term = leader.replica->get_status().term;

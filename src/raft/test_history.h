@@ -70,6 +70,12 @@ class TestApplication final : public Application {
   // Zero unless the application has been told that it leads.
   uint64_t get_leader_term() const { return leader_term_; }
 
+  void reject_commands() { rejects_commands_ = true; }
+
+  Result<void> check_command(std::string_view /*command*/) const override {
+    if (!rejects_commands_) return {};
+    return Error{ErrorCode::kNotSupported, "unsupported command"};
+  }
   void apply_command(LogPosition position, std::string_view command) override {
     history_.check_condition(leader_term_ == 0 || leader_term_ == position.term,
                              "a leader applied a command of another term");
@@ -145,6 +151,7 @@ class TestApplication final : public Application {
   TestState state_;
   uint64_t leader_term_ = 0;
   bool is_discarded_ = false;
+  bool rejects_commands_ = false;
 };
 
 }  // namespace arenafs::raft

@@ -92,6 +92,7 @@ class StateTest : public ::testing::Test {
   uint64_t get_index() const { return machine.get_applied_index(); }
 
   ErrorCode apply_command(proto::Command command) {
+    command.set_rules_version(rules_version);
     command.set_entropy(std::string(kEntropySize, 'k'));
     command.set_wall_time_ns(static_cast<int64_t>(get_index() + 1) *
                              1'000'000'000);
@@ -281,6 +282,8 @@ class StateTest : public ::testing::Test {
   }
 
   StateMachine machine;
+  // Zero applies commands as a log of release 0.1.0 does.
+  uint32_t rules_version = kRulesVersion;
   uint64_t first_member = 0;
   uint64_t second_member = 0;
   uint64_t sender = 0;
