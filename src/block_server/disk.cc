@@ -9,6 +9,8 @@ namespace arenafs::block {
 namespace {
 
 constexpr Duration kMinBacklogAge = 250ms;
+constexpr Duration kLockTimeout = 1s;
+constexpr Duration kLockRetryInterval = 20ms;
 
 }  // namespace
 
@@ -20,11 +22,25 @@ Disk::Disk(Runtime& runtime, CallTracker& calls, LunConfig config,
       permits_(runtime, max_call_count),
       sync_completed_(runtime) {}
 
-Task<Result<void>> Disk::open() {
+// The lock of a process can outlive it for a moment: a reader of its /proc
+// entries keeps its mappings, and with them the open file.
+Task<Result<void>> Disk::open_locked_file() {
   const OpenOptions options{
       .lock = true, .direct = config_.direct_io, .bulk_writes = true};
-  CO_ASSIGN_OR_RETURN(
-      file_, co_await runtime_.get_storage().open_file(config_.path, options));
+  const TimePoint deadline = runtime_.get_time() + kLockTimeout;
+  while (true) {
+    auto file =
+        co_await runtime_.get_storage().open_file(config_.path, options);
+    if (!file.has_error(ErrorCode::kBusy) || runtime_.get_time() >= deadline) {
+      CO_ASSIGN_OR_RETURN(file_, std::move(file));
+      co_return {};
+    }
+    co_await runtime_.sleep_for(kLockRetryInterval);
+  }
+}
+
+Task<Result<void>> Disk::open() {
+  CO_RETURN_IF_ERROR(co_await open_locked_file());
   CO_ASSIGN_OR_RETURN(size_, co_await file_->get_size());
   const OpenOptions direct_options{.direct = true};
   Result<std::unique_ptr<File>> direct_file =
@@ -101,22 +117,31 @@ Task<Result<Disk::Permit>> Disk::acquire_permit() {
   co_return std::move(tracked);
 }
 
-Result<void> Disk::check_bounds(uint64_t offset, uint64_t length) const {
-  if (offset <= size_ && length <= size_ - offset) return {};
+bool Disk::is_within_bounds(uint64_t offset, uint64_t length) const {
+  return offset <= size_ && length <= size_ - offset;
+}
+
+Task<void> Disk::refresh_size() {
+  const Result<uint64_t> size = co_await file_->get_size();
+  if (!size.has_error()) size_ = size.get_value();
+}
+
+Task<Result<void>> Disk::check_bounds(uint64_t offset, uint64_t length) {
+  if (!is_within_bounds(offset, length)) co_await refresh_size();
+  if (is_within_bounds(offset, length)) co_return {};
   COUNT_EVENT("block.access_beyond_end");
-  return make_error(ErrorCode::kIoError,
-                    "offset={} length={} is beyond the end of {} (size={})",
-                    offset, length, config_.path, size_);
+  co_return make_error(ErrorCode::kIoError,
+                       "offset={} length={} is beyond the end of {} (size={})",
+                       offset, length, config_.path, size_);
 }
 
 Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
-  CO_RETURN_IF_ERROR(check_bounds(offset, destination.size()));
+  CO_RETURN_IF_ERROR(co_await check_bounds(offset, destination.size()));
   const Result<void> result = co_await file_->read(offset, destination);
   if (result.has_error()) {
     COUNT_EVENT("block.read_failed");
     // The file may have been truncated since open().
-    const Result<uint64_t> size = co_await file_->get_size();
-    if (!size.has_error()) size_ = size.get_value();
+    co_await refresh_size();
   }
   co_return result;
 }
@@ -129,7 +154,7 @@ Task<std::unique_ptr<PinnedBytes>> Disk::pin(uint64_t offset, uint64_t length) {
 
 Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
   if (sync_error_) co_return *sync_error_;
-  CO_RETURN_IF_ERROR(check_bounds(offset, source.size()));
+  CO_RETURN_IF_ERROR(co_await check_bounds(offset, source.size()));
   const Result<void> result = co_await file_->write(offset, source);
   // A failed write can have changed part of its range.
   ++completed_write_count_;

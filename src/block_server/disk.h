@@ -61,7 +61,11 @@ class Disk {
   Task<Result<void>> flush(TimePoint deadline);
 
  private:
-  Result<void> check_bounds(uint64_t offset, uint64_t length) const;
+  Task<Result<void>> open_locked_file();
+  bool is_within_bounds(uint64_t offset, uint64_t length) const;
+  Task<void> refresh_size();
+  // Queries the size again before it refuses, because a LUN can be repaired.
+  Task<Result<void>> check_bounds(uint64_t offset, uint64_t length);
   bool is_queue_stalled() const;
   Task<void> sync_file();
   Task<void> follow_writeback();

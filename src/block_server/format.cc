@@ -109,8 +109,9 @@ Task<Result<void>> write_reserved_area(FormatPlan& plan) {
   CO_RETURN_IF_ERROR(co_await file.write(0, area.get_span()));
   CO_RETURN_IF_ERROR(co_await file.sync());
   const Buffer label = block::encode_record(plan.label).get_value();
-  CO_RETURN_IF_ERROR(
-      co_await file.write(block::kLabelOffset, label.get_span()));
+  for (const uint64_t offset : block::kLabelOffsets) {
+    CO_RETURN_IF_ERROR(co_await file.write(offset, label.get_span()));
+  }
   co_return co_await file.sync();
 }
 

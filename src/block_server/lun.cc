@@ -36,8 +36,15 @@ Task<Result<void>> Lun::open_storage() {
 
 void Lun::spawn_tasks() {
   context_.runtime.spawn(reserved_area_.run_writer());
+  context_.runtime.spawn(reserved_area_.run_verifier());
   context_.runtime.spawn(reserved_area_.get_ownership().run_monitor());
   follower_.spawn_tasks();
+}
+
+std::string Lun::get_problem() const {
+  if (!is_open()) return follower_.describe_closure();
+  const std::string problem = disk_.get_problem();
+  return problem.empty() ? reserved_area_.get_problem() : problem;
 }
 
 proto::BlockResponse Lun::describe_backlog() {

@@ -32,9 +32,7 @@ class Lun {
 
   bool is_open() const { return follower_.is_open(); }
   // Returns why the LUN is closed or takes no writes, or an empty string.
-  std::string get_problem() const {
-    return is_open() ? disk_.get_problem() : follower_.describe_closure();
-  }
+  std::string get_problem() const;
   // Returns the response to `probe_lun_id`.
   proto::BlockResponse describe_backlog();
   ReservedArea& get_reserved_area() { return reserved_area_; }

@@ -14,25 +14,17 @@ constexpr Duration kTakeoverDelay = kPauseThreshold + kMonitorInterval;
 
 }  // namespace
 
-Ownership::Ownership(Runtime& runtime, const BlockServerConfig& server)
-    : runtime_(runtime), record_read_(runtime) {
+Ownership::Ownership(Runtime& runtime, const BlockServerConfig& server,
+                     RecordFile& file)
+    : runtime_(runtime), file_(file), record_read_(runtime) {
   own_record_.set_server_name(server.name);
   own_record_.set_server_address(server.address);
 }
 
-Task<Result<void>> Ownership::open(std::string path, uint64_t uuid) {
+Task<void> Ownership::open(uint64_t uuid) {
   own_record_.set_uuid(uuid);
-  // This host's page cache would hide the writes of another.
-  OpenOptions options{.direct = true, .synchronous = true};
-  auto file = co_await runtime_.get_storage().open_file(path, options);
-  if (file.has_error()) {
-    options.direct = false;
-    file = co_await runtime_.get_storage().open_file(path, options);
-  }
-  CO_ASSIGN_OR_RETURN(file_, std::move(file));
   co_await read_record();
   monitor_time_ = runtime_.get_time();
-  co_return {};
 }
 
 Task<void> Ownership::run_monitor() {
@@ -50,14 +42,10 @@ Task<void> Ownership::run_monitor() {
 Task<void> Ownership::read_record() {
   const TimePoint start_time = runtime_.get_time();
   const uint64_t write_count = write_count_;
-  const Buffer block = Buffer::allocate(kBlockSize);
-  const Result<void> read =
-      co_await file_->read(kOwnerOffset, block.get_span());
   proto::LunOwner owner;
-  if (!read.has_error() &&
-      !decode_record(block.get_span(), owner).has_error() &&
-      owner.uuid() == own_record_.uuid() && write_count == write_count_ &&
-      !is_acquiring_) {
+  const Result<void> read = co_await file_.read_record(kOwnerOffset, owner);
+  if (!read.has_error() && owner.uuid() == own_record_.uuid() &&
+      write_count == write_count_ && !is_acquiring_) {
     is_recorded_ = owner.server_name() == own_record_.server_name() &&
                    owner.server_address() == own_record_.server_address();
     // Only acquire() makes a foreign LUN this server's.
@@ -74,8 +62,8 @@ bool Ownership::has_unchecked_pause() const {
 }
 
 Result<void> Ownership::check_held() const {
-  if (is_released_)
-    return Error{ErrorCode::kUnavailable, "the block server is stopping"};
+  if (!abandonment_reason_.empty())
+    return Error{ErrorCode::kUnavailable, abandonment_reason_};
   if (is_foreign_) {
     COUNT_EVENT("block.foreign_lun_refused");
     return Error{ErrorCode::kUnavailable,
@@ -99,10 +87,11 @@ Task<Result<void>> Ownership::wait_until_held() {
 
 Task<Result<void>> Ownership::acquire() {
   if (is_recorded_ && !is_foreign_) co_return {};
-  CO_ASSIGN_OR_RETURN(const Buffer block, encode_record(own_record_));
+  if (!abandonment_reason_.empty())
+    co_return Error{ErrorCode::kUnavailable, abandonment_reason_};
   is_acquiring_ = true;
   const Result<void> write =
-      co_await file_->write(kOwnerOffset, block.get_span());
+      co_await file_.write_record(kOwnerOffset, own_record_);
   is_acquiring_ = false;
   ++write_count_;
   if (write.has_error()) co_return write.get_error();

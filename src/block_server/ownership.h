@@ -1,8 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <string>
 
-#include "block_server/records.pb.h"
+#include "block_server/record_file.h"
 #include "config/config.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
@@ -16,17 +16,19 @@ namespace arenafs::block {
 // names no other owner.
 class Ownership {
  public:
-  Ownership(Runtime& runtime, const BlockServerConfig& server);
+  // `file` must outlive the object.
+  Ownership(Runtime& runtime, const BlockServerConfig& server,
+            RecordFile& file);
 
   // Reads the record. `uuid` is that of the LUN's label.
-  Task<Result<void>> open(std::string path, uint64_t uuid);
+  Task<void> open(uint64_t uuid);
   // Reads the record again twice a second.
   Task<void> run_monitor();
 
   // Whether the record named another server when it was last read.
   bool is_foreign() const { return is_foreign_; }
   // kUnavailable if it did, if it has not been read since a pause of this
-  // process, or after release().
+  // process, or after abandon().
   Result<void> check_held() const;
   // The same, but waits until the record has been read after a pause.
   Task<Result<void>> wait_until_held();
@@ -34,7 +36,11 @@ class Ownership {
   // Records this server as the owner. If another one was, waits until that one
   // must have noticed it.
   Task<Result<void>> acquire();
-  void release() { is_released_ = true; }
+  // Ends the ownership for good. check_held() then fails with `reason`.
+  void abandon(std::string reason) { abandonment_reason_ = std::move(reason); }
+  const std::string& get_abandonment_reason() const {
+    return abandonment_reason_;
+  }
 
  private:
   bool has_unchecked_pause() const;
@@ -42,11 +48,11 @@ class Ownership {
 
   Runtime& runtime_;
   proto::LunOwner own_record_;
-  std::unique_ptr<File> file_;
+  RecordFile& file_;
   Condition record_read_;
   bool is_recorded_ = false;
   bool is_foreign_ = false;
-  bool is_released_ = false;
+  std::string abandonment_reason_;
   bool is_reading_ = false;
   // Makes a read obsolete that began before acquire() wrote the record.
   uint64_t write_count_ = 0;

@@ -4,6 +4,7 @@
 //   64 KiB   LogProgress with an even sequence
 //   128 KiB  LogProgress with an odd sequence
 //   192 KiB  LunOwner
+//   1 MiB    LunLabel, the second copy
 //   2 MiB    arenas
 //
 // Each record is one block: a magic number, a checksum of the rest of the
@@ -11,6 +12,8 @@
 #pragma once
 
 #include <google/protobuf/message_lite.h>
+
+#include <array>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -20,6 +23,7 @@
 namespace arenafs::block {
 
 inline constexpr uint64_t kLabelOffset = 0;
+inline constexpr std::array<uint64_t, 2> kLabelOffsets = {kLabelOffset, kMiB};
 inline constexpr uint64_t kOwnerOffset = 192 * kKiB;
 // One huge page, so that arenas share no page with the records.
 inline constexpr uint64_t kReservedAreaSize = 2 * kMiB;

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kSeenIndexWriteInterval = 1s;
 constexpr Duration kWriteRetryInterval = 1s;
 constexpr Duration kOwnershipRetryInterval = 100ms;
+constexpr Duration kVerificationInterval = 5s;
 
 }  // namespace
 
@@ -21,15 +22,18 @@ ReservedArea::ReservedArea(Runtime& runtime, const BlockServerConfig& server,
       config_(std::move(config)),
       write_completed_(write_completed),
       watermark_raised_(runtime),
-      ownership_(runtime, server) {}
+      label_copies_(record_file_, config_.id),
+      ownership_(runtime, server, record_file_) {}
 
 Task<Result<void>> ReservedArea::open(std::string volume_id) {
   const OpenOptions options{.direct = config_.direct_io, .synchronous = true};
   CO_ASSIGN_OR_RETURN(
       file_, co_await runtime_.get_storage().open_file(config_.path, options));
-  CO_RETURN_IF_ERROR(co_await read_label(volume_id));
+  CO_RETURN_IF_ERROR(
+      co_await record_file_.open(runtime_.get_storage(), config_.path));
+  CO_RETURN_IF_ERROR(co_await label_copies_.load(volume_id));
   CO_RETURN_IF_ERROR(co_await read_progress());
-  CO_RETURN_IF_ERROR(co_await ownership_.open(config_.path, label_.uuid()));
+  co_await ownership_.open(get_label().uuid());
   if (ownership_.is_foreign()) co_return {};
   // The previous process may have left this copy in the page cache only. A torn
   // write of identical bytes does no harm.
@@ -47,40 +51,13 @@ Task<Result<void>> ReservedArea::acquire_ownership() {
   co_return {};
 }
 
-Task<Result<void>> ReservedArea::read_label(const std::string& volume_id) {
-  const Buffer block = Buffer::allocate(kBlockSize);
-  const auto read = co_await file_->read(kLabelOffset, block.get_span());
-  const Result<proto::LunLabel> label =
-      read.has_error() ? read.get_error() : decode_label(block.get_span());
-  if (label.has_error()) {
-    co_return make_error(label.get_error().code,
-                         "no valid label (not formatted, or damaged): {}",
-                         label.get_error().message);
-  }
-  label_ = label.get_value();
-  if (label_.volume_id() != volume_id) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        R"(the label names another volume: expected="{}" actual="{}")",
-        volume_id, label_.volume_id());
-  }
-  if (label_.lun_id() != to_integer(config_.id)) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the label names another LUN id: expected={} actual={}", config_.id,
-        label_.lun_id());
-  }
-  co_return {};
-}
-
 Task<Result<proto::LogProgress>> ReservedArea::read_progress_copy(
     uint64_t parity) {
-  const Buffer block = Buffer::allocate(kBlockSize);
-  CO_RETURN_IF_ERROR(
-      co_await file_->read(get_progress_offset(parity), block.get_span()));
   proto::LogProgress progress;
-  CO_RETURN_IF_ERROR(decode_record(block.get_span(), progress));
-  if (progress.uuid() != label_.uuid() || progress.sequence() % 2 != parity) {
+  CO_RETURN_IF_ERROR(
+      co_await record_file_.read_record(get_progress_offset(parity), progress));
+  if (progress.uuid() != get_label().uuid() ||
+      progress.sequence() % 2 != parity) {
     co_return make_error(ErrorCode::kChecksumMismatch,
                          "misplaced record with uuid={:x} sequence={}",
                          progress.uuid(), progress.sequence());
@@ -126,7 +103,8 @@ Task<void> ReservedArea::run_writer() {
                                       kSeenIndexWriteInterval);
     }
     if (watermark_ == get_durable_watermark() &&
-        highest_seen_index_ == durable_progress_.highest_seen_index()) {
+        highest_seen_index_ == durable_progress_.highest_seen_index() &&
+        durable_progress_.sequence() >= required_sequence_) {
       continue;
     }
     const Result<void> ownership = co_await ownership_.wait_until_held();
@@ -154,6 +132,34 @@ Task<void> ReservedArea::run_writer() {
       co_await runtime_.sleep_for(kWriteRetryInterval);
     }
   }
+}
+
+Task<void> ReservedArea::verify_progress() {
+  for (const uint64_t parity : {0, 1}) {
+    const uint64_t sequence = durable_progress_.sequence();
+    const auto copy = co_await read_progress_copy(parity);
+    // A concurrent write replaces a copy, and can tear the read.
+    if (copy.has_error() && sequence == durable_progress_.sequence() &&
+        sequence >= required_sequence_) {
+      COUNT_EVENT("block.progress_copy_invalid");
+      required_sequence_ = sequence + 2;
+      // The next write must not replace the only valid copy.
+      if (sequence % 2 == parity) durable_progress_.set_sequence(sequence + 1);
+    }
+  }
+}
+
+Task<void> ReservedArea::run_verifier() {
+  while (true) {
+    co_await label_copies_.repair_copies(ownership_);
+    co_await verify_progress();
+    co_await runtime_.sleep_for(kVerificationInterval);
+  }
+}
+
+std::string ReservedArea::get_problem() const {
+  const std::string& reason = ownership_.get_abandonment_reason();
+  return reason.empty() ? label_copies_.get_problem() : reason;
 }
 
 void ReservedArea::raise_watermark(const Watermark& watermark) {

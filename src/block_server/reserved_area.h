@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "block_server/label_copies.h"
 #include "block_server/ownership.h"
 #include "block_server/records.pb.h"
 #include "config/config.h"
@@ -26,8 +27,13 @@ class ReservedArea {
   Task<Result<void>> open(std::string volume_id);
   // Writes the progress whenever it changes, one write for all changes so far.
   Task<void> run_writer();
+  // Reads the label and the progress periodically, and rewrites damaged copies.
+  Task<void> run_verifier();
+  // Describes why the records cannot be kept intact, or returns an empty
+  // string.
+  std::string get_problem() const;
 
-  const proto::LunLabel& get_label() const { return label_; }
+  const proto::LunLabel& get_label() const { return label_copies_.get_label(); }
   Ownership& get_ownership() { return ownership_; }
   // As Ownership::acquire(). Also reads what the previous owner has written.
   Task<Result<void>> acquire_ownership();
@@ -47,21 +53,24 @@ class ReservedArea {
   Task<Result<void>> store_seen_index(uint64_t index, TimePoint deadline);
 
  private:
-  Task<Result<void>> read_label(const std::string& volume_id);
   Task<Result<proto::LogProgress>> read_progress_copy(uint64_t parity);
   Task<Result<void>> read_progress();
+  Task<void> verify_progress();
   Task<Result<void>> write_progress(const proto::LogProgress& progress);
 
   Runtime& runtime_;
   const LunConfig config_;
   Condition& write_completed_;
   Condition watermark_raised_;
+  RecordFile record_file_;
+  LabelCopies label_copies_;
   Ownership ownership_;
   std::unique_ptr<File> file_;
-  proto::LunLabel label_;
   proto::LogProgress durable_progress_;
   Watermark watermark_;
   uint64_t highest_seen_index_ = 0;
+  // The progress is written up to this sequence even if it has not changed.
+  uint64_t required_sequence_ = 0;
   bool has_write_error_ = false;
   // The progress in memory can be older than another owner's.
   bool needs_reload_ = false;

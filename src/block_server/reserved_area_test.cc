@@ -90,12 +90,61 @@ TEST(LabelTest, StartNamesTheDefect) {
   cluster.get_file().flip_bit(get_progress_offset(1) + 30);
   EXPECT_THAT(cluster.start_server(),
               FailsWith(ErrorCode::kChecksumMismatch, "both copies"));
-  cluster.get_file().flip_bit(kBlockSize - 1);
+  for (const uint64_t offset : kLabelOffsets) {
+    cluster.get_file().flip_bit(offset + kBlockSize - 1);
+  }
   EXPECT_THAT(cluster.start_server(),
               FailsWith(ErrorCode::kChecksumMismatch, "no valid label"));
   cluster.get_file().discard(0, kBlockSize);
   EXPECT_THAT(cluster.start_server(),
               FailsWith(ErrorCode::kNotFound, "not formatted"));
+}
+
+TEST(LabelTest, EitherCopyOpensTheLunAndRestoresTheOther) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  const std::string label = cluster.read_medium(kLabelOffset);
+  for (const uint64_t offset : kLabelOffsets) {
+    cluster.server_process->crash();
+    cluster.get_file().discard(offset, kBlockSize);
+    cluster.restart_server();
+    EXPECT_EQ(cluster.read_medium(offset), label);
+  }
+}
+
+TEST(LabelTest, RunningServerRestoresAnErasedReservedArea) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 5)), Succeeds());
+  cluster.simulation.advance_clock(3s);
+  for (const size_t lun_index : {0, 1}) {
+    cluster.get_file(lun_index).discard(0, kReservedAreaSize);
+  }
+  cluster.simulation.advance_clock(10s);
+  cluster.restart_server();
+  EXPECT_EQ(get_watermark(cluster).index(), 5);
+}
+
+TEST(LabelTest, RunningServerStopsWritingStorageWithAnotherLabel) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  const Buffer area = Buffer::allocate(kReservedAreaSize);
+  cluster.get_file(1).read(0, area.get_span());
+  cluster.get_file(0).write(0, area);
+  const std::string other_label = cluster.read_medium(kLabelOffset);
+  cluster.simulation.advance_clock(6s);
+  EXPECT_THAT(cluster.write_block(grant, 0, 'a'),
+              FailsWith(ErrorCode::kUnavailable, "another label"));
+  EXPECT_EQ(cluster.read_medium(kLabelOffset), other_label);
+}
+
+TEST(LabelTest, StartWaitsForTheLockOfAnExitingServer) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  SimulatedProcess* predecessor =
+      std::exchange(cluster.server_process, nullptr);
+  cluster.simulation.schedule_after(300ms, [=] { predecessor->crash(); });
+  EXPECT_THAT(cluster.start_server(), Succeeds());
 }
 
 TEST(LabelTest, SecondServerCannotLockLun) {

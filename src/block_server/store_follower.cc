@@ -127,7 +127,7 @@ proto::LunAttachment StoreFollower::describe_attachment() const {
 Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
   const bool was_open = is_open();
   is_stopping_ = true;
-  reserved_area_.get_ownership().release();
+  reserved_area_.get_ownership().abandon("the block server is stopping");
   close_lun();
   if (!was_open) co_return {};
   // An empty state removes every generation, which starts to drain them.
