@@ -63,3 +63,18 @@ run_pytest() {
   run_as_root /usr/bin/env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider \
     --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
 }
+
+# run_cluster_tests [PYTEST_ARGUMENT...]: runs the Python tests without the marker `long`: first
+# the ordinary ones, then the scripts of tests/cases, and last, alone, those that saturate CPUs.
+run_cluster_tests() {
+  local selection options exit_code
+  for selection in 'not case' 'case and not cpu_heavy' cpu_heavy; do
+    options=()
+    [[ $selection == 'not case' ]] || options=(-rfEX)
+    [[ $selection != cpu_heavy ]] || options+=(--numprocesses 0)
+    exit_code=0
+    run_pytest -m "not long and $selection" "${options[@]}" "$@" || exit_code=$?
+    # Exit code 5 means that the arguments select no test of this group.
+    ((exit_code == 0 || (exit_code == 5 && $# > 0))) || return "$exit_code"
+  done
+}

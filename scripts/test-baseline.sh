@@ -14,4 +14,4 @@ export ARENAFS_BASELINE_KERNEL=${ARENAFS_BASELINE_KERNEL:-1}
 for section in build test package; do install_packages "$section"; done
 ARENAFS_SYSTEM_LIBFUSE=1 cmake --preset release -B "$ARENAFS_BUILD_DIRECTORY" --log-level=WARNING
 cmake --build "$ARENAFS_BUILD_DIRECTORY" --parallel "$(get_job_count 1200)"
-run_pytest -m 'not long' "$@"
+run_cluster_tests "$@"

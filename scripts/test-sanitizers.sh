@@ -2,8 +2,8 @@
 # Usage: scripts/test-sanitizers.sh [asan|tsan [PYTEST_ARGUMENT...]]
 #
 # Builds the preset (default: both), and runs the unit tests, the simulation and
-# the cluster tests without the marker `long`. Fails on a sanitizer report from
-# any process, even one whose exit code no test reads.
+# the cluster tests without the markers `long` and `case`. Fails on a sanitizer
+# report from any process, even one whose exit code no test reads.
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/common.sh"
 
@@ -33,7 +33,7 @@ export TSAN_OPTIONS=$COMMON_OPTIONS
 exit_code=0
 ctest --test-dir "$ARENAFS_BUILD_DIRECTORY" --parallel "$(get_job_count 2048)" \
   --output-on-failure || exit_code=1
-run_pytest -m 'not long' "${@:2}" || exit_code=1
+run_pytest -m 'not long and not case' "${@:2}" || exit_code=1
 
 if ! rmdir "$report_directory" 2>/dev/null; then
   tail --lines=+1 --verbose "$report_directory"/*

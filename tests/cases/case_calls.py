@@ -1,0 +1,141 @@
+"""File system calls that several scripts make."""
+
+import ctypes
+import errno
+import mmap
+import os
+import struct
+import threading
+import time
+
+
+libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.c_void_p
+libc.mmap.argtypes = [
+    ctypes.c_void_p,
+    ctypes.c_size_t,
+    ctypes.c_int,
+    ctypes.c_int,
+    ctypes.c_int,
+    ctypes.c_long,
+]
+libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
+libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+IO_SETUP, IO_DESTROY, IO_GETEVENTS, IO_SUBMIT = {
+    "x86_64": (206, 207, 208, 209),
+    "aarch64": (0, 1, 4, 2),
+}[os.uname().machine]
+
+
+def read_file(path):
+    with open(path, "rb") as file:
+        return file.read()
+
+
+def write_file(path, data):
+    with open(path, "wb") as file:
+        file.write(data)
+
+
+def try_call(function, *arguments):
+    """Returns the name of the error, or "ok"."""
+    try:
+        function(*arguments)
+        return "ok"
+    except OSError as error:
+        return error.strerror
+
+
+def get_read_outcome(path, expected_data):
+    try:
+        return "ok" if read_file(path) == expected_data else "wrong data"
+    except OSError as error:
+        return error.strerror
+
+
+def list_unreadable_files(directory, expected_contents):
+    """Returns the names in `expected_contents` whose read fails or returns other bytes."""
+    names = []
+    for name, data in expected_contents.items():
+        try:
+            if (directory / name).read_bytes() != data:
+                names.append(f"{name}: wrong bytes")
+        except OSError as error:
+            names.append(f"{name}: {error.strerror}")
+    return names
+
+
+def fill_volume(directory, file_size):
+    """Writes files until ENOSPC, and returns the contents of those whose close succeeded."""
+    contents = {}
+    while True:
+        name, data = f"frame-{len(contents)}", os.urandom(file_size)
+        try:
+            (directory / name).write_bytes(data)
+        except OSError as error:
+            assert error.errno == errno.ENOSPC, error
+            return contents
+        contents[name] = data
+
+
+def map_shared(descriptor, length):
+    """The mmap module is unsuitable: it closes a duplicate of `descriptor`, which flushes."""
+    address = libc.mmap(
+        None, length, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0
+    )
+    if address == ctypes.c_void_p(-1).value:
+        raise OSError(ctypes.get_errno(), "mmap failed")
+    return address
+
+
+def run_aio_request(opcode, descriptor, buffer, offset):
+    """Submits one Linux AIO request, and returns its byte count or its negative errno."""
+    context = ctypes.c_ulong(0)
+    if libc.syscall(IO_SETUP, 1, ctypes.byref(context)) != 0:
+        raise OSError(ctypes.get_errno(), "io_setup failed")
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    request = ctypes.create_string_buffer(
+        struct.pack(
+            "QIIHhIQQqQII", 0, 0, 0, opcode, 0, descriptor, address, len(buffer), offset, 0, 0, 0
+        )
+    )
+    if (
+        libc.syscall(
+            IO_SUBMIT, context, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))
+        )
+        != 1
+    ):
+        raise OSError(ctypes.get_errno(), "io_submit failed")
+    event = ctypes.create_string_buffer(32)
+    libc.syscall(IO_GETEVENTS, context, 1, 1, event, None)
+    libc.syscall(IO_DESTROY, context)
+    return struct.unpack("QQqq", event.raw)[2]
+
+
+class MutationProbe:
+    """Repeats utime on `path` in a thread, and records the errors and the longest call."""
+
+    def __init__(self, path):
+        self.error_names = []
+        self.max_seconds = 0.0
+        self._path = path
+        self._stop_requested = threading.Event()
+        self._thread = threading.Thread(target=self._run_calls, daemon=True)
+        self._thread.start()
+
+    def _run_calls(self):
+        while not self._stop_requested.wait(0.05):
+            start_time = time.monotonic()
+            try:
+                os.utime(self._path)
+            except OSError as error:
+                self.error_names.append(errno.errorcode[error.errno])
+            self.max_seconds = max(self.max_seconds, time.monotonic() - start_time)
+
+    def stop_calls(self):
+        self._stop_requested.set()
+        self._thread.join()
+        print(
+            f"probe: max_seconds={self.max_seconds:.2f} error_count={len(self.error_names)} "
+            f"errors={sorted(set(self.error_names))}"
+        )

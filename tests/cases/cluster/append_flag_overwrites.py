@@ -1,0 +1,92 @@
+"""RWF_APPEND on A overwrites B's closed append, through io_uring or from outside the daemon's PID
+namespace.
+
+Needs root and x86-64.
+"""
+
+import ctypes
+import mmap
+import os
+import struct
+import subprocess
+import time
+
+from case_faults import restart_mount
+from case_setup import IS_LOCAL, run_and_exit, start_mounts
+
+
+ROUND_COUNT = 20
+libc = ctypes.CDLL(None)
+
+
+def append_with_io_uring(descriptor, data):
+    parameters = ctypes.create_string_buffer(120)
+    ring = libc.syscall(425, 1, parameters)
+    tail_offset, cqes_offset = (
+        struct.unpack_from("I", parameters, offset)[0] for offset in (44, 100)
+    )
+    buffer = ctypes.create_string_buffer(data)
+    with mmap.mmap(ring, 4096) as rings, mmap.mmap(ring, 4096, offset=0x10000000) as entries:
+        # Opcode 23 is IORING_OP_WRITE.
+        struct.pack_into(
+            "BBHiQQII",
+            entries,
+            0,
+            23,
+            0,
+            0,
+            descriptor,
+            0,
+            ctypes.addressof(buffer),
+            len(data),
+            os.RWF_APPEND,
+        )
+        struct.pack_into("I", rings, tail_offset, 1)
+        libc.syscall(426, ring, 1, 1, 1, 0, 0)
+        assert struct.unpack_from("i", rings, cqes_offset + 8)[0] == len(data)
+    os.close(ring)
+
+
+def append_with_pwritev2(descriptor, data):
+    os.pwritev(descriptor, [data], 0, os.RWF_APPEND)
+
+
+def count_lost_records(a, b, name, append_record, flags=0):
+    descriptor = os.open(f"{a}/{name}", os.O_WRONLY | os.O_CREAT | flags)
+    for index in range(ROUND_COUNT):
+        with open(f"{b}/{name}", "ab") as file:
+            file.write(b"B%06d\n" % index)
+        append_record(descriptor, b"A%06d\n" % index)
+        os.fsync(descriptor)
+    os.close(descriptor)
+    with open(f"{b}/{name}", "rb") as file:
+        lost_count = 2 * ROUND_COUNT - len(set(file.read().split()))
+    print(f"{name}: {lost_count} of {2 * ROUND_COUNT} acknowledged records lost")
+    return lost_count
+
+
+def run_case():
+    with start_mounts("--size", "256M") as (directory, a, b):
+        lost_count = count_lost_records(a, b, "pwritev2", append_with_pwritev2)
+        lost_count += count_lost_records(
+            a, b, "io_uring_with_O_APPEND", append_with_io_uring, os.O_APPEND
+        )
+        lost_count += count_lost_records(a, b, "io_uring", append_with_io_uring)
+        if not IS_LOCAL:
+            process = restart_mount(
+                directory, 0, command_prefix=["unshare", "--pid", "--fork", "--kill-child"]
+            )
+        try:
+            lost_count += count_lost_records(a, b, "pwritev2_outside_pid_namespace",
+                                             append_with_pwritev2)
+        finally:
+            if not IS_LOCAL:
+                subprocess.run(["umount", a])
+                time.sleep(1)
+                process.kill()
+    print(f"lost records: {lost_count}")
+    return lost_count > 0
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)

@@ -1,0 +1,50 @@
+"""On a nearly full array, the held fences of three killed mounts fail another mount's write with
+EIO, although its data fits.
+"""
+
+import os
+import signal
+import time
+
+from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+
+
+def write_file(path, size):
+    with open(path, "wb", 0) as file:
+        for _ in range(size // MIB):
+            file.write(bytes(MIB))
+
+
+def get_free_size(path):
+    status = os.statvfs(path)
+    return status.f_bavail * status.f_frsize
+
+
+def run_case():
+    with start_mounts("--size", "512M", mount_count=4) as (directory, a, _, *_):
+        write_file(a + "/old-frames", 420 * MIB)
+        # Each mount keeps grants after it has written.
+        for index in (1, 2, 3):
+            write_file(f"{directory}/mnt/{index}/frame-{index}", MIB)
+        time.sleep(1)
+        # Two silent mounts are fenced after 6 s. The fences of three are held for 60 s.
+        for index in (1, 2) if IS_CONTROL else (1, 2, 3):
+            with open(f"{directory}/run/mount-{index}.pid") as file:
+                os.kill(int(file.read()), signal.SIGKILL)
+        free_size = get_free_size(a)
+        size = free_size - 10 * MIB
+        start_time = time.monotonic()
+        try:
+            write_file(a + "/new-frame", size)
+            result = "ok"
+        except OSError as error:
+            result = error.strerror
+        print(
+            f"writing {size // MIB} MiB with {free_size // MIB} MiB free: {result} after "
+            f"{time.monotonic() - start_time:.1f} s"
+        )
+    return int(result != "ok")
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)

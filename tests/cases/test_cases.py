@@ -1,0 +1,102 @@
+"""Runs the reproducer of each bug, fixed or open. docs/testing.md describes the scripts."""
+
+import os
+import signal
+import subprocess
+import sys
+import tomllib
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness import REPOSITORY, wait_until
+
+DIRECTORY = Path(__file__).parent
+OPEN_BUGS = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
+NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py"))
+CPU_HEAVY_PREFIXES = ("limits/", "store/copy_burst_lapses_all_leases",
+                      "store/lock_waiters_depose_leader",
+                      "names/low_priority_process_blocks_directory")
+# Its set-up needs dirty pages, which any process on the machine can have written back.
+IDLE_MACHINE_NAMES = ("suspects/restarted_server_flushes_before_fence",)
+IMPORT_DIRECTORIES = ("tests", "tests/cases", "tests/faults", "tests/operations")
+SCRIPT_TIMEOUT_SECONDS = 300
+# The namespace's copy of another cluster's mount would keep that daemon alive after its unmount.
+NAMESPACE_PREFIX = ("unshare", "--mount", "--propagation", "private", "sh", "-c",
+                    'umount --all --lazy --no-canonicalize --types fuse.arenafs; exec "$@"', "sh")
+
+pytestmark = pytest.mark.case
+
+
+def get_script_path(name):
+    return DIRECTORY / f"{name}.py"
+
+
+def create_parameter(name, *values, is_open=False):
+    marks = [pytest.mark.cpu_heavy] if name.startswith(CPU_HEAVY_PREFIXES) else []
+    if name in IDLE_MACHINE_NAMES:
+        marks.append(pytest.mark.long)
+    if is_open:
+        # Not strict, because a race can pass by chance.
+        marks.append(pytest.mark.xfail(reason=f"open bug {OPEN_BUGS[name]}", strict=False))
+    return pytest.param(name, *values, marks=marks, id=name)
+
+
+def list_controls():
+    flags = {"IS_CONTROL": "--control", "IS_LOCAL": "--local"}
+    return [create_parameter(name, flag) for name in NAMES for constant, flag in flags.items()
+            if constant in get_script_path(name).read_text()]
+
+
+def kill_processes(directory):
+    """Kills the processes that inherited TMPDIR=`directory`, and returns their count."""
+    process_count = 0
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if f"TMPDIR={directory}".encode() in (path / "environ").read_bytes().split(b"\0"):
+                os.kill(int(path.name), signal.SIGKILL)
+                process_count += 1
+    return process_count
+
+
+def detach_loop_devices(directory):
+    listing = subprocess.check_output(["losetup", "--noheadings", "--output", "NAME,BACK-FILE"],
+                                      text=True)
+    for line in listing.splitlines():
+        if f" {directory}/" in line:
+            subprocess.run(["losetup", "--detach", line.split()[0]])
+
+
+@pytest.fixture
+def run_script(scratch_directory):
+    """Returns a function that runs a script in a private mount namespace, and its exit code."""
+    environment = os.environ | {
+        "TMPDIR": str(scratch_directory), "PYTHONDONTWRITEBYTECODE": "1", "PYTHONUNBUFFERED": "1",
+        "PYTHONPATH": ":".join(str(REPOSITORY / path) for path in IMPORT_DIRECTORIES)}
+
+    def run(name, *flags):
+        return subprocess.run([*NAMESPACE_PREFIX, sys.executable, get_script_path(name), *flags],
+                              cwd=REPOSITORY, env=environment, stdin=subprocess.DEVNULL,
+                              timeout=SCRIPT_TIMEOUT_SECONDS).returncode
+
+    yield run
+    wait_until(lambda: kill_processes(scratch_directory) == 0, "the script's processes exited")
+    detach_loop_devices(scratch_directory)
+
+
+@pytest.mark.parametrize(
+    "name", [create_parameter(name, is_open=name in OPEN_BUGS) for name in NAMES])
+def test_case(run_script, name):
+    exit_code = run_script(name)
+    assert exit_code == 0, "the bug showed" if exit_code == 1 else "the set-up failed"
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("name", "flag"), list_controls())
+def test_control(run_script, name, flag):
+    assert run_script(name, flag) == 0
+
+
+def test_open_bugs_name_existing_scripts():
+    assert set(OPEN_BUGS) <= set(NAMES)
