@@ -2,7 +2,7 @@
 #include "client/client.h"
 
 #include "base/counter.h"
-#include "client/components.h"
+#include "client/loss_checks.h"
 #include "protocol/limits.h"
 
 namespace arenafs {
@@ -62,14 +62,14 @@ Task<Result<proto::Attributes>> apply_mutation(ClientComponents& client,
   co_return std::move(*result.mutable_attributes());
 }
 
-Task<Result<void>> commit_writes_to_entry(ClientComponents& client,
-                                          Operation operation,
-                                          uint64_t parent_id,
-                                          std::string name) {
+// Calls prepare_publication() for the inode of an entry.
+Task<Result<std::optional<Error>>> prepare_entry_publication(
+    ClientComponents& client, Operation operation, uint64_t parent_id,
+    std::string name) {
   CO_ASSIGN_OR_RETURN(
       const InodeId inode_id,
       co_await resolve_entry(client, operation, parent_id, std::move(name)));
-  co_return co_await client.commit_pending_writes(operation, inode_id);
+  co_return co_await prepare_publication(client, operation, inode_id);
 }
 
 // Commits the pending writes of every file, also across a suspension. Returns
@@ -200,10 +200,17 @@ Task<Result<proto::Attributes>> Client::create_node(proto::Create request) {
 }
 
 Task<Result<proto::Attributes>> Client::create_link(proto::Link request) {
-  const InodeId inode_id{request.inode_id()};
+  ClientComponents& client = *components_;
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.membership.begin_operation());
+  CO_RETURN_IF_ERROR(co_await prepare_publication(client, operation,
+                                                  InodeId{request.inode_id()}));
   proto::Mutation mutation;
   *mutation.mutable_link() = std::move(request);
-  return apply_mutation(*components_, std::move(mutation), inode_id);
+  CO_ASSIGN_OR_RETURN(
+      proto::MutationResult result,
+      co_await client.metadata.run_mutation(operation, std::move(mutation)));
+  co_return std::move(*result.mutable_attributes());
 }
 
 Task<Result<proto::Attributes>> Client::link_unnamed_file(FileHandle* handle,
@@ -236,19 +243,28 @@ Task<Result<void>> Client::rename_entry(proto::Rename request) {
   ClientComponents& client = *components_;
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.membership.begin_operation());
-  if (!client.inodes.list_written_inodes().empty()) {
-    CO_RETURN_IF_ERROR(co_await commit_writes_to_entry(
-        client, operation, request.source_parent_id(), request.source_name()));
-    if (request.exchange()) {
-      CO_RETURN_IF_ERROR(co_await commit_writes_to_entry(
-          client, operation, request.target_parent_id(),
-          request.target_name()));
+  std::optional<Error> loss;
+  if (client.inodes.has_writers() || !client.losses.empty()) {
+    CO_ASSIGN_OR_RETURN(loss, co_await prepare_entry_publication(
+                                  client, operation, request.source_parent_id(),
+                                  request.source_name()));
+    if (request.exchange() && !loss) {
+      CO_ASSIGN_OR_RETURN(
+          loss, co_await prepare_entry_publication(client, operation,
+                                                   request.target_parent_id(),
+                                                   request.target_name()));
     }
   }
+  // A file that lacks accepted data must not replace another one.
+  if (loss && request.exchange()) co_return *loss;
+  if (request.no_replace()) loss.reset();
+  if (loss) request.set_no_replace(true);
   proto::Mutation mutation;
   *mutation.mutable_rename() = std::move(request);
-  CO_RETURN_IF_ERROR(
-      co_await client.metadata.run_mutation(operation, std::move(mutation)));
+  const Result<proto::MutationResult> result =
+      co_await client.metadata.run_mutation(operation, std::move(mutation));
+  if (loss && result.has_error(ErrorCode::kAlreadyExists)) co_return *loss;
+  if (result.has_error()) co_return result.get_error();
   co_return {};
 }
 
@@ -314,6 +330,8 @@ Task<Result<proto::Attributes>> Client::set_attributes(
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       is_handle_write ? client.begin_write(*handle)
                                       : client.membership.begin_operation());
+  CO_RETURN_IF_ERROR(
+      check_truncation(client, inode_id, mutation.set_attributes().size()));
   const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
   CO_ASSIGN_OR_RETURN(
       proto::MutationResult result,

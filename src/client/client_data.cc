@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "client/components.h"
+#include "client/loss_checks.h"
 #include "protocol/limits.h"
 #include "protocol/timestamp.h"
 
@@ -60,12 +60,11 @@ Task<Result<void>> commit_change(ClientComponents& client, FileHandle& handle,
   co_return {};
 }
 
-}  // namespace
-
-Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
-                                      uint64_t length) {
+Task<Result<BufferList>> read_current_data(ClientComponents& client,
+                                           FileHandle* handle, uint64_t offset,
+                                           uint64_t length) {
   CO_ASSIGN_OR_RETURN(const Operation operation,
-                      components_->begin_operation(*handle));
+                      client.begin_operation(*handle));
   // Taken first: a commit can complete while the read is in flight.
   FileWriter* writer = handle->inode->writer.get();
   const std::optional<PendingAttributes> pending =
@@ -76,7 +75,7 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
     const std::vector<PendingBytes> writes =
         writer->find_pending_writes(offset, visible_length);
     Result<BufferList> committed = co_await read_committed_data(
-        components_->runtime, *handle, operation, offset, visible_length);
+        client.runtime, *handle, operation, offset, visible_length);
     if (committed.has_error()) co_return committed.get_error();
     const uint64_t data_version = handle->reader.get_max_data_version();
     if (!writer->is_superseded(*pending, data_version)) {
@@ -92,8 +91,19 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
     COUNT_EVENT("client.read_superseded");
     CO_RETURN_IF_ERROR(co_await writer->settle_writes(operation));
   }
-  co_return co_await read_committed_data(components_->runtime, *handle,
-                                         operation, offset, length);
+  co_return co_await read_committed_data(client.runtime, *handle, operation,
+                                         offset, length);
+}
+
+}  // namespace
+
+Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
+                                      uint64_t length) {
+  Result<BufferList> result =
+      co_await read_current_data(*components_, handle, offset, length);
+  // The handle's own writes may be missing from the result.
+  if (handle->is_writable) CO_RETURN_IF_ERROR(check_handle_intact(*handle));
+  co_return std::move(result);
 }
 
 Task<Result<uint64_t>> Client::write(FileHandle* handle,
@@ -110,7 +120,9 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
   if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge)) {
     result = components_->array.explain_write_error(result.get_error());
     handle->write_error = result.get_error();
+    record_returned_error(*components_, *handle, result.get_error());
   }
+  if (!result.has_error()) handle->has_written = true;
   co_return std::move(result);
 }
 

@@ -4,7 +4,7 @@
 
 #include "base/counter.h"
 #include "base/metrics.h"
-#include "client/components.h"
+#include "client/loss_checks.h"
 
 namespace arenafs {
 namespace {
@@ -32,6 +32,7 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
                       const std::shared_ptr<OpenInode>& inode, OpenMode mode,
                       proto::Attributes attributes) {
   auto handle = std::make_unique<FileHandle>(client.reader_context, inode);
+  if (inode->writer) handle->loss_count = inode->writer->get_loss_count();
   if (mode.is_writable) {
     handle->is_writable = true;
     handle->generation = operation.generation;
@@ -49,8 +50,9 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
     if (is_closing) co_return {};
     CO_ASSIGN_OR_RETURN(const Operation operation,
                         client.begin_operation(handle));
-    co_return co_await client.commit_pending_writes(operation,
-                                                    handle.inode->id);
+    CO_RETURN_IF_ERROR(
+        co_await client.commit_pending_writes(operation, handle.inode->id));
+    co_return co_await check_synced_file(client, operation, handle);
   }
   // The accepted data is committed later even if this call fails.
   FileWriter& writer = *handle.inode->writer;
@@ -62,7 +64,8 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   Result<void> result = co_await writer.flush(operation, release);
   process_metrics.file_flushes.record_duration(client.runtime.get_time() -
                                                start_time);
-  co_return std::move(result);
+  if (result.has_error() || is_closing) co_return std::move(result);
+  co_return co_await check_synced_file(client, operation, handle);
 }
 
 }  // namespace
@@ -135,6 +138,12 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
 Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
   Result<void> result =
       co_await flush_handle(*components_, *handle, is_closing);
+  // The exit of a process discards the result of its close. A lack of space
+  // counts anyway, because renames must work on a full array.
+  if (result.has_error() &&
+      (!is_closing || result.has_error(ErrorCode::kNoSpace))) {
+    record_returned_error(*components_, *handle, result.get_error());
+  }
   if (result.has_error() && is_closing &&
       !std::exchange(handle->is_failed_close_reported, true)) {
     COUNT_EVENT("client.close_failed");
@@ -147,8 +156,9 @@ Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
 
 Task<Result<void>> Client::close_file(FileHandle* handle) {
   ClientComponents& client = *components_;
-  Result<void> result = co_await flush_file(handle, /*is_closing=*/true);
+  // Before any wait: the kernel can give the next handle the same lock owner.
   client.unlock_handle(*handle);
+  Result<void> result = co_await flush_file(handle, /*is_closing=*/true);
   auto& counts = handle->inode->writable_handle_counts;
   if (handle->is_writable && --counts[handle->failure_count] == 0) {
     counts.erase(handle->failure_count);

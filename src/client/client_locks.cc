@@ -93,10 +93,12 @@ Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.begin_operation(handle));
   OpenInode& inode = *handle.inode;
-  CO_RETURN_IF_ERROR(co_await wait_for_unlocks(client, operation, inode));
   // A downgrade lets other members read what the exclusive lock protected.
   CO_RETURN_IF_ERROR(
       co_await client.commit_pending_writes(operation, inode.id));
+  // No wait may follow, during which the close of another handle could start
+  // an unlock of the same owner.
+  CO_RETURN_IF_ERROR(co_await wait_for_unlocks(client, operation, inode));
   // Recorded first, so that a lock with an unknown outcome is released too.
   inode.lock_owners[{lock.owner(), lock.is_flock()}] = &handle;
   proto::Mutation mutation;

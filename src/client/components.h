@@ -39,6 +39,7 @@ struct ClientComponents {
   MetadataClient metadata;
   FailureReporter failures;
   Session session;
+  LostWriteTable losses;
   ArrayClient array;
   Allocator allocator;
   ChunkCache chunks;

@@ -147,9 +147,17 @@ void FileWriter::request_commit(bool release) {
 
 Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     Operation operation, proto::Mutation mutation) {
+  const uint64_t initial_loss_count = loss_count_;
   CO_RETURN_IF_ERROR(co_await lock(operation));
   const absl::Cleanup unlocker = [this] { unlock(); };
-  CO_RETURN_IF_ERROR(co_await flush(operation, /*release=*/false));
+  CO_RETURN_IF_ERROR(co_await settle_writes(operation));
+  if (loss_count_ != initial_loss_count && !erases_lost_writes(mutation)) {
+    co_return last_failure_;
+  }
+  while (is_committing_ && !lease_) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.membership.wait_for_change(*changed_, operation));
+  }
   if (mutation.has_set_attributes()) {
     if (lease_) mutation.mutable_set_attributes()->clear_acquire_write_lease();
   } else {
@@ -161,6 +169,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   }
 
   if (lease_) lease_->sent_position = lease_->log.get_end() + 1;
+  const uint64_t settled_loss_count = loss_count_;
   Result<proto::MutationResult> result =
       co_await context_.metadata.run_blocking_mutation(operation, mutation);
   while (!result.has_error() && result.get_value().is_partial()) {
@@ -169,6 +178,10 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   }
   if (!result.has_error()) {
     context_.compactor.record_mutation(inode_id_, mutation, result.get_value());
+    // The caller has erased the damaged part, or has accepted the contents.
+    if (mutation.has_set_attributes() && loss_count_ == settled_loss_count) {
+      context_.losses.erase_loss(inode_id_);
+    }
   }
   if (result.has_error(ErrorCode::kStaleWriteLease)) {
     fail(result.get_error());
@@ -203,6 +216,9 @@ void FileWriter::fail(const Error& error) {
   spdlog::warn("dropping {} uncommitted bytes of inode_id={}: {}",
                lease_->log.get_end() - lease_->log.get_start(), inode_id_,
                error.message);
+  if (!lease_->log.empty()) {
+    record_loss(error, lease_->log.get_first_file_offset());
+  }
   if (lease_->operation.generation == context_.membership.get_generation()) {
     // The handle may never be closed, and a fence lists only leased files.
     if (!lease_->log.empty())
@@ -214,6 +230,16 @@ void FileWriter::fail(const Error& error) {
   // A write that waits for memory keeps the lease alive, so free its log now.
   lease_->log.trim(lease_->log.get_end());
   end_lease();
+}
+
+void FileWriter::record_loss(const Error& error, uint64_t first_offset) {
+  ++loss_count_;
+  last_failure_ = error;
+  context_.losses.record_loss(
+      inode_id_, {.cause = error,
+                  .first_offset = first_offset,
+                  .data_version = last_data_version_,
+                  .modification_time_ns = sent_modification_time_ns_});
 }
 
 uint64_t FileWriter::get_unsealed_memory() const {
@@ -247,7 +273,8 @@ std::vector<PendingBytes> FileWriter::find_pending_writes(
 }
 
 Task<Result<void>> FileWriter::lock(Operation operation) {
-  while (is_locked_ || (lease_ && lease_->is_release_requested)) {
+  while (is_locked_ ||
+         (lease_ ? lease_->is_release_requested : is_committing_)) {
     CO_RETURN_IF_ERROR(
         co_await context_.membership.wait_for_change(*changed_, operation));
   }
@@ -258,6 +285,12 @@ Task<Result<void>> FileWriter::lock(Operation operation) {
 void FileWriter::unlock() {
   is_locked_ = false;
   changed_->notify_all();
+}
+
+bool FileWriter::erases_lost_writes(const proto::Mutation& mutation) {
+  const std::optional<WriteLoss> loss = context_.losses.find_loss(inode_id_);
+  return loss && mutation.has_set_attributes() &&
+         mutation.set_attributes().size() <= loss->first_offset;
 }
 
 Task<Result<void>> FileWriter::acquire_lease(Operation operation) {
@@ -410,16 +443,22 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       *commit.mutable_modification_time() =
           make_timestamp(lease->modification_time_ns);
       commit.set_clear_privileges(lease->must_clear_privileges());
+      sent_modification_time_ns_ = lease->modification_time_ns;
     }
     proto::Mutation mutation;
     *mutation.mutable_commit() = std::move(commit);
+    is_committing_ = true;
     const Result<proto::MutationResult> result =
         co_await context_.metadata.run_mutation(lease->operation, mutation);
+    is_committing_ = false;
     if (!result.has_error()) {
       context_.compactor.record_mutation(inode_id_, mutation,
                                          result.get_value());
     }
-    if (lease_ != lease) break;
+    if (lease_ != lease) {
+      changed_->notify_all();
+      break;
+    }
     if (result.has_error()) {
       fail(result.get_error());
       break;

@@ -7,6 +7,7 @@
 #include "client/compactor.h"
 #include "client/failure_reporter.h"
 #include "client/log_uploader.h"
+#include "client/lost_writes.h"
 #include "client/write_options.h"
 
 namespace arenafs {
@@ -18,6 +19,7 @@ struct WriterContext {
   Membership& membership;
   MetadataClient& metadata;
   FailureReporter& failures;
+  LostWriteTable& losses;
   Allocator& allocator;
   ArrayClient& array;
   Compactor& compactor;
@@ -60,7 +62,8 @@ class FileWriter {
   // Waits until every accepted write is either committed or dropped.
   Task<Result<void>> settle_writes(Operation operation);
   // Commits every accepted write, then applies `mutation` before any later one.
-  // A Commit or a CopyRange gets the write lease and its epoch first.
+  // A Commit or a CopyRange gets the write lease and its epoch first. Fails if
+  // such a write is dropped, unless `mutation` is a truncation that erases it.
   Task<Result<proto::MutationResult>> run_exclusive_mutation(
       Operation operation, proto::Mutation mutation);
   // Commits and releases the lease with `epoch`, even if its acquisition was
@@ -68,9 +71,13 @@ class FileWriter {
   void hand_over(LeaseEpoch epoch);
   // Drops the lease and the uncommitted data.
   void fail(const Error& error);
+  // Records that accepted data at or above `first_offset` was dropped.
+  void record_loss(const Error& error, uint64_t first_offset);
 
   // Increases whenever accepted data may have been lost.
   uint64_t get_failure_count() const { return failure_count_; }
+  // Increases with record_loss(), which a failure without pending data omits.
+  uint64_t get_loss_count() const { return loss_count_; }
   const Error& get_last_failure() const { return last_failure_; }
   // Returns the memory that only request_commit() or more writes would free.
   uint64_t get_unsealed_memory() const;
@@ -93,9 +100,12 @@ class FileWriter {
  private:
   struct Lease;
 
-  // One write or mutation runs at a time, and none while a release is pending.
+  // One write or mutation runs at a time. None runs while a release is pending,
+  // or a commit of a failed lease, which could be applied after it.
   Task<Result<void>> lock(Operation operation);
   void unlock();
+  // Whether `mutation` has the same result with and without the dropped writes.
+  bool erases_lost_writes(const proto::Mutation& mutation);
   Task<Result<void>> acquire_lease(Operation operation);
   // Whether a write would be accepted without waiting.
   bool can_append() const;
@@ -124,11 +134,15 @@ class FileWriter {
   std::shared_ptr<Condition> changed_;
   std::shared_ptr<Lease> lease_;
   bool is_locked_ = false;
+  bool is_committing_ = false;
   uint64_t failure_count_ = 0;
+  uint64_t loss_count_ = 0;
   Error last_failure_{};
   // Only this writer changed the data between these versions.
   uint64_t base_data_version_ = 0;
   uint64_t last_data_version_ = 0;
+  // Of the last commit that was sent with data.
+  int64_t sent_modification_time_ns_ = 0;
 };
 
 // Returns the mutation that only releases a write lease.

@@ -8,9 +8,13 @@
 namespace arenafs {
 
 Task<Result<proto::MetadataResponse>> MetadataClient::call(
-    Operation operation, const proto::MetadataRequest& request) {
+    Operation operation, proto::MetadataRequest& request) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
+    if (request.has_mutation()) {
+      request.mutable_mutation()->set_first_pending_sequence(
+          *pending_sequences_.begin());
+    }
     Result<proto::MetadataResponse> response = co_await leader_.call_once(
         request, membership_.get_request_deadline(operation));
     if (!response.has_error()) co_return std::move(response);
@@ -84,7 +88,6 @@ Task<Result<proto::MutationResult>> MetadataClient::send_mutation(
   proto::Mutation& sent = *request.mutable_mutation() = mutation;
   sent.set_generation(to_integer(operation.generation));
   sent.set_sequence(sequence);
-  sent.set_first_pending_sequence(*pending_sequences_.begin());
   const uint64_t token = observer_ ? observer_->begin_update(sent) : 0;
 
   const TimePoint start_time = runtime_.get_time();

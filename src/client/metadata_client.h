@@ -28,9 +28,10 @@ class MetadataClient {
 
   void set_cache_observer(CacheObserver& observer) { observer_ = &observer; }
 
-  // For idempotent requests.
-  Task<Result<proto::MetadataResponse>> call(
-      Operation operation, const proto::MetadataRequest& request);
+  // For idempotent requests. Each attempt of a mutation carries the current
+  // `first_pending_sequence`, which frees the store's retry records.
+  Task<Result<proto::MetadataResponse>> call(Operation operation,
+                                             proto::MetadataRequest& request);
 
   // Sets the generation of `query`.
   Task<Result<proto::QueryResult>> run_query(Operation operation,

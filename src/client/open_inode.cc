@@ -5,6 +5,7 @@ namespace arenafs {
 OpenInode::~OpenInode() {
   table.inodes_.erase(id);
   if (writer) {
+    --table.writer_count_;
     table.writer_end_clocks_[OpenInodeTable::get_slot_index(id)] =
         ++table.writer_clock_;
   }
@@ -29,6 +30,7 @@ FileWriter& OpenInodeTable::get_writer(
     const std::shared_ptr<OpenInode>& inode) {
   if (!inode->writer) {
     inode->writer = std::make_unique<FileWriter>(context_, inode->id, inode);
+    ++writer_count_;
   }
   return *inode->writer;
 }

@@ -55,6 +55,9 @@ struct FileHandle {
   std::optional<Generation> generation;
   // The writer's failure count when a writable handle was opened.
   uint64_t failure_count = 0;
+  // The writer's loss count when any handle was opened.
+  uint64_t loss_count = 0;
+  bool has_written = false;
   // The first failure of a write.
   std::optional<Error> write_error;
   bool was_synced = false;
@@ -72,6 +75,7 @@ class OpenInodeTable : public Session::Delegate {
   // Returns null if the inode is not open.
   std::shared_ptr<OpenInode> find(InodeId inode_id) const;
   FileWriter& get_writer(const std::shared_ptr<OpenInode>& inode);
+  bool has_writers() const { return writer_count_ > 0; }
   // Returns the inodes that have a writer.
   std::vector<std::shared_ptr<OpenInode>> list_written_inodes() const;
   uint64_t get_writer_clock() const { return writer_clock_; }
@@ -117,6 +121,7 @@ class OpenInodeTable : public Session::Delegate {
   WriterContext& context_;
   Session& session_;
   absl::btree_map<InodeId, std::weak_ptr<OpenInode>> inodes_;
+  uint64_t writer_count_ = 0;
   uint64_t writer_clock_ = 0;
   std::array<uint64_t, kSlotCount> writer_end_clocks_{};
   uint64_t last_create_id_ = 0;

@@ -25,6 +25,10 @@ uint64_t WriteLog::get_memory_after(uint64_t position) const {
   return size;
 }
 
+uint64_t WriteLog::get_first_file_offset() const {
+  return std::ranges::min(segments_, {}, &Segment::file_offset).file_offset;
+}
+
 BufferList WriteLog::prepare_append(uint64_t length) {
   is_append_prepared_ = true;
   while (capacity_end_ < end_ + length) {

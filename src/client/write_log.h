@@ -30,6 +30,9 @@ class WriteLog {
   // Returns at least the memory that would remain after trim(position).
   uint64_t get_memory_after(uint64_t position) const;
 
+  // Returns the lowest file offset of the writes. Requires !empty().
+  uint64_t get_first_file_offset() const;
+
   // Returns storage for the next `length` bytes. Fill it, then call append().
   BufferList prepare_append(uint64_t length);
   void append(uint64_t file_offset, uint64_t length);

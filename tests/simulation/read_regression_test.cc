@@ -136,9 +136,14 @@ TEST_P(ReadRegressionTest, StatOmitsPendingSizeAfterRemoteTruncation) {
 // The writer cannot upload its append, so it never sends the release.
 TEST_P(ReadRegressionTest, PendingWritesDoNotOverlayTruncationAfterRevocation) {
   OpenFile file = create_file_with_pending_append();
+  OpenFile reader =
+      cluster_.run_task(writer_, writer_.client->open_file(file.inode_id, {}))
+          .get_value();
   network_.block_link(writer_.name, block_server_.name);
   ASSERT_NO_FATAL_FAILURE(truncate_after_revocation(file));
-  const auto read = start_call(writer_, writer_.client->read(file, 0, kMiB));
+  const auto read = start_call(writer_, writer_.client->read(reader, 0, kMiB));
+  const auto own_read =
+      start_call(writer_, writer_.client->read(file, 0, kMiB));
   const auto stat =
       start_call(writer_, writer_.client->get_attributes(file.inode_id));
   network_.heal();
@@ -149,6 +154,9 @@ TEST_P(ReadRegressionTest, PendingWritesDoNotOverlayTruncationAfterRevocation) {
   const Result<proto::Attributes> attributes = wait_for_result(stat);
   ASSERT_FALSE(attributes.has_error());
   EXPECT_EQ(attributes.get_value().size(), 0U);
+  // The append was dropped, which its own handle must not hide.
+  EXPECT_TRUE(wait_for_result(own_read).has_error(ErrorCode::kStaleWriteLease));
+  EXPECT_FALSE(scenario_.close_file(writer_, reader).has_error());
   EXPECT_TRUE(scenario_.close_file(writer_, file).has_error());
   EXPECT_EQ(scenario_.finish_run(), "");
 }
