@@ -1,12 +1,15 @@
 #include "base/transfer_pool.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 #include <new>
 
 namespace arenafs {
+
+TransferPool::TransferPool() : TransferPool(getpagesize()) {}
 
 TransferPool::~TransferPool() {
   for (const Region& region : regions_) {
@@ -71,11 +74,15 @@ void TransferPool::release_memory(Region& region, uint32_t slot_mask) {
     const size_t end =
         std::min(first + std::countr_zero(region.resident_mask >> first),
                  kSlotsPerRegion);
-    const size_t end_offset =
-        end == kSlotsPerRegion ? kRegionSize : end * kSlotSize;
-    if (end > first)
-      madvise(region.data + first * kSlotSize, end_offset - first * kSlotSize,
+    // A page above 4 KiB can also hold a part of the neighbouring slot.
+    const size_t start_offset = round_up(first * kSlotSize, page_size_);
+    const size_t end_offset = end == kSlotsPerRegion
+                                  ? kRegionSize
+                                  : round_down(end * kSlotSize, page_size_);
+    if (end_offset > start_offset) {
+      madvise(region.data + start_offset, end_offset - start_offset,
               MADV_DONTNEED);
+    }
     first = end + 1;
   }
 }

@@ -22,7 +22,9 @@ class TransferPool {
     return size > kMiB / 2 && size <= kSlotSize;
   }
 
-  TransferPool() = default;
+  TransferPool();
+  // Memory is returned to the kernel in units of `page_size`.
+  explicit TransferPool(size_t page_size) : page_size_(page_size) {}
   TransferPool(const TransferPool&) = delete;
   TransferPool& operator=(const TransferPool&) = delete;
   ~TransferPool();
@@ -62,6 +64,7 @@ class TransferPool {
   // Requires that the slots of `slot_mask` are free and resident.
   void release_memory(Region& region, uint32_t slot_mask);
 
+  const size_t page_size_;
   std::mutex mutex_;
   size_t free_resident_count_ = 0;
   std::vector<Region> regions_;

@@ -58,6 +58,17 @@ TEST(TransferPoolTest, ReleasesOnlyIdleMemory) {
   EXPECT_TRUE(is_intact(slots[20]));
 }
 
+TEST(TransferPoolTest, KeepsLargePagesThatOverlapAnAcquiredSlot) {
+  TransferPool pool(/*page_size=*/64 * kKiB);
+  const std::vector<TransferPool::Slot> slots = fill_slots(pool, 3);
+  pool.release_slot(slots[0].index);
+  pool.release_slot(slots[2].index);
+  pool.limit_free_memory(0);
+  EXPECT_FALSE(is_resident(slots[0]));
+  EXPECT_NE(*(slots[1].data - 1), std::byte{0});
+  EXPECT_NE(*slots[2].data, std::byte{0});
+}
+
 TEST(TransferPoolTest, LimitsFreeMemoryAtOnce) {
   TransferPool pool;
   const std::vector<TransferPool::Slot> slots = fill_slots(pool, 45);

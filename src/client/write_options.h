@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "base/buffer.h"
+#include "base/result.h"
 #include "runtime/task.h"
 
 namespace arenafs {
@@ -13,8 +15,12 @@ struct WriteOptions {
   // the last part, for at most a third of the membership lease.
   bool has_next_part = false;
   // If set, called under the write lease when the offset is not the size of the
-  // file. A result of true makes the write an append.
-  std::function<Task<bool>()> is_append;
+  // file. A result of true makes the write an append. kInterrupted fails the
+  // write, but not its handle.
+  std::function<Task<Result<bool>>()> is_append;
+  // If set, called under the write lease with the data and the file's size. Its
+  // result is written instead, and no other write comes between the two.
+  std::function<Task<Result<Buffer>>(Buffer, uint64_t)> prepare_data;
 };
 
 }  // namespace arenafs
