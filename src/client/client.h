@@ -134,6 +134,12 @@ class Client {
                                std::optional<uint64_t> offset, Buffer data) {
     return write(handle, offset, std::move(data), {});
   }
+  // Fails if a writable `handle` has lost writes, or was fenced.
+  static Result<void> check_lost_writes(const FileHandle* handle);
+  // Records that stores to a mapping of `handle`, at or above `offset`, will
+  // never be written. The handles of the file stay usable.
+  void record_dropped_pages(FileHandle* handle, uint64_t offset,
+                            const Error& error);
   // Fails while a handle that has lost its writes is still open on the same
   // inode: dirty pages of its mappings must not be written through `handle`.
   static Result<void> check_page_writeback(const FileHandle* handle);

@@ -117,13 +117,28 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
     result = co_await handle->inode->writer->write(
         operation.get_value(), offset, std::move(data), std::move(options));
   }
-  if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge)) {
+  if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge) &&
+      !result.has_error(ErrorCode::kInterrupted)) {
     result = components_->array.explain_write_error(result.get_error());
     handle->write_error = result.get_error();
     record_returned_error(*components_, *handle, result.get_error());
   }
   if (!result.has_error()) handle->has_written = true;
   co_return std::move(result);
+}
+
+Result<void> Client::check_lost_writes(const FileHandle* handle) {
+  const FileWriter& writer = *handle->inode->writer;
+  if (writer.get_failure_count() == handle->failure_count) return {};
+  return writer.get_last_failure();
+}
+
+void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
+                                  const Error& error) {
+  handle->inode->writer->record_damage(error, offset);
+  if (!std::exchange(handle->is_failed_close_reported, true)) {
+    components_->failures.report_failure(handle->inode->id, error);
+  }
 }
 
 Result<void> Client::check_page_writeback(const FileHandle* handle) {

@@ -57,7 +57,9 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   // The accepted data is committed later even if this call fails.
   FileWriter& writer = *handle.inode->writer;
   // The first fsync usually precedes the close, which then needs no mutation.
-  const bool release = is_closing || !std::exchange(handle.was_synced, true);
+  // A release would wait for the next part of a synchronous append.
+  const bool release = is_closing || (!writer.is_release_deferred() &&
+                                      !std::exchange(handle.was_synced, true));
   writer.request_commit(release);
   CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(handle));
   const TimePoint start_time = client.runtime.get_time();

@@ -235,11 +235,19 @@ void FileWriter::fail(const Error& error) {
 void FileWriter::record_loss(const Error& error, uint64_t first_offset) {
   ++loss_count_;
   last_failure_ = error;
+  record_damage(error, first_offset);
+}
+
+void FileWriter::record_damage(const Error& error, uint64_t first_offset) {
   context_.losses.record_loss(
       inode_id_, {.cause = error,
                   .first_offset = first_offset,
                   .data_version = last_data_version_,
                   .modification_time_ns = sent_modification_time_ns_});
+}
+
+bool FileWriter::is_release_deferred() const {
+  return lease_ && lease_->has_next_part;
 }
 
 uint64_t FileWriter::get_unsealed_memory() const {
@@ -350,8 +358,18 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
                                                  WriteOptions options) {
   const std::shared_ptr<Lease> lease = lease_;
   if (options.is_append && offset != lease->size) {
-    const bool is_append = co_await options.is_append();
-    if (is_append) offset.reset();
+    const Result<bool> is_append = co_await options.is_append();
+    if (is_append.has_error()) {
+      // Another member must not change the size before the call is repeated.
+      if (!lease->failure) set_next_part(true);
+      co_return is_append.get_error();
+    }
+    if (is_append.get_value()) offset.reset();
+  }
+  if (options.prepare_data) {
+    CO_ASSIGN_OR_RETURN(
+        data, co_await options.prepare_data(std::move(data), lease->size));
+    if (data.empty()) co_return offset.value_or(lease->size);
   }
   const uint64_t file_offset = offset.value_or(lease->size);
   if (file_offset > kMaxFileSize - data.size()) {

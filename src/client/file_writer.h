@@ -73,6 +73,8 @@ class FileWriter {
   void fail(const Error& error);
   // Records that accepted data at or above `first_offset` was dropped.
   void record_loss(const Error& error, uint64_t first_offset);
+  // The same for the file alone: get_loss_count() does not change.
+  void record_damage(const Error& error, uint64_t first_offset);
 
   // Increases whenever accepted data may have been lost.
   uint64_t get_failure_count() const { return failure_count_; }
@@ -82,6 +84,8 @@ class FileWriter {
   // Returns the memory that only request_commit() or more writes would free.
   uint64_t get_unsealed_memory() const;
   bool has_lease() const { return lease_ != nullptr; }
+  // See WriteOptions::has_next_part.
+  bool is_release_deferred() const;
   // Given a current `data_version`, returns the version that precedes this
   // writer's latest uninterrupted series of changes.
   uint64_t get_remote_data_version(uint64_t data_version) const {

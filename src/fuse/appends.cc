@@ -30,9 +30,9 @@ Task<WriteCall> inspect_call(Request request) {
 
 // The kernel's size stays stale through a series of appends, so only the first
 // is inspected. That takes a clock tick on some kernels.
-Task<bool> is_append_call(Request request, OpenHandle& handle,
-                          bool has_append_flag, uint64_t offset,
-                          uint64_t length) {
+Task<Result<bool>> is_append_call(Request request, OpenHandle& handle,
+                                  bool has_append_flag, uint64_t offset,
+                                  uint64_t length) {
   WriteCall call;
   if (!has_append_flag || handle.stale_append_end != offset) {
     call = co_await inspect_call(request);
