@@ -9,6 +9,7 @@
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
 #include "fuse/permission_check.h"
+#include "fuse/rename_lookups.h"
 #include "fuse/request_reader.h"
 #include "protocol/file_mode.h"
 #include "protocol/limits.h"
@@ -109,6 +110,7 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   const InodeId inode_id = get_inode_id(node);
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
+  file_system.lookups.end_lookups(thread_id);
   co_await file_system.origins.check_walk(node, thread_id);
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await read_attributes(file_system, node, thread_id));
@@ -194,6 +196,10 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   FileHandle* file = info.fh == 0 ? nullptr : get_handle(info).file;
   constexpr int kTrackedFields = FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_MODE |
                                  FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    CO_RETURN_IF_ERROR(
+        co_await reject_file_alias(request.get_file_system(), node));
+  }
   InodeOverwrite overwrite(request, node);
   CO_ASSIGN_OR_RETURN(
       const proto::Attributes attributes,

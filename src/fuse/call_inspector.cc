@@ -7,6 +7,7 @@
 #include <sched.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <array>
@@ -135,6 +136,11 @@ bool supports_call_inspection(std::string_view kernel_release) {
            strverscmp(release.c_str(), end) < 0;
   };
   return !is_in_range("6.12", "6.12.54") && !is_in_range("6.13", "6.18");
+}
+
+bool can_inspect_calls() {
+  utsname system{};
+  return uname(&system) == 0 && supports_call_inspection(system.release);
 }
 
 std::optional<SystemCall> parse_system_call(std::string_view text) {

@@ -41,6 +41,8 @@ std::optional<SystemCall> parse_system_call(std::string_view text);
 // scheduler keeps a sleeping thread queued, and a read of its /proc/PID/syscall
 // then waits for a tick, or until the thread wakes.
 bool supports_call_inspection(std::string_view kernel_release);
+// The same for the running kernel.
+bool can_inspect_calls();
 
 // Finds the system call behind a request, which FUSE does not report.
 class CallInspector {

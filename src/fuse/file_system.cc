@@ -72,6 +72,15 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   std::ignore = co_await client.close_file(file);
 }
 
+void FileSystem::forget_node(fuse_ino_t node, uint64_t lookup_count) {
+  kernel_inodes.forget_lookups(node, lookup_count);
+  origins.forget_node(node, lookup_count);
+  nodes.forget_lookups(node, lookup_count);
+  if (!is_alias(node) && !kernel_inodes.has_node(node)) {
+    file_names.remove_inode(get_inode_id(node));
+  }
+}
+
 void FileSystem::record_attributes(const proto::Attributes& attributes) {
   const InodeId inode_id{attributes.inode_id()};
   if (S_ISDIR(attributes.mode())) entry_cache.observe_ownership(attributes);

@@ -12,7 +12,9 @@
 #include "fuse/attribute_cache.h"
 #include "fuse/buffered_io.h"
 #include "fuse/entry_cache.h"
+#include "fuse/file_names.h"
 #include "fuse/kernel_inodes.h"
+#include "fuse/lock_barrier.h"
 #include "fuse/lookup_tracker.h"
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
@@ -76,6 +78,9 @@ class FileSystem {
   // Destroys `handle`. The client records a failure for the operator.
   Task<void> close_handle(OpenHandle& handle);
 
+  // Handles a FORGET.
+  void forget_node(fuse_ino_t node, uint64_t lookup_count);
+
   // Must receive the attributes that the kernel receives.
   void record_attributes(const proto::Attributes& attributes);
   // The kernel opens a FIFO without a request, so nothing delays its reclaim.
@@ -111,16 +116,18 @@ class FileSystem {
   int device_descriptor = -1;
   const KernelCacheMode kernel_cache_mode;
   bool needs_shared_mmap = true;
+  NodeTable nodes;
+  LockBarrier barrier{runtime, nodes};
   TimeoutTracker timeouts;
   EntryCache entry_cache;
   AttributeCache attribute_cache;
-  KernelInodes kernel_inodes{runtime};
+  KernelInodes kernel_inodes{runtime, nodes};
   CallInspector inspector{runtime};
   WalkOrigins origins;
   LookupTracker lookups;
   // For lost_races.h, by the hash of a thread and a name.
   LruCache<size_t, TimePoint> race_loss_times{kMiB};
-  NodeTable nodes;
+  FileNames file_names;
   // The handles of O_TMPFILE, until they are closed or their file is linked.
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
   // The targets of the COPY_FILE_RANGE requests in progress.

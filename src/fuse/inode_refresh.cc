@@ -49,9 +49,9 @@ RefreshOutcome verify_on_new_thread(absl::FunctionRef<int()> open_inode) {
 }  // namespace
 
 RefreshOutcome refresh_inode(const MountLocation& mount, fuse_ino_t node,
-                             uint32_t generation, pid_t caller_id) {
+                             pid_t caller_id) {
   const RefreshOutcome outcome =
-      verify_on_new_thread([&] { return open_node(mount, node, generation); });
+      verify_on_new_thread([&] { return open_node(mount, node); });
   if (outcome != RefreshOutcome::kUnverified) return outcome;
   const std::string path = find_descriptor_path(mount, node, caller_id);
   if (path.empty()) return outcome;

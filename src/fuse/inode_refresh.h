@@ -19,6 +19,6 @@ enum class RefreshOutcome {
 // `node` by its file handle or, failing that, through a descriptor of
 // `caller_id`.
 RefreshOutcome refresh_inode(const MountLocation& mount, fuse_ino_t node,
-                             uint32_t generation, pid_t caller_id);
+                             pid_t caller_id);
 
 }  // namespace arenafs::fuse

@@ -37,14 +37,11 @@ Task<void> KernelInodes::stop() {
   while (!refreshing_nodes_.empty()) co_await refresh_ended_.wait();
 }
 
-uint32_t KernelInodes::add_lookup(fuse_ino_t node,
-                                  const proto::Attributes& attributes) {
+void KernelInodes::add_lookup(fuse_ino_t node,
+                              const proto::Attributes& attributes) {
   Inode& inode = inodes_[node];
-  if (inode.lookup_count++ == 0 && S_ISDIR(attributes.mode())) {
-    inode.generation = ++last_generation_;
-  }
+  ++inode.lookup_count;
   inode.observe_attributes(attributes);
-  return inode.generation;
 }
 
 void KernelInodes::forget_lookups(fuse_ino_t node, uint64_t lookup_count) {
@@ -135,10 +132,9 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
   const uint64_t version = inodes_.at(node).version;
   co_await wait_for_overwrite(node, caller_id);
   const Semaphore::Permit permit = co_await refresh_permits_.acquire();
-  const uint32_t generation = inodes_.at(node).generation;
   RefreshOutcome outcome{};
   const auto refresh = [&] {
-    outcome = refresh_inode(mount_, node, generation, caller_id);
+    outcome = refresh_inode(mount_, node, caller_id);
   };
   co_await runtime_.run_blocking(refresh);
   if (outcome != RefreshOutcome::kFailed) {

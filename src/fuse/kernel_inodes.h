@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "fuse/inode_refresh.h"
+#include "fuse/node_table.h"
 #include "protocol/types.pb.h"
 #include "system/system_runtime.h"
 
@@ -36,16 +37,17 @@ class KernelInodes {
     kDescriptor,
   };
 
-  explicit KernelInodes(SystemRuntime& runtime) : runtime_(runtime) {}
+  KernelInodes(SystemRuntime& runtime, const NodeTable& nodes)
+      : runtime_(runtime), nodes_(nodes) {}
 
   void set_mount(MountLocation mount) { mount_ = std::move(mount); }
   // Ends all refreshes. Requests must still be served.
   Task<void> stop();
 
-  // Call these for each reply with an entry, and for each FORGET. The first
-  // returns the entry's generation.
-  uint32_t add_lookup(fuse_ino_t node, const proto::Attributes& attributes);
+  // Call these for each reply with an entry, and for each FORGET.
+  void add_lookup(fuse_ino_t node, const proto::Attributes& attributes);
   void forget_lookups(fuse_ino_t node, uint64_t lookup_count);
+  bool has_node(fuse_ino_t node) const { return inodes_.contains(node); }
 
   // Records the current `attributes`, and waits for a refresh if the kernel may
   // hold others in what `usage` needs.
@@ -109,9 +111,6 @@ class KernelInodes {
     // The caller of the last overwrite, until a refresh has waited for it.
     pid_t overwriter_id = 0;
     uint8_t overwrite_count = 0;
-    // Zero except for a directory, whose file handles must not outlive this
-    // record: WalkOrigins would not know of them.
-    uint32_t generation = 0;
     // The outcome of the last refresh was kUnverified.
     bool is_unverified = false;
     // The kernel can have had another size since the first open.
@@ -128,6 +127,7 @@ class KernelInodes {
   Task<Result<void>> run_refresh(fuse_ino_t node, pid_t caller_id);
 
   SystemRuntime& runtime_;
+  const NodeTable& nodes_;
   MountLocation mount_;
   // The kernel never looks up the root.
   absl::flat_hash_map<fuse_ino_t, Inode> inodes_{
@@ -136,7 +136,6 @@ class KernelInodes {
   Semaphore refresh_permits_{runtime_, kMaxRefreshCount};
   Condition refresh_ended_{runtime_};
   Condition overwrite_ended_{runtime_};
-  uint32_t last_generation_ = 0;
   bool is_stopped_ = false;
 };
 

@@ -25,8 +25,9 @@ constexpr unsigned kMaxBackgroundRequestCount = 128;
 //   cases.
 constexpr unsigned kCapabilities =
     FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-    FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK | FUSE_CAP_FLOCK_LOCKS |
-    FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
+    FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK | FUSE_CAP_EXPORT_SUPPORT |
+    FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL |
+    FUSE_CAP_POSIX_LOCKS;
 
 void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
@@ -113,6 +114,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
   const MountLocation location = locate_mount(mount_point);
   file_system.writeback.set_mount(location);
   file_system.buffered_io.set_mount(location);
+  file_system.barrier.set_mount(location);
   file_system.origins.set_mount(location);
   file_system.kernel_inodes.set_mount(location);
   file_system.pages.set_session(session.get());

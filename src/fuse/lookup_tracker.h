@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/units.h"
+#include "fuse/node_table.h"
 
 namespace arenafs::fuse {
 
@@ -25,6 +26,8 @@ class LookupTracker {
     std::string name;
     // Zero unless the name referred to a directory.
     uint64_t directory_id = 0;
+    // Zero unless it referred to another type of inode, in the current call.
+    uint64_t file_id = 0;
     TimePoint reply_time;
   };
 
@@ -48,6 +51,34 @@ class LookupTracker {
       if (found == lookups->end()) continue;
       for (const Lookup& lookup : found->second) {
         if (lookup.parent_id == parent_id && lookup.name == name) {
+          return &lookup;
+        }
+      }
+    }
+    return nullptr;
+  }
+
+  // Call it for each GETATTR. A rename sends none between its lookups.
+  void end_lookups(pid_t thread_id) {
+    for (auto* lookups : {&recent_lookups_, &older_lookups_}) {
+      const auto found = lookups->find(thread_id);
+      if (found == lookups->end()) continue;
+      for (Lookup& lookup : found->second) lookup.file_id = 0;
+    }
+  }
+
+  // Returns the lookup of another name that has found `file_id` since the
+  // thread's last GETATTR, or null.
+  const Lookup* find_other_name(pid_t thread_id, uint64_t parent_id,
+                                const std::string& name,
+                                uint64_t file_id) const {
+    for (const auto* lookups : {&recent_lookups_, &older_lookups_}) {
+      const auto found = lookups->find(thread_id);
+      if (found == lookups->end()) continue;
+      for (const Lookup& lookup : found->second) {
+        if (lookup.file_id == file_id &&
+            (get_inode_id(lookup.parent_id) != get_inode_id(parent_id) ||
+             lookup.name != name)) {
           return &lookup;
         }
       }

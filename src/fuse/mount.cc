@@ -70,6 +70,7 @@ class Mount {
     const Result<void> served = co_await reader_.read_requests(session_.get());
     spdlog::info("unmounting {}", mount_point);
     co_await file_system_.kernel_inodes.stop();
+    co_await file_system_.barrier.stop();
     co_await file_system_.writeback.stop();
     co_await file_system_.pages.stop();
     co_await file_system_.drain_requests();
@@ -80,6 +81,7 @@ class Mount {
   Task<void> stop_on_signal() {
     co_await runtime_.wait_for_stop_signal();
     co_await file_system_.kernel_inodes.stop();
+    co_await file_system_.barrier.stop();
     co_await file_system_.writeback.stop();
     co_await file_system_.pages.stop();
     reader_.stop();

@@ -1,25 +1,62 @@
 // Requests that look up, create, remove and rename directory entries.
 #include <cstdio>
 
+#include "base/counter.h"
+#include "fuse/file_handles.h"
 #include "fuse/inode_overwrite.h"
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
+#include "fuse/rename_lookups.h"
 #include "protocol/limits.h"
 
 namespace arenafs::fuse {
 namespace {
 
-// Returns the directory that the caller's kernel has under `name`, or zero.
-uint64_t get_looked_up_directory(const Request& request, fuse_ino_t parent,
-                                 const std::string& name) {
+using Location = NodeTable::Location;
+
+// Returns the node of the directory that the caller's kernel has at `location`,
+// or zero.
+fuse_ino_t get_looked_up_directory(const Request& request,
+                                   const Location& location) {
   FileSystem& file_system = request.get_file_system();
+  const auto& [parent, name] = location;
+  const pid_t thread_id = request.get_context().pid;
+  // All callers outside the daemon's PID namespace have ID zero.
+  if (thread_id == 0) return file_system.nodes.find_last_node(location);
   const LookupTracker::Lookup* lookup =
-      file_system.lookups.find_lookup(request.get_context().pid, parent, name);
+      file_system.lookups.find_lookup(thread_id, parent, name);
   const EntryCache::CachedDirectory cached =
       file_system.entry_cache.get_cached_directory(get_inode_id(parent), name);
-  return lookup != nullptr && lookup->reply_time >= cached.reply_time
-             ? lookup->directory_id
-             : to_integer(cached.inode_id);
+  const InodeId directory_id =
+      lookup != nullptr && lookup->reply_time >= cached.reply_time
+          ? InodeId{lookup->directory_id}
+          : cached.inode_id;
+  return file_system.nodes.find_node(location, directory_id);
+}
+
+// Returns the entry for the reply to a LOOKUP that has found `attributes`.
+Task<Result<fuse_entry_param>> make_lookup_entry(
+    Request request, const Location& location,
+    const proto::Attributes& attributes) {
+  FileSystem& file_system = request.get_file_system();
+  LookupReply reply = LookupReply::kNode;
+  if (!S_ISDIR(attributes.mode())) {
+    reply = co_await choose_lookup_reply(request, location, attributes);
+  }
+  if (reply != LookupReply::kNode) COUNT_EVENT("fuse.rename_target_replaced");
+  if (reply == LookupReply::kAbsent) co_return fuse_entry_param{};
+  fuse_entry_param entry{};
+  if (reply == LookupReply::kAlias) {
+    entry = request.make_entry(attributes);
+    entry.ino = file_system.nodes.make_alias(InodeId{attributes.inode_id()});
+    file_system.kernel_inodes.add_lookup(entry.ino, attributes);
+    co_return entry;
+  }
+  co_await file_system.buffered_io.prepare_attributes(
+      attributes, request.get_context().pid);
+  entry = request.make_entry(location.first, location.second, attributes);
+  CO_RETURN_IF_ERROR(co_await request.update_entry(entry.ino, attributes));
+  co_return entry;
 }
 
 Task<Result<void>> look_up(Request request, fuse_ino_t parent,
@@ -32,6 +69,10 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
     co_return make_error(ErrorCode::kNameTooLong, "name of {} bytes",
                          name.size());
   }
+  if (name == "." || name == "..") {
+    co_return co_await look_up_handle(request, parent, name == "..");
+  }
+  const Location location{parent, name};
   EntryCache::Lookup lookup{.parent_id = get_inode_id(parent),
                             .name = std::move(name),
                             .epoch = file_system.entry_cache.get_epoch()};
@@ -40,35 +81,32 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   // Node ID zero is an absent name.
   fuse_entry_param entry{};
   if (!result.has_error()) {
-    co_await file_system.buffered_io.prepare_attributes(result.get_value(),
-                                                        thread_id);
-    entry = request.make_entry(parent, lookup.name, result.get_value());
+    CO_ASSIGN_OR_RETURN(entry, co_await make_lookup_entry(request, location,
+                                                          result.get_value()));
     lookup.inode_id = get_inode_id(entry.ino);
-    const Result<void> updated = co_await request.update_kernel_inode(
-        entry.ino, result.get_value(), file_system.get_usage(lookup.inode_id));
-    if (updated.has_error()) {
-      file_system.kernel_inodes.forget_lookups(entry.ino, 1);
-      co_return updated;
-    }
     lookup.is_directory = S_ISDIR(entry.attr.st_mode);
     lookup.ownership =
         EntryCache::Ownership::from_attributes(result.get_value());
   }
-  const bool is_resolved =
-      !result.has_error() || result.has_error(ErrorCode::kNotFound);
+  const bool is_absent = result.has_error(ErrorCode::kNotFound);
+  const bool is_file =
+      entry.ino != 0 && !lookup.is_directory && !is_alias(entry.ino);
   const TimeoutGrant grant =
-      is_resolved && request.can_grant_timeout()
+      (is_absent || is_file || lookup.is_directory) &&
+              request.can_grant_timeout()
           ? file_system.entry_cache.grant_timeout(lookup, thread_id)
           : TimeoutGrant();
+  if (is_file) record_file_lookup(request, location, lookup.inode_id);
+  if (!lookup.is_directory) file_system.nodes.clear_entry(location);
   file_system.lookups.record_lookup(
       thread_id, {parent, std::move(lookup.name),
                   lookup.is_directory ? to_integer(lookup.inode_id) : 0,
-                  file_system.runtime.get_time()});
+                  is_file ? entry.ino : 0, file_system.runtime.get_time()});
   if (result.has_error(ErrorCode::kStaleInode)) {
     // As before the reclaim. mkdir and symlink would not retry after ESTALE.
     co_return make_error(ErrorCode::kNotFound, "the directory was removed");
   }
-  if (!is_resolved) co_return result.get_error();
+  if (result.has_error() && !is_absent) co_return result.get_error();
   entry.entry_timeout = std::chrono::duration<double>(grant.duration).count();
   co_await request.reply(fuse_reply_entry, &entry);
   file_system.timeouts.mark_sent(grant);
@@ -76,9 +114,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
 }
 
 void forget_node(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-  Request(request).get_file_system().kernel_inodes.forget_lookups(node,
-                                                                  lookup_count);
-  Request(request).get_file_system().origins.forget_node(node, lookup_count);
+  Request(request).get_file_system().forget_node(node, lookup_count);
   fuse_reply_none(request);
 }
 
@@ -157,8 +193,9 @@ template <bool IsDirectory>
 Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
                                 std::string name) {
   proto::Remove remove;
-  remove.set_expected_directory_id(
-      get_looked_up_directory(request, parent, name));
+  record_exclusive_lock(request.get_file_system(), parent);
+  remove.set_expected_directory_id(to_integer(
+      get_inode_id(get_looked_up_directory(request, {parent, name}))));
   remove.set_parent_id(to_integer(get_inode_id(parent)));
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
@@ -193,12 +230,15 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
     co_return make_error(ErrorCode::kInvalidArgument,
                          "unsupported rename flags={}", flags);
   }
+  FileSystem& file_system = request.get_file_system();
+  record_exclusive_lock(file_system, source_parent);
+  record_exclusive_lock(file_system, target_parent);
+  const Location source{source_parent, source_name};
+  const Location target{target_parent, target_name};
+  const fuse_ino_t source_directory = get_looked_up_directory(request, source);
+  const fuse_ino_t target_directory = get_looked_up_directory(request, target);
   proto::Rename rename;
-  const InodeId source_directory_id{
-      get_looked_up_directory(request, source_parent, source_name)};
-  const InodeId target_directory_id{
-      get_looked_up_directory(request, target_parent, target_name)};
-  rename.set_expected_directory_id(to_integer(target_directory_id));
+  rename.set_expected_directory_id(to_integer(get_inode_id(target_directory)));
   rename.set_source_parent_id(to_integer(get_inode_id(source_parent)));
   rename.set_source_name(source_name);
   rename.set_target_parent_id(to_integer(get_inode_id(target_parent)));
@@ -206,29 +246,18 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   rename.set_no_replace((flags & RENAME_NOREPLACE) != 0);
   rename.set_exchange((flags & RENAME_EXCHANGE) != 0);
 
-  NodeTable& nodes = request.get_file_system().nodes;
-  const NodeTable::Location source{source_parent, source_name};
-  const NodeTable::Location target{target_parent, target_name};
-  const bool moves_target =
-      target_directory_id != InodeId{} && rename.exchange();
-  WalkOrigins& origins = request.get_file_system().origins;
-  if (source_directory_id != InodeId{}) {
-    origins.prepare_move(nodes.get_node(source, source_directory_id),
-                         target_parent);
+  const bool moves_target = target_directory != 0 && rename.exchange();
+  if (source_directory != 0) {
+    file_system.origins.prepare_move(source_directory, target_parent);
   }
   if (moves_target) {
-    origins.prepare_move(nodes.get_node(target, target_directory_id),
-                         source_parent);
+    file_system.origins.prepare_move(target_directory, source_parent);
   }
   const auto apply_mutation = [&] { return apply_rename(request, rename); };
   CO_RETURN_IF_ERROR(co_await retry_lost_race(request, target_parent,
                                               target_name, apply_mutation));
-  if (source_directory_id != InodeId{}) {
-    nodes.record_move(source_directory_id, source, target);
-  }
-  if (moves_target) {
-    nodes.record_move(target_directory_id, target, source);
-  }
+  file_system.nodes.record_move(source_directory, target);
+  if (moves_target) file_system.nodes.record_move(target_directory, source);
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
 }

@@ -1,52 +1,88 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <fuse_lowlevel.h>
 
+#include <optional>
 #include <string>
-#include <string_view>
 #include <utility>
 
 #include "base/identifiers.h"
-#include "base/units.h"
-#include "client/lru_cache.h"
 
 namespace arenafs::fuse {
 
-// The low bits of a node ID are the inode ID. The others are zero, except for a
-// directory.
+// The low bits of a node ID are the inode ID. The others are zero, except for
+// an alias: a further node of the same inode.
 inline constexpr int kInodeIdBitCount = 48;
 
 inline InodeId get_inode_id(fuse_ino_t node) {
   return InodeId{node & ((uint64_t{1} << kInodeIdBitCount) - 1)};
 }
 
-// Chooses the node IDs by which the kernel knows directories.
+inline bool is_alias(fuse_ino_t node) { return node >> kInodeIdBitCount != 0; }
+
+// Records where the kernel holds each directory, and chooses its node ID.
 //
 // If a lookup returns a node that the kernel has cached under another name, the
 // kernel moves that entry with its timeout, and fails with ESTALE if any rename
-// holds its locks. A node ID therefore depends on the name and on the parent's
-// node ID: a directory that another member has renamed becomes a new node.
+// holds its locks. A directory that the kernel holds elsewhere therefore gets
+// an alias. A record lasts until the kernel forgets its node.
 class NodeTable {
  public:
   // The parent's node ID, and a name in it.
-  using Location = std::pair<fuse_ino_t, std::string_view>;
+  using Location = std::pair<fuse_ino_t, std::string>;
 
-  fuse_ino_t get_node(Location location, InodeId directory_id);
+  // Returns the node for a reply with the entry of a directory.
+  fuse_ino_t add_lookup(const Location& location, InodeId directory_id);
+  // Counts a reply that gives the kernel the directory `node` without a name.
+  void add_unnamed_lookup(fuse_ino_t node);
+  void forget_lookups(fuse_ino_t node, uint64_t lookup_count);
+  // Call it if a lookup finds that the name is absent, or no directory.
+  void clear_entry(const Location& location);
   // Records a rename through this mount, in which the directory keeps its node.
-  void record_move(InodeId directory_id, Location source, Location target);
+  void record_move(fuse_ino_t node, const Location& target);
+
+  // Returns the node of `directory_id` at `location`, or zero.
+  fuse_ino_t find_node(const Location& location, InodeId directory_id) const;
+  // Returns the directory of the last reply for `location`, or zero.
+  fuse_ino_t find_last_node(const Location& location) const;
+  // Returns the node that `directory_id` got last, or would get first.
+  fuse_ino_t get_any_node(InodeId directory_id) const;
+  // Returns the path of a directory relative to the mount point, if known.
+  std::optional<std::string> find_path(fuse_ino_t node) const;
+
+  // Returns an alias of `inode_id` that differs from the recent ones.
+  fuse_ino_t make_alias(InodeId inode_id);
 
  private:
-  struct Move {
-    fuse_ino_t parent = 0;
-    std::string name;
-    fuse_ino_t node = 0;
-    // Keeps the old location from yielding `node` again.
-    uint64_t salt = 0;
+  using Key = std::pair<InodeId, fuse_ino_t>;
+
+  struct Directory {
+    // Has no parent if only a file handle has reached the node.
+    Location location;
+    uint64_t lookup_count = 0;
+    // The value of `location_count_` when `location` was last set.
+    uint64_t sequence = 0;
   };
 
-  // An eviction only makes the kernel replace the node.
-  LruCache<InodeId, Move> moves_{8 * kMiB};
-  uint64_t move_count_ = 0;
+  struct Entry {
+    // The latest is last. The others are invalidated, but still referenced.
+    absl::InlinedVector<fuse_ino_t, 1> nodes;
+    bool is_cleared = false;
+  };
+
+  static Key make_key(fuse_ino_t node) { return {get_inode_id(node), node}; }
+
+  fuse_ino_t choose_node(InodeId directory_id);
+  Directory& set_location(fuse_ino_t node, const Location& location);
+  void remove_from_entry(fuse_ino_t node, const Location& location);
+
+  absl::btree_map<Key, Directory> directories_;
+  absl::flat_hash_map<Location, Entry> entries_;
+  uint64_t location_count_ = 0;
+  uint64_t alias_count_ = 0;
 };
 
 }  // namespace arenafs::fuse

@@ -6,6 +6,7 @@
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
+#include "fuse/rename_lookups.h"
 #include "system/kernel_features.h"
 
 namespace arenafs::fuse {
@@ -41,6 +42,7 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
                              fuse_file_info info) {
   FileSystem& file_system = request.get_file_system();
   KernelInodes& inodes = file_system.kernel_inodes;
+  CO_RETURN_IF_ERROR(co_await reject_file_alias(file_system, inode));
   Result<OpenedFile> result =
       co_await open_inode(request, get_inode_id(inode), info.flags);
   if (S_ISDIR(inodes.get_permissions(inode).mode)) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/openat2.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -27,6 +28,23 @@ struct NodeHandle {
 
 dev_t get_device(const struct statx& status) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
+
+int open_root(const MountLocation& mount, int flags) {
+  const int root = open_path(mount.path, flags);
+  // The mount can be detached, or covered by another.
+  if (root < 0 || mount.contains_inode(read_cached_status(root))) return root;
+  errno = EXDEV;
+  return -1;
+}
+
+// Unlike the inode number, a file handle distinguishes aliases.
+bool is_descriptor_of(int descriptor, fuse_ino_t node) {
+  NodeHandle handle;
+  int mount_id = 0;
+  return syscall(SYS_name_to_handle_at, descriptor, "", &handle, &mount_id,
+                 AT_EMPTY_PATH) == 0 &&
+         (uint64_t{handle.node_id_high} << 32 | handle.node_id_low) == node;
 }
 
 }  // namespace
@@ -89,17 +107,28 @@ int open_path(const std::string& path, int flags) {
 
 int open_node(const MountLocation& mount, fuse_ino_t node, uint32_t generation,
               int flags) {
-  const int root = open_path(mount.path, O_DIRECTORY);
+  const int root = open_root(mount, O_DIRECTORY);
   if (root < 0) return -1;
-  // The mount can be detached, or covered by another.
-  if (!mount.contains_inode(read_cached_status(root))) {
-    errno = EXDEV;
-    return -1;
-  }
   const NodeHandle handle{.node_id_high = static_cast<uint32_t>(node >> 32),
                           .node_id_low = static_cast<uint32_t>(node),
                           .generation = generation};
   return syscall(SYS_open_by_handle_at, root, &handle, flags);
+}
+
+int open_directory(const MountLocation& mount, fuse_ino_t node,
+                   const std::optional<std::string>& path) {
+  if (node == FUSE_ROOT_ID) return open_root(mount, O_PATH);
+  const int descriptor = open_node(mount, node);
+  if (descriptor >= 0 || errno == ESTALE || !path) return descriptor;
+  const int root = open_root(mount, O_PATH);
+  if (root < 0) return -1;
+  const open_how options{.flags = O_PATH | O_DIRECTORY,
+                         .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
+  const int directory =
+      syscall(SYS_openat2, root, path->c_str(), &options, sizeof(options));
+  if (directory < 0 || is_descriptor_of(directory, node)) return directory;
+  errno = ENOENT;
+  return -1;
 }
 
 }  // namespace arenafs::fuse

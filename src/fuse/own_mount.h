@@ -6,6 +6,7 @@
 #include <fuse_lowlevel.h>
 #include <sys/stat.h>
 
+#include <optional>
 #include <string>
 
 namespace arenafs::fuse {
@@ -44,5 +45,9 @@ int open_path(const std::string& path, int flags);
 // Needs CAP_DAC_READ_SEARCH. Unlike a path walk, it takes no inode's lock.
 int open_node(const MountLocation& mount, fuse_ino_t node,
               uint32_t generation = 0, int flags = O_PATH);
+// Opens `node` with O_PATH. Without the capability it walks `path`, which is
+// relative to the mount point, and so can wait for the locks of ancestors.
+int open_directory(const MountLocation& mount, fuse_ino_t node,
+                   const std::optional<std::string>& path);
 
 }  // namespace arenafs::fuse

@@ -41,6 +41,14 @@ Task<Result<void>> Request::update_kernel_inode(
                                                  get_context().pid);
 }
 
+Task<Result<void>> Request::update_entry(
+    fuse_ino_t node, const proto::Attributes& attributes) const {
+  const Result<void> updated = co_await update_kernel_inode(
+      node, attributes, file_system_.get_usage(get_inode_id(node)));
+  if (updated.has_error()) file_system_.forget_node(node, /*lookup_count=*/1);
+  co_return updated;
+}
+
 Task<Result<void>> Request::reply_open(const OpenedFile& opened,
                                        fuse_file_info info,
                                        bool is_create) const {
@@ -89,12 +97,11 @@ fuse_entry_param Request::make_entry(
     const proto::Attributes& attributes) const {
   fuse_entry_param entry = make_entry(attributes);
   if (S_ISDIR(attributes.mode())) {
-    entry.ino = file_system_.nodes.get_node({parent, name},
-                                            InodeId{attributes.inode_id()});
+    entry.ino = file_system_.nodes.add_lookup({parent, name},
+                                              InodeId{attributes.inode_id()});
     file_system_.origins.add_lookup(parent, entry.ino);
   }
-  entry.generation =
-      file_system_.kernel_inodes.add_lookup(entry.ino, attributes);
+  file_system_.kernel_inodes.add_lookup(entry.ino, attributes);
   return entry;
 }
 

@@ -72,6 +72,10 @@ class Request {
                                          const proto::Attributes& attributes,
                                          KernelInodes::Usage usage) const;
 
+  // The same before a reply to a LOOKUP, whose count an error undoes.
+  Task<Result<void>> update_entry(fuse_ino_t node,
+                                  const proto::Attributes& attributes) const;
+
   // Passes `opened` to the kernel, or closes it on failure.
   Task<Result<void>> reply_open(const OpenedFile& opened, fuse_file_info info,
                                 bool is_create) const;

@@ -1,7 +1,7 @@
 #include "fuse/walk_origins.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/utsname.h>
+#include <sys/syscall.h>
 
 #include "base/counter.h"
 #include "fuse/node_table.h"
@@ -22,9 +22,7 @@ constexpr uint64_t kMaxDirectoryCount = 400'000;
 WalkOrigins::WalkOrigins(SystemRuntime& runtime, AttributeCache& cache,
                          CallInspector& inspector, bool is_enabled)
     : runtime_(runtime), cache_(cache), inspector_(inspector) {
-  utsname system{};
-  if (is_enabled && uname(&system) == 0 &&
-      supports_call_inspection(system.release)) {
+  if (is_enabled && can_inspect_calls()) {
     directories_[FUSE_ROOT_ID] = {.lookup_count = UINT64_MAX,
                                   .retention = Retention::kSearchedDirectory};
     spdlog::info("the kernel may cache attributes of directories");
@@ -44,7 +42,7 @@ void WalkOrigins::add_lookup(fuse_ino_t parent, fuse_ino_t node) {
     parent_directory.inspection_count = 0;
     parent_directory.child_lookup_time = runtime_.get_time();
   }
-  // The node IDs of two locations can collide.
+  // The kernel moves a node if NodeTable has no alias left.
   prepare_move(node, parent);
   if (directories_.size() > kMaxDirectoryCount) {
     disable(fmt::format("the kernel has more than {} directories",
@@ -146,6 +144,8 @@ Task<void> WalkOrigins::inspect_caller(pid_t thread_id) {
   } else if (call.get_value().retention == Retention::kNone ||
              is_own_thread(thread_id)) {
     retaining_calls_.erase(thread_id);
+  } else if (call.get_value().number == SYS_name_to_handle_at) {
+    report_file_handle();
   } else {
     COUNT_EVENT("fuse.retaining_call");
     retaining_calls_[thread_id] = {++last_call_id_, call.get_value()};

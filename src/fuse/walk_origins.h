@@ -37,6 +37,8 @@ class WalkOrigins {
   void add_origin(fuse_ino_t node);
   // Call it before the kernel moves the directory `node` into `new_parent`.
   void prepare_move(fuse_ino_t node, fuse_ino_t new_parent);
+  // A file handle can make any directory an origin without a request.
+  void report_file_handle() { disable("a program uses file handles"); }
 
   // Call it at the start of each GETATTR of a directory. Afterwards the system
   // call of `thread_id` may use all attributes that the kernel has cached.

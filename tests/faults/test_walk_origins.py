@@ -132,27 +132,28 @@ def test_unmount_succeeds_while_entries_are_pruned(start_cluster):
     wait_until(lambda: not cluster.is_running("mount-0"), "the daemon exited")
 
 
-def test_file_handle_does_not_outlive_its_origin(start_cluster):
-    cluster = start_cluster(mounts=1)
-    root = cluster.get_mount_path(0)
-    (root / "shot").mkdir()
+def test_file_handle_ends_the_caching_of_attributes(start_cluster):
+    """A handle gives a reference to any directory, without a request."""
+    cluster = start_cluster(mounts=2)
+    reader = Reader(cluster)
+    path = reader.root / "show/shot/absent"
+    (reader.other_root / "show/shot").mkdir(parents=True)
     handle = (ctypes.c_uint32 * 34)(128)
-    call_c_library("name_to_handle_at", AT_FDCWD, bytes(root / "shot"), handle,
+    call_c_library("name_to_handle_at", AT_FDCWD, bytes(path.parent), handle,
                    ctypes.byref(ctypes.c_int()), 0)
-    with open_descriptor(root, os.O_RDONLY) as descriptor:
-        os.close(call_c_library("open_by_handle_at", descriptor, handle, os.O_PATH))
-
-        def is_handle_stale():
-            # Drops the unused entries.
-            call_c_library("mount", None, bytes(root), None, MS_REMOUNT, None)
-            time.sleep(0.1)
-            (root / "shot").stat()
-            try:
-                os.close(call_c_library("open_by_handle_at", descriptor, handle, os.O_PATH))
-            except OSError as error:
-                return error.errno == errno.ESTALE
-
-        wait_until(is_handle_stale, "the handle was stale")
+    # Drops the unused entries.
+    call_c_library("mount", None, bytes(reader.root), None, MS_REMOUNT, None)
+    for _ in range(100):
+        path.exists()
+        time.sleep(0.005)
+    with open_descriptor(reader.root, os.O_RDONLY) as root_descriptor:
+        descriptor = call_c_library("open_by_handle_at", root_descriptor, handle, os.O_PATH)
+    try:
+        start_count = reader.get_request_count()
+        os.stat(descriptor)
+        assert reader.get_request_count() > start_count
+    finally:
+        os.close(descriptor)
 
 
 def test_call_that_starts_at_a_reference_is_not_stale(start_cluster):

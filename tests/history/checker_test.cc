@@ -1,6 +1,7 @@
 #include "history/checker.h"
 
 #include <fmt/core.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
@@ -157,6 +158,26 @@ TEST_F(CheckerTest, RejectsMissingTargetDuringReplacement) {
   add_record("y", Record::STAT, "b", ENOENT);
   rename.mutable_call()->set_end_ns(advance_clock());
   EXPECT_EQ(get_verdict(), "P2 4 2 3");
+}
+
+TEST_F(CheckerTest, RejectsRenameThatSucceedsTwice) {
+  add_append("x", "a");
+  Record& rename = add_rename("x", "a", "b");
+  add_rename("y", "a", "b");
+  rename.mutable_call()->set_end_ns(advance_clock());
+  EXPECT_THAT(get_verdict(), testing::StartsWith("P2"));
+  rename.mutable_call()->set_error(ENOENT);
+  EXPECT_EQ(get_verdict(), "ok");
+}
+
+TEST_F(CheckerTest, RejectsEffectOfStaleOrInterruptedCall) {
+  Record& creation = add_record("x", Record::MKDIR, "d0", EIO);
+  add_listing("y", {"d0"});
+  EXPECT_EQ(get_verdict(), "ok");
+  for (const int error : {ESTALE, EINTR}) {
+    creation.mutable_call()->set_error(error);
+    EXPECT_THAT(get_verdict(), testing::StartsWith("P2"));
+  }
 }
 
 TEST_F(CheckerTest, RejectsRetryThatReportsItsOwnEffect) {

@@ -89,9 +89,6 @@ class Model::Evaluation {
       case Step::kLookUp:
         look_up_name();
         break;
-      case Step::kCompareTarget:
-        compare_target();
-        break;
       case Step::kMutate:
         check_mutation();
         break;
@@ -180,7 +177,7 @@ class Model::Evaluation {
         return is_empty(id) ? allow_mutation() : finish_with(ENOTEMPTY);
       case Record::RENAME:
         return continue_with(
-            {Step::kCompareTarget, cursor_.parent, cursor_.target_parent, id});
+            {Step::kMutate, cursor_.parent, cursor_.target_parent});
       case Record::LINK:
         return continue_with({.step = Step::kResolveTargetParent, .inode = id});
       case Record::CHMOD:
@@ -208,12 +205,6 @@ class Model::Evaluation {
     if (!operation_.call.is_optional && can_succeed()) {
       continue_with(get_cursor_after_open(operation_, id));
     }
-  }
-
-  // The kernel does nothing if its two lookups found the same inode.
-  void compare_target() {
-    if (look_up_target() == cursor_.inode) return finish_with(0);
-    continue_with({Step::kMutate, cursor_.parent, cursor_.target_parent});
   }
 
   void check_mutation() {

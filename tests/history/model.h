@@ -60,7 +60,6 @@ struct Cursor {
     kResolveParent,
     kResolveTargetParent,
     kLookUp,
-    kCompareTarget,
     kMutate,
     kObserve,
     // The first call is complete.

@@ -147,6 +147,10 @@ class Preparation {
     if (record.kind() < Record::WRITE) {
       return !has_unknown_outcome(record.call());
     }
+    // A call with a path that fails with these has no effect.
+    if (record.call().error() == ESTALE || record.call().error() == EINTR) {
+      return false;
+    }
     const bool adds_entry_to_subdirectory =
         (record.create() || record.kind() == Record::SYMLINK)
             ? parse_path(record.path()).parent != kNoName

@@ -1,0 +1,30 @@
+# The mount lost track of the kernel's directories (N77, N86, N19)
+
+Found by independent tests of limits, names and mounts, by models.
+
+| Id | Symptom | Cause |
+|---|---|---|
+| N77 | After 50,000 local renames of directories, an earlier one lost `getcwd`, its `flock` and its bind mounts | A node ID was a hash of the location, with an LRU cache of the exceptions |
+| N86 | With the daemon in its own PID namespace, a rename broke `getcwd`, and `rmdir` marked a live directory as dead | The looked-up directory was recorded by thread ID, which is zero for all such callers |
+| N19 | File handles gave ESTALE after an eviction | No `FUSE_EXPORT_SUPPORT`, and a new generation for each instantiation of a directory |
+
+## Fix
+
+`NodeTable` records the location of each directory node until FORGET. The node ID is the inode ID, unless the kernel holds that
+node elsewhere. Callers without a thread ID use the table's last reply. `file_handles.cc` answers LOOKUP of `.` and `..`.
+
+A handle can make a cached directory the origin of a walk without a request. The mount therefore stops caching attributes of
+directories when it sees `name_to_handle_at` or resolves a directory's handle. This replaces
+`test_file_handle_does_not_outlive_its_origin`, which required the ESTALE.
+
+## What remains
+
+- A handle of an alias gives ESTALE if, after an eviction, a path has reached the directory first.
+- A handle that the mount never saw being issued (from a descriptor, or from another mount) and whose directory is cached escapes
+  `WalkOrigins`. Recalls still invalidate its attributes, so only the pauses that affect `kernel_cache = "all"` matter.
+- Without thread IDs, a revalidation by another caller between the lookup and the request of an `rmdir` can still replace the last reply.
+
+## Tests and cost
+
+`limits/local_rename_record_evicted`, `names/renames_outside_pid_namespace`, `mounts/file_handle_after_eviction`, and
+`test_file_handle_ends_the_caching_of_attributes`. Each directory in the kernel's cache has a record with two copies of its name.

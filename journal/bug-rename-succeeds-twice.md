@@ -1,0 +1,40 @@
+# One rename succeeded on two mounts (N61, N53)
+
+Found by an independent test of names, by a model. Three mounts claimed 600 jobs with `rename`, and 686 to 711 calls returned 0.
+Acknowledged exchanges had no effect. The history model accepted this on purpose.
+
+## Cause
+
+The kernel looks up the source, then the target, and `vfs_rename` returns 0 without a request if both are one inode. Another
+mount's rename between the lookups makes them so.
+
+## Fix
+
+`rename_lookups.cc` answers the second lookup with an alias node, so that the kernel sends RENAME and the store decides. Hard links
+keep their node if the first name still resolves to the inode with the same change time, which proves that both names existed together.
+
+| Caller | How the target's lookup is recognized |
+|---|---|
+| Default | The thread found the same file under another name, and has sent no GETATTR since. If that name is absent by now, the reply is "absent", so that `RENAME_NOREPLACE` gives ENOENT |
+| `kernel_cache = "all"`, where a cached source sends no request | `FileNames` has another name of the file, and `/proc` shows a rename |
+| Outside the daemon's PID namespace, or an unidentified call | `FileNames` has another name, and a daemon thread cannot take the lock of that name's directory within 100 ms. A rename holds it throughout |
+
+The last test also matches an `unlink` or `open(O_CREAT)` that holds the lock itself. OPEN and a resize of an alias give ESTALE,
+after retiring the old names, so the kernel's retry gets the real node.
+
+The model no longer has the exemption, and takes a path call that fails with ESTALE or EINTR to have no effect.
+
+## Rejected
+
+- ESTALE for the second lookup: a prototype lost twice in exchanges, and the caller saw the error.
+- An alias for every new name of a file: an `O_PATH` descriptor of it could never be reopened, and a FIFO would split in two.
+
+## Not covered
+
+A rename by the kernel's NFS server checks permissions between its lookups, so the first rule does not match it. This was read, not run.
+
+## Tests and cost
+
+`names/rename_succeeds_on_two_mounts`, `tests/posix/test_rename_races.py` (each kind of caller), and two cases of `checker_test.cc`.
+Outside the daemon's PID namespace, the first use of a remotely renamed file starts one thread, and waits 100 ms if the call
+locks the old name's directory.

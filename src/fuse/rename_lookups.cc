@@ -1,0 +1,172 @@
+#include "fuse/rename_lookups.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace arenafs::fuse {
+namespace {
+
+using Location = NodeTable::Location;
+
+// A caller that holds the lock itself waits this long.
+constexpr Duration kBarrierTimeout = 100ms;
+// For a caller that holds no lock.
+constexpr Duration kUnlockedBarrierTimeout = 5s;
+constexpr Duration kInspectionTimeout = 100ms;
+// With more names, hard links get an alias too.
+constexpr size_t kMaxVerifiedNameCount = 16;
+
+enum class NameState { kHardLink, kAbsent, kChanged };
+
+// Whether each system call sends a GETATTR before its lookups, and a LOOKUP for
+// each file, with the caller's thread ID. LookupTracker then has the source.
+bool is_fully_tracked(Request request) {
+  return request.get_context().pid != 0 &&
+         request.get_file_system().kernel_cache_mode != KernelCacheMode::kAll;
+}
+
+// Returns kHardLink if `location` referred to `file` when that was read.
+Task<NameState> check_name(Client& client, const Location& location,
+                           const proto::Attributes& file) {
+  const Result<proto::Attributes> current =
+      co_await client.look_up(get_inode_id(location.first), location.second);
+  if (current.has_error(ErrorCode::kNotFound)) co_return NameState::kAbsent;
+  if (current.has_error() || file.link_count() < 2) {
+    co_return NameState::kChanged;
+  }
+  // Each change of a link advances the change time.
+  const proto::Timestamp& time = current.get_value().change_time();
+  co_return current.get_value().inode_id() == file.inode_id() &&
+          time.seconds() == file.change_time().seconds() &&
+          time.nanoseconds() == file.change_time().nanoseconds()
+      ? NameState::kHardLink
+      : NameState::kChanged;
+}
+
+// Returns nothing if /proc does not identify the caller's system call.
+Task<std::optional<bool>> is_in_rename(Request request) {
+  FileSystem& file_system = request.get_file_system();
+  const pid_t thread_id = request.get_context().pid;
+  if (thread_id == 0 || !can_inspect_calls()) co_return std::nullopt;
+  const SystemCall call = co_await file_system.inspector.try_wait_for_call(
+      thread_id, kInspectionTimeout);
+  // The number of a call with this retention can be meaningless.
+  if (call.retention == Retention::kEntry) co_return std::nullopt;
+#ifdef __x86_64__
+  if (call.number == SYS_rename) co_return true;
+#endif
+  co_return call.number == SYS_renameat || call.number == SYS_renameat2;
+}
+
+bool is_cached(FileSystem& file_system, const Location& location) {
+  return file_system.entry_cache.is_cached(get_inode_id(location.first),
+                                           location.second);
+}
+
+// Removes the inode's other names as far as no rename can use them any more.
+// Returns false if a rename can hold the lock of the directory of one.
+Task<bool> retire_names(FileSystem& file_system, InodeId inode_id,
+                        const Location& excluded, bool is_caller_unlocked) {
+  std::vector<FileNames::Name> names =
+      file_system.file_names.list_names(inode_id, excluded, SIZE_MAX);
+  for (auto first = names.begin(); first != names.end();) {
+    const fuse_ino_t parent = first->location.first;
+    std::vector<FileNames::Name> expired_names;
+    for (; first != names.end() && first->location.first == parent; ++first) {
+      if (!is_cached(file_system, first->location)) {
+        expired_names.push_back(*first);
+      }
+    }
+    const LockBarrier::Outcome outcome = co_await file_system.barrier.pass_lock(
+        parent, LockBarrier::Mode::kShared,
+        is_caller_unlocked ? kUnlockedBarrierTimeout : kBarrierTimeout);
+    // A caller that is refused an alias must get the node in its retry.
+    if (outcome != LockBarrier::Outcome::kPassed && !is_caller_unlocked) {
+      co_return false;
+    }
+    for (const FileNames::Name& name : expired_names) {
+      file_system.file_names.remove_name(inode_id, name);
+    }
+  }
+  co_return true;
+}
+
+Task<LookupReply> choose_tracked_reply(Request request,
+                                       const Location& location,
+                                       const proto::Attributes& file) {
+  const LookupTracker::Lookup* source =
+      request.get_file_system().lookups.find_other_name(
+          request.get_context().pid, location.first, location.second,
+          file.inode_id());
+  if (source == nullptr) co_return LookupReply::kNode;
+  const Location source_location{source->parent_id, source->name};
+  const NameState state =
+      co_await check_name(request.get_client(), source_location, file);
+  if (state == NameState::kHardLink) co_return LookupReply::kNode;
+  co_return state == NameState::kAbsent ? LookupReply::kAbsent
+                                        : LookupReply::kAlias;
+}
+
+Task<LookupReply> choose_untracked_reply(Request request,
+                                         const Location& location,
+                                         const proto::Attributes& file) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id{file.inode_id()};
+  const std::vector<FileNames::Name> names = file_system.file_names.list_names(
+      inode_id, location, kMaxVerifiedNameCount + 1);
+  if (names.empty()) co_return LookupReply::kNode;
+  const std::optional<bool> is_rename = co_await is_in_rename(request);
+  if (is_rename == false) co_return LookupReply::kNode;
+  bool are_hard_links =
+      file.link_count() > 1 && names.size() <= kMaxVerifiedNameCount;
+  for (auto name = names.begin(); are_hard_links && name != names.end();
+       ++name) {
+    const NameState state =
+        co_await check_name(file_system.client, name->location, file);
+    are_hard_links = state == NameState::kHardLink;
+  }
+  if (are_hard_links) co_return LookupReply::kNode;
+  if (is_rename.has_value()) co_return LookupReply::kAlias;
+  const bool has_passed = co_await retire_names(file_system, inode_id, location,
+                                                /*is_caller_unlocked=*/false);
+  co_return has_passed ? LookupReply::kNode : LookupReply::kAlias;
+}
+
+}  // namespace
+
+Task<LookupReply> choose_lookup_reply(Request request, const Location& location,
+                                      const proto::Attributes& file) {
+  return is_fully_tracked(request)
+             ? choose_tracked_reply(request, location, file)
+             : choose_untracked_reply(request, location, file);
+}
+
+void record_file_lookup(Request request, const Location& location,
+                        InodeId inode_id) {
+  if (!is_fully_tracked(request)) {
+    request.get_file_system().file_names.add_name(inode_id, location);
+  }
+}
+
+void record_exclusive_lock(FileSystem& file_system, fuse_ino_t directory) {
+  file_system.file_names.remove_names(directory, [&](const Location& location) {
+    return is_cached(file_system, location);
+  });
+}
+
+Task<Result<void>> reject_file_alias(FileSystem& file_system, fuse_ino_t node) {
+  if (!is_alias(node) ||
+      S_ISDIR(file_system.kernel_inodes.get_permissions(node).mode)) {
+    co_return {};
+  }
+  COUNT_EVENT("fuse.file_alias_rejected");
+  const Location no_location;
+  co_await retire_names(file_system, get_inode_id(node), no_location,
+                        /*is_caller_unlocked=*/true);
+  co_return make_error(ErrorCode::kStaleInode, "node={} is an alias", node);
+}
+
+}  // namespace arenafs::fuse
