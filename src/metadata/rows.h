@@ -298,6 +298,12 @@ struct LunRow {
   // The server of `incarnation` has stopped cleanly.
   bool is_released = false;
   bool has_moved = false;
+  // The ServerHost of the server.
+  uint64_t machine_id = 0;
+  uint64_t boot_id = 0;
+  uint64_t lock_id = 0;
+  // Lun.former_addresses, each followed by a newline.
+  std::string former_addresses;
 
   static constexpr auto get_fields() {
     return std::tuple(&LunRow::uuid, &LunRow::first_arena_offset,
@@ -308,15 +314,25 @@ struct LunRow {
                       &LunRow::last_grant_epoch, &LunRow::awaits_adoption,
                       &LunRow::is_released, &LunRow::has_moved);
   }
+  static constexpr auto get_version_4_fields() {
+    return std::tuple(&LunRow::machine_id, &LunRow::boot_id, &LunRow::lock_id,
+                      &LunRow::former_addresses);
+  }
 };
 
 struct ArenaRow {
   // The bytes outside extents: in the free map or unused in a grant.
   uint64_t free_bytes = 0;
   GrantEpoch last_grant_epoch{};
+  // Unless zero, the arena gets no new grant, because the block server of this
+  // incarnation may still write to it. kMaxUint64 stands for several.
+  uint64_t undrained_incarnation = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&ArenaRow::free_bytes, &ArenaRow::last_grant_epoch);
+  }
+  static constexpr auto get_version_4_fields() {
+    return std::tuple(&ArenaRow::undrained_incarnation);
   }
 };
 
