@@ -8,23 +8,22 @@
 #include "base/counter.h"
 #include "base/store_epoch.h"
 #include "block_server/lun.h"
+#include "block_server/watermark_keeper.h"
 #include "config/config_file.h"
 #include "net/server.h"
 #include "protocol/limits.h"
 #include "protocol/request_metrics.h"
+#include "raft/watermark_message.h"
 
 namespace arenafs {
 namespace {
 
 using block::Lun;
-using block::Watermark;
 using BlockReply = Reply<proto::BlockResponse>;
 
 // The LUNs divide this number of concurrent reads and writes equally.
 constexpr uint64_t kMaxDiskCallCount = 32;
 constexpr uint64_t kMinDiskCallCountPerLun = 2;
-// An acknowledged watermark survives the loss of any one of several LUNs.
-constexpr uint64_t kWatermarkCopyCount = 2;
 
 bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
   switch (kind) {
@@ -225,9 +224,17 @@ class BlockServer::Implementation {
           *reply.message.mutable_scrub(),
           co_await lun->serve_scrub_request(principal, request.scrub()));
     } else if (request.has_raise_watermark()) {
-      CO_RETURN_IF_ERROR(co_await raise_watermark(request.raise_watermark()));
+      CO_ASSIGN_OR_RETURN(const raft::Watermark durable,
+                          co_await watermark_.raise_watermark(
+                              raft::decode_watermark(request.raise_watermark()),
+                              request.allows_pending_raise()));
+      *reply.message.mutable_durable_watermark() =
+          raft::encode_watermark(durable);
+      *reply.message.mutable_watermark() =
+          raft::encode_watermark(watermark_.get_watermark());
     } else if (request.has_get_watermark()) {
-      *reply.message.mutable_watermark() = get_watermark();
+      *reply.message.mutable_watermark() =
+          raft::encode_watermark(watermark_.get_watermark());
     } else if (request.has_reserve_store_epoch()) {
       CO_RETURN_IF_ERROR(
           co_await reserve_store_epoch(request.reserve_store_epoch()));
@@ -270,20 +277,15 @@ class BlockServer::Implementation {
   }
 
   uint64_t get_reserved_epoch() const {
-    uint64_t store_epoch = 0;
-    for (const auto& [lun_id, lun] : luns_) {
-      store_epoch =
-          std::max(store_epoch, lun.get_reserved_area().get_reserved_epoch());
-    }
-    return store_epoch;
+    return watermark_.get_reserved_epoch();
   }
 
   Task<Result<void>> raise_watermark_to_base(uint64_t store_epoch) {
-    proto::Watermark watermark;
-    watermark.set_claimed_term(get_epoch_base(store_epoch));
-    watermark.set_term(get_epoch_base(store_epoch));
-    watermark.set_index(get_epoch_base(store_epoch));
-    co_return co_await raise_watermark(watermark);
+    const uint64_t base = get_epoch_base(store_epoch);
+    const raft::Watermark watermark{base, {base, base}};
+    CO_RETURN_IF_ERROR(co_await watermark_.raise_watermark(
+        watermark, /*allows_pending=*/false));
+    co_return {};
   }
 
   Task<Result<void>> reserve_store_epoch(uint64_t store_epoch) {
@@ -314,62 +316,6 @@ class BlockServer::Implementation {
     co_return co_await lun->get_follower().adopt_reserved_epoch();
   }
 
-  Task<Result<void>> raise_watermark(const proto::Watermark& request) {
-    if (get_store_epoch(request.claimed_term()) < get_reserved_epoch()) {
-      COUNT_EVENT("block.ended_epoch_refused");
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "a restore has ended store epoch {}",
-                           get_store_epoch(request.claimed_term()));
-    }
-    const Watermark watermark{request.claimed_term(),
-                              {request.term(), request.index()}};
-    for (auto& [lun_id, lun] : luns_) {
-      lun.get_reserved_area().raise_watermark(watermark);
-    }
-    const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
-    while (!is_watermark_durable(watermark)) {
-      const bool is_notified = co_await watermark_written_.wait(deadline);
-      if (!is_notified) {
-        COUNT_EVENT("block.watermark_timed_out");
-        co_return make_error(ErrorCode::kUnavailable,
-                             "{} could not store watermark term={} index={}",
-                             name_, request.term(), request.index());
-      }
-    }
-    co_return {};
-  }
-
-  // A LUN whose writes fail counts as already lost. So does one of another
-  // server, or the store could come to depend on a server that cannot write.
-  bool is_watermark_durable(const Watermark& watermark) {
-    uint64_t copy_count = 0;
-    bool has_pending_copy = false;
-    for (auto& [lun_id, lun] : luns_) {
-      block::ReservedArea& area = lun.get_reserved_area();
-      if (area.get_ownership().is_foreign()) continue;
-      const Watermark durable = area.get_durable_watermark();
-      if (merge_watermarks(durable, watermark) == durable) {
-        ++copy_count;
-      } else if (!area.has_write_error()) {
-        has_pending_copy = true;
-      }
-    }
-    return copy_count >= (has_pending_copy ? kWatermarkCopyCount : 1);
-  }
-
-  proto::Watermark get_watermark() {
-    Watermark highest;
-    for (auto& [lun_id, lun] : luns_) {
-      highest = merge_watermarks(
-          highest, lun.get_reserved_area().get_durable_watermark());
-    }
-    proto::Watermark watermark;
-    watermark.set_claimed_term(highest.claimed_term);
-    watermark.set_term(highest.position.term);
-    watermark.set_index(highest.position.index);
-    return watermark;
-  }
-
   proto::LunEpoch describe_epoch(const block::ReservedArea& area) const {
     proto::LunEpoch epoch;
     epoch.set_lun_id(area.get_label().lun_id());
@@ -392,6 +338,7 @@ class BlockServer::Implementation {
   // As at the start.
   BlockServerConfig server_config_;
   std::map<LunId, Lun> luns_;
+  block::WatermarkKeeper watermark_{runtime_, name_, luns_, watermark_written_};
   uint64_t rejected_write_count_ = 0;
   Server server_;
 };

@@ -1,7 +1,7 @@
 #include "metadata_server/array_watermark_store.h"
 
 #include "base/counter.h"
-#include "protocol/block.pb.h"
+#include "raft/watermark_message.h"
 #include "runtime/synchronization.h"
 
 namespace arenafs::metadata_server {
@@ -9,6 +9,9 @@ namespace {
 
 // Bounds the calls that accumulate on a block server that does not answer.
 constexpr size_t kMaxPendingRaiseCount = 16;
+// After an answer of a server with a slow array, a raise waits this long for a
+// durable copy on another.
+constexpr Duration kDurableCopyWait = 50ms;
 
 Error add_server_name(const std::string& name, const Error& error) {
   return make_error(error.code, "block server {}: {}", name, error.message);
@@ -22,6 +25,7 @@ struct ArrayWatermarkStore::Raise {
   proto::BlockRequest request;
   TimePoint deadline;
   size_t pending_count = 0;
+  bool is_received = false;
   // Success once any server has succeeded.
   Result<void> result =
       make_error(ErrorCode::kUnavailable, "no block server is answering");
@@ -51,10 +55,8 @@ Task<Result<void>> ArrayWatermarkStore::raise_watermark(
     raft::Watermark watermark, std::vector<raft::GroupMember> witnesses,
     TimePoint deadline) {
   const auto raise = std::make_shared<Raise>(runtime_);
-  proto::Watermark& message = *raise->request.mutable_raise_watermark();
-  message.set_term(watermark.position.term);
-  message.set_index(watermark.position.index);
-  message.set_claimed_term(watermark.claimed_term);
+  *raise->request.mutable_raise_watermark() = raft::encode_watermark(watermark);
+  raise->request.set_allows_pending_raise(true);
   raise->deadline = deadline;
   for (const raft::GroupMember& witness : witnesses) {
     BlockServer& server = get_server(witness);
@@ -64,6 +66,16 @@ Task<Result<void>> ArrayWatermarkStore::raise_watermark(
     runtime_.spawn(raise_on_server(server, raise));
   }
   if (raise->pending_count > 0) co_await raise->finished.wait();
+  const TimePoint end_time =
+      std::min(deadline, runtime_.get_time() + kDurableCopyWait);
+  while (raise->result.has_error() && raise->pending_count > 0 &&
+         runtime_.get_time() < end_time) {
+    co_await raise->finished.wait(end_time);
+  }
+  if (raise->result.has_error() && raise->is_received) {
+    co_return Error{ErrorCode::kWouldBlock,
+                    "the array is still writing the watermark"};
+  }
   co_return raise->result;
 }
 
@@ -85,19 +97,40 @@ Task<Result<raft::Watermark>> ArrayWatermarkStore::read_watermark(
   co_return watermark;
 }
 
+void ArrayWatermarkStore::record_answer(const proto::Watermark& watermark) {
+  observations_.highest =
+      raft::merge_watermarks(observations_.highest.value_or(raft::Watermark()),
+                             raft::decode_watermark(watermark));
+}
+
 Task<void> ArrayWatermarkStore::raise_on_server(BlockServer& server,
                                                 std::shared_ptr<Raise> raise) {
   const auto reply = co_await server.channel->call<proto::BlockResponse>(
       ServiceId::kBlock, raise->request, raise->deadline);
+  // The server's watermark tells whether a restore has ended this store epoch.
+  if (reply.has_error(ErrorCode::kFailedPrecondition)) {
+    std::ignore = co_await read_from_server(server, raise->deadline);
+  }
   --server.pending_raise_count;
   --raise->pending_count;
   if (!reply.has_error()) {
-    raise->result = {};
+    const proto::BlockResponse& response = reply.get_value().message;
+    record_answer(response.watermark());
+    const raft::Watermark durable =
+        raft::decode_watermark(response.durable_watermark());
+    observations_.durable =
+        raft::merge_watermarks(observations_.durable, durable);
+    raise->is_received = true;
+    if (raft::covers_watermark(
+            durable,
+            raft::decode_watermark(raise->request.raise_watermark()))) {
+      raise->result = {};
+    }
   } else if (raise->result.has_error()) {
     COUNT_EVENT("metadata_server.watermark_raise_failed");
     raise->result = add_server_name(server.name, reply.get_error());
   }
-  if (!raise->result.has_error() || raise->pending_count == 0) {
+  if (raise->is_received || raise->pending_count == 0) {
     raise->finished.notify_all();
   }
 }
@@ -112,8 +145,8 @@ Task<Result<raft::Watermark>> ArrayWatermarkStore::read_from_server(
     co_return add_server_name(server.name, reply.get_error());
   }
   const proto::Watermark& watermark = reply.get_value().message.watermark();
-  co_return raft::Watermark{watermark.claimed_term(),
-                            {watermark.term(), watermark.index()}};
+  record_answer(watermark);
+  co_return raft::decode_watermark(watermark);
 }
 
 }  // namespace arenafs::metadata_server

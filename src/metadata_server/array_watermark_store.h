@@ -7,6 +7,7 @@
 #include "config/address_overrides.h"
 #include "config/config.h"
 #include "net/channel.h"
+#include "protocol/block.pb.h"
 #include "raft/watermark_store.h"
 
 namespace arenafs::metadata_server {
@@ -24,6 +25,9 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
                                      TimePoint deadline) override;
   Task<Result<raft::Watermark>> read_watermark(
       std::vector<raft::GroupMember> witnesses, TimePoint deadline) override;
+  raft::WatermarkObservations get_observations() const override {
+    return observations_;
+  }
 
  private:
   struct BlockServer {
@@ -34,16 +38,17 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   struct Raise;
 
   BlockServer& get_server(const raft::GroupMember& witness);
-  static Task<void> raise_on_server(BlockServer& server,
-                                    std::shared_ptr<Raise> raise);
-  static Task<Result<raft::Watermark>> read_from_server(BlockServer& server,
-                                                        TimePoint deadline);
+  void record_answer(const proto::Watermark& watermark);
+  Task<void> raise_on_server(BlockServer& server, std::shared_ptr<Raise> raise);
+  Task<Result<raft::Watermark>> read_from_server(BlockServer& server,
+                                                 TimePoint deadline);
 
   Runtime& runtime_;
   Credentials credentials_;
   AddressOverrides addresses_;
   // By name and address.
   std::map<std::pair<std::string, std::string>, BlockServer> servers_;
+  raft::WatermarkObservations observations_;
 };
 
 }  // namespace arenafs::metadata_server

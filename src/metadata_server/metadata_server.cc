@@ -191,6 +191,7 @@ class MetadataServer::Implementation final : public raft::Application {
     process_metrics.metadata_requests.count_kind(kind);
     const bool is_query = kind == proto::MetadataRequest::kQuery;
     if (term_ == nullptr || !replica_->is_leader() ||
+        !replica_->is_log_verified() ||
         (!is_query && kind != proto::MetadataRequest::kMutation)) {
       std::move(call).run_handler();
       return;
@@ -227,7 +228,7 @@ class MetadataServer::Implementation final : public raft::Application {
       co_return std::move(reply);
     }
     const std::shared_ptr<LeaderTerm> term = term_;
-    if (term == nullptr || !replica_->is_leader()) {
+    if (term == nullptr || !is_leader_for(principal)) {
       co_return metadata_server::make_not_leader_error();
     }
     CO_ASSIGN_OR_RETURN(
@@ -235,6 +236,13 @@ class MetadataServer::Implementation final : public raft::Application {
         co_await metadata_server::dispatch_request(*term, principal, request));
     reply.message.set_group_version(replica_->get_configuration().version());
     co_return std::move(reply);
+  }
+
+  // An unverified log serves only the roles that can make a witness reachable.
+  bool is_leader_for(const Principal& principal) const {
+    return replica_->is_leader() &&
+           (replica_->is_log_verified() || (principal.role != Role::kMount &&
+                                            principal.role != Role::kScrubber));
   }
 
   Result<void> check_not_retired(const Principal& principal) const {
@@ -248,7 +256,7 @@ class MetadataServer::Implementation final : public raft::Application {
     proto::ReplicaStatus status;
     status.set_name(name_);
     status.set_term(replica_status.term);
-    status.set_is_leader(replica_status.role == raft::ReplicaRole::kLeader);
+    status.set_is_leader(is_leader_for(principal));
     status.set_recovery_reason(replica_status.recovery_reason);
     status.set_log_problem(replica_status.log_problem);
     status.set_applied_index(replica_status.applied_index);

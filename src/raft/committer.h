@@ -8,15 +8,19 @@
 namespace arenafs::raft {
 
 // Advances a leader's commit index. An entry of the leader's term is committed
-// once every voter holds it durably, or once these have happened in order:
+// once these have happened in order:
 //
 // 1. A majority holds it, so that some log can always reach the watermark.
-// 2. The watermark has reached it.
+// 2. The watermark has durably reached it.
 // 3. A majority of its holders has answered a round that began after step 2,
 //    so any election without them reads the watermark after step 2.
 //
-// Under a transitional configuration only the second way applies, so the
-// watermark reveals the change to a candidate with an earlier configuration.
+// An entry that every voter holds needs the watermark only against a rollback
+// of a majority, so the array delays it for a bounded time. On a slow array,
+// the memory of a witness suffices for step 2. While no witness answers, steps
+// 2 and 3 are omitted. Neither applies under a transitional configuration, so
+// the watermark reveals the change to a candidate with an earlier
+// configuration.
 class Committer {
  public:
   // The leader's first entry is the last of the log.
@@ -24,32 +28,35 @@ class Committer {
 
   void advance_state();
   TimePoint get_next_deadline() const;
-  void complete_raise(const Watermark& watermark, bool is_successful);
+  void complete_watermark_request(const WatermarkRequest& request,
+                                  const WatermarkResponse& response);
 
  private:
   struct Witness {
-    uint64_t index;
-    uint64_t round;
+    uint64_t index = 0;
+    uint64_t round = 0;
   };
 
   void commit_through(uint64_t index);
+  uint64_t get_witnessed_index(const Witness& witness) const;
   void commit_witnessed_entries();
-  bool is_lag_expected() const;
-  void raise_watermark(uint64_t index);
+  void commit_unanimous_entries();
+  void request_watermark();
 
   CoreState& state_;
   Followers& followers_;
   uint64_t first_index_;
-  // The raises that wait for step 3.
+  // The durable raises that wait for step 3, and a pending one.
   std::deque<Witness> witnesses_;
-  uint64_t raised_index_ = 0;
-  // The last index that was raised because a member lacked it.
-  uint64_t lagging_index_ = 0;
-  // An index that only a majority holds, and the end of its grace period.
-  uint64_t grace_index_ = 0;
-  TimePoint grace_end_time_{};
-  // kNoDeadline while a raise is in flight.
-  TimePoint raise_time_{};
+  Witness pending_witness_;
+  // The last index that a witness has received, and that it holds durably.
+  uint64_t received_index_;
+  uint64_t raised_index_;
+  // The start of the first request since a witness last accepted a raise.
+  std::optional<TimePoint> silence_start_time_;
+  // The earliest next request. kNoDeadline while one is in flight.
+  TimePoint request_time_{};
+  // When a raise is due without a new entry.
   TimePoint refresh_time_{};
 };
 

@@ -22,7 +22,8 @@ Core::Core(const CoreOptions& options, StoredState stored_state, TimePoint now)
              .configurations = std::move(stored_state.configurations),
              .term = stored_state.term,
              .durable_term = stored_state.term,
-             .commit_index = stored_state.snapshot_position.index},
+             .commit_index = stored_state.snapshot_position.index,
+             .unverified_position = stored_state.unverified_position},
       random_(options.incarnation),
       last_real_time_(now),
       applied_index_(state_.commit_index) {
@@ -52,7 +53,12 @@ uint64_t Core::get_backlog_size() const {
 }
 
 std::string Core::get_recovery_reason() const {
-  if (!state_.self.is_recovering) return "";
+  if (leader_name_.empty() && has_epoch_ended() && !state_.self.is_incomplete) {
+    return fmt::format(
+        "a restore has ended store epoch {}: waiting for a restored replica",
+        get_store_epoch(state_.log.get_last().term));
+  }
+  if (!state_.self.is_recovering && !state_.has_lost_entries()) return "";
   if (!leader_name_.empty() && recovery_index_) {
     return fmt::format("catching up from the leader: index={} of {}",
                        get_match_index(), *recovery_index_);
@@ -60,9 +66,10 @@ std::string Core::get_recovery_reason() const {
   if (!leader_name_.empty()) {
     return "waiting for the leader to confirm a majority without this replica";
   }
-  const LogPosition last = state_.log.get_last();
+  const LogPosition last =
+      state_.unverified_position.value_or(state_.log.get_last());
   const LogPosition required = state_.watermark.position;
-  if (last < required) {
+  if (state_.is_behind_watermark()) {
     return fmt::format(
         "the log ends at term={} index={}: waiting for a replica that has "
         "reached the watermark, term={} index={}",
@@ -117,6 +124,10 @@ void Core::become_follower(uint64_t term) {
     accepted_index_ = 0;
   }
   if (term > state_.term) state_.voted_incarnation = 0;
+  // The end of a store epoch must outlive this process.
+  if (get_store_epoch(term) > get_store_epoch(state_.term)) {
+    state_.voted_term = term;
+  }
   state_.term = term;
   election_.reset();
   leadership_.reset();
@@ -136,18 +147,20 @@ bool Core::has_recent_contact() const {
          state_.now - contact_time_ < state_.timing.election_timeout * 4 / 5;
 }
 
+bool Core::has_epoch_ended() const {
+  return get_store_epoch(state_.term) >
+         get_store_epoch(state_.log.get_last().term);
+}
+
 bool Core::can_campaign() const {
   // A log that a restore has superseded must not win a term of the new epoch.
-  if (get_store_epoch(std::max(state_.term, state_.watermark.claimed_term)) >
-      get_store_epoch(state_.log.get_last().term)) {
-    return false;
-  }
+  if (has_epoch_ended()) return false;
   // Its configuration file does not define an existing group.
   if (state_.self.is_incomplete &&
       state_.configurations.get_latest_index() == 0)
     return false;
   return !is_stopped_ && state_.is_voter(state_.self_index) &&
-         state_.log.get_last() >= state_.watermark.position &&
+         !state_.is_behind_watermark() &&
          (!state_.write_start_time || state_.now - *state_.write_start_time <
                                           state_.timing.election_timeout);
 }
@@ -163,6 +176,10 @@ void Core::advance_election() {
   wait_reason_ = election_->get_wait_reason();
   if (election_->get_phase() == Election::Phase::kWon) {
     COUNT_EVENT("raft.election_won");
+    if (!election_->is_log_verified() && !state_.unverified_position) {
+      COUNT_EVENT("raft.election_unverified");
+      state_.unverified_position = state_.log.get_last();
+    }
     leadership_.emplace(state_, election_->get_quorum());
     election_.reset();
     leader_name_ = state_.name;
@@ -270,6 +287,10 @@ void Core::handle_leader_request(const std::string& sender_name,
                                  wire::Response& response) {
   record_contact(sender_name);
   leader_name_ = sender_name;
+  // A request that the leader sent before its verification can arrive after it.
+  if (followed_term_ != state_.term || !request.has_unverified_position()) {
+    state_.unverified_position = decode_unverified_position(request);
+  }
   followed_term_ = state_.term;
   response.set_outcome(wire::Response::ACCEPTED);
   if (request.has_append()) handle_append(*request.mutable_append(), response);
@@ -353,17 +374,34 @@ void Core::handle_response(const PeerRequest& request,
   }
 }
 
-void Core::complete_watermark_request(const WatermarkRequest& request,
-                                      std::optional<Watermark> stored_value) {
-  if (stored_value) {
-    state_.watermark = merge_watermarks(state_.watermark, *stored_value);
+void Core::record_watermark(const Watermark& watermark) {
+  state_.watermark = merge_watermarks(state_.watermark, watermark);
+  state_.has_witness_answered = true;
+  const uint64_t store_epoch = get_store_epoch(state_.watermark.claimed_term);
+  if (store_epoch > get_store_epoch(state_.term)) {
+    COUNT_EVENT("raft.store_epoch_ended");
+    become_follower(get_epoch_base(store_epoch));
+  } else if (!state_.has_lost_entries()) {
+    state_.unverified_position.reset();
   }
+  if (leadership_ && (state_.watermark.claimed_term > state_.term ||
+                      state_.has_lost_entries())) {
+    COUNT_EVENT("raft.leader_deposed_by_watermark");
+    become_follower(state_.term);
+  }
+}
+
+void Core::complete_watermark_request(const WatermarkRequest& request,
+                                      const WatermarkResponse& response) {
+  if (response.observations.highest) {
+    record_watermark(*response.observations.highest);
+  }
+  if (response.stored_value) record_watermark(*response.stored_value);
   if (request.activity_id != state_.activity_id) return;
   if (election_) {
-    election_->complete_watermark_request(request, stored_value.has_value());
+    election_->complete_watermark_request(request, response);
   } else if (leadership_) {
-    leadership_->get_committer().complete_raise(*request.raised_value,
-                                                stored_value.has_value());
+    leadership_->get_committer().complete_watermark_request(request, response);
   }
 }
 
@@ -376,6 +414,7 @@ bool Core::needs_write() const {
 wire::LogRecord Core::begin_write() {
   wire::LogRecord record;
   record.set_term(written_term_ = state_.term);
+  encode_unverified_position(state_.unverified_position, record);
   state_.log.begin_write(*record.mutable_batch());
   state_.configurations.annotate_entries(*record.mutable_batch());
   state_.write_start_time = state_.now;

@@ -40,7 +40,7 @@ class Core {
   const std::string& get_leader_name() const { return leader_name_; }
   uint64_t get_applied_index() const { return applied_index_; }
   uint64_t get_backlog_size() const;
-  // Empty once the replica has recovered.
+  // Empty once the replica has recovered, unless the watermark excludes it.
   std::string get_recovery_reason() const;
 
   // A long gap between two calls is a pause of this process, which does not
@@ -64,9 +64,8 @@ class Core {
   // `response` is null after a failure.
   void handle_response(const PeerRequest& request,
                        const wire::Response* response);
-  // `stored_value` is the value that was read or raised, or empty on failure.
   void complete_watermark_request(const WatermarkRequest& request,
-                                  std::optional<Watermark> stored_value);
+                                  const WatermarkResponse& response);
 
   // Whether begin_write() has a record. At most one write is in progress.
   bool needs_write() const;
@@ -93,7 +92,9 @@ class Core {
   void become_follower(uint64_t term);
   void record_contact(const std::string& name);
   bool has_recent_contact() const;
+  bool has_epoch_ended() const;
   bool can_campaign() const;
+  void record_watermark(const Watermark& watermark);
   void start_election(bool skip_pre_vote);
   void advance_election();
   void finish_recovery();

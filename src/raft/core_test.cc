@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/store_epoch.h"
 #include "raft/membership_change.h"
 
 namespace arenafs::raft {
@@ -128,6 +129,8 @@ class CoreTest : public testing::Test {
   std::vector<GroupMember> listed_members_;
   Watermark watermark_;
   bool is_array_available_ = true;
+  bool is_array_slow_ = false;
+  bool can_read_all_witnesses_ = true;
   // Returns whether a request between connected members is delivered.
   std::function<bool(size_t sender_index, const PeerRequest&)> filter_;
 
@@ -156,6 +159,7 @@ class CoreTest : public testing::Test {
     member.disk.term = core.get_state().durable_term;
     member.disk.terms = core.get_state().log.get_terms();
     member.disk.configurations = core.get_state().configurations;
+    member.disk.unverified_position = core.get_state().unverified_position;
     member.disk.is_incomplete = core.get_state().self.is_incomplete;
     return true;
   }
@@ -165,12 +169,18 @@ class CoreTest : public testing::Test {
       member.held_requests.push_back(request);
       return;
     }
-    std::optional<Watermark> stored_value;
+    WatermarkResponse response;
     if (is_array_available_) {
-      stored_value = request.raised_value.value_or(watermark_);
-      watermark_ = merge_watermarks(watermark_, *stored_value);
+      const Watermark value = request.raised_value.value_or(watermark_);
+      watermark_ = merge_watermarks(watermark_, value);
+      response.observations.highest = watermark_;
+      response.is_pending = is_array_slow_ && request.raised_value;
+      if (!response.is_pending &&
+          (request.raised_value || can_read_all_witnesses_)) {
+        response.stored_value = value;
+      }
     }
-    member.core->complete_watermark_request(request, stored_value);
+    member.core->complete_watermark_request(request, response);
   }
 
   void deliver_request(size_t sender_index, PeerRequest& request) {
@@ -208,17 +218,118 @@ TEST_F(CoreTest, FullGroupElectsAndCommitsWithoutWatermark) {
   }
 }
 
-TEST_F(CoreTest, LaggingMemberGetsOneGracePeriod) {
+TEST_F(CoreTest, LaggingMemberDelaysNoCommit) {
   create_led_group(3);
   members_[2].is_disk_stalled = true;
+  for (int count = 0; count < 2; ++count) {
+    const uint64_t index = propose_command(0);
+    EXPECT_EQ(get_commit_index(0), index);
+    EXPECT_EQ(watermark_.position.index, index);
+  }
+}
+
+TEST_F(CoreTest, RollbackOfMajorityRightAfterCommitWaitsForTheThirdCopy) {
+  for (const bool is_array_slow : {false, true}) {
+    members_.clear();
+    watermark_ = {};
+    is_array_slow_ = false;
+    create_led_group(3);
+    is_array_slow_ = is_array_slow;
+    const std::array old_disks = {members_[0].disk, members_[1].disk};
+    const uint64_t index = propose_command(0);
+    ASSERT_EQ(get_commit_index(0), index);
+    members_[2].is_connected = false;
+    for (const size_t member : {0, 1})
+      roll_back_member(member, old_disks[member]);
+    is_array_slow_ = false;
+    advance_time(10s);
+    EXPECT_FALSE(find_connected_leader());
+    members_[2].is_connected = true;
+    advance_time(2s);
+    EXPECT_EQ(find_connected_leader(), 2);
+  }
+}
+
+TEST_F(CoreTest, SilentWitnessesDelayFullGroupOnce) {
+  create_led_group(3);
+  is_array_available_ = false;
   const uint64_t index = propose_command(0);
-  advance_time(2ms);
+  advance_time(499ms);
   EXPECT_LT(get_commit_index(0), index);
   advance_time(1ms);
-  EXPECT_EQ(get_commit_index(0), index);
-  EXPECT_EQ(watermark_.position.index, index);
   propose_command(0);
   EXPECT_EQ(get_commit_index(0), index + 1);
+}
+
+TEST_F(CoreTest, PendingRaiseNeitherElectsNorCommitsForMajority) {
+  create_led_group(3);
+  is_array_slow_ = true;
+  members_[2].is_connected = false;
+  const uint64_t index = propose_command(0);
+  advance_time(2s);
+  EXPECT_LT(get_commit_index(0), index);
+
+  members_[2].is_connected = true;
+  members_[0].is_connected = false;
+  advance_time(2s);
+  const uint64_t term = watermark_.claimed_term;
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+  is_array_slow_ = false;
+  advance_time(20ms);
+  ASSERT_TRUE(find_connected_leader());
+  EXPECT_EQ(watermark_.position.term, term);
+}
+
+TEST_F(CoreTest, VoteOfEveryMemberDoesNotOverrideOneWitness) {
+  create_led_group(3);
+  const StoredState old_disk = members_[0].disk;
+  propose_command(0);
+  can_read_all_witnesses_ = false;
+  for (const size_t member : {0, 1, 2}) roll_back_member(member, old_disk);
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+}
+
+TEST_F(CoreTest, FirstWitnessRefutesUnverifiedLogAfterFurtherElections) {
+  for (const bool rolls_back : {false, true}) {
+    members_.clear();
+    watermark_ = {};
+    create_led_group(3);
+    const StoredState old_disk = members_[0].disk;
+    for (int count = 0; count < 10; ++count) propose_command(0);
+    const Watermark old_watermark = watermark_;
+    is_array_available_ = false;
+    for (const size_t member : {0, 1, 2}) {
+      if (rolls_back) members_[member].disk = old_disk;
+    }
+    for (int count = 0; count < 2; ++count) {
+      for (const size_t member : {0, 1, 2}) start_member(member);
+      advance_time(2s);
+      ASSERT_TRUE(find_connected_leader());
+      ASSERT_TRUE(members_[0].get_state().unverified_position);
+    }
+    is_array_available_ = true;
+    advance_time(10s);
+    EXPECT_EQ(find_connected_leader().has_value(), !rolls_back);
+    EXPECT_EQ(watermark_.position == old_watermark.position, rolls_back);
+    EXPECT_EQ(members_[1].core->get_recovery_reason().empty(), !rolls_back);
+  }
+}
+
+TEST_F(CoreTest, RestoreEndsIdleGroupForGood) {
+  create_led_group(3);
+  const uint64_t base = get_epoch_base(1);
+  watermark_ = {base, {base, base}};
+  advance_time(110ms);
+  EXPECT_FALSE(find_connected_leader());
+  advance_time(2s);
+  is_array_available_ = false;
+  for (const size_t member : {0, 1, 2}) start_member(member);
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+  EXPECT_NE(members_[1].core->get_recovery_reason().find("restore"),
+            std::string::npos);
 }
 
 TEST_F(CoreTest, MajorityDoesNotCommitWithoutWatermark) {

@@ -53,6 +53,11 @@ bool Election::is_collecting_votes() const {
   return phase_ != Phase::kPreVote && state_.durable_term >= term_;
 }
 
+bool Election::is_log_verified() const {
+  return state_.has_witness_answered ||
+         count_votes(exclude_votes(quorum_, &Voter::is_recovering)) > 0;
+}
+
 std::string_view Election::get_wait_reason() const {
   if (has_watermark_failed_) {
     return "waiting for the block servers' watermark, or for the votes of all "
@@ -87,9 +92,7 @@ void Election::advance_state() {
   if (phase_ == Phase::kVote) {
     // A candidate whose disk is stalled must not disturb the others.
     if (state_.durable_term < term_) return;
-    deadline_ =
-        std::min(deadline_, state_.now + state_.timing.election_timeout *
-                                             kVoteTimeoutFactor);
+    deadline_ = std::min(deadline_, compute_vote_deadline());
     advance_vote();
   }
   if (phase_ == Phase::kConfirm &&
@@ -101,10 +104,26 @@ void Election::advance_state() {
   if (phase_ < Phase::kWon) send_requests();
 }
 
+TimePoint Election::compute_vote_deadline() const {
+  return state_.now + state_.timing.election_timeout * kVoteTimeoutFactor;
+}
+
 void Election::advance_vote() {
+  // The answer of any one witness is a lower bound, also that to the claim.
+  const bool is_term_taken = is_validated_
+                                 ? state_.watermark.claimed_term > term_
+                                 : state_.watermark.claimed_term >= term_;
+  if (is_term_taken || state_.is_behind_watermark()) {
+    COUNT_EVENT("raft.election_behind_watermark");
+    phase_ = Phase::kLost;
+    return;
+  }
   if (!is_validated_) is_validated_ = validate_votes();
   if (!is_validated_) return;
-  if (is_claimed_ || is_unanimous()) {
+  claim_deadline_ = std::min(claim_deadline_,
+                             state_.now + state_.timing.election_timeout / 2);
+  if (is_claimed_ || (is_unanimous() && (has_watermark_failed_ ||
+                                         state_.now >= claim_deadline_))) {
     quorum_[state_.self_index] = state_.self;
     enter_phase(Phase::kConfirm);
   } else {
@@ -133,14 +152,8 @@ bool Election::validate_votes() {
     return true;
   }
   if (has_read_watermark_) {
-    if (state_.watermark.claimed_term < term_ &&
-        state_.watermark.position <= state_.log.get_last()) {
-      COUNT_EVENT("raft.election_validated_by_watermark");
-      return true;
-    }
-    COUNT_EVENT("raft.election_behind_watermark");
-    phase_ = Phase::kLost;
-    return false;
+    COUNT_EVENT("raft.election_validated_by_watermark");
+    return true;
   }
   // The most complete log of all wins, unless a majority may have lost entries.
   if (has_watermark_failed_ && is_unanimous() &&
@@ -165,9 +178,15 @@ void Election::request_watermark(std::optional<Watermark> raised_value) {
 }
 
 void Election::complete_watermark_request(const WatermarkRequest& request,
-                                          bool is_successful) {
-  if (is_successful) {
+                                          const WatermarkResponse& response) {
+  if (response.stored_value) {
     (request.raised_value ? is_claimed_ : has_read_watermark_) = true;
+    return;
+  }
+  // Another election would only queue its claim behind this one.
+  if (response.is_pending) {
+    deadline_ = compute_vote_deadline();
+    claim_time_ = state_.now + kPendingRaiseInterval;
     return;
   }
   has_watermark_failed_ = true;

@@ -20,9 +20,10 @@ using Votes = std::vector<std::optional<Voter>>;
 // 1. Collect durable votes.
 // 2. Validate them. A majority of recovered voters is enough. Otherwise the
 //    watermark is read, since a voter may have forgotten terms and entries.
-// 3. Unless every voter of a settled configuration has voted, claim the term in
-//    the watermark, so that forgotten votes cannot elect a later leader in this
-//    term or a lower one.
+// 3. Claim the term in the watermark, so that forgotten votes cannot elect a
+//    later leader in this term or a lower one. If every voter of a settled
+//    configuration has voted, only a rollback of a majority needs the claim,
+//    and the array delays the election for a bounded time.
 // 4. Ask the same incarnations for their votes again, which proves that none
 //    forgot its vote before the claim was stored.
 class Election {
@@ -38,6 +39,8 @@ class Election {
   bool is_collecting_votes() const;
   // The voters that elected this replica, once the phase is kWon.
   const Votes& get_quorum() const { return quorum_; }
+  // Whether a witness or a recovered voter vouches for the winner's log.
+  bool is_log_verified() const;
   std::string_view get_wait_reason() const;
 
   // Evaluates the responses and timers, and emits the requests that are due.
@@ -46,7 +49,7 @@ class Election {
   void handle_response(const PeerRequest& request,
                        const wire::Response* response);
   void complete_watermark_request(const WatermarkRequest& request,
-                                  bool is_successful);
+                                  const WatermarkResponse& response);
 
  private:
   struct Peer {
@@ -59,6 +62,7 @@ class Election {
   void enter_phase(Phase phase);
   void enter_term();
   void advance_vote();
+  TimePoint compute_vote_deadline() const;
   bool is_unanimous() const;
   bool validate_votes();
   void request_watermark(std::optional<Watermark> raised_value);
@@ -81,6 +85,8 @@ class Election {
   // kNoDeadline while a request is in flight.
   TimePoint read_time_{};
   TimePoint claim_time_{};
+  // When a unanimous election stops waiting for its claim.
+  TimePoint claim_deadline_ = kNoDeadline;
 };
 
 }  // namespace arenafs::raft

@@ -50,7 +50,8 @@ bool Leadership::must_step_down() const {
 }
 
 bool Leadership::is_healthy() const {
-  return get_quorum_silence() <= state_.timing.election_timeout / 2 &&
+  return !state_.unverified_position &&
+         get_quorum_silence() <= state_.timing.election_timeout / 2 &&
          followers_.get_confirmed_round() >= resume_round_ &&
          state_.now - commit_time_ < state_.timing.stall_timeout;
 }

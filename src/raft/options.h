@@ -17,11 +17,8 @@ struct Timing {
   Duration heartbeat_interval = 50ms;
   // A follower campaigns after this much silence, plus up to half as much.
   Duration election_timeout = 500ms;
-  // How long an entry that a majority holds waits for the other replicas before
-  // the leader raises the watermark.
-  Duration watermark_grace = 3ms;
-  // Without a lagging replica, the watermark follows the commit index at this
-  // interval, off the commit path. It then reveals a rollback of a majority.
+  // An idle leader repeats its last raise at this interval. That updates a
+  // witness that has missed it, and reveals a restore.
   Duration watermark_interval = 100ms;
   // A disk or a commit that makes no progress for this long is stalled.
   Duration stall_timeout = 1s;

@@ -285,6 +285,11 @@ bool Replica::is_leader_healthy() const {
   return context.core->get_leadership()->is_healthy();
 }
 
+bool Replica::is_log_verified() const {
+  const std::optional<Core>& core = implementation_->context.core;
+  return core && !core->get_state().unverified_position;
+}
+
 uint64_t Replica::get_backlog_size() const {
   const std::optional<Core>& core = implementation_->context.core;
   return core ? core->get_backlog_size() : 0;
@@ -379,6 +384,10 @@ ReplicaStatus Replica::get_status() const {
   if (state.is_disk_stalled()) {
     status.log_problem =
         "a log write does not complete: the disk is full or stalled";
+  } else if (is_leader() && !is_log_verified()) {
+    status.log_problem =
+        "serving no mounts until a block server answers: none has since all "
+        "replicas restarted";
   }
   status.leader_name = core.get_leader_name();
   const std::string& exclusion =

@@ -91,8 +91,14 @@ class Replica {
   Task<Result<void>> wait_for_read_index();
 
   // Whether this replica leads, has heard from a majority within half an
-  // election timeout, and has no proposal waiting behind a stalled commit.
+  // election timeout, has a verified log, and has no proposal waiting behind a
+  // stalled commit.
   bool is_leader_healthy() const;
+
+  // False from an election of restarted replicas that no witness answered until
+  // one does. Meanwhile the log can have rolled back or belong to an ended
+  // store epoch, so the leader must serve only what restores the witnesses.
+  bool is_log_verified() const;
 
   // The bytes of the entries that are not yet both applied and durable here.
   uint64_t get_backlog_size() const;

@@ -312,6 +312,7 @@ TEST_F(ReplicaTest, FailedWritesAreRetriedWithoutRestart) {
   EXPECT_FALSE(group_->commit_command(5s));
   group_->get_disk(node).get_options() = {};
   commit_commands(1);
+  group_->simulation.advance_clock(10ms);
   // A partial write is a torn tail.
   for (int count = 0; count < 50; ++count) {
     group_->get_disk(node).get_options().write_error_probability = 1;

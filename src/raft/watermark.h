@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "raft/log_position.h"
 
@@ -23,5 +24,18 @@ inline Watermark merge_watermarks(const Watermark& left,
   return {std::max(left.claimed_term, right.claimed_term),
           std::max(left.position, right.position)};
 }
+
+inline bool covers_watermark(const Watermark& stored, const Watermark& raised) {
+  return merge_watermarks(stored, raised) == stored;
+}
+
+// What a process has learned from all answers of witnesses, including those to
+// calls that failed or had already returned.
+struct WatermarkObservations {
+  // Empty until a witness has answered.
+  std::optional<Watermark> highest;
+  // The part that a witness has acknowledged as durable in answer to a raise.
+  Watermark durable;
+};
 
 }  // namespace arenafs::raft

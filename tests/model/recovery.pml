@@ -4,8 +4,9 @@
  * entry that is acknowledged in a lower term, before or after its election.
  *
  * The assumption is that at most one replica at a time has lost data and not yet
- * recovered. -DMAJORITY_ROLLBACK drops it, and has a counterexample: an entry
- * that all replicas hold is acknowledged before the watermark reaches it.
+ * recovered. -DMAJORITY_ROLLBACK drops it, and has a counterexample: while no
+ * witness answers, all replicas together elect and commit without the watermark.
+ * -DWITNESSES_ANSWER excludes those steps, and is safe with any rollback.
  *
  * Each term has one candidacy, which starts at any time, and its leader appends
  * one entry. A log is a bit mask of the terms of its entries, so the greater of
@@ -79,6 +80,12 @@ inline check_leader_completeness() {
 /* The candidate has neither restarted nor seen a higher term. */
 #define is_active (has_bit(live_voters[term], self) && terms[self] == term)
 
+#ifdef WITNESSES_ANSWER
+#define can_omit_watermark(mask) false
+#else
+#define can_omit_watermark(mask) ((mask) == ALL_REPLICAS)
+#endif
+
 #define is_trusted(replica) \
   (is_removed(RECOVERY_RULE) || !has_bit(recovering_replicas, replica))
 
@@ -125,16 +132,16 @@ end_vote:
        (is_removed(WATERMARK_CHECK) || watermark_position <= logs[self]) ->
        used_watermark = true; break
      }
-  :: atomic { is_active && voters == ALL_REPLICAS -> break }
+  :: atomic { is_active && can_omit_watermark(voters) -> break }
   od;
 
   atomic {
     trusted_voters = 0;
     if
-    :: !is_removed(TERM_CLAIM) &&
-       voters != ALL_REPLICAS && watermark_claimed_term < term ->
+    :: !is_removed(TERM_CLAIM) && watermark_claimed_term < term ->
        watermark_claimed_term = term
-    :: else
+    :: is_removed(TERM_CLAIM) || watermark_claimed_term >= term ||
+       can_omit_watermark(voters)
     fi
   }
 
@@ -208,7 +215,7 @@ end_lead:
        fi
      }
   :: atomic {
-       is_active && (holders == ALL_REPLICAS || is_majority(witnesses) ||
+       is_active && (can_omit_watermark(holders) || is_majority(witnesses) ||
                      is_removed(WATERMARK_COMMIT) && is_majority(holders) ||
                      is_removed(WITNESS_ROUND) && is_raised) ->
        acknowledged_entries = acknowledged_entries | leader_logs[term];

@@ -54,5 +54,11 @@ def test_recovery_is_safe_with_two_restarts(tmp_path: Path) -> None:
 
 
 @pytest.mark.long
+def test_recovery_survives_majority_rollback_while_witnesses_answer(tmp_path: Path) -> None:
+    assert not has_counterexample("recovery", tmp_path, "MAX_RESTART_COUNT=2", "MAJORITY_ROLLBACK",
+                                  "WITNESSES_ANSWER")
+
+
+@pytest.mark.long
 def test_recovery_assumes_no_majority_rollback(tmp_path: Path) -> None:
     assert has_counterexample("recovery", tmp_path, "MAX_RESTART_COUNT=2", "MAJORITY_ROLLBACK")

@@ -5,7 +5,7 @@
 
 #include "net/server.h"
 #include "protocol/block.pb.h"
-#include "raft/watermark.h"
+#include "raft/watermark_message.h"
 
 namespace arenafs::metadata_server {
 
@@ -25,14 +25,11 @@ class WatermarkServer {
   Task<Result<Reply<proto::BlockResponse>>> handle_request(
       const Principal& /*principal*/, proto::BlockRequest request,
       Buffer /*payload*/) {
-    const proto::Watermark& raised = request.raise_watermark();
     watermark_ = raft::merge_watermarks(
-        watermark_, {raised.claimed_term(), {raised.term(), raised.index()}});
+        watermark_, raft::decode_watermark(request.raise_watermark()));
     Reply<proto::BlockResponse> reply;
-    proto::Watermark& stored = *reply.message.mutable_watermark();
-    stored.set_claimed_term(watermark_.claimed_term);
-    stored.set_term(watermark_.position.term);
-    stored.set_index(watermark_.position.index);
+    *reply.message.mutable_watermark() = raft::encode_watermark(watermark_);
+    *reply.message.mutable_durable_watermark() = reply.message.watermark();
     co_return reply;
   }
 

@@ -1,0 +1,23 @@
+# The old store committed after a restore (N68, N27)
+
+Found by an independent test of the operator's tools, by a model.
+
+**Symptom.** A restore went to new replica machines while one block server stayed off. The old replicas booted later, elected a
+leader and acknowledged a `rename` that the volume never saw. Old replicas that had never stopped did the same.
+
+**Cause.** The vote of every replica overrode a failed watermark read, and the failed read discarded the answer of the block
+server that did report the new epoch. Entries that every replica held committed without the watermark, and the leader ignored the
+refusal of its refresh.
+
+**Fix.** Every answer of a witness counts as a lower bound, also one to a failed call. A refused raise is followed by a read. A
+replica that learns of a later epoch steps down and stores that epoch's first term, so it never campaigns again. Each commit goes
+through the watermark ([rollback](bug-majority-rollback.md)), and an idle leader repeats its raise every 100 ms. Replicas that
+restart and reach no block server cannot tell whether they were superseded, so they serve no mount until one answers.
+
+**Rejected.** Ending the store's service whenever no block server has answered for a lease. The death of the only block server
+would then lapse every lease, although the store has its majority. So all replicas that keep running behind a partition from every
+block server still serve the mounts on their side.
+
+**Tests.** `operator/old_store_commits_after_restore`, `CoreTest.RestoreEndsIdleGroupForGood`.
+
+**Cost.** After a restart of all replicas, mounts wait for the first block server.
