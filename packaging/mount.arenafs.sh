@@ -53,10 +53,10 @@ $is_dry_run && exit 0
 is_mounted && exit_with_error 32 "$mount_point is already mounted"
 
 # The process keeps the lock. A second one with the same name would fence it.
-lock_path=/run/arenafs/$name-$(cksum <<<"$config_path" | cut -d ' ' -f 1).lock
+lock_path=/run/arenafs/$name-$(cksum <<<"$volume_id" | cut -d ' ' -f 1).lock
 mkdir -p "${lock_path%/*}" "${log_path%/*}" && touch "$log_path" && exec 9>"$lock_path" || exit 32
 flock --timeout 5 9 ||
-  exit_with_error 32 "name=$name is in use by another mount of $config_path on this machine"
+  exit_with_error 32 "name=$name is in use by another mount of volume $volume_id on this machine"
 
 executable=$(dirname "$(realpath "$0")")/../bin/arenafs
 log_size=$(stat --format %s "$log_path")

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "backup/destination_watchdog.h"
 #include "base/checksum.h"
 #include "metadata/snapshot.h"
 #include "raft/record.h"
@@ -103,13 +104,21 @@ BackupFileWriter::BackupFileWriter(Storage& storage, std::string path)
       path_(std::move(path)),
       partial_path_(path_ + std::string(kPartialSuffix)) {}
 
-Task<Result<void>> BackupFileWriter::open_file() {
+Task<Result<void>> BackupFileWriter::open_file(std::string volume_id) {
+  const DestinationWatchdog watchdog(path_);
   BackupFileReader reader;
   const Result<void> existing = co_await reader.open_file(storage_, path_);
   if (existing.has_error() && !existing.has_error(ErrorCode::kNotFound)) {
     co_return make_error(ErrorCode::kAlreadyExists,
                          "refusing to replace {}: {}", path_,
                          existing.get_error().message);
+  }
+  const auto header = co_await read_backup_header(storage_, path_);
+  if (!header.has_error() && header.get_value().volume_id() != volume_id) {
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        R"(refusing to replace {}: it is a backup of volume_id="{}")", path_,
+        header.get_value().volume_id());
   }
   const OpenOptions options{.create = true, .lock = true};
   CO_ASSIGN_OR_RETURN(file_,
@@ -118,6 +127,7 @@ Task<Result<void>> BackupFileWriter::open_file() {
 }
 
 Task<Result<void>> BackupFileWriter::write_header(proto::BackupHeader header) {
+  const DestinationWatchdog watchdog(path_);
   CO_RETURN_IF_ERROR(co_await file_->write(0, to_bytes(kSignature)));
   size_ = kSignature.size();
   header.set_version(kFormatVersion);
@@ -127,12 +137,14 @@ Task<Result<void>> BackupFileWriter::write_header(proto::BackupHeader header) {
 }
 
 Task<Result<void>> BackupFileWriter::write_chunk(std::string chunk) {
+  const DestinationWatchdog watchdog(path_);
   proto::BackupRecord record;
   record.set_chunk(std::move(chunk));
   co_return co_await write_record(record);
 }
 
 Task<Result<void>> BackupFileWriter::publish_file() {
+  const DestinationWatchdog watchdog(path_);
   proto::BackupRecord record;
   record.mutable_end();
   CO_RETURN_IF_ERROR(co_await write_record(record));
@@ -142,7 +154,8 @@ Task<Result<void>> BackupFileWriter::publish_file() {
 }
 
 Task<Result<void>> BackupFileWriter::discard_file() {
-  return storage_.remove_file(partial_path_);
+  const DestinationWatchdog watchdog(path_);
+  co_return co_await storage_.remove_file(partial_path_);
 }
 
 Task<Result<void>> BackupFileWriter::write_record(
@@ -154,6 +167,15 @@ Task<Result<void>> BackupFileWriter::write_record(
   if (!record.has_end() && size_ - synced_size_ < kSyncSize) co_return {};
   synced_size_ = size_;
   co_return co_await file_->sync();
+}
+
+Task<Result<proto::BackupHeader>> read_backup_header(Storage& storage,
+                                                     std::string path) {
+  BackupFileReader reader;
+  CO_RETURN_IF_ERROR(co_await reader.open_file(storage, std::move(path)));
+  CO_ASSIGN_OR_RETURN(const proto::BackupRecord record,
+                      co_await reader.read_record());
+  co_return record.header();
 }
 
 Task<Result<Backup>> load_backup(Storage& storage, std::string path) {

@@ -14,14 +14,15 @@ namespace arenafs::backup {
 
 inline constexpr std::string_view kPartialSuffix = ".partial";
 
-// Writes to `path` + kPartialSuffix until the file is published.
+// Writes to `path` + kPartialSuffix until the file is published. A
+// DestinationWatchdog bounds each method.
 class BackupFileWriter {
  public:
   BackupFileWriter(Storage& storage, std::string path);
 
-  // kAlreadyExists if `path` is a file other than a backup, and kBusy if
-  // another process is writing it. Changes neither.
-  Task<Result<void>> open_file();
+  // kAlreadyExists if `path` is a file other than a backup of `volume_id`,
+  // and kBusy if another process is writing it. Changes neither.
+  Task<Result<void>> open_file(std::string volume_id);
   // Must precede the chunks. Sets `header.version`.
   Task<Result<void>> write_header(proto::BackupHeader header);
   Task<Result<void>> write_chunk(std::string chunk);
@@ -43,6 +44,10 @@ class BackupFileWriter {
   uint64_t synced_size_ = 0;
   uint64_t checksum_ = 0;
 };
+
+// Verifies only the first record.
+Task<Result<proto::BackupHeader>> read_backup_header(Storage& storage,
+                                                     std::string path);
 
 struct Backup {
   proto::BackupHeader header;

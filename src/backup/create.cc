@@ -48,7 +48,7 @@ Task<Result<CreatedBackup>> write_backup(scrubber::ClusterAccess& access,
 Task<Result<CreatedBackup>> create_backup(scrubber::ClusterAccess& access,
                                           std::string path) {
   BackupFileWriter writer(access.runtime.get_storage(), std::move(path));
-  CO_RETURN_IF_ERROR(co_await writer.open_file());
+  CO_RETURN_IF_ERROR(co_await writer.open_file(access.config.volume_id));
   Result<CreatedBackup> created = co_await write_backup(access, writer);
   if (created.has_error()) std::ignore = co_await writer.discard_file();
   co_return std::move(created);

@@ -1,5 +1,7 @@
 #include "cli/admin_client.h"
 
+#include <algorithm>
+
 #include "cli/key_file.h"
 #include "net/channel.h"
 
@@ -42,18 +44,28 @@ Task<Result<proto::BlockServerStatus>> probe_block_server(
   co_return reply.message.status();
 }
 
+template <typename Server>
+Server& find_or_add_server(std::vector<Server>& servers,
+                           const std::string& name,
+                           const std::string& address) {
+  const auto server = std::ranges::find(servers, name, &Server::name);
+  if (server != servers.end()) return *server;
+  return servers.emplace_back(Server{.name = name, .address = address});
+}
+
 }  // namespace
 
 AdminClient::AdminClient(const Config& config, const Key& cluster_key)
     : config_(config),
+      known_servers_(config),
       credentials_(
           derive_credentials(cluster_key, config.volume_id,
                              {Role::kAdministrator, "administrator"})) {}
 
 Result<proto::MetadataResponse> AdminClient::call_leader(
     const proto::MetadataRequest& request) {
-  Result<proto::MetadataResponse> response =
-      runtime_.run(send_to_leader(runtime_, credentials_, config_, request));
+  Result<proto::MetadataResponse> response = runtime_.run(
+      send_to_leader(runtime_, credentials_, known_servers_, request));
   if (!response.has_error() || !is_transport_error(response.get_error())) {
     return response;
   }
@@ -64,12 +76,35 @@ Result<proto::MetadataResponse> AdminClient::call_leader(
   const ServerStatuses statuses = probe_servers();
   for (size_t index = 0; index < statuses.replicas.size(); ++index) {
     const std::string problem = get_replica_problem(statuses.replicas[index]);
-    error.message +=
-        fmt::format("\n  {}: {}{}{}", config_.metadata_servers[index].name,
-                    get_replica_state(statuses.replicas[index]),
-                    problem.empty() ? "" : ": ", problem);
+    error.message += fmt::format("\n  {}: {}{}{}",
+                                 known_servers_.metadata_servers[index].name,
+                                 get_replica_state(statuses.replicas[index]),
+                                 problem.empty() ? "" : ": ", problem);
   }
   return error;
+}
+
+Result<void> AdminClient::update_known_servers() {
+  proto::MetadataRequest request;
+  request.mutable_maintenance()->mutable_get_topology();
+  ASSIGN_OR_RETURN(const proto::MetadataResponse response,
+                   call_leader(request));
+  known_servers_ = config_;
+  for (const auto& replica : response.topology().group().replicas()) {
+    if (replica.name().empty()) continue;
+    find_or_add_server(known_servers_.metadata_servers, replica.name(),
+                       replica.address());
+  }
+  for (const proto::Lun& lun : response.topology().luns()) {
+    std::vector<LunConfig>& luns =
+        find_or_add_server(known_servers_.block_servers, lun.server_name(),
+                           lun.server_address())
+            .luns;
+    const LunId lun_id{lun.lun_id()};
+    if (std::ranges::count(luns, lun_id, &LunConfig::id) == 0)
+      luns.push_back({.id = lun_id});
+  }
+  return {};
 }
 
 ServerStatuses AdminClient::probe_servers() {
@@ -78,12 +113,12 @@ ServerStatuses AdminClient::probe_servers() {
 
 Task<ServerStatuses> AdminClient::collect_statuses() {
   std::vector<Task<Result<proto::ReplicaStatus>>> replica_probes;
-  for (const MetadataServerConfig& server : config_.metadata_servers) {
+  for (const MetadataServerConfig& server : known_servers_.metadata_servers) {
     replica_probes.push_back(
         probe_replica(runtime_, credentials_, server.address));
   }
   std::vector<Task<Result<proto::BlockServerStatus>>> block_server_probes;
-  for (const BlockServerConfig& server : config_.block_servers) {
+  for (const BlockServerConfig& server : known_servers_.block_servers) {
     block_server_probes.push_back(
         probe_block_server(runtime_, credentials_, server.address));
   }

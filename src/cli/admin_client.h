@@ -11,8 +11,8 @@
 
 namespace arenafs {
 
-// The status of every configured server, or why it did not answer, in the order
-// of the configuration.
+// The status of every known server, or why it did not answer, in the order of
+// AdminClient::get_known_servers().
 struct ServerStatuses {
   std::vector<Result<proto::ReplicaStatus>> replicas;
   std::vector<Result<proto::BlockServerStatus>> block_servers;
@@ -30,6 +30,10 @@ class AdminClient {
   Result<proto::MetadataResponse> call_leader(
       const proto::MetadataRequest& request);
 
+  // Adds the leader's servers and LUNs that the configuration does not list.
+  Result<void> update_known_servers();
+  // The configuration, with the additions of the last update_known_servers().
+  const Config& get_known_servers() const { return known_servers_; }
   ServerStatuses probe_servers();
 
   const Config& get_config() const { return config_; }
@@ -40,6 +44,7 @@ class AdminClient {
   Task<ServerStatuses> collect_statuses();
 
   const Config& config_;
+  Config known_servers_;
   Credentials credentials_;
   SystemRuntime runtime_;
 };

@@ -1,5 +1,3 @@
-#include <absl/time/clock.h>
-#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -9,7 +7,9 @@
 
 #include "backup/backup_file.h"
 #include "backup/create.h"
+#include "backup/destination_watchdog.h"
 #include "backup/restore.h"
+#include "backup/retention.h"
 #include "base/store_epoch.h"
 #include "cli/admin_client.h"
 #include "cli/commands.h"
@@ -19,9 +19,6 @@ namespace arenafs {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The names of the backups in a directory. They sort by time.
-constexpr const char* kNameFormat = "metadata-%Y-%m-%dT%H%M%E3SZ.backup";
 
 struct BackupArguments {
   std::string path;
@@ -53,32 +50,9 @@ void print_report(const Json& report, bool is_json) {
   }
 }
 
-bool is_generated_name(std::string name) {
-  if (name.ends_with(backup::kPartialSuffix)) {
-    name.resize(name.size() - backup::kPartialSuffix.size());
-  }
-  absl::Time time;
-  return absl::ParseTime(kNameFormat, name, &time, nullptr);
-}
-
-// Removes all but the newest `keep_count` backups beside `new_path`, which
-// stays even if the clock has gone back, and the partial files before them.
-Task<Result<void>> remove_old_backups(Storage& storage, fs::path new_path,
-                                      uint32_t keep_count) {
-  const fs::path directory = new_path.parent_path();
-  CO_ASSIGN_OR_RETURN(std::vector<std::string> names,
-                      co_await storage.list_directory(directory));
-  std::ranges::reverse(names);
-  uint32_t kept_count = 1;
-  for (const std::string& name : names) {
-    if (!is_generated_name(name) || name == new_path.filename()) continue;
-    if (kept_count >= keep_count) {
-      CO_RETURN_IF_ERROR(co_await storage.remove_file(directory / name));
-    } else if (!name.ends_with(backup::kPartialSuffix)) {
-      ++kept_count;
-    }
-  }
-  co_return {};
+bool is_destination_directory(const fs::path& path) {
+  const backup::DestinationWatchdog watchdog(path);
+  return fs::is_directory(path);
 }
 
 Task<Result<backup::CreatedBackup>> stream_backup(AdminClient& client,
@@ -90,8 +64,8 @@ Task<Result<backup::CreatedBackup>> stream_backup(AdminClient& client,
 
 Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
   fs::path path = arguments.path;
-  if (fs::is_directory(path)) {
-    path /= absl::FormatTime(kNameFormat, absl::Now(), absl::UTCTimeZone());
+  if (is_destination_directory(path)) {
+    path /= backup::generate_backup_name();
   } else if (arguments.keep_count > 0 || !path.has_filename()) {
     return make_error(ErrorCode::kNotDirectory, "{} is not a directory",
                       arguments.path);
@@ -113,8 +87,9 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
         recorded.get_error().message);
   }
   if (arguments.keep_count == 0) return {};
-  return runtime.run(
-      remove_old_backups(runtime.get_storage(), path, arguments.keep_count));
+  return runtime.run(backup::remove_old_backups(runtime.get_storage(), path,
+                                                created.header.volume_id(),
+                                                arguments.keep_count));
 }
 
 Result<void> run_verify(const BackupArguments& arguments) {

@@ -171,7 +171,7 @@ Json describe_store(const proto::ClusterStatus& status) {
 
 Json describe_servers(AdminClient& client) {
   const ServerStatuses statuses = client.probe_servers();
-  const Config& config = client.get_config();
+  const Config& config = client.get_known_servers();
   Json report;
   for (size_t index = 0; index < statuses.replicas.size(); ++index) {
     report["metadata_servers"].push_back(describe_replica(

@@ -56,17 +56,15 @@ Result<void> run_fsck(AdminClient& client, bool is_json) {
   }
   const bool is_clean =
       report.violations.empty() && report.data_finding_count == 0;
-  const Json json = {
-      {"is_clean", is_clean},
-      {"log_index", report.log_index},
-      {"inode_count", report.inode_count},
-      {"extent_count", report.extent_count},
-      {"compared_replica_count", client.get_config().metadata_servers.size() -
-                                     report.skipped_replicas.size()},
-      {"skipped_replicas", report.skipped_replicas},
-      {"discardable_bytes", orphaned_bytes},
-      {"violations", report.violations},
-      {"finding_count", report.data_finding_count}};
+  const Json json = {{"is_clean", is_clean},
+                     {"log_index", report.log_index},
+                     {"inode_count", report.inode_count},
+                     {"extent_count", report.extent_count},
+                     {"compared_replica_count", report.compared_replica_count},
+                     {"skipped_replicas", report.skipped_replicas},
+                     {"discardable_bytes", orphaned_bytes},
+                     {"violations", report.violations},
+                     {"finding_count", report.data_finding_count}};
   if (is_json) {
     fmt::print("{}\n", format_json(json));
   } else {

@@ -117,6 +117,16 @@ Result<proto::ReplicaStatus> MaintenanceClient::probe_replica(
                     response.replica_status().name(), name);
 }
 
+Result<proto::BlockServerStatus> MaintenanceClient::probe_block_server(
+    const std::string& name, const std::string& address) {
+  proto::BlockRequest request;
+  request.mutable_get_status();
+  ASSIGN_OR_RETURN(const proto::BlockResponse response,
+                   client_.get_runtime().run(call_server<proto::BlockResponse>(
+                       client_, name, address, ServiceId::kBlock, request)));
+  return response.status();
+}
+
 Result<proto::LunAttachment> MaintenanceClient::inspect_lun(
     const std::string& server_name, const std::string& address, uint32_t lun_id,
     bool attach) {

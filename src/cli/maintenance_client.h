@@ -34,6 +34,8 @@ class MaintenanceClient {
   // server does not answer within 3 s.
   Result<proto::ReplicaStatus> probe_replica(const std::string& name,
                                              const std::string& address);
+  Result<proto::BlockServerStatus> probe_block_server(
+      const std::string& name, const std::string& address);
   Result<proto::LunAttachment> inspect_lun(const std::string& server_name,
                                            const std::string& address,
                                            uint32_t lun_id,

@@ -31,7 +31,11 @@ void print_report(const Json& report) {
 }
 
 Result<void> run_status(AdminClient& client, bool is_json) {
-  const Result<proto::ClusterStatus> status = fetch_cluster_status(client);
+  Result<proto::ClusterStatus> status = fetch_cluster_status(client);
+  if (!status.has_error()) {
+    const Result<void> updated = client.update_known_servers();
+    if (updated.has_error()) status = updated.get_error();
+  }
   if (status.has_error() && !is_json) return status.get_error();
 
   Json report = status.has_error() ? Json{{"leader", nullptr}}

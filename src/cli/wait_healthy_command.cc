@@ -31,26 +31,45 @@ void add_replica_problems(MaintenanceClient& client,
   }
 }
 
+// Returns why the LUN is closed or cannot be written, or an empty string.
+std::string get_lun_problem(const proto::BlockServerStatus& status,
+                            uint32_t lun_id) {
+  for (const auto& health : status.lun_healths()) {
+    if (health.lun_id() == lun_id) return health.problem();
+  }
+  return "not attached";
+}
+
 // Adds at most one problem for each block server.
 void add_lun_problems(MaintenanceClient& client,
                       const proto::Topology& topology, Problems& problems) {
   AddressOverrides overrides(client.get_config().block_servers);
   std::set<std::string> reported_names;
+  std::set<LunId> registered_ids;
   for (const proto::Lun& lun : topology.luns()) {
     const std::string& name = lun.server_name();
+    registered_ids.insert(LunId{lun.lun_id()});
     if (reported_names.contains(name)) continue;
-    const Result<proto::LunAttachment> result = client.inspect_lun(
-        name, overrides.resolve_address(name, lun.server_address()),
-        lun.lun_id());
-    if (!result.has_error() && result.get_value().is_open()) continue;
-    reported_names.insert(name);
-    if (result.has_error()) {
-      problems.push_back(result.get_error().message);
+    const Result<proto::BlockServerStatus> status = client.probe_block_server(
+        name, overrides.resolve_address(name, lun.server_address()));
+    if (status.has_error()) {
+      problems.push_back(status.get_error().message);
     } else {
-      const proto::LunAttachment& attachment = result.get_value();
+      const std::string problem =
+          get_lun_problem(status.get_value(), lun.lun_id());
+      if (problem.empty()) continue;
+      problems.push_back(
+          fmt::format("LUN {} on {}: {}", lun.lun_id(), name, problem));
+    }
+    reported_names.insert(name);
+  }
+  for (const BlockServerConfig& server : client.get_config().block_servers) {
+    for (const LunConfig& lun : server.luns) {
+      if (registered_ids.contains(lun.id) ||
+          !reported_names.insert(server.name).second)
+        continue;
       problems.push_back(fmt::format(
-          "LUN {} on {} is {}", lun.lun_id(), name,
-          attachment.is_attached() ? attachment.problem() : "not attached"));
+          "LUN {} on {}: not registered in the store", lun.id, server.name));
     }
   }
 }

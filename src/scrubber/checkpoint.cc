@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/checksum.h"
 #include "net/channel.h"
 #include "protocol/limits.h"
 #include "protocol/metadata.pb.h"
@@ -21,15 +22,19 @@ class ReplicaReader {
         channel_(access.runtime, access.credentials, address),
         log_index_(log_index) {}
 
-  Task<Result<proto::CheckpointChunk>> send_request(Mode mode) {
+  // Two names for one replica would count twice, and share its cursor.
+  Task<Result<proto::CheckpointChunk>> probe_replica(
+      std::string expected_name) {
     proto::MetadataRequest request;
-    request.mutable_read_checkpoint()->set_log_index(log_index_);
-    request.mutable_read_checkpoint()->set_mode(mode);
-    CO_ASSIGN_OR_RETURN(auto reply,
-                        co_await channel_.call<proto::MetadataResponse>(
-                            ServiceId::kMetadata, request,
-                            runtime_.get_time() + 2 * kMaxServerWait));
-    co_return std::move(*reply.message.mutable_checkpoint_chunk());
+    request.mutable_get_replica_status();
+    CO_ASSIGN_OR_RETURN(const proto::MetadataResponse response,
+                        co_await call_replica(request));
+    const std::string& name = response.replica_status().name();
+    if (name != expected_name) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "{} answers at its address", name);
+    }
+    co_return co_await send_request(proto::ReadCheckpoint::PROBE);
   }
 
   // Reads to the end, unless `probe` has failed. `consume_chunk` may be null.
@@ -38,11 +43,22 @@ class ReplicaReader {
     if (probe.has_error()) co_return probe.get_error();
     const Mode mode = consume_chunk == nullptr ? proto::ReadCheckpoint::SKIP
                                                : proto::ReadCheckpoint::READ;
+    uint64_t received_digest = 0;
     while (true) {
       CO_ASSIGN_OR_RETURN(proto::CheckpointChunk response,
                           co_await send_request(mode));
-      if (response.has_digest()) co_return response.digest();
+      if (response.has_digest()) {
+        if (consume_chunk == nullptr || response.digest() == received_digest) {
+          co_return response.digest();
+        }
+        co_return make_error(
+            ErrorCode::kChecksumMismatch,
+            "the received chunks have digest={:016x}, expected {:016x}",
+            received_digest, response.digest());
+      }
       if (consume_chunk != nullptr) {
+        received_digest =
+            compute_checksum(to_bytes(response.chunk()), received_digest);
         Task<Result<void>> consumption =
             (*consume_chunk)(std::move(*response.mutable_chunk()));
         CO_RETURN_IF_ERROR(co_await consumption);
@@ -51,6 +67,24 @@ class ReplicaReader {
   }
 
  private:
+  Task<Result<proto::MetadataResponse>> call_replica(
+      proto::MetadataRequest request) {
+    CO_ASSIGN_OR_RETURN(auto reply,
+                        co_await channel_.call<proto::MetadataResponse>(
+                            ServiceId::kMetadata, request,
+                            runtime_.get_time() + 2 * kMaxServerWait));
+    co_return std::move(reply.message);
+  }
+
+  Task<Result<proto::CheckpointChunk>> send_request(Mode mode) {
+    proto::MetadataRequest request;
+    request.mutable_read_checkpoint()->set_log_index(log_index_);
+    request.mutable_read_checkpoint()->set_mode(mode);
+    CO_ASSIGN_OR_RETURN(proto::MetadataResponse response,
+                        co_await call_replica(request));
+    co_return std::move(*response.mutable_checkpoint_chunk());
+  }
+
   Runtime& runtime_;
   Channel channel_;
   uint64_t log_index_;
@@ -101,8 +135,7 @@ Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
   std::vector<Task<Result<proto::CheckpointChunk>>> probe_tasks;
   for (const MetadataServerConfig& server : servers) {
     readers.emplace_back(access, server.address, checkpoint.log_index);
-    probe_tasks.push_back(
-        readers.back().send_request(proto::ReadCheckpoint::PROBE));
+    probe_tasks.push_back(readers.back().probe_replica(server.name));
   }
   const auto probes =
       co_await collect_all(access.runtime, std::move(probe_tasks));

@@ -28,6 +28,7 @@ void compare_digests(const Checkpoint& checkpoint, CheckReport& report) {
           fmt::format("{}: {}", name, digest.get_error().message));
       continue;
     }
+    ++report.compared_replica_count;
     digests.insert(digest.get_value());
     descriptions.push_back(fmt::format("{}={:016x}", name, digest.get_value()));
   }

@@ -18,6 +18,7 @@ struct CheckReport {
   uint64_t data_finding_count = 0;
   // Broken invariants, differing digests and data that a LUN has lost.
   std::vector<std::string> violations;
+  uint64_t compared_replica_count = 0;
   // For each replica whose digest was not compared: its name and the reason.
   std::vector<std::string> skipped_replicas;
   bool are_digests_equal = true;

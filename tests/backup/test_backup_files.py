@@ -111,3 +111,21 @@ def test_directory_keeps_the_newest_backups(cluster):
                                             "--json").stdout)["path"] for _ in range(4)]
     assert sorted(os.listdir(directory)) == [
         *map(os.path.basename, paths[2:]), "metadata-notes.backup"]
+
+
+def test_only_readable_backups_of_the_volume_count_or_are_replaced(cluster, create_cluster):
+    other_cluster = create_cluster("other")
+    other_cluster.start(mounts=0, size="64M")
+    directory = cluster.directory / "backups"
+    directory.mkdir()
+    other_path = other_cluster.run_json_command("backup", "create", directory)["path"]
+    expect_failure("backup", "create", other_path, "--config", cluster.config_path,
+                   message="it is a backup of volume_id=")
+    first_path = cluster.run_json_command("backup", "create", directory)["path"]
+    unreadable_path = directory / "metadata-2999-01-01T000000.000Z.backup"
+    unreadable_path.write_bytes(b"damaged")
+    with open(directory / "metadata-2020-01-01T000000.000Z.backup.partial", "w") as partial_file:
+        fcntl.flock(partial_file, fcntl.LOCK_EX)
+        last_path = cluster.run_json_command("backup", "create", directory, "--keep", 2)["path"]
+    assert set(map(str, directory.iterdir())) == {
+        other_path, first_path, last_path, str(unreadable_path), partial_file.name}

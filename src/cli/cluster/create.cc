@@ -5,6 +5,7 @@
 
 #include "cli/cluster/ports.h"
 #include "cli/cluster/process.h"
+#include "cli/cluster/server_storage.h"
 #include "cli/key_file.h"
 #include "config/config_file.h"
 #include "config/local_file.h"
@@ -26,13 +27,21 @@ std::vector<fs::path> list_storage_paths(const Config& config) {
   return paths;
 }
 
-// Removes the configuration file `path` and the storage that it names.
+// Removes the configuration file `path` and the storage that it has created.
 void remove_pending_cluster(const fs::path& path) {
   const Result<Config> config = load_config(path);
   if (config.has_error()) return;
   std::error_code ignored;
-  for (const fs::path& storage_path : list_storage_paths(config.get_value())) {
-    fs::remove_all(storage_path, ignored);
+  fs::remove_all(config.get_value().key_directory, ignored);
+  for (const auto& server : config.get_value().metadata_servers) {
+    fs::remove_all(server.directory, ignored);
+  }
+  // Another cluster can have created its LUNs at these paths since.
+  for (const auto& server : config.get_value().block_servers) {
+    for (const LunConfig& lun : server.luns) {
+      if (is_unused_lun_of_volume(lun.path, config.get_value().volume_id))
+        fs::remove(lun.path, ignored);
+    }
   }
   fs::remove(path, ignored);
 }
@@ -65,7 +74,7 @@ Result<void> create_member_keys(const ClusterLayout& layout,
 
 Result<void> create_cluster(const ClusterLayout& layout, Config plan,
                             uint32_t mount_count) {
-  // No server reads this file, so the storage that it names holds no data.
+  // No server reads this file, so the storage of its volume holds no data.
   const fs::path pending_path = layout.get_directory() / ".unformatted.toml";
   remove_pending_cluster(pending_path);
 

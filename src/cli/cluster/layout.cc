@@ -31,10 +31,18 @@ std::vector<ProcessSpec> ClusterLayout::list_members(
 std::vector<ProcessSpec> list_servers(const Config& config) {
   std::vector<ProcessSpec> servers;
   for (const MetadataServerConfig& server : config.metadata_servers) {
-    servers.push_back({"metadata-server", server.name, server.address});
+    servers.push_back(
+        {.command = "metadata-server",
+         .name = server.name,
+         .address = server.address,
+         .lock_path = std::filesystem::path(server.directory) / "lock"});
   }
   for (const BlockServerConfig& server : config.block_servers) {
-    servers.push_back({"block-server", server.name, server.address});
+    servers.push_back(
+        {.command = "block-server",
+         .name = server.name,
+         .address = server.address,
+         .lock_path = server.luns.empty() ? "" : server.luns[0].path});
   }
   return servers;
 }

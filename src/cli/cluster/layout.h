@@ -23,6 +23,8 @@ struct ProcessSpec {
   std::string address;
   // Mounts only.
   std::filesystem::path mount_point;
+  // Servers only: a file whose lock the running server holds.
+  std::filesystem::path lock_path;
 };
 
 // The paths inside the directory of a local cluster.

@@ -9,6 +9,7 @@
 #include "cli/cluster/mount_table.h"
 #include "cli/cluster/ports.h"
 #include "cli/cluster/process.h"
+#include "cli/cluster/server_storage.h"
 #include "cli/key_file.h"
 #include "config/local_file.h"
 
@@ -20,6 +21,26 @@ namespace fs = std::filesystem;
 // Applies to the servers and to the members separately.
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kPollInterval = 10ms;
+
+// A killed server can release its lock before its address.
+constexpr Duration kAddressReleaseTimeout = 3s;
+
+Error make_address_error(const ProcessSpec& spec) {
+  return make_error(ErrorCode::kBusy,
+                    "cannot start {}: another process uses its address {}",
+                    spec.name, spec.address);
+}
+
+// The server of a copied directory has the same address, name and key, but does
+// not lock this cluster's storage.
+Result<void> check_address_owner(const ProcessSpec& spec) {
+  const Clock::time_point deadline = Clock::now() + kAddressReleaseTimeout;
+  while (is_address_in_use(spec.address) && !is_file_locked(spec.lock_path)) {
+    if (Clock::now() >= deadline) return make_address_error(spec);
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
 
 // One process and what is known about it.
 struct Slot {
@@ -106,6 +127,10 @@ class Launcher {
   }
 
   Result<void> poll_servers() {
+    for (const Slot& slot : slots_) {
+      if (!slot.process.has_value())
+        RETURN_IF_ERROR(check_address_owner(slot.spec));
+    }
     for (Slot& slot : slots_) {
       if (!slot.process.has_value() && !is_address_in_use(slot.spec.address)) {
         RETURN_IF_ERROR(launch(slot));
@@ -129,10 +154,7 @@ class Launcher {
       slot.pending_reason = server.at("problem");
       if (!slot.process.has_value() && server.at("state") == "unreachable" &&
           is_address_in_use(slot.spec.address)) {
-        return make_error(
-            ErrorCode::kBusy,
-            "cannot start {}: another process uses its address {}",
-            slot.spec.name, slot.spec.address);
+        return make_address_error(slot.spec);
       }
     }
     return {};

@@ -91,6 +91,7 @@ std::optional<std::string> ClusterPoller::find_document(
 Result<void> ClusterPoller::poll_leader() {
   ASSIGN_OR_RETURN(const proto::ClusterStatus status,
                    fetch_cluster_status(client_));
+  RETURN_IF_ERROR(client_.update_known_servers());
   RETURN_IF_ERROR(poll_events(status));
   RETURN_IF_ERROR(poll_scrubbing());
   RETURN_IF_ERROR(poll_arenas(status));

@@ -1,0 +1,13 @@
+# N72: `cluster up` deletes another cluster's LUNs, or mounts the original of a copy
+
+**Found by** an independent test of the operator's tools, by a model. Both took only `cluster up`, Ctrl-C and `cp -a`.
+
+**Cause.** The clean-up after an interrupted first start removed every path of the pending file. A running server was recognized by
+its port, name and key, all of which a copy shares.
+
+**Fix.** A LUN file is removed only if it is unlocked and has the pending volume's label, or holds no data. Before any server
+starts, each address in use must belong to a process that holds the lock of this directory's storage.
+
+**Tests.** `operator/cluster_up_deletes_other_clusters_luns` and `operator/cluster_up_of_copy_mounts_original`.
+
+**Cost.** The refusal of an address in use takes 3 s, because a killed server can release its lock before its port.

@@ -1,0 +1,14 @@
+# N111: `wait-healthy`, `status` and `fsck` report health that is not there
+
+**Found by** an independent test of the operator's tools, by a model. `wait-healthy` passed with no block server and with a
+read-only LUN. The status page omitted added servers, and `fsck` printed a negative count of replicas.
+
+**Cause.** Each command used one of two lists: the store's or the file's. `wait-healthy` asked only whether a LUN was open.
+
+**Fix.** `wait-healthy` checks the LUNs of both lists, by the health that the block server also exports as a metric. `status` and
+the page add the leader's servers to the file's. `fsck` counts the digests that it compared.
+
+**Tests.** `operator/wait_healthy_ignores_unregistered_luns`, `operator/wait_healthy_accepts_failed_lun`,
+`operator/status_omits_added_servers` and `suspects/fsck_miscounts_replicas`.
+
+**Cost.** One more request to the leader per `status` or poll.

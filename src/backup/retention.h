@@ -1,0 +1,24 @@
+// The names of the backups in a directory, and the removal of old ones.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "runtime/storage.h"
+
+namespace arenafs::backup {
+
+// Returns the file name of a backup that is created now. Names sort by time.
+std::string generate_backup_name();
+
+// Removes all but the newest `keep_count` backups of `volume_id` beside
+// `new_path`, which stays even if the clock has gone back, and the abandoned
+// partial files before them. A file whose header names another volume, or is
+// unreadable, neither counts nor is removed.
+Task<Result<void>> remove_old_backups(Storage& storage,
+                                      std::filesystem::path new_path,
+                                      std::string volume_id,
+                                      uint32_t keep_count);
+
+}  // namespace arenafs::backup
