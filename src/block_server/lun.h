@@ -53,7 +53,7 @@ class Lun {
 
  private:
   Task<Result<proto::LunScrubResponse>> checksum_extent(
-      const proto::LunScrubRequest::ChecksumExtent& request);
+      const proto::Extent& extent);
   Task<Result<proto::LunScrubResponse>> list_written_ranges(uint64_t address);
   Task<Result<proto::LunScrubResponse>> discard_blocks(
       Claim claim, const proto::LunScrubRequest::DiscardBlocks& request);

@@ -17,14 +17,31 @@ constexpr size_t kWrittenRangesPerPage = 1024;
 // Reads and checksums data through one buffer.
 class DataScanner {
  public:
-  DataScanner(Runtime& runtime, Disk& disk, uint64_t data_length,
+  DataScanner(Runtime& runtime, Disk& disk, const proto::Extent& extent,
               proto::LunScrubResponse& response)
       : runtime_(runtime),
         disk_(disk),
+        extent_(extent),
         response_(response),
-        buffer_(Buffer::allocate(
-            round_up(std::min(data_length, kReadSize), kBlockSize))) {}
+        buffer_(Buffer::allocate(round_up(
+            std::min<uint64_t>(extent.data_length(), kReadSize), kBlockSize))) {
+  }
 
+  // Replaces the checksums of the response with those of `format`.
+  Task<Result<void>> scan_extent(ExtentFormat format) {
+    format_ = format;
+    response_.clear_checksums();
+    response_.clear_unreadable_block_indexes();
+    const uint64_t length = extent_.data_length();
+    for (uint64_t start = 0; start < length; start += kReadSize) {
+      CO_RETURN_IF_ERROR(
+          co_await scan_range(get_lun_offset(extent_.address()) + start,
+                              std::min(kReadSize, length - start)));
+    }
+    co_return {};
+  }
+
+ private:
   // Appends the checksums of at most kReadSize bytes to the response. After a
   // read error, it reads each checksum block separately.
   Task<Result<void>> scan_range(uint64_t offset, uint64_t length) {
@@ -44,14 +61,14 @@ class DataScanner {
     co_return {};
   }
 
- private:
   Task<Result<void>> append_checksums(uint64_t offset, uint64_t length) {
     const MutableByteSpan blocks =
         buffer_.get_span().first(round_up(length, kBlockSize));
     CO_RETURN_IF_ERROR(co_await disk_.read_uncached(offset, blocks));
     ChecksumTable checksums;
     const auto compute = [&] {
-      checksums = compute_block_checksums(blocks.first(length));
+      checksums =
+          compute_table_entries(format_, extent_.nonce(), blocks.first(length));
     };
     co_await runtime_.run_unlocked(length, compute);
     response_.mutable_checksums()->Add(checksums.begin(), checksums.end());
@@ -60,6 +77,8 @@ class DataScanner {
 
   Runtime& runtime_;
   Disk& disk_;
+  const proto::Extent& extent_;
+  ExtentFormat format_ = ExtentFormat::kKeyed;
   proto::LunScrubResponse& response_;
   Buffer buffer_;
 };
@@ -91,26 +110,15 @@ Task<Response> Lun::serve_scrub_request(const Principal& principal,
   co_return co_await list_written_ranges(request.list_written_from_address());
 }
 
-Task<Response> Lun::checksum_extent(
-    const proto::LunScrubRequest::ChecksumExtent& request) {
-  const uint64_t length = request.data_length();
+Task<Response> Lun::checksum_extent(const proto::Extent& extent) {
+  const uint64_t length = extent.data_length();
   if (length > kMaxExtentDataLength) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "data_length={} exceeds the limit of {} bytes", length,
                          kMaxExtentDataLength);
   }
-  CO_RETURN_IF_ERROR(check_range(request.address(), get_footprint(length)));
+  CO_RETURN_IF_ERROR(check_range(extent.address(), get_footprint(length)));
   proto::LunScrubResponse response;
-  DataScanner scanner(context_.runtime, disk_, length, response);
-  for (uint64_t start = 0; start < length; start += kReadSize) {
-    CO_RETURN_IF_ERROR(
-        co_await scanner.scan_range(get_lun_offset(request.address()) + start,
-                                    std::min(kReadSize, length - start)));
-  }
-
-  proto::Extent extent;
-  extent.set_address(request.address());
-  extent.set_data_length(request.data_length());
   const proto::Range table_range = get_table_range(extent);
   const Buffer contents = Buffer::allocate(table_range.length());
   const Result<void> result = co_await disk_.read_uncached(
@@ -119,6 +127,20 @@ Task<Response> Lun::checksum_extent(
     response.set_table_range_contents(contents.data(), contents.size());
   } else if (!result.has_error(ErrorCode::kIoError)) {
     co_return result.get_error();
+  }
+  const Result<ExtentTable> table =
+      result.has_error() ? result.get_error()
+                         : parse_checksum_table(extent, contents.get_span());
+  DataScanner scanner(context_.runtime, disk_, extent, response);
+  CO_RETURN_IF_ERROR(co_await scanner.scan_extent(
+      table.has_error() ? ExtentFormat::kKeyed : table.get_value().format));
+  // Beside a damaged table, only intact data shows the format.
+  if (table.has_error(ErrorCode::kChecksumMismatch) &&
+      response.unreadable_block_indexes().empty() &&
+      !find_extent_format(extent,
+                          {response.checksums().data(),
+                           static_cast<size_t>(response.checksums_size())})) {
+    CO_RETURN_IF_ERROR(co_await scanner.scan_extent(ExtentFormat::kCrc));
   }
   response.set_is_lun_busy(load_meter_.is_busy());
   co_return std::move(response);

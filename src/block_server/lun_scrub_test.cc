@@ -54,6 +54,35 @@ TEST(LunScrubTest, ChecksumRequestIsBounded) {
   }
 }
 
+TEST(LunScrubTest, ChecksumsHaveTheFormatOfTheExtentEvenWithoutItsTable) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  const Buffer data = Buffer::copy_from(to_bytes(make_block('a')));
+  cluster.get_file().write(kArenaAddress, data);
+  proto::BlockRequest request;
+  proto::Extent& extent = *request.mutable_scrub()->mutable_checksum_extent();
+  extent.set_address(kArenaAddress);
+  extent.set_data_length(kBlockSize);
+  extent.set_nonce(7);
+  for (const ExtentFormat format : {ExtentFormat::kCrc, ExtentFormat::kKeyed}) {
+    const ChecksumTable table =
+        compute_table_entries(format, extent.nonce(), data.get_span());
+    extent.set_root_checksum(compute_root_checksum(extent, table, format));
+    cluster.get_file().write(
+        kArenaAddress + kBlockSize,
+        Buffer::copy_from(std::as_bytes(std::span(table))));
+    for (const bool is_table_damaged : {false, true}) {
+      if (is_table_damaged)
+        cluster.get_file().flip_bit(kArenaAddress + kBlockSize);
+      EXPECT_THAT(cluster.run_call(request, {}, kAdministrator)
+                      .get_value()
+                      .message.scrub()
+                      .checksums(),
+                  testing::ElementsAreArray(table));
+    }
+  }
+}
+
 TEST(LunScrubTest, WrittenRangesSpanPages) {
   constexpr int kRangeCount = 1500;
   TestCluster cluster;

@@ -97,7 +97,7 @@ Task<Result<Buffer>> ExtentReader::fetch_blocks(Operation operation,
   COUNT_EVENT("client.array_read");
   const ExtentKey key(extent.nonce(), extent.root_checksum());
   const auto* cached_table = tables_.find(key);
-  std::shared_ptr<const ChecksumTable> table =
+  std::shared_ptr<const ExtentTable> table =
       cached_table == nullptr ? nullptr : *cached_table;
 
   proto::ReadBlocks request;
@@ -115,20 +115,22 @@ Task<Result<Buffer>> ExtentReader::fetch_blocks(Operation operation,
       co_await array_.read_blocks(operation, std::move(request)));
   if (!table) {
     CO_ASSIGN_OR_RETURN(
-        ChecksumTable parsed,
+        ExtentTable parsed,
         parse_checksum_table(extent,
                              contents.get_span().last(table_range.length())));
-    table = std::make_shared<ChecksumTable>(std::move(parsed));
+    table = std::make_shared<ExtentTable>(std::move(parsed));
     tables_.insert(key, table, 64 + get_table_size(extent.data_length()));
   }
 
   Buffer data = contents.get_slice(0, end - start);
   ChecksumTable checksums;
   const auto compute_checksums = [&] {
-    checksums = compute_block_checksums(data.get_span());
+    checksums =
+        compute_table_entries(table->format, extent.nonce(), data.get_span());
   };
   co_await runtime_.run_unlocked(data.size(), compute_checksums);
-  const auto expected = std::span(*table).subspan(start / kChecksumBlockSize);
+  const auto expected =
+      std::span(table->checksums).subspan(start / kChecksumBlockSize);
   if (!std::equal(checksums.begin(), checksums.end(), expected.begin())) {
     co_return make_error(ErrorCode::kChecksumMismatch,
                          "checksum mismatch in bytes [{}, {}) of the extent at "

@@ -46,7 +46,7 @@ class ExtentReader {
   Runtime& runtime_;
   ArrayClient& array_;
   ChunkCache& chunks_;
-  LruCache<ExtentKey, std::shared_ptr<const ChecksumTable>> tables_;
+  LruCache<ExtentKey, std::shared_ptr<const ExtentTable>> tables_;
   // By extent and offset.
   LruCache<std::pair<ExtentKey, uint64_t>, Buffer> blocks_;
 };

@@ -30,7 +30,9 @@ Task<void> ExtentUpload::append(BufferList data, bool is_last) {
   CHECK(!is_sealed_ && length <= get_remaining_capacity());
   CHECK(is_last || length % kChecksumBlockSize == 0);
   ChecksumTable checksums;
-  const auto compute_checksums = [&] {
+  ChecksumTable entries;
+  const auto compute_checksums = [&, nonce = extent_.nonce()] {
+    entries = compute_table_entries(nonce, data);
     for (uint64_t offset = 0; const Buffer& buffer : data) {
       extend_block_checksums(checksums, offset, buffer.get_span());
       offset += buffer.size();
@@ -42,7 +44,7 @@ Task<void> ExtentUpload::append(BufferList data, bool is_last) {
   request.set_grant_epoch(to_integer(reservation_.get_epoch()));
   request.set_address(extent_.address() + extent_.data_length());
   extent_.set_data_length(extent_.data_length() + length);
-  table_.insert(table_.end(), checksums.begin(), checksums.end());
+  table_.insert(table_.end(), entries.begin(), entries.end());
   if (is_last) add_trailer(data, checksums);
   request.mutable_checksums()->Add(checksums.begin(), checksums.end());
   ++pending_write_count_;

@@ -2,12 +2,13 @@
 //
 //   data | checksum table | zeros up to a multiple of kBlockSize
 //
-// The table has one little-endian CRC-64 per kChecksumBlockSize of data; the
+// The table has one little-endian checksum per kChecksumBlockSize of data; the
 // last block may be short. The metadata holds the root checksum, which covers
-// the table and the extent's address, length and nonce.
+// the table and the extent's address, length, nonce and format.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,19 @@ inline constexpr uint64_t kChecksumBlockSize = 64 * kKiB;
 inline constexpr uint64_t kMaxExtentDataLength = 16 * kMiB;
 
 using ChecksumTable = std::vector<uint64_t>;
+
+// The kind of checksum in a table. Only the root checksum records it.
+enum class ExtentFormat : uint8_t {
+  // CRC-64. Such extents are only read.
+  kCrc = 1,
+  // KeyedChecksum, with the nonce as the seed.
+  kKeyed = 2,
+};
+
+struct ExtentTable {
+  ExtentFormat format;
+  ChecksumTable checksums;
+};
 
 constexpr uint64_t get_table_size(uint64_t data_length) {
   return divide_rounding_up(data_length, kChecksumBlockSize) * sizeof(uint64_t);
@@ -38,23 +52,35 @@ constexpr uint64_t get_data_capacity(uint64_t footprint) {
   return footprint - divide_rounding_up(footprint, kStride) * sizeof(uint64_t);
 }
 
-// Returns the checksum of each kChecksumBlockSize of `data`.
+// Returns the CRC-64 of each kChecksumBlockSize of `data`.
 ChecksumTable compute_block_checksums(ByteSpan data);
 
 // Updates `checksums`, which cover `prefix_length` bytes, to cover `data` too.
 void extend_block_checksums(ChecksumTable& checksums, uint64_t prefix_length,
                             ByteSpan data);
 
+// Returns the table entries for `data`, which starts at a block boundary of the
+// extent with `nonce`.
+ChecksumTable compute_table_entries(ExtentFormat format, uint64_t nonce,
+                                    ByteSpan data);
+// The same for a new extent, whose format is kKeyed.
+ChecksumTable compute_table_entries(uint64_t nonce, const BufferList& data);
+
 // Ignores `extent.root_checksum`.
 uint64_t compute_root_checksum(const proto::Extent& extent,
-                               std::span<const uint64_t> table);
+                               std::span<const uint64_t> table,
+                               ExtentFormat format = ExtentFormat::kKeyed);
+
+// Returns the format under which `table` matches `extent.root_checksum`.
+std::optional<ExtentFormat> find_extent_format(const proto::Extent& extent,
+                                               std::span<const uint64_t> table);
 
 // Returns the aligned range of the array that contains the table of `extent`.
 proto::Range get_table_range(const proto::Extent& extent);
 
 // Extracts the table from the contents of get_table_range(extent). Returns
 // kChecksumMismatch if it does not match `extent.root_checksum`.
-Result<ChecksumTable> parse_checksum_table(const proto::Extent& extent,
-                                           ByteSpan range_contents);
+Result<ExtentTable> parse_checksum_table(const proto::Extent& extent,
+                                         ByteSpan range_contents);
 
 }  // namespace arenafs

@@ -32,18 +32,17 @@ DamagedBlocks find_damaged_blocks(const proto::Extent& extent,
   }
   const ChecksumTable actual(response.checksums().begin(),
                              response.checksums().end());
-  const Result<ChecksumTable> expected =
+  const Result<ExtentTable> expected =
       parse_checksum_table(extent, to_bytes(response.table_range_contents()));
   if (expected.has_error()) {
-    const bool is_data_intact =
-        compute_root_checksum(extent, actual) == extent.root_checksum();
+    const bool is_data_intact = find_extent_format(extent, actual).has_value();
     return mark_all_blocks(response, is_data_intact
                                          ? proto::DAMAGED_CHECKSUM_TABLE
                                          : proto::CHECKSUM_MISMATCH);
   }
   DamagedBlocks blocks;
   for (uint32_t index = 0; index < actual.size(); ++index) {
-    if (actual[index] != expected.get_value()[index]) {
+    if (actual[index] != expected.get_value().checksums[index]) {
       blocks[index] = proto::CHECKSUM_MISMATCH;
     }
   }
@@ -57,8 +56,7 @@ Task<Result<DamagedBlocks>> read_extent(ClusterAccess& access,
                                         const proto::Extent& extent) {
   proto::LunScrubRequest request;
   request.set_lun_id(to_integer(get_lun_id(extent.address())));
-  request.mutable_checksum_extent()->set_address(extent.address());
-  request.mutable_checksum_extent()->set_data_length(extent.data_length());
+  *request.mutable_checksum_extent() = extent;
   CO_ASSIGN_OR_RETURN(const proto::LunScrubResponse response,
                       co_await access.call_lun(request));
   const uint64_t table_range_size = response.table_range_contents().size();

@@ -13,7 +13,8 @@ bool are_equal(ByteSpan left, ByteSpan right) {
 
 bool has_valid_checksums(const proto::Extent& extent, ByteSpan contents) {
   const ChecksumTable table =
-      compute_block_checksums(contents.first(extent.data_length()));
+      compute_table_entries(ExtentFormat::kKeyed, extent.nonce(),
+                            contents.first(extent.data_length()));
   const ByteSpan table_bytes = std::as_bytes(std::span(table));
   return compute_root_checksum(extent, table) == extent.root_checksum() &&
          are_equal(table_bytes,

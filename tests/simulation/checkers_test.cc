@@ -52,7 +52,7 @@ class CheckersTest : public testing::Test {
                                                     .length = kWriteLength,
                                                     .is_append = true});
     const Buffer data = Content::encode(write.id, kWriteLength);
-    const ChecksumTable table = compute_block_checksums(data.get_span());
+    const ChecksumTable table = compute_table_entries(/*nonce=*/0, {data});
     const Buffer block = Buffer::allocate_zeroed(kBlockSize);
     std::memcpy(block.data(), data.data(), kWriteLength);
     std::memcpy(block.data() + kWriteLength, table.data(), sizeof(uint64_t));

@@ -11,11 +11,13 @@ bool is_extent_intact(Cluster& cluster, const proto::Extent& extent) {
   const Buffer contents = Buffer::allocate(get_footprint(extent.data_length()));
   cluster.find_lun_file(get_lun_id(extent.address()))
       ->read(get_lun_offset(extent.address()), contents.get_span());
-  const Result<ChecksumTable> table = parse_checksum_table(
+  const Result<ExtentTable> table = parse_checksum_table(
       extent, contents.get_span().last(get_table_range(extent).length()));
   return !table.has_error() &&
-         table.get_value() == compute_block_checksums(contents.get_span().first(
-                                  extent.data_length()));
+         table.get_value().checksums ==
+             compute_table_entries(
+                 table.get_value().format, extent.nonce(),
+                 contents.get_span().first(extent.data_length()));
 }
 
 }  // namespace
