@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "block_server/records.h"
 #include "protocol/limits.h"
+#include "protocol/server_host.h"
 
 namespace arenafs::block {
 namespace {
@@ -16,13 +17,16 @@ constexpr Duration kTakeoverDelay = kPauseThreshold + kMonitorInterval;
 
 Ownership::Ownership(Runtime& runtime, const BlockServerConfig& server,
                      RecordFile& file)
-    : runtime_(runtime), file_(file), record_read_(runtime) {
+    : runtime_(runtime), file_(file), changed_(runtime) {
   own_record_.set_server_name(server.name);
   own_record_.set_server_address(server.address);
 }
 
-Task<void> Ownership::open(uint64_t uuid) {
+Task<void> Ownership::open(uint64_t uuid, HostIdentity host) {
   own_record_.set_uuid(uuid);
+  own_record_.mutable_host()->set_machine_id(host.machine_id);
+  own_record_.mutable_host()->set_boot_id(host.boot_id);
+  own_record_.mutable_host()->set_lock_id(host.lock_id);
   co_await read_record();
   monitor_time_ = runtime_.get_time();
 }
@@ -39,21 +43,35 @@ Task<void> Ownership::run_monitor() {
   }
 }
 
+void Ownership::compare_record(const proto::LunOwner& owner) {
+  const bool was_recorded =
+      std::exchange(is_recorded_, owner.SerializeAsString() ==
+                                      own_record_.SerializeAsString());
+  // Only acquire() makes a foreign LUN this server's.
+  is_foreign_ |=
+      !is_recorded_ && (was_recorded || !is_same_server(owner, own_record_));
+  // A copy of this machine that still runs looks like an earlier boot.
+  needs_takeover_delay_ |=
+      get_succession(owner.host(), get_host()) == Succession::kReboot;
+}
+
 Task<void> Ownership::read_record() {
   const TimePoint start_time = runtime_.get_time();
   const uint64_t write_count = write_count_;
   proto::LunOwner owner;
   const Result<void> read = co_await file_.read_record(kOwnerOffset, owner);
-  if (!read.has_error() && owner.uuid() == own_record_.uuid() &&
-      write_count == write_count_ && !is_acquiring_) {
-    is_recorded_ = owner.server_name() == own_record_.server_name() &&
-                   owner.server_address() == own_record_.server_address();
-    // Only acquire() makes a foreign LUN this server's.
-    is_foreign_ |= !is_recorded_;
+  if (write_count == write_count_ && running_write_count_ == 0) {
+    is_record_invalid_ = read.has_error() || owner.uuid() != own_record_.uuid();
+    if (!is_record_invalid_) {
+      compare_record(owner);
+      confirmation_time_ = std::max(confirmation_time_, start_time);
+    } else if (!is_recorded_ && !read.has_error(ErrorCode::kNotFound)) {
+      needs_takeover_delay_ = true;
+    }
   }
   read_time_ = start_time;
   is_reading_ = false;
-  record_read_.notify_all();
+  changed_.notify_all();
 }
 
 bool Ownership::has_unchecked_pause() const {
@@ -77,28 +95,67 @@ Result<void> Ownership::check_held() const {
   return {};
 }
 
+bool Ownership::needs_confirmation() const {
+  return confirmation_time_ < resume_time_ ||
+         (is_record_invalid_ &&
+          runtime_.get_time() - confirmation_time_ >= kPauseThreshold);
+}
+
+Result<void> Ownership::check_confirmed() const {
+  RETURN_IF_ERROR(check_held());
+  if (!needs_confirmation()) return {};
+  COUNT_EVENT("block.unconfirmed_owner_refused");
+  return Error{ErrorCode::kUnavailable,
+               "the LUN's owner record is unreadable, and the metadata store "
+               "has not confirmed the owner"};
+}
+
 Task<Result<void>> Ownership::wait_until_held() {
   const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
   while (has_unchecked_pause() && runtime_.get_time() < deadline) {
-    co_await record_read_.wait(deadline);
+    co_await changed_.wait(deadline);
   }
   co_return check_held();
 }
 
+Task<Result<void>> Ownership::wait_until_confirmed() {
+  const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
+  while ((has_unchecked_pause() || needs_confirmation()) &&
+         runtime_.get_time() < deadline) {
+    co_await changed_.wait(deadline);
+  }
+  co_return check_confirmed();
+}
+
+Task<Result<void>> Ownership::write_record() {
+  ++running_write_count_;
+  Result<void> result = co_await file_.write_record(kOwnerOffset, own_record_);
+  --running_write_count_;
+  ++write_count_;
+  co_return std::move(result);
+}
+
+Task<void> Ownership::confirm(TimePoint start_time) {
+  confirmation_time_ = std::max(confirmation_time_, start_time);
+  changed_.notify_all();
+  if (!is_record_invalid_ || check_confirmed().has_error()) co_return;
+  COUNT_EVENT("block.owner_record_rewritten");
+  // After a failure, the store keeps confirming the ownership.
+  std::ignore = co_await write_record();
+}
+
 Task<Result<void>> Ownership::acquire() {
-  if (is_recorded_ && !is_foreign_) co_return {};
   if (!abandonment_reason_.empty())
     co_return Error{ErrorCode::kUnavailable, abandonment_reason_};
-  is_acquiring_ = true;
-  const Result<void> write =
-      co_await file_.write_record(kOwnerOffset, own_record_);
-  is_acquiring_ = false;
-  ++write_count_;
-  if (write.has_error()) co_return write.get_error();
+  if (is_recorded_ && !is_foreign_) co_return {};
+  const TimePoint start_time = runtime_.get_time();
+  CO_RETURN_IF_ERROR(co_await write_record());
   is_recorded_ = true;
-  if (is_foreign_) {
+  confirmation_time_ = std::max(confirmation_time_, start_time);
+  if (is_foreign_ || needs_takeover_delay_) {
     COUNT_EVENT("block.lun_taken_over");
     co_await runtime_.sleep_for(kTakeoverDelay);
+    needs_takeover_delay_ = false;
     is_foreign_ = !is_recorded_;
   }
   co_return {};

@@ -102,6 +102,67 @@ TEST(OwnershipTest, ForeignLunIsWrittenOnlyAfterRegistrationAndTakeoverDelay) {
   EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2)), Succeeds());
 }
 
+TEST(OwnershipTest, InvalidRecordNeedsTheConfirmationOfTheStore) {
+  for (const bool is_paused : {false, true}) {
+    TestCluster cluster;
+    const proto::Grant grant = cluster.start_with_grant();
+    ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+    const std::string record = cluster.read_medium(kOwnerOffset);
+    cluster.store.is_leader = false;
+    cluster.get_file().flip_bit(kOwnerOffset + 100);
+    if (is_paused) cluster.server_process->pause();
+    cluster.simulation.advance_clock(3s);
+    cluster.server_process->resume();
+    EXPECT_THAT(cluster.write_block(grant, kBlockSize, 'b'),
+                FailsWith(ErrorCode::kUnavailable, "has not confirmed"));
+    EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2)), Succeeds());
+
+    cluster.store.is_leader = true;
+    EXPECT_THAT(cluster.write_block(grant, kBlockSize, 'b'), Succeeds());
+    cluster.simulation.advance_clock(1s);
+    EXPECT_EQ(cluster.read_medium(kOwnerOffset), record);
+  }
+}
+
+TEST(OwnershipTest, RebootedServerStoresTheWatermarkBeforeItRegisters) {
+  TestCluster cluster;
+  cluster.host = {.machine_id = 1, .boot_id = 1, .lock_id = 1};
+  cluster.start_with_grant();
+  cluster.store.is_leader = false;
+  cluster.host.boot_id = 2;
+  ASSERT_THAT(cluster.start_server(), Succeeds());
+  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 1)), Succeeds());
+  cluster.store.is_leader = true;
+  cluster.simulation.advance_clock(2s);
+  EXPECT_EQ(cluster.get_status().open_lun_ids_size(), 0);
+  cluster.simulation.advance_clock(2s);
+  EXPECT_EQ(cluster.get_status().open_lun_ids_size(), 2);
+
+  cluster.store.is_leader = false;
+  cluster.host = {.machine_id = 2, .boot_id = 3, .lock_id = 1};
+  ASSERT_THAT(cluster.start_server(), Succeeds());
+  // This call may be the one that detects the broken connection.
+  std::ignore = cluster.finish_call(start_raise(cluster, 1));
+  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2)),
+              FailsWith(ErrorCode::kUnavailable, "could not store"));
+}
+
+TEST(OwnershipTest, ServerYieldsToACopyOfItsMachineAndFlushes) {
+  TestCluster cluster;
+  cluster.host = {.machine_id = 1, .boot_id = 1, .lock_id = 1};
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  cluster.store.is_leader = false;
+  proto::LunOwner owner;
+  decode_record(to_bytes(cluster.read_medium(kOwnerOffset)), owner).get_value();
+  owner.mutable_host()->set_boot_id(2);
+  cluster.get_file().write(kOwnerOffset, encode_record(owner).get_value());
+  cluster.simulation.advance_clock(1s);
+  EXPECT_TRUE(cluster.get_file().is_durable(kArenaAddress, kBlockSize));
+  EXPECT_THAT(cluster.write_block(grant, kBlockSize, 'b'),
+              FailsWith(ErrorCode::kUnavailable, "another block server"));
+}
+
 TEST(OwnershipTest, StoppingServerReleasesLunOnlyAfterItsLastWrite) {
   for (const Duration latency : {Duration(1s), Duration(10s)}) {
     TestCluster cluster;

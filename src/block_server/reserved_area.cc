@@ -20,6 +20,7 @@ ReservedArea::ReservedArea(Runtime& runtime, const BlockServerConfig& server,
                            LunConfig config, Condition& write_completed)
     : runtime_(runtime),
       config_(std::move(config)),
+      server_address_(server.address),
       write_completed_(write_completed),
       watermark_raised_(runtime),
       label_copies_(record_file_, config_.id),
@@ -33,7 +34,10 @@ Task<Result<void>> ReservedArea::open(std::string volume_id) {
       co_await record_file_.open(runtime_.get_storage(), config_.path));
   CO_RETURN_IF_ERROR(co_await label_copies_.load(volume_id));
   CO_RETURN_IF_ERROR(co_await read_progress());
-  co_await ownership_.open(get_label().uuid());
+  CO_ASSIGN_OR_RETURN(
+      const HostIdentity host,
+      co_await runtime_.identify_host(server_address_, config_.path));
+  co_await ownership_.open(get_label().uuid(), host);
   if (ownership_.is_foreign()) co_return {};
   // The previous process may have left this copy in the page cache only. A torn
   // write of identical bytes does no harm.
@@ -42,11 +46,10 @@ Task<Result<void>> ReservedArea::open(std::string volume_id) {
 
 Task<Result<void>> ReservedArea::acquire_ownership() {
   needs_reload_ |= ownership_.is_foreign();
+  const bool has_stale_pages = needs_reload_ || !ownership_.is_recorded();
   CO_RETURN_IF_ERROR(co_await ownership_.acquire());
-  if (needs_reload_) {
-    CO_RETURN_IF_ERROR(co_await file_->drop_cached_pages());
-    CO_RETURN_IF_ERROR(co_await read_progress());
-  }
+  if (has_stale_pages) CO_RETURN_IF_ERROR(co_await file_->drop_cached_pages());
+  if (needs_reload_) CO_RETURN_IF_ERROR(co_await read_progress());
   needs_reload_ = false;
   co_return {};
 }

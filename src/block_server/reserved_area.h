@@ -60,6 +60,7 @@ class ReservedArea {
 
   Runtime& runtime_;
   const LunConfig config_;
+  const std::string server_address_;
   Condition& write_completed_;
   Condition watermark_raised_;
   RecordFile record_file_;

@@ -29,6 +29,7 @@ StoreFollower::StoreFollower(Runtime& runtime, LeaderChannel& leader,
 void StoreFollower::spawn_tasks() {
   runtime_.spawn(run_watcher());
   runtime_.spawn(run_confirmer());
+  runtime_.spawn(run_owner_checker());
 }
 
 uint64_t StoreFollower::get_base_index() const {
@@ -74,7 +75,7 @@ Task<Result<void>> StoreFollower::adopt_reserved_epoch() {
 
 Result<AdmissionTable::Admission> StoreFollower::admit_request(
     const Claim& claim) {
-  RETURN_IF_ERROR(reserved_area_.get_ownership().check_held());
+  RETURN_IF_ERROR(reserved_area_.get_ownership().check_confirmed());
   if (is_open()) return table_.admit_request(claim);
   return make_error(ErrorCode::kUnavailable, "LUN {} is closed",
                     reserved_area_.get_label().lun_id());
@@ -82,8 +83,8 @@ Result<AdmissionTable::Admission> StoreFollower::admit_request(
 
 Task<Result<void>> StoreFollower::check_claim(const Claim& claim) {
   Ownership& ownership = reserved_area_.get_ownership();
-  if (ownership.check_held().has_error()) {
-    CO_RETURN_IF_ERROR(co_await ownership.wait_until_held());
+  if (ownership.check_confirmed().has_error()) {
+    CO_RETURN_IF_ERROR(co_await ownership.wait_until_confirmed());
   }
   const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
   while (is_open() && admit_request(claim).has_error(ErrorCode::kUnavailable)) {
@@ -121,6 +122,7 @@ proto::LunAttachment StoreFollower::describe_attachment() const {
   if (!is_open()) attachment.set_problem(describe_closure());
   attachment.set_is_refused(is_refused_);
   attachment.set_server_address(server_.address);
+  *attachment.mutable_host() = reserved_area_.get_ownership().get_host();
   return attachment;
 }
 
@@ -130,6 +132,16 @@ Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
   reserved_area_.get_ownership().abandon("the block server is stopping");
   close_lun();
   if (!was_open) co_return {};
+  CO_RETURN_IF_ERROR(co_await drain_lun(deadline));
+  proto::MetadataRequest request;
+  request.mutable_release_lun()->set_lun_id(
+      reserved_area_.get_label().lun_id());
+  request.mutable_release_lun()->set_incarnation(incarnation_);
+  CO_RETURN_IF_ERROR(co_await leader_.call(request, deadline));
+  co_return {};
+}
+
+Task<Result<void>> StoreFollower::drain_lun(TimePoint deadline) {
   // An empty state removes every generation, which starts to drain them.
   proto::LunChanges empty_state;
   empty_state.set_log_index(table_.get_log_index() + 1);
@@ -141,13 +153,15 @@ Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
       co_return Error{ErrorCode::kTimeout, "requests are still on the disk"};
     }
   }
-  CO_RETURN_IF_ERROR(co_await disk_.flush(deadline));
-  proto::MetadataRequest request;
-  request.mutable_release_lun()->set_lun_id(
-      reserved_area_.get_label().lun_id());
-  request.mutable_release_lun()->set_incarnation(incarnation_);
-  CO_RETURN_IF_ERROR(co_await leader_.call(request, deadline));
-  co_return {};
+  co_return co_await disk_.flush(deadline);
+}
+
+// Dirty pages must not reach the medium after a successor has opened the LUN.
+Task<void> StoreFollower::yield_lun() {
+  const bool was_open = is_open_;
+  close_lun();
+  if (!was_open) co_return;
+  std::ignore = co_await drain_lun(kNoDeadline);
 }
 
 void StoreFollower::close_lun() {
@@ -158,7 +172,7 @@ void StoreFollower::close_lun() {
 
 Task<void> StoreFollower::run_watcher() {
   while (!is_stopping_) {
-    if (reserved_area_.get_ownership().is_foreign()) close_lun();
+    if (reserved_area_.get_ownership().is_foreign()) co_await yield_lun();
     Task<Result<void>> step = is_registered_ ? watch_changes() : register_lun();
     const Result<void> result = co_await step;
     if (result.has_error()) co_await back_off(result.get_error());
@@ -181,6 +195,7 @@ Task<Result<void>> StoreFollower::register_lun() {
   lun.set_arena_count(label.arena_count());
   lun.set_server_name(server_.name);
   lun.set_server_address(server_.address);
+  *lun.mutable_host() = reserved_area_.get_ownership().get_host();
   const auto response = co_await call_store(request);
   is_refused_ =
       response.has_error() && !is_transport_error(response.get_error());
@@ -202,7 +217,7 @@ Task<Result<void>> StoreFollower::watch_changes() {
   const auto response = co_await call_store(request);
   if (response.has_error(ErrorCode::kFailedPrecondition)) {
     COUNT_EVENT("block.incarnation_superseded");
-    close_lun();
+    co_await yield_lun();
   }
   if (response.has_error()) co_return response.get_error();
   if (is_stopping_) co_return {};
@@ -210,7 +225,7 @@ Task<Result<void>> StoreFollower::watch_changes() {
   const proto::LunChanges& changes = response.get_value().lun_changes();
   const uint64_t minimum_index =
       std::max({reserved_area_.get_highest_seen_index(), incarnation_,
-                get_base_index()});
+                get_base_index(), table_.get_log_index()});
   if (changes.log_index() < minimum_index ||
       !(is_open_ || changes.is_complete())) {
     COUNT_EVENT("block.stale_changes_ignored");
@@ -230,6 +245,23 @@ Task<Result<void>> StoreFollower::watch_changes() {
   table_changed_.notify_all();
   confirmation_possible_.notify_all();
   co_return {};
+}
+
+Task<void> StoreFollower::run_owner_checker() {
+  Ownership& ownership = reserved_area_.get_ownership();
+  while (true) {
+    co_await ownership.wait_for_read();
+    if (is_open_ && ownership.is_foreign()) co_await yield_lun();
+    if (!is_registered_ || !ownership.is_record_invalid()) continue;
+    // Without `after_index`, the incarnation is checked by a linearizable read.
+    proto::MetadataRequest request;
+    request.mutable_watch_lun()->set_lun_id(
+        reserved_area_.get_label().lun_id());
+    request.mutable_watch_lun()->set_incarnation(incarnation_);
+    const TimePoint start_time = runtime_.get_time();
+    const auto response = co_await call_store(request);
+    if (!response.has_error()) co_await ownership.confirm(start_time);
+  }
 }
 
 // One confirmation covers every change that has drained by its start.

@@ -45,9 +45,15 @@ class StoreFollower {
   // Returns the first log index of the reserved store epoch.
   uint64_t get_base_index() const;
   void close_lun();
+  // Waits for the admitted requests of a closed LUN, and flushes.
+  Task<Result<void>> drain_lun(TimePoint deadline);
+  // Closes and drains a LUN that another server may have taken.
+  Task<void> yield_lun();
   Task<void> run_watcher();
   Task<Result<void>> register_lun();
   Task<Result<void>> watch_changes();
+  // Yields a foreign LUN, and asks the store while the owner record is invalid.
+  Task<void> run_owner_checker();
   Task<void> run_confirmer();
   Task<Result<void>> confirm_index(uint64_t log_index);
   Task<Result<proto::MetadataResponse>> call_store(

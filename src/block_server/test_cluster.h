@@ -105,6 +105,7 @@ class TestCluster {
     CHECK(simulation.wait_until(
         [&] { return disk.get_pending_call_count() == 0; }, 10s));
     server_process = &simulation.start_process("block");
+    server_process->get_options().host = host;
     server = &server_process->create_object<BlockServer>(*server_process,
                                                          config, "block", key_);
     return simulation.run_task(*server_process, server->start());
@@ -174,6 +175,8 @@ class TestCluster {
   }
 
   Config config;
+  // Of the next server.
+  HostIdentity host;
   Simulation simulation;
 
  private:

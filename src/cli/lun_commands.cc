@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/maintenance_client.h"
 #include "config/address_overrides.h"
+#include "protocol/server_host.h"
 
 namespace arenafs {
 namespace {
@@ -103,6 +104,18 @@ Result<void> add_luns(MaintenanceClient& client,
   return wait_until_served(client, targets);
 }
 
+Result<void> check_attested(const proto::Lun& lun,
+                            const LunArguments& arguments) {
+  if (std::ranges::count(arguments.attested_names, lun.server_name()) > 0)
+    return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "{0} at {1} has not released LUN {2}, and can still write it even if "
+      "it is only paused or cut off. "
+      "Stop it with SIGTERM, or power its host off and pass --attest-off {0}",
+      lun.server_name(), lun.server_address(), lun.lun_id());
+}
+
 // Silence proves nothing, but an answer disproves the attestation.
 Result<void> check_attestation(MaintenanceClient& client, const Target& target,
                                const LunArguments& arguments,
@@ -113,14 +126,7 @@ Result<void> check_attestation(MaintenanceClient& client, const Target& target,
   if (lun.is_released() ||
       (has_same_name && lun.server_address() == target.server->address))
     return {};
-  if (std::ranges::count(arguments.attested_names, name) == 0) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "{0} at {1} has not released LUN {2}, and can still write it even if "
-        "it is only paused or cut off. "
-        "Stop it with SIGTERM, or power its host off and pass --attest-off {0}",
-        name, lun.server_address(), target.lun_id);
-  }
+  RETURN_IF_ERROR(check_attested(lun, arguments));
   AddressOverrides overrides(client.get_config().block_servers);
   const std::string address =
       has_same_name ? lun.server_address()
@@ -139,7 +145,8 @@ Result<void> check_attestation(MaintenanceClient& client, const Target& target,
 }
 
 Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
-                                               const Target& target) {
+                                               const Target& target,
+                                               const LunArguments& arguments) {
   ASSIGN_OR_RETURN(const proto::LunAttachment attachment,
                    attach_lun(client, target));
   proto::MaintenanceRequest request;
@@ -148,8 +155,12 @@ Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
   move.set_uuid(attachment.uuid());
   move.set_server_name(target.server->name);
   move.set_server_address(attachment.server_address());
-  if (!target.registration->is_released())
-    move.set_attested_incarnation(target.registration->incarnation());
+  *move.mutable_host() = attachment.host();
+  const proto::Lun& lun = *target.registration;
+  if (lun.is_released() || is_same_server(lun, move)) return request;
+  // Another host can have taken over the name and the address.
+  RETURN_IF_ERROR(check_attested(lun, arguments));
+  move.set_attested_incarnation(lun.incarnation());
   return request;
 }
 
@@ -170,7 +181,7 @@ Result<void> move_luns(MaintenanceClient& client,
   std::vector<proto::MaintenanceRequest> requests;
   for (const Target& target : targets) {
     ASSIGN_OR_RETURN(proto::MaintenanceRequest request,
-                     prepare_move(client, target));
+                     prepare_move(client, target, arguments));
     requests.push_back(std::move(request));
   }
   for (const proto::MaintenanceRequest& request : requests)

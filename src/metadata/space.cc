@@ -244,6 +244,11 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
   description.set_server_address(lun.server_address);
   description.set_incarnation(lun.incarnation);
   description.set_is_released(lun.is_released);
+  if (lun.boot_id != 0) {
+    description.mutable_host()->set_machine_id(lun.machine_id);
+    description.mutable_host()->set_boot_id(lun.boot_id);
+    description.mutable_host()->set_lock_id(lun.lock_id);
+  }
   return description;
 }
 

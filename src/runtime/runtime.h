@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "runtime/host_identity.h"
 #include "runtime/network.h"
 #include "runtime/scheduler.h"
 #include "runtime/storage.h"
@@ -25,6 +26,10 @@ class Runtime : public Scheduler {
   virtual void fill_random(MutableByteSpan destination) = 0;
   virtual Network& get_network() = 0;
   virtual Storage& get_storage() = 0;
+  // Identifies the host of a server that listens on `address` and has locked
+  // `path`. A host is not identified if `address` cannot move to another one.
+  virtual Task<Result<HostIdentity>> identify_host(std::string address,
+                                                   std::string path) = 0;
 
   // Calls `function` on the current thread while other tasks may run on others,
   // so it may touch only data that no other task modifies. `byte_count` is the

@@ -23,6 +23,8 @@ struct ProcessOptions {
   // before any one resumption of a task.
   double pause_probability = 0;
   Duration max_pause_duration = 0s;
+  // The result of identify_host().
+  HostIdentity host;
 };
 
 // One process on one machine. The object remains valid after crash(), until the
@@ -69,6 +71,10 @@ class SimulatedProcess final : public Runtime {
   void fill_random(MutableByteSpan destination) override;
   Network& get_network() override { return *network_; }
   Storage& get_storage() override { return *storage_; }
+  Task<Result<HostIdentity>> identify_host(std::string /*address*/,
+                                           std::string /*path*/) override {
+    co_return options_.host;
+  }
   Task<void> run_unlocked(uint64_t byte_count,
                           absl::FunctionRef<void()> function) override;
 

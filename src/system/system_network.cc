@@ -188,6 +188,14 @@ class SystemNetwork final : public Network {
 
 }  // namespace
 
+Result<std::string> resolve_ip_address(const std::string& address) {
+  ASSIGN_OR_RETURN(const AddressList list, resolve_address(address));
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(list->ai_addr, list->ai_addrlen, host.data(), host.size(),
+              nullptr, 0, NI_NUMERICHOST);
+  return std::string(host.data());
+}
+
 std::unique_ptr<Network> make_system_network(EventLoop& loop) {
   return std::make_unique<SystemNetwork>(loop);
 }

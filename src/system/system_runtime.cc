@@ -8,6 +8,7 @@
 
 #include "base/transfer_pool.h"
 #include "system/event_loop.h"
+#include "system/host_identity.h"
 #include "system/system_network.h"
 #include "system/system_storage.h"
 
@@ -99,6 +100,14 @@ void SystemRuntime::fill_random(MutableByteSpan destination) {
   // An empty span can have a null pointer, which libsodium forbids.
   if (destination.empty()) return;
   randombytes_buf(destination.data(), destination.size());
+}
+
+Task<Result<HostIdentity>> SystemRuntime::identify_host(std::string address,
+                                                        std::string path) {
+  Result<HostIdentity> host = HostIdentity();
+  const auto read_identity = [&] { host = read_host_identity(address, path); };
+  co_await run_blocking(read_identity);
+  co_return std::move(host);
 }
 
 Task<void> SystemRuntime::run_unlocked(uint64_t byte_count,

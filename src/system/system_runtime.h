@@ -45,6 +45,8 @@ class SystemRuntime final : public Runtime {
   void fill_random(MutableByteSpan destination) override;
   Network& get_network() override { return *network_; }
   Storage& get_storage() override { return *storage_; }
+  Task<Result<HostIdentity>> identify_host(std::string address,
+                                           std::string path) override;
   Task<void> run_unlocked(uint64_t byte_count,
                           absl::FunctionRef<void()> function) override;
   Task<void> run_in_parallel(Duration expected_duration,

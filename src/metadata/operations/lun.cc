@@ -6,6 +6,7 @@
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
 #include "metadata/space.h"
+#include "protocol/server_host.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -38,18 +39,41 @@ std::string_view get_host(std::string_view address) {
   return address.substr(0, address.rfind(':'));
 }
 
-// The LUN's lock excludes an earlier server only on the same host.
-Result<void> check_same_host(const LunRow& known, const proto::Lun& lun) {
+// The LUN's lock excludes an earlier server only on the same host. A host name
+// or an IP address can move, so equal addresses do not prove that.
+Result<void> check_same_host(const LunRow& known,
+                             const proto::RegisterLun& request) {
   if (known.awaits_adoption) return {};
-  if (known.server_name == lun.server_name() &&
-      (known.is_released ||
-       get_host(known.server_address) == get_host(lun.server_address()))) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "lun_id={} is assigned to block server {} at {}: see `arenafs lun move`",
-      lun.lun_id(), known.server_name, known.server_address);
+  const proto::Lun& lun = request.lun();
+  const Succession succession = get_succession(
+      describe_lun(LunId{lun.lun_id()}, known).host(), lun.host());
+  const bool has_same_address =
+      get_host(known.server_address) == get_host(lun.server_address());
+  // A process that was superseded is older than the registered server.
+  const bool is_successor =
+      request.require_same_address()
+          ? succession == Succession::kSameLock &&
+                (known.is_released || has_same_address)
+          : known.is_released ||
+                (has_same_address && succession != Succession::kOtherHost);
+  if (known.server_name == lun.server_name() && is_successor) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "lun_id={} is assigned to block server {} at {}{}: see "
+                    "`arenafs lun move`",
+                    lun.lun_id(), known.server_name, known.server_address,
+                    has_same_address && succession != Succession::kSameLock
+                        ? ", on another host or device"
+                        : "");
+}
+
+void assign_server(const proto::Lun& lun, uint64_t incarnation, LunRow& row) {
+  row.server_name = lun.server_name();
+  row.server_address = lun.server_address();
+  row.machine_id = lun.host().machine_id();
+  row.boot_id = lun.host().boot_id();
+  row.lock_id = lun.host().lock_id();
+  row.incarnation = incarnation;
+  row.is_released = false;
 }
 
 Result<void> check_incarnation(const State& state, LunId lun_id,
@@ -64,15 +88,15 @@ Result<void> check_incarnation(const State& state, LunId lun_id,
 Result<void> check_same_lun(const LunRow& known,
                             const proto::RegisterLun& request) {
   const proto::Lun& lun = request.lun();
-  const bool is_same_server = known.server_name == lun.server_name() &&
-                              (!request.require_same_address() ||
-                               known.server_address == lun.server_address());
+  const bool has_same_server = known.server_name == lun.server_name() &&
+                               (!request.require_same_address() ||
+                                known.server_address == lun.server_address());
   // A LUN can have moved after the backup. Its adoption names its server.
   if (known.uuid == lun.uuid() &&
       known.first_arena_offset == lun.first_arena_offset() &&
       known.arena_size == lun.arena_size() &&
       known.arena_count == lun.arena_count() &&
-      (is_same_server || known.awaits_adoption)) {
+      (has_same_server || known.awaits_adoption)) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
@@ -117,7 +141,7 @@ Result<void> check_registration(const State& state, uint64_t log_index,
   }
   RETURN_IF_ERROR(check_adopted(state, log_index, request));
   if (const LunRow* known = state.luns.find_row(lun_id)) {
-    RETURN_IF_ERROR(check_same_host(*known, lun));
+    RETURN_IF_ERROR(check_same_host(*known, request));
     RETURN_IF_ERROR(check_same_lun(*known, request));
   }
   return {};
@@ -140,11 +164,8 @@ Result<proto::Lun> apply_register_lun(Context& context,
     state.globals.capacity_bytes += lun.arena_size() * lun.arena_count();
   }
   LunRow& row = state.luns.edit_row(lun_id);
-  row.server_name = lun.server_name();
-  row.server_address = lun.server_address();
+  assign_server(lun, context.log_index, row);
   row.awaits_adoption = false;
-  row.incarnation = context.log_index;
-  row.is_released = false;
   return describe_lun(lun_id, row);
 }
 
@@ -190,6 +211,7 @@ Result<void> apply_move_lun(Context& context, const proto::MoveLun& request) {
   proto::Lun lun = describe_lun(lun_id, *known);
   lun.set_server_name(request.server_name());
   lun.set_server_address(request.server_address());
+  *lun.mutable_host() = request.host();
   RETURN_IF_ERROR(check_description(lun));
   if (known->uuid != request.uuid()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -198,10 +220,7 @@ Result<void> apply_move_lun(Context& context, const proto::MoveLun& request) {
                       request.server_name(), lun_id, known->uuid,
                       request.uuid());
   }
-  if (known->server_name == request.server_name() &&
-      known->server_address == request.server_address()) {
-    return {};
-  }
+  if (is_same_server(describe_lun(lun_id, *known), lun)) return {};
   if (!known->is_released &&
       known->incarnation != request.attested_incarnation()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -211,10 +230,7 @@ Result<void> apply_move_lun(Context& context, const proto::MoveLun& request) {
                       request.attested_incarnation());
   }
   LunRow& row = context.state.luns.edit_row(lun_id);
-  row.server_name = request.server_name();
-  row.server_address = request.server_address();
-  row.incarnation = context.log_index;
-  row.is_released = false;
+  assign_server(lun, context.log_index, row);
   row.has_moved = true;
   return {};
 }

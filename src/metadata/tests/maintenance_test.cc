@@ -44,6 +44,33 @@ TEST_F(MaintenanceTest, LunChangesItsHostOnlyAfterItsRelease) {
   EXPECT_EQ(register_at("array", "first:2"), kSuccess);
 }
 
+TEST_F(MaintenanceTest, EqualAddressDoesNotMakeAnotherHostTheSuccessor) {
+  const auto register_host = [&](const std::string& ids,
+                                 bool is_superseded = false) {
+    proto::Command command;
+    proto::RegisterLun& request = *command.mutable_register_lun();
+    request.set_require_same_address(is_superseded);
+    *request.mutable_lun() = *machine.find_lun(LunId{0});
+    proto::ServerHost& host = *request.mutable_lun()->mutable_host();
+    host.set_machine_id(ids[0]);
+    host.set_boot_id(ids[1]);
+    host.set_lock_id(ids[2]);
+    return apply_command(command);
+  };
+  // The characters are the machine, the boot and the locked device.
+  ASSERT_EQ(register_host("A1x"), kSuccess);
+  EXPECT_EQ(register_host("A1x"), kSuccess);
+  EXPECT_EQ(register_host("A1x", /*is_superseded=*/true), kSuccess);
+  EXPECT_EQ(register_host("A1y"), kFailedPrecondition);
+  EXPECT_EQ(register_host("B2x"), kFailedPrecondition);
+  EXPECT_EQ(register_host("A2y"), kSuccess);
+  EXPECT_EQ(register_host("A1x", /*is_superseded=*/true), kFailedPrecondition);
+  ASSERT_EQ(release_lun(get_incarnation()), kSuccess);
+  EXPECT_EQ(register_host("A1x", /*is_superseded=*/true), kFailedPrecondition);
+  EXPECT_EQ(register_host("B3x"), kSuccess);
+  EXPECT_EQ(register_host("A2y"), kFailedPrecondition);
+}
+
 TEST_F(MaintenanceTest, MoveNeedsAnAttestationOfTheLatestIncarnation) {
   const uint64_t attested_incarnation = get_incarnation();
   EXPECT_EQ(move_lun(0), kFailedPrecondition);

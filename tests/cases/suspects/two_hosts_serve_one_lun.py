@@ -15,6 +15,18 @@ from fault_cluster import KIB, MIB
 from harness import wait_until
 
 
+def wait_for_refusal(cluster, lun_count):
+    """Returns whether the store refuses the third start of block-0, or lets it open a LUN."""
+    def is_refused():
+        return cluster.read_log("block-0").count("on another host") >= lun_count
+
+    def has_opened():
+        return cluster.read_log("block-0").count(" is open") > 2 * lun_count
+
+    wait_until(lambda: is_refused() or has_opened(), "the store answered the second host")
+    return is_refused()
+
+
 def run_case():
     enter_mount_namespace()
     with start_cluster(mounts=2, block_servers=1, size="32M") as cluster, attach_loop_devices(
@@ -36,17 +48,25 @@ def run_case():
         old_pid = cluster.get_pid("block-0")
         if IS_CONTROL:
             cluster.kill("block-0", signal_number=signal.SIGTERM)
+        contents = {}
         try:
             hosts_path.write_text("127.0.0.3 array-host\n")
             with edit_config(cluster) as config:
                 for lun in config["block_servers"][0]["luns"]:
                     lun["path"] = devices[lun["id"]]
             cluster.start_process("block-0")
+            if wait_for_refusal(cluster, len(devices)):
+                # The name then leads to closed LUNs, until the first host releases them.
+                contents["second"] = os.urandom(4 * MIB)
+                (a / "second").write_bytes(contents["second"])
+                os.kill(old_pid, signal.SIGTERM)
+                cluster.run_command("wait-healthy")
             # mount-0 keeps its connection to the first host, and mount-1 connects to the second.
             cluster.kill("mount-1", signal_number=signal.SIGTERM)
             cluster.start_process("mount-1")
             wait_until(lambda: os.path.ismount(b), "mount-1 was mounted", 20)
-            failures, file_count, deadline = [], 0, time.monotonic() + 20
+            failures = list_unreadable_files(b, contents)
+            file_count, deadline = 0, time.monotonic() + 20
             while not failures and time.monotonic() < deadline:
                 name, data = f"frame-{file_count}", os.urandom(100 * KIB)
                 (a / name).write_bytes(data)
@@ -62,7 +82,7 @@ def run_case():
             )
             return bool(failures) or reopening_count > len(devices)
         finally:
-            if not IS_CONTROL:
+            if not IS_CONTROL and not contents:
                 os.kill(old_pid, signal.SIGKILL)
 
 

@@ -1,0 +1,37 @@
+# Two hosts served one LUN after a host name moved (N5)
+
+Found by an independent test of suspected bugs, by a model.
+
+**Symptom.** A standby host took over the block server's DNS name and opened its LUNs at once. A stalled write of the old host then
+destroyed a file that was closed after a confirmed fence. If both hosts ran, they superseded each other about 19 times a second, and
+served stale pages.
+
+**Cause.** The store and the owner record compared only the server's name and address. The file lock, which that comparison relied
+on, excludes a predecessor only in the same kernel and on the same device.
+
+**Fix.** A server reports three ids, which the store and the owner record keep.
+
+| Ids of the predecessor | Conclusion |
+|---|---|
+| The same boot and the same locked file or device | The lock has excluded it |
+| The same boot and another device | Another host: a release or `lun move --attest-off` is needed |
+| Another boot of the same machine | A reboot. The LUN opens after the takeover delay of 2.5 s |
+| Another machine | Another host |
+
+The machine id covers `/etc/machine-id`, the firmware's UUID, the lowest permanent address of a network adapter and the IP address. If
+even those are equal on two running hosts, the older process reads the new owner record, drains and flushes within the delay. A
+superseded process registers again only while the store names its own lock, so two hosts cannot alternate. A literal loopback address
+cannot move, and such a server reports no ids, so a local cluster can be copied.
+
+**Failed attempt.** An earlier one used the machine id and the boot id alone. Cloned images share the first, and the reproducers' hosts
+share both. Its test also mounted over `/etc/machine-id` for the whole machine.
+
+In that attempt, `test_move_refuses_other_storage_and_replaces_the_only_block_server` failed once on a LUN that was still locked after its
+server had been killed. A lock can outlive its process: a LUN file on a tmpfs is mapped, and a reader of `/proc/PID` keeps the mappings. That
+explanation comes from reading and was not reproduced. A starting server now waits 1 s for a lock.
+
+**Tests.** `suspects/moved_host_name_overwrites_files`, `suspects/two_hosts_serve_one_lun`, `OwnershipTest`,
+`EqualAddressDoesNotMakeAnotherHostTheSuccessor` and `test_host_identity.py`.
+
+**Cost.** LUNs open 2.5 s later after a reboot. After an unclean stop, a changed mainboard, network adapter, IP address or, within one
+boot, device number needs `lun move --attest-off`.

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+namespace arenafs {
+
+// Says which processes the lock on a file excludes. Zeros mean that the host is
+// not identified.
+struct HostIdentity {
+  // Stays the same across reboots.
+  uint64_t machine_id = 0;
+  // Of the running kernel.
+  uint64_t boot_id = 0;
+  // Of the file or device in that kernel.
+  uint64_t lock_id = 0;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,92 @@
+#include "system/host_identity.h"
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "base/checksum.h"
+#include "system/descriptor.h"
+#include "system/system_network.h"
+
+namespace arenafs {
+namespace {
+
+constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
+
+// Returns an empty string if `path` cannot be read.
+std::string read_first_line(const std::filesystem::path& path) {
+  std::string line;
+  std::ifstream file(path);
+  std::getline(file, line);
+  return line;
+}
+
+// Never zero.
+uint64_t compute_id(const std::string& description) {
+  return compute_checksum(to_bytes(description)) | 1;
+}
+
+// Returns the lowest permanent address of a physical network adapter.
+std::string read_adapter_address() {
+  std::set<std::string> addresses;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/sys/class/net", error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::filesystem::path& adapter = entry->path();
+    if (access((adapter / "device").c_str(), F_OK) != 0) continue;
+    addresses.insert(read_first_line(adapter / "bonding_slave/perm_hwaddr"));
+    // NET_ADDR_PERM.
+    if (read_first_line(adapter / "addr_assign_type") == "0") {
+      addresses.insert(read_first_line(adapter / "address"));
+    }
+  }
+  addresses.erase("");
+  return addresses.empty() ? "" : *addresses.begin();
+}
+
+// The copies of one disk image share the machine id, so the hardware and the IP
+// address count too.
+std::string describe_machine(const std::string& ip_address) {
+  return fmt::format("{}\n{}\n{}\n{}", read_first_line("/etc/machine-id"),
+                     read_first_line("/sys/class/dmi/id/product_uuid"),
+                     read_adapter_address(), ip_address);
+}
+
+bool is_loopback_literal(const std::string& address,
+                         const std::string& ip_address) {
+  return address.starts_with("[::1]:") ||
+         (ip_address.starts_with("127.") &&
+          address.starts_with(ip_address + ":"));
+}
+
+}  // namespace
+
+Result<HostIdentity> read_host_identity(const std::string& address,
+                                        const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string ip_address, resolve_ip_address(address));
+  // No other host can take over such an address.
+  if (is_loopback_literal(address, ip_address)) return HostIdentity();
+
+  const std::string boot_id = read_first_line(kBootIdPath);
+  if (boot_id.empty()) {
+    return make_error(ErrorCode::kIoError,
+                      "cannot read {}, which identifies this host",
+                      kBootIdPath);
+  }
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot stat {}: {}", path,
+                      describe_errno(errno));
+  }
+  // The lock of a device covers all of its nodes.
+  const std::string locked_object =
+      S_ISBLK(status.st_mode)
+          ? fmt::format("device {}", status.st_rdev)
+          : fmt::format("file {} {}", status.st_dev, status.st_ino);
+  return HostIdentity{compute_id(describe_machine(ip_address)),
+                      compute_id(boot_id), compute_id(locked_object)};
+}
+
+}  // namespace arenafs
