@@ -15,7 +15,11 @@ from harness import REPOSITORY, wait_until
 DIRECTORY = Path(__file__).parent
 OPEN_BUGS = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
 NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py"))
-CPU_HEAVY_PREFIXES = ("limits/", "store/copy_burst_lapses_all_leases",
+CPU_HEAVY_PREFIXES = ("limits/", "core/lock_waiters_exhaust_request_limit",
+                      "core/nearly_full_array_drops_shared_appends",
+                      "core/paused_block_server_fails_shared_appends",
+                      "mounts/low_priority_reader_blocks_appends",
+                      "store/copy_burst_lapses_all_leases",
                       "store/lock_waiters_depose_leader",
                       "names/low_priority_process_blocks_directory")
 # Its set-up needs dirty pages, which any process on the machine can have written back.
