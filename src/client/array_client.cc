@@ -15,6 +15,9 @@ constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kDiskErrorDelay = 5s;
 // A backlog that has not advanced for this long is stalled.
 constexpr Duration kBacklogTimeout = 3s;
+// A connection without a reply for this long is dead, even if its server
+// answers on another one.
+constexpr Duration kConnectionTimeout = 15s;
 constexpr Duration kReloadInterval = 1s;
 
 bool is_server_error(const Error& error) {
@@ -112,20 +115,29 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
           ? PayloadMode::kByReference
           : PayloadMode::kCopy;
   ProgressMonitor& monitor = get_monitor(lun_id);
+  Connection& connection =
+      select_connection(lun->second, request.has_write(), transfer_size);
   std::optional<decltype(monitor.track_request())> tracking;
   DeadlineExtension extension;
   if (request.has_read() || request.has_write() || request.has_flush()) {
     tracking.emplace(monitor.track_request());
     const TimePoint limit =
         std::min(operation.deadline, start_time + max_backlog_wait_);
-    extension = [&monitor, limit] {
-      return std::min(limit, monitor.get_progress_time() + kBacklogTimeout);
+    extension = [&, limit] {
+      TimePoint later_deadline = monitor.get_progress_time() + kBacklogTimeout;
+      if (request.has_write()) {
+        const TimePoint link_deadline =
+            std::min(monitor.get_no_backlog_time() + kBacklogTimeout,
+                     std::max(start_time, connection.last_reply_time) +
+                         kConnectionTimeout);
+        later_deadline = std::max(later_deadline, link_deadline);
+      }
+      return std::min(limit, later_deadline);
     };
   }
   Result<Reply<proto::BlockResponse>> reply =
-      co_await select_channel(lun->second, transfer_size)
-          .call<proto::BlockResponse>(ServiceId::kBlock, request, deadline,
-                                      payload, mode, extension);
+      co_await connection.channel->call<proto::BlockResponse>(
+          ServiceId::kBlock, request, deadline, payload, mode, extension);
   if (reply.has_error()) {
     membership_.observe_error(operation.generation, reply.get_error());
     if (is_server_error(reply.get_error()) &&
@@ -133,6 +145,8 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
       runtime_.spawn(reload_luns());
     }
   } else {
+    connection.last_reply_time = runtime_.get_time();
+    if (request.has_write()) last_write_time_ = connection.last_reply_time;
     record_request(request, transfer_size, runtime_.get_time() - start_time);
   }
   co_return std::move(reply);
@@ -154,20 +168,22 @@ Task<void> ArrayClient::reload_luns() {
   is_reloading_luns_ = false;
 }
 
-Channel& ArrayClient::select_channel(const proto::Lun& lun,
-                                     uint64_t transfer_size) {
+ArrayClient::Connection& ArrayClient::select_connection(
+    const proto::Lun& lun, bool is_write, uint64_t transfer_size) {
   const std::string& address =
       addresses_.resolve_address(lun.server_name(), lun.server_address());
-  Connections& connections = connections_[address];
+  Connections& connections =
+      (is_write ? write_connections_ : connections_)[address];
   const size_t index =
       transfer_size < kBulkTransferSize
           ? 0
           : 1 + connections.bulk_count++ % (connections.channels.size() - 1);
-  std::unique_ptr<Channel>& channel = connections.channels[index];
-  if (!channel) {
-    channel = std::make_unique<Channel>(runtime_, credentials_, address);
+  Connection& connection = connections.channels[index];
+  if (!connection.channel) {
+    connection.channel =
+        std::make_unique<Channel>(runtime_, credentials_, address);
   }
-  return *channel;
+  return connection;
 }
 
 ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {
@@ -175,7 +191,7 @@ ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {
   return monitors_.try_emplace(lun_id, runtime_, probe).first->second;
 }
 
-Task<std::optional<Duration>> ArrayClient::probe_backlog(LunId lun_id) {
+Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(LunId lun_id) {
   proto::BlockRequest request;
   request.set_probe_lun_id(to_integer(lun_id));
   // A timeout can close the connection, so it must not precede those of the
@@ -183,16 +199,27 @@ Task<std::optional<Duration>> ArrayClient::probe_backlog(LunId lun_id) {
   const Result<Reply<proto::BlockResponse>> reply =
       co_await call(membership_.begin_background_operation(), lun_id, request,
                     runtime_.get_time() + max_backlog_wait_);
-  if (reply.has_error() || !reply.get_value().message.has_backlog_idle_ms()) {
-    co_return std::nullopt;
+  if (reply.has_error()) co_return reply.get_error();
+  const proto::BlockResponse& response = reply.get_value().message;
+  std::optional<Duration> idle_duration;
+  if (response.has_backlog_idle_ms()) {
+    idle_duration = 1ms * response.backlog_idle_ms();
   }
-  co_return 1ms * reply.get_value().message.backlog_idle_ms();
+  co_return idle_duration;
+}
+
+TimePoint ArrayClient::get_write_progress_time() const {
+  TimePoint time = last_write_time_;
+  for (const auto& [lun_id, monitor] : monitors_) {
+    time = std::max(time, monitor.get_progress_time());
+  }
+  return time;
 }
 
 Error ArrayClient::explain_write_error(Error error) const {
-  if (error.code != ErrorCode::kTimeout ||
-      runtime_.get_time() >= no_space_expiry_)
+  if (error.code != ErrorCode::kTimeout || !lacks_backing_storage()) {
     return error;
+  }
   return make_error(ErrorCode::kNoSpace,
                     "the storage that backs a LUN is full: {}", error.message);
 }
@@ -235,7 +262,14 @@ Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
     const Result<Reply<proto::BlockResponse>> reply = co_await call(
         operation, lun_id, request, runtime_.get_time() + 2 * kMaxServerWait);
     // A damaged first block must not exclude the whole LUN for ever.
-    if (!reply.has_error() || reply.has_error(ErrorCode::kIoError)) break;
+    if (reply.has_error() && !reply.has_error(ErrorCode::kIoError)) continue;
+    // A LUN whose sync hangs still answers reads.
+    const Result<std::optional<Duration>> backlog =
+        co_await probe_backlog(lun_id);
+    if (!backlog.has_error() &&
+        backlog.get_value().value_or(Duration()) < kMaxServerWait) {
+      break;
+    }
   }
   spdlog::info("lun_id={} takes writes again", lun_id);
   suspended_luns_.erase(lun_id);

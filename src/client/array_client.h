@@ -32,31 +32,44 @@ class ArrayClient {
                                uint64_t incarnation, Duration timeout);
 
   // Sends any request to the server of `lun_id`, once. A read, write or flush
-  // outlasts `deadline` while the LUN has a backlog that advances.
+  // outlasts `deadline` while the LUN has a backlog that advances. So does a
+  // write that waits for a slow link to a server without a backlog.
   Task<Result<Reply<proto::BlockResponse>>> call(
       Operation operation, LunId lun_id, const proto::BlockRequest& request,
       TimePoint deadline, BufferList payload = {});
 
   // The LUNs that take no new writes until they answer a probe.
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
-  // Returns kNoSpace in place of the kTimeout of a write, if a LUN has recently
-  // lacked backing storage, as a sparse file on a full file system does.
+  // Returns when a write was last acknowledged, or a backlog advanced.
+  TimePoint get_write_progress_time() const;
+  // Whether a LUN has recently lacked backing storage, as a sparse file on a
+  // full file system does.
+  bool lacks_backing_storage() const {
+    return runtime_.get_time() < no_space_expiry_;
+  }
+  // Returns kNoSpace in place of the kTimeout of a write in that case.
   Error explain_write_error(Error error) const;
 
  private:
+  struct Connection {
+    std::unique_ptr<Channel> channel;
+    TimePoint last_reply_time = TimePoint::min();
+  };
+
   // The first connection carries small requests, so that they never queue
   // behind bulk data. The others take bulk transfers in turn.
   struct Connections {
-    std::array<std::unique_ptr<Channel>, 5> channels;
+    std::array<Connection, 5> channels;
     size_t bulk_count = 0;
   };
 
   Task<Result<void>> load_luns(Operation operation);
   // Finds the new server or address of a LUN that has moved.
   Task<void> reload_luns();
-  Channel& select_channel(const proto::Lun& lun, uint64_t transfer_size);
+  Connection& select_connection(const proto::Lun& lun, bool is_write,
+                                uint64_t transfer_size);
   ProgressMonitor& get_monitor(LunId lun_id);
-  Task<std::optional<Duration>> probe_backlog(LunId lun_id);
+  Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id);
   void suspend_lun(LunId lun_id, const Error& error);
   Task<void> probe_lun(LunId lun_id, Duration delay);
 
@@ -70,8 +83,11 @@ class ArrayClient {
 
   std::map<LunId, proto::Lun> luns_;
   bool is_reloading_luns_ = false;
-  // By address.
+  // By address. Writes have their own, so that no other request queues behind
+  // their payloads.
   std::map<std::string, Connections> connections_;
+  std::map<std::string, Connections> write_connections_;
+  TimePoint last_write_time_ = TimePoint::min();
   std::map<LunId, ProgressMonitor> monitors_;
   std::set<LunId> suspended_luns_;
   TimePoint no_space_expiry_ = TimePoint::min();

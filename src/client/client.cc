@@ -328,8 +328,16 @@ Task<Result<proto::Attributes>> Client::set_attributes(
   }
 
   CO_ASSIGN_OR_RETURN(const Operation operation,
-                      is_handle_write ? client.begin_write(*handle)
+                      is_handle_write ? client.begin_deallocation(*handle)
                                       : client.membership.begin_operation());
+  if (is_handle_write && client.begin_write(*handle).has_error()) {
+    // A failed handle may only shrink the file.
+    CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                        co_await client.read_attributes(operation, inode_id));
+    if (mutation.set_attributes().size() > attributes.size()) {
+      CO_RETURN_IF_ERROR(client.begin_write(*handle));
+    }
+  }
   CO_RETURN_IF_ERROR(
       check_truncation(client, inode_id, mutation.set_attributes().size()));
   const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);

@@ -134,6 +134,8 @@ class Client {
                                std::optional<uint64_t> offset, Buffer data) {
     return write(handle, offset, std::move(data), {});
   }
+  // Fails if a fence has ended `handle`.
+  Result<void> check_generation(const FileHandle* handle) const;
   // Fails if a writable `handle` has lost writes, or was fenced.
   static Result<void> check_lost_writes(const FileHandle* handle);
   // Records that stores to a mapping of `handle`, at or above `offset`, will
@@ -146,6 +148,9 @@ class Client {
   // Makes this client's writes to the file durable and visible to every member.
   // `is_closing`, or the handle's first call, also releases the write lease.
   Task<Result<void>> flush_file(FileHandle* handle, bool is_closing);
+  // Commits the write that preceded it, for O_SYNC. A failure counts as one of
+  // that write, which may still be committed, and so must not be repeated.
+  Task<Result<void>> flush_write(FileHandle* handle);
   // Grows the file to at least `size`. Reserves no space.
   Task<Result<void>> extend_file(FileHandle* handle, uint64_t size,
                                  bool clear_privileges = false);

@@ -49,7 +49,15 @@ Buffer overlay_writes(const BufferList& committed,
 // Applies a commit that carries no data.
 Task<Result<void>> commit_change(ClientComponents& client, FileHandle& handle,
                                  proto::Commit commit) {
-  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(handle));
+  const bool is_hole = !commit.slices().empty();
+  CO_ASSIGN_OR_RETURN(
+      const Operation operation,
+      is_hole ? client.begin_deallocation(handle) : client.begin_write(handle));
+  // The hole can replace data whose new copy was dropped.
+  if (is_hole) {
+    CO_RETURN_IF_ERROR(
+        check_truncation(client, handle.inode->id, kMaxFileSize));
+  }
   commit.set_inode_id(to_integer(handle.inode->id));
   *commit.mutable_modification_time() =
       make_timestamp(client.runtime.get_wall_time_ns());

@@ -156,6 +156,16 @@ Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
   co_return std::move(result);
 }
 
+Task<Result<void>> Client::flush_write(FileHandle* handle) {
+  Result<void> result = co_await flush_file(handle, /*is_closing=*/false);
+  if (result.has_error()) handle->write_error = result.get_error();
+  co_return std::move(result);
+}
+
+Result<void> Client::check_generation(const FileHandle* handle) const {
+  return components_->check_generation(*handle);
+}
+
 Task<Result<void>> Client::close_file(FileHandle* handle) {
   ClientComponents& client = *components_;
   // Before any wait: the kernel can give the next handle the same lock owner.

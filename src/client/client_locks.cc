@@ -13,10 +13,9 @@ Task<void> run_unlock(ClientComponents& client, Operation operation,
                       std::shared_ptr<OpenInode> inode,
                       proto::Mutation mutation,
                       std::shared_ptr<Result<void>> outcome) {
-  if (inode->writer) {
-    // A failure reaches the program through its writable handles.
-    std::ignore = co_await inode->writer->flush(operation, /*release=*/true);
-  }
+  // The lock is released even if the writes that it protected are dropped.
+  if (inode->writer)
+    *outcome = co_await inode->writer->flush_or_drop(operation);
   const Result<proto::MutationResult> result =
       co_await client.metadata.run_mutation(operation, std::move(mutation));
   if (result.has_error()) *outcome = result.get_error();

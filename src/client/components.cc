@@ -41,8 +41,14 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
                      compactor,
                      write_budget,
                      [this] { inodes.free_write_memory(); }},
-      reader_context{runtime, membership, metadata,
-                     session, extents,    readahead_budget},
+      reader_context{runtime,
+                     membership,
+                     metadata,
+                     session,
+                     extents,
+                     readahead_budget,
+                     LruCache<const FileReader*, SharedQueryResult>(
+                         config.mount.memory_limit / 32)},
       inodes(writer_context, session),
       unlock_completed(runtime) {
   const auto record_usage = [this] {
@@ -61,12 +67,18 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
   });
 }
 
-Result<Operation> ClientComponents::begin_operation(
+Result<void> ClientComponents::check_generation(
     const FileHandle& handle) const {
   if (handle.generation && handle.generation != membership.get_generation()) {
     return make_error(ErrorCode::kFenced, "generation={} was fenced",
                       *handle.generation);
   }
+  return {};
+}
+
+Result<Operation> ClientComponents::begin_operation(
+    const FileHandle& handle) const {
+  RETURN_IF_ERROR(check_generation(handle));
   return membership.begin_operation();
 }
 
@@ -81,6 +93,14 @@ Result<Operation> ClientComponents::begin_write(
     return writer.get_last_failure();
   }
   return begin_operation(handle);
+}
+
+Result<Operation> ClientComponents::begin_deallocation(
+    const FileHandle& handle) const {
+  Result<Operation> operation = begin_write(handle);
+  const bool lacks_space = operation.has_error(ErrorCode::kNoSpace) ||
+                           operation.has_error(ErrorCode::kQuotaExceeded);
+  return lacks_space ? begin_operation(handle) : operation;
 }
 
 Task<Result<void>> ClientComponents::commit_pending_writes(Operation operation,

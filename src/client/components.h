@@ -13,10 +13,15 @@ struct ClientComponents {
   ClientComponents(Runtime& process_runtime, const Config& config,
                    const Credentials& credentials);
 
+  // kFenced if a fence has ended `handle`.
+  Result<void> check_generation(const FileHandle& handle) const;
   // Begins a foreground operation, unless a fence has ended `handle`.
   Result<Operation> begin_operation(const FileHandle& handle) const;
   // The same, unless an earlier write through `handle` has failed or been lost.
   Result<Operation> begin_write(const FileHandle& handle) const;
+  // The same for a change that only frees space, which a write's failure for
+  // lack of space or quota does not prevent.
+  Result<Operation> begin_deallocation(const FileHandle& handle) const;
 
   // Commits this client's pending writes to `inode_id`, if any.
   Task<Result<void>> commit_pending_writes(Operation operation,

@@ -11,6 +11,9 @@ namespace arenafs {
 namespace {
 
 constexpr int kMaxUnstableAttemptCount = 16;
+// After these, a seek continues in the newer version of a changing file. Each
+// offset that it skips then had the other kind at some time during the call.
+constexpr int kMaxSeekRestartCount = 2;
 
 // The network can corrupt a reply too, so a checksum mismatch must repeat more
 // often than a disk error before it counts as damage.
@@ -95,14 +98,16 @@ Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t start,
                                         bool is_hole) {
   SharedQueryResult mapping;
   uint64_t offset = start;
+  int restart_count = 0;
   while (true) {
     if (!mapping || !covers(*mapping, offset, offset + 1)) {
       CO_ASSIGN_OR_RETURN(const SharedQueryResult page,
                           co_await get_mapping(operation, offset, offset + 1,
                                                /*bypass_cache=*/false));
-      // Every step must use the same version of the file.
-      if (mapping && page->attributes().data_version() !=
-                         mapping->attributes().data_version()) {
+      if (mapping &&
+          page->attributes().data_version() !=
+              mapping->attributes().data_version() &&
+          restart_count++ < kMaxSeekRestartCount) {
         offset = start;
       }
       mapping = page;
@@ -110,7 +115,7 @@ Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t start,
     }
     const uint64_t size = mapping->attributes().size();
     if (offset >= size) {
-      if (is_hole && offset != start) co_return size;
+      if (is_hole && size > start) co_return size;
       co_return make_error(ErrorCode::kPastEndOfFile, "offset={} size={}",
                            offset, size);
     }
@@ -134,17 +139,19 @@ Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
     CO_ASSIGN_OR_RETURN(SharedQueryResult inode,
                         co_await context_.session.read(operation, query));
     if (covers(*inode, offset, end)) co_return std::move(inode);
-    if (map_page_ && covers(*map_page_, offset, end) &&
-        map_page_->attributes().data_version() ==
+    const SharedQueryResult* page = context_.map_pages.find(this);
+    if (page != nullptr && covers(**page, offset, end) &&
+        (*page)->attributes().data_version() ==
             inode->attributes().data_version()) {
-      co_return map_page_;
+      co_return *page;
     }
   }
   query.mutable_get_inode()->set_extent_map_offset(
       std::min(offset, kMaxFileSize - 1));
-  CO_ASSIGN_OR_RETURN(map_page_,
+  CO_ASSIGN_OR_RETURN(SharedQueryResult page,
                       co_await context_.session.fetch(operation, query));
-  co_return map_page_;
+  context_.map_pages.insert(this, page, estimate_heap_size(*page));
+  co_return std::move(page);
 }
 
 Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(

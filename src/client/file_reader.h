@@ -2,10 +2,13 @@
 
 #include <optional>
 
+#include "client/lru_cache.h"
 #include "client/read_window.h"
 #include "client/session.h"
 
 namespace arenafs {
+
+class FileReader;
 
 // What the readers of one client share.
 struct ReaderContext {
@@ -15,6 +18,8 @@ struct ReaderContext {
   Session& session;
   ExtentReader& extents;
   ReadaheadBudget& readahead_budget;
+  // The last page of the extent map that each reader has fetched by offset.
+  LruCache<const FileReader*, SharedQueryResult> map_pages;
 };
 
 // Reads the committed contents of a file for one handle.
@@ -24,6 +29,8 @@ class FileReader {
       : context_(context),
         inode_id_(inode_id),
         window_(context.runtime, context.extents, context.readahead_budget) {}
+  FileReader(const FileReader&) = delete;
+  ~FileReader() { context_.map_pages.erase(this); }
 
   // Returns fewer than `length` bytes only at the end of the file. Damage gives
   // kChecksumMismatch or kIoError, and is reported to the store.
@@ -52,8 +59,6 @@ class FileReader {
   ReaderContext& context_;
   InodeId inode_id_;
   ReadWindow window_;
-  // The last page of the extent map that was fetched by offset.
-  SharedQueryResult map_page_;
   uint64_t max_data_version_ = 0;
 };
 

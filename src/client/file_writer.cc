@@ -17,6 +17,15 @@ namespace {
 constexpr uint64_t kMaxPendingSize = 3 * kMaxExtentDataLength;
 // Leaves room in one commit for the slices that extent boundaries add.
 constexpr size_t kMaxPendingSegmentCount = kMaxCommitSliceCount / 2;
+constexpr Duration kStallPollInterval = 50ms;
+
+// Returns a commit that only proves that the sender holds the lease.
+proto::Mutation make_empty_commit(InodeId inode_id, LeaseEpoch epoch) {
+  proto::Mutation mutation;
+  mutation.mutable_commit()->set_inode_id(to_integer(inode_id));
+  mutation.mutable_commit()->set_lease_epoch(to_integer(epoch));
+  return mutation;
+}
 
 }  // namespace
 
@@ -62,13 +71,15 @@ struct FileWriter::Lease {
   bool has_next_part = false;
   TimePoint release_deadline = kNoDeadline;
   bool is_release_requested = false;
+  // When the log last became nonempty, or shorter.
+  TimePoint progress_time;
+  // When the leader last extended its handover, as far as this member knows.
+  std::optional<TimePoint> handover_report_time;
   std::optional<Error> failure;
 };
 
 proto::Mutation make_lease_release(InodeId inode_id, LeaseEpoch epoch) {
-  proto::Mutation mutation;
-  mutation.mutable_commit()->set_inode_id(to_integer(inode_id));
-  mutation.mutable_commit()->set_lease_epoch(to_integer(epoch));
+  proto::Mutation mutation = make_empty_commit(inode_id, epoch);
   mutation.mutable_commit()->set_release_write_lease(true);
   return mutation;
 }
@@ -122,6 +133,23 @@ Task<Result<void>> FileWriter::flush(Operation operation, bool release) {
   co_return {};
 }
 
+Task<Result<void>> FileWriter::flush_or_drop(Operation operation) {
+  const std::shared_ptr<Lease> lease = lease_;
+  if (!lease) co_return {};
+  request_commit(/*release=*/true);
+  while (lease_ == lease) {
+    if (is_stalled()) {
+      fail(context_.array.explain_write_error(
+          {ErrorCode::kTimeout, "the array took no write before an unlock"}));
+    } else {
+      co_await changed_->wait(context_.runtime.get_time() + kStallPollInterval);
+      CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+    }
+  }
+  if (lease->failure) co_return *lease->failure;
+  co_return {};
+}
+
 Task<Result<void>> FileWriter::settle_writes(Operation operation) {
   const uint64_t initial_failure_count = failure_count_;
   Result<void> result = co_await flush(operation, /*release=*/false);
@@ -148,6 +176,11 @@ void FileWriter::request_commit(bool release) {
 Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     Operation operation, proto::Mutation mutation) {
   const uint64_t initial_loss_count = loss_count_;
+  // Those writes would wait for the space that the truncation frees.
+  if (context_.array.lacks_backing_storage() &&
+      erases_pending_writes(mutation)) {
+    fail({ErrorCode::kNoSpace, "the storage that backs a LUN is full"});
+  }
   CO_RETURN_IF_ERROR(co_await lock(operation));
   const absl::Cleanup unlocker = [this] { unlock(); };
   CO_RETURN_IF_ERROR(co_await settle_writes(operation));
@@ -203,9 +236,24 @@ void FileWriter::hand_over(LeaseEpoch epoch) {
   COUNT_EVENT("client.handover");
   if (lease_ && lease_->epoch == epoch) {
     request_commit(/*release=*/true);
+    report_handover_progress();
   } else {
     context_.runtime.spawn(release_unknown_lease(owner_.lock(), epoch));
   }
+}
+
+// The leader repeats its notice until the lease is released.
+void FileWriter::report_handover_progress() {
+  const TimePoint now = context_.runtime.get_time();
+  std::optional<TimePoint>& report_time = lease_->handover_report_time;
+  if (!report_time) report_time = now;
+  if (now - *report_time < context_.timers.membership_lease / 6 ||
+      context_.array.get_write_progress_time() <= *report_time) {
+    return;
+  }
+  COUNT_EVENT("client.handover_extended");
+  report_time = now;
+  context_.metadata.spawn_mutation(make_empty_commit(inode_id_, lease_->epoch));
 }
 
 void FileWriter::fail(const Error& error) {
@@ -248,6 +296,17 @@ void FileWriter::record_damage(const Error& error, uint64_t first_offset) {
 
 bool FileWriter::is_release_deferred() const {
   return lease_ && lease_->has_next_part;
+}
+
+bool FileWriter::is_stalled() const {
+  const Membership& membership = context_.membership;
+  if (!lease_ || lease_->log.empty() || is_committing_ || !membership.is_live())
+    return false;
+  const TimePoint start_time =
+      std::max(lease_->progress_time, membership.get_live_start_time());
+  return context_.runtime.get_time() - start_time >=
+             context_.timers.operation_timeout &&
+         !context_.array.get_suspended_luns().empty();
 }
 
 uint64_t FileWriter::get_unsealed_memory() const {
@@ -293,6 +352,12 @@ Task<Result<void>> FileWriter::lock(Operation operation) {
 void FileWriter::unlock() {
   is_locked_ = false;
   changed_->notify_all();
+}
+
+bool FileWriter::erases_pending_writes(const proto::Mutation& mutation) const {
+  return lease_ && !lease_->log.empty() && mutation.has_set_attributes() &&
+         mutation.set_attributes().size() <=
+             lease_->log.get_first_file_offset();
 }
 
 bool FileWriter::erases_lost_writes(const proto::Mutation& mutation) {
@@ -341,8 +406,7 @@ Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
 Task<Result<void>> FileWriter::refresh_quota(Operation operation,
                                              Lease& lease) {
   CO_RETURN_IF_ERROR(co_await flush(operation, /*release=*/false));
-  proto::Mutation mutation = make_lease_release(inode_id_, lease.epoch);
-  mutation.mutable_commit()->clear_release_write_lease();
+  const proto::Mutation mutation = make_empty_commit(inode_id_, lease.epoch);
   const Result<proto::MutationResult> result =
       co_await context_.metadata.run_mutation(operation, mutation);
   if (lease.failure) co_return *lease.failure;
@@ -388,6 +452,7 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
     }
   }
 
+  if (lease->log.empty()) lease->progress_time = context_.runtime.get_time();
   if (WriteLog::should_adopt(data)) {
     lease->log.adopt(file_offset, data);
   } else {
@@ -483,6 +548,7 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     }
     last_data_version_ = result.get_value().attributes().data_version();
     lease->quota = QuotaAllowance(result.get_value());
+    lease->progress_time = context_.runtime.get_time();
     lease->log.trim(end);
     lease->uploader.pop_extents(end);
     release ? end_lease() : changed_->notify_all();

@@ -57,7 +57,10 @@ class FileWriter {
                                WriteOptions options);
   // Commits every accepted write, then releases the lease if `release`.
   Task<Result<void>> flush(Operation operation, bool release);
-  // Starts the same without waiting.
+  // As flush() with `release`, for a background `operation`. Drops the writes
+  // once is_stalled() holds, so that their lock does not outlive its process.
+  Task<Result<void>> flush_or_drop(Operation operation);
+  // Starts a flush without waiting.
   void request_commit(bool release);
   // Waits until every accepted write is either committed or dropped.
   Task<Result<void>> settle_writes(Operation operation);
@@ -83,6 +86,9 @@ class FileWriter {
   const Error& get_last_failure() const { return last_failure_; }
   // Returns the memory that only request_commit() or more writes would free.
   uint64_t get_unsealed_memory() const;
+  // Whether a failure of the array has prevented every commit for
+  // operation_timeout, during which the membership lease was live.
+  bool is_stalled() const;
   bool has_lease() const { return lease_ != nullptr; }
   // See WriteOptions::has_next_part.
   bool is_release_deferred() const;
@@ -108,6 +114,10 @@ class FileWriter {
   // or a commit of a failed lease, which could be applied after it.
   Task<Result<void>> lock(Operation operation);
   void unlock();
+  // Whether `mutation` is a truncation that erases every pending write.
+  bool erases_pending_writes(const proto::Mutation& mutation) const;
+  // Makes the leader extend a handover while the uploads advance.
+  void report_handover_progress();
   // Whether `mutation` has the same result with and without the dropped writes.
   bool erases_lost_writes(const proto::Mutation& mutation);
   Task<Result<void>> acquire_lease(Operation operation);

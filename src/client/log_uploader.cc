@@ -10,7 +10,8 @@ namespace {
 // The size of one write request. See journal/data-copies.md.
 constexpr uint64_t kTransferSize = kMiB;
 constexpr size_t kMaxCommitExtentCount = 1024;
-// The timeout doubles after each failure, so that a slow array still works.
+// The timeout doubles after each failure, so that a slow array still works. It
+// returns to this value once an extent has needed no more.
 constexpr Duration kInitialTimeout = 3s;
 constexpr Duration kMaxTimeout = 60s;
 
@@ -65,7 +66,7 @@ uint64_t LogUploader::add_durable_extents(proto::Commit& commit) const {
   uint64_t end = log_.get_start();
   const size_t count = std::min(uploads_.size(), kMaxCommitExtentCount);
   for (size_t index = 0; index < count; ++index) {
-    const auto& [position, upload] = uploads_[index];
+    const auto& [position, upload, send_time] = uploads_[index];
     if (!upload->get_outcome() || upload->get_outcome()->has_error()) break;
     log_.add_slices(position, upload->get_extent(), commit);
     end = position + upload->get_extent().data_length();
@@ -75,6 +76,9 @@ uint64_t LogUploader::add_durable_extents(proto::Commit& commit) const {
 
 void LogUploader::pop_extents(uint64_t position) {
   while (!uploads_.empty() && uploads_.front().position < position) {
+    if (runtime_.get_time() - uploads_.front().send_time < kInitialTimeout) {
+      timeout_ = kInitialTimeout;
+    }
     uploads_.pop_front();
   }
 }
@@ -149,6 +153,7 @@ Task<void> LogUploader::send_data() {
   }
   BufferList data = log_.get_data(position_, length);
   position_ += length;
+  uploads_.back().send_time = runtime_.get_time();
   co_await extent->append(std::move(data), is_last);
 }
 

@@ -41,6 +41,8 @@ class LogUploader {
   struct Upload {
     uint64_t position;
     std::shared_ptr<ExtentUpload> extent;
+    // Of its latest write.
+    TimePoint send_time{};
   };
 
   // Returns the first position that is in no sealed extent.

@@ -182,6 +182,7 @@ Task<Result<TimePoint>> Membership::renew() {
   }
   if (generation != generation_) co_return send_time;
 
+  if (!is_live()) live_start_time_ = runtime_.get_time();
   if (!is_live() && lease_expiry_ != TimePoint::min()) {
     COUNT_EVENT("client.resumed");
     spdlog::warn("generation={} resumes after its lease lapsed", generation);

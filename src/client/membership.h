@@ -49,6 +49,8 @@ class Membership {
   Generation get_generation() const { return generation_; }
   bool is_live() const { return runtime_.get_time() < lease_expiry_; }
   TimePoint get_lease_expiry() const { return lease_expiry_; }
+  // Returns when the lease last began, or resumed after a lapse.
+  TimePoint get_live_start_time() const { return live_start_time_; }
   // Of a join or a renewal.
   const Error& get_last_error() const { return last_error_; }
   // On failure, returns the last error of a join or a renewal.
@@ -94,6 +96,7 @@ class Membership {
   uint64_t join_id_ = 1;
   Generation generation_{};
   TimePoint lease_expiry_ = TimePoint::min();
+  TimePoint live_start_time_;
   bool is_stopped_ = false;
   Error last_error_{ErrorCode::kTimeout, "no metadata server has answered"};
   Condition state_changed_{runtime_};

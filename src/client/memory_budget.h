@@ -18,6 +18,7 @@ class MemoryBudget {
    public:
     Charge(MemoryBudget& budget, uint64_t size) : budget_(budget), size_(size) {
       budget_.used_size_ += size_;
+      budget_.max_idle_size_ += size_;
       if (budget_.on_charge_) budget_.on_charge_();
     }
     Charge(Charge&& other) noexcept
@@ -66,6 +67,11 @@ class MemoryBudget {
   // Notified when the budget is no longer exhausted.
   Condition& get_condition() { return available_; }
 
+  // Bounds the memory whose release nobody has started: the last argument of
+  // set_idle_size(), and every Charge since.
+  uint64_t get_max_idle_size() const { return max_idle_size_; }
+  void set_idle_size(uint64_t size) { max_idle_size_ = size; }
+
   // Whether another Deduction would still lower the limit. Its owner must not
   // accept more data otherwise, or the total would be unbounded.
   bool can_deduct() const { return deducted_size_ < get_max_deduction(); }
@@ -81,6 +87,7 @@ class MemoryBudget {
   uint64_t limit_;
   uint64_t deducted_size_ = 0;
   uint64_t used_size_ = 0;
+  uint64_t max_idle_size_ = 0;
   Condition available_;
   Condition deductible_;
   std::function<void()> on_charge_;

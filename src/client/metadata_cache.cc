@@ -3,14 +3,11 @@
 #include "protocol/permission_key.h"
 
 namespace arenafs {
-namespace {
 
-// An upper estimate. SpaceUsedLong() is exact but uses reflection.
+// SpaceUsedLong() is exact but uses reflection.
 uint64_t estimate_heap_size(const proto::QueryResult& result) {
   return 512 + 5 * result.ByteSizeLong();
 }
-
-}  // namespace
 
 SharedQueryResult MetadataCache::find(const proto::Query& query) {
   if (query.has_lookup()) {

@@ -10,6 +10,9 @@
 
 namespace arenafs {
 
+// Returns an upper estimate of the memory that `result` owns.
+uint64_t estimate_heap_size(const proto::QueryResult& result);
+
 using SharedQueryResult = std::shared_ptr<const proto::QueryResult>;
 
 // Stores leased query results. The session decides when they may be used.

@@ -83,6 +83,9 @@ void OpenInodeTable::request_commits() {
 }
 
 void OpenInodeTable::free_write_memory() {
+  // Every waiting write calls this, and the scan visits every written file.
+  MemoryBudget& budget = context_.budget;
+  if (budget.get_max_idle_size() <= budget.get_limit() / 8 * 5) return;
   std::multimap<uint64_t, std::shared_ptr<OpenInode>, std::greater<>> by_memory;
   uint64_t total_size = 0;
   for (const auto& inode : list_written_inodes()) {
@@ -95,6 +98,7 @@ void OpenInodeTable::free_write_memory() {
     inode->writer->request_commit(/*release=*/false);
     total_size -= size;
   }
+  budget.set_idle_size(total_size);
 }
 
 Task<void> OpenInodeTable::process_notice(proto::Notice notice,
@@ -108,7 +112,14 @@ Task<void> OpenInodeTable::process_notice(proto::Notice notice,
   }
   for (const uint64_t inode_id : notice.report_when_closed().inode_ids()) {
     // Reported by the destructor, at once if this is the only reference.
-    acquire(InodeId{inode_id})->is_close_awaited = true;
+    const auto inode = acquire(InodeId{inode_id});
+    inode->is_close_awaited = true;
+    // Nobody can read the writes of a deleted file without handles, and they
+    // can wait for the space of that file. The leader repeats the notice.
+    if (inode->handle_count == 0 && inode->writer &&
+        inode->writer->is_stalled()) {
+      inode->writer->fail({ErrorCode::kStaleInode, "the file was deleted"});
+    }
   }
 }
 

@@ -36,6 +36,7 @@ struct OpenInode {
   // Maps (owner, is_flock) to the handle of the owner's latest lock request.
   std::map<std::pair<uint64_t, bool>, const FileHandle*> lock_owners;
   uint64_t pending_unlock_count = 0;
+  uint64_t handle_count = 0;
   // Counts the open writable handles by their writer's failure count.
   std::map<uint64_t, uint64_t> writable_handle_counts;
   // A read that starts before this time counts as the retry of one that timed
@@ -45,7 +46,10 @@ struct OpenInode {
 
 struct FileHandle {
   FileHandle(ReaderContext& context, std::shared_ptr<OpenInode> open_inode)
-      : inode(std::move(open_inode)), reader(context, inode->id) {}
+      : inode(std::move(open_inode)), reader(context, inode->id) {
+    ++inode->handle_count;
+  }
+  ~FileHandle() { --inode->handle_count; }
 
   std::shared_ptr<OpenInode> inode;
   FileReader reader;

@@ -18,8 +18,13 @@ Task<void> ProgressMonitor::run_probes() {
     if (start_times_.empty() || now - start_times_.front() < kProbeInterval) {
       continue;
     }
-    const std::optional<Duration> idle_duration = co_await probe_();
-    if (!idle_duration) continue;
+    const Result<std::optional<Duration>> backlog = co_await probe_();
+    if (backlog.has_error()) continue;
+    const std::optional<Duration> idle_duration = backlog.get_value();
+    if (!idle_duration) {
+      no_backlog_time_ = now;
+      continue;
+    }
     COUNT_EVENT("client.lun_backlogged");
     progress_time_ = std::max(progress_time_, now - *idle_duration);
   } while (!start_times_.empty());

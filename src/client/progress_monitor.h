@@ -6,6 +6,7 @@
 #include <list>
 #include <optional>
 
+#include "base/result.h"
 #include "runtime/scheduler.h"
 
 namespace arenafs {
@@ -16,8 +17,8 @@ namespace arenafs {
 class ProgressMonitor {
  public:
   // Returns the time since the LUN's queue advanced, or nothing if it has no
-  // queue or its server does not answer.
-  using Probe = std::function<Task<std::optional<Duration>>()>;
+  // queue. Fails if its server does not answer.
+  using Probe = std::function<Task<Result<std::optional<Duration>>>()>;
 
   ProgressMonitor(Scheduler& scheduler, Probe probe)
       : scheduler_(scheduler), probe_(std::move(probe)) {}
@@ -32,6 +33,9 @@ class ProgressMonitor {
 
   // Returns when the LUN's queue is last known to have advanced.
   TimePoint get_progress_time() const { return progress_time_; }
+  // Returns when the LUN is last known to have had no queue, so that the slow
+  // requests were still in the network.
+  TimePoint get_no_backlog_time() const { return no_backlog_time_; }
 
  private:
   Task<void> run_probes();
@@ -42,6 +46,7 @@ class ProgressMonitor {
   std::list<TimePoint> start_times_;
   bool is_running_ = false;
   TimePoint progress_time_ = TimePoint::min();
+  TimePoint no_backlog_time_ = TimePoint::min();
 };
 
 }  // namespace arenafs

@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "client/memory_budget.h"
 #include "fuse/reply_writer.h"
+#include "fuse/write_spool.h"
 #include "system/event_loop.h"
 
 namespace arenafs::fuse {
@@ -33,7 +34,9 @@ class BorrowedRequest {
 // Reads requests from the kernel, and calls the session's callback for each.
 //
 // While waiting writes fill their part of `write_budget`, all requests stay in
-// the kernel's queue, where a write needs no memory but its caller's.
+// the kernel's queue, where a write needs no memory but its caller's. If that
+// lasts, the writes move to a WriteSpool, so that the other requests are
+// served.
 class RequestReader {
  public:
   RequestReader(EventLoop& loop, ReplyWriter& replies,
@@ -46,12 +49,22 @@ class RequestReader {
 
  private:
   Result<void> watch_device(fuse_session* session);
-  Task<Result<void>> wait_for_write_memory(fuse_session* session);
+  // Ends when a write can be dispatched, after stop(), or at `deadline`.
+  Task<Result<void>> wait_for_write_memory(fuse_session* session,
+                                           TimePoint deadline);
+  // Returns false if the request must wait in memory.
+  bool spool_write(fuse_session* session, ByteSpan request);
+  Task<void> dispatch_spooled_writes(fuse_session* session);
 
   EventLoop& loop_;
   ReplyWriter& replies_;
   MemoryBudget& write_budget_;
   std::unique_ptr<WatchedDescriptor> device_;
+  WriteSpool spool_{loop_};
+  bool is_dispatching_spool_ = false;
+  // Set at the first wait for memory since the kernel's queue was empty.
+  std::optional<TimePoint> spool_start_time_;
+  TimePoint next_warning_time_ = TimePoint::min();
   bool is_stopping_ = false;
 };
 
