@@ -100,11 +100,9 @@ def run_scenario(directory):
     if failure_count > 0 or max_duration > 10:
         return 1
     if not reached_limit and not IS_CONTROL:
-        print(
-            f"set-up failed: mount A never completed {RETRY_RECORD_LIMIT} calls in"
-            f" {PAUSE_SECONDS} s"
-        )
-        return 2
+        # No failure, because it depends on the machine's speed. sigterm_with_many_open_files
+        # reaches the limit at any speed.
+        print(f"mount A never completed {RETRY_RECORD_LIMIT} calls in {PAUSE_SECONDS} s")
     return 0
 
 
