@@ -112,10 +112,16 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   file_system.timeouts.observe_request(thread_id);
   file_system.lookups.end_lookups(thread_id);
   co_await file_system.origins.check_walk(node, thread_id);
+  // A request with a handle precedes a buffered read, or lseek(2).
+  const bool precedes_read = handle != nullptr && handle->is_buffered;
+  // Programs call fstat(2) before they map a file.
+  if (!precedes_read && file_system.pages.can_have_pages(inode_id) &&
+      !is_own_thread(thread_id)) {
+    CO_RETURN_IF_ERROR(co_await file_system.pages.revalidate_pages(inode_id));
+  }
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await read_attributes(file_system, node, thread_id));
-  // A request with a handle precedes a buffered read, or lseek(2).
-  if (handle != nullptr && handle->is_buffered) {
+  if (precedes_read) {
     CO_RETURN_IF_ERROR(
         co_await file_system.buffered_io.prepare_read(attributes, thread_id));
   } else {
@@ -190,6 +196,27 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   return request.get_client().set_attributes(std::move(update), file);
 }
 
+// Completes once the client has the stores that a change of `fields` follows.
+Task<Result<void>> prepare_data_update(Request request, InodeId inode_id,
+                                       int fields, bool has_handle) {
+  FileSystem& file_system = request.get_file_system();
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    if (!file_system.truncations.consume_check(inode_id,
+                                               request.get_context().pid) &&
+        has_handle) {
+      co_return make_error(ErrorCode::kNotPermitted,
+                           "the rollback of a failed write is refused");
+    }
+    // The kernel blocks writeback during a truncation.
+    co_return co_await file_system.page_writer.wait_for_deferred_pages(
+        inode_id);
+  }
+  if ((fields & FUSE_SET_ATTR_MTIME) == 0) co_return {};
+  // A later writeback would replace the time.
+  co_return co_await file_system.page_writer.write_back_pages(
+      inode_id, /*is_inode_locked=*/true);
+}
+
 Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
                                   struct stat values, int fields,
                                   fuse_file_info info) {
@@ -200,6 +227,13 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
     CO_RETURN_IF_ERROR(
         co_await reject_file_alias(request.get_file_system(), node));
   }
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id = get_inode_id(node);
+  CO_RETURN_IF_ERROR(
+      co_await prepare_data_update(request, inode_id, fields,
+                                   /*has_handle=*/file != nullptr));
+  const bool can_keep_kernel_size =
+      file_system.kernel_inodes.was_size(node, values.st_size);
   InodeOverwrite overwrite(request, node);
   CO_ASSIGN_OR_RETURN(
       const proto::Attributes attributes,
@@ -207,9 +241,11 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
           apply_update(request, node, make_update(node, values, fields), file),
           (fields & kTrackedFields) != 0));
   const pid_t thread_id = request.get_context().pid;
-  BufferedIo& buffered_io = request.get_file_system().buffered_io;
+  BufferedIo& buffered_io = file_system.buffered_io;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     buffered_io.record_truncation(attributes, thread_id);
+    file_system.pages.record_truncation(attributes, !can_keep_kernel_size);
+    file_system.page_writer.record_truncation(inode_id, values.st_size);
   } else {
     co_await buffered_io.prepare_attributes(attributes, thread_id);
   }

@@ -18,8 +18,6 @@ constexpr Duration kWriteReplyTimeout = 1s;
 // An invalidation that takes longer waits for a page that the write has locked,
 // and that therefore cannot have been replaced.
 constexpr Duration kReplacedPageTimeout = 20ms;
-// With doubling waits from kMinPollInterval, they take about 26 s.
-constexpr int kMaxLoweringAttemptCount = 18;
 
 }  // namespace
 
@@ -200,12 +198,13 @@ Task<void> BufferedIo::prepare_direct_write(InodeId inode_id, uint64_t offset,
 
 Task<void> BufferedIo::complete_direct_write(InodeId inode_id, uint64_t offset,
                                              uint64_t length, pid_t thread_id) {
+  if (length == 0) co_return;
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  if (!file || length == 0) co_return;
-  file->record_write(offset + length, thread_id);
-  if (!pages_.can_have_pages(inode_id)) co_return;
-  // From Linux 6.6 on, the kernel does this.
-  if (is_buffering_) co_await pages_.invalidate_pages(inode_id, offset, length);
+  if (file) file->record_write(offset + length, thread_id);
+  // A page can have been read again during the write. Only some kernels drop
+  // it.
+  co_await pages_.invalidate_pages(inode_id, offset, length);
+  if (!file || !pages_.can_have_pages(inode_id)) co_return;
   co_await remove_zero_fill(inode_id, *file, offset + length);
   file->update_size(&SizeRange::raise_size, offset + length);
 }
@@ -226,17 +225,24 @@ bool BufferedIo::accept_short_read(InodeId inode_id, uint64_t end_offset,
 Task<Result<void>> BufferedIo::lower_size(InodeId inode_id, int attempt_index) {
   // Usually the file has only grown during the read.
   if (attempt_index == 0) co_return {};
-  if (attempt_index == kMaxLoweringAttemptCount) {
-    co_return make_error(ErrorCode::kTimeout,
-                         "the kernel keeps an excessive size of inode_id={}",
-                         inode_id);
-  }
   // The kernel sets the size, and then waits for the pages that the caller's
   // READ has locked. So the GETATTR cannot be awaited.
   const Duration refresh_time = kMinPollInterval * (1 << attempt_index);
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
   CO_RETURN_IF_ERROR(co_await probe_size(inode_id, *file, refresh_time));
   co_return {};
+}
+
+void BufferedIo::force_short_read(InodeId inode_id, uint64_t end_offset) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  file->zero_fill_offset = std::min(file->zero_fill_offset, end_offset);
+  runtime_.spawn(run_refresh(inode_id, file));
+}
+
+Task<void> BufferedIo::run_refresh(InodeId inode_id,
+                                   std::shared_ptr<OpenFile> file) {
+  // After a failure, the next reply sets the attributes.
+  std::ignore = co_await refresh_attributes(inode_id, *file, kNoOffset);
 }
 
 std::shared_ptr<BufferedIo::OpenFile> BufferedIo::find_file(
@@ -278,7 +284,13 @@ Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
       file.writer_id && runtime_.get_time() < file.buffered_write_deadline &&
       file.kernel_size.min_size == file.kernel_size.max_size &&
       !is_own_thread(thread_id);
-  if (is_discarded || is_write_pending) {
+  // The time of this mount's own writeback would make the kernel drop pages
+  // that a read has pinned. The caller still receives the attributes, and other
+  // changes reach the kernel through a refresh or a probe.
+  const bool keeps_pages =
+      is_buffering_ && page_writer_.has_written_pages(inode_id) &&
+      file.probe_sizes.empty() && !inodes_.is_refreshing(to_integer(inode_id));
+  if (is_discarded || is_write_pending || keeps_pages) {
     pages_.invalidate_attributes(inode_id);
   } else if (can_change_size &&
              (is_buffering_ || pages_.can_have_pages(inode_id))) {

@@ -9,6 +9,7 @@
 #include "client/lru_cache.h"
 #include "fuse/caller_set.h"
 #include "fuse/page_cache.h"
+#include "fuse/page_writer.h"
 #include "fuse/size_probe.h"
 
 namespace arenafs::fuse {
@@ -25,8 +26,12 @@ namespace arenafs::fuse {
 // Without the privilege for probes, the methods do nothing.
 class BufferedIo {
  public:
-  BufferedIo(SystemRuntime& runtime, PageCache& pages)
-      : runtime_(runtime), pages_(pages) {}
+  BufferedIo(SystemRuntime& runtime, PageCache& pages, PageWriter& page_writer,
+             KernelInodes& inodes)
+      : runtime_(runtime),
+        pages_(pages),
+        page_writer_(page_writer),
+        inodes_(inodes) {}
 
   void set_mount(MountLocation mount) { mount_ = std::move(mount); }
   // Only logs a warning if the process lacks the privilege for probes.
@@ -75,6 +80,8 @@ class BufferedIo {
   bool accept_short_read(InodeId inode_id, uint64_t end_offset,
                          TimePoint start_time);
   Task<Result<void>> lower_size(InodeId inode_id, int attempt_index);
+  // Call it instead if the reply is sent anyway. Lowers the size afterwards.
+  void force_short_read(InodeId inode_id, uint64_t end_offset);
 
  private:
   static constexpr uint64_t kNoOffset = UINT64_MAX;
@@ -161,6 +168,7 @@ class BufferedIo {
   // Completes once the kernel has `size` or a later one.
   Task<Result<void>> refresh_attributes(InodeId inode_id, OpenFile& file,
                                         uint64_t size);
+  Task<void> run_refresh(InodeId inode_id, std::shared_ptr<OpenFile> file);
   // Narrows `file.kernel_size`. With `refresh_time`, waits only so long for the
   // probe's GETATTR.
   Task<Result<ProbedSize>> probe_size(InodeId inode_id, OpenFile& file,
@@ -168,6 +176,8 @@ class BufferedIo {
 
   SystemRuntime& runtime_;
   PageCache& pages_;
+  PageWriter& page_writer_;
+  KernelInodes& inodes_;
   MountLocation mount_;
   const bool can_probe_ = can_probe_sizes();
   bool is_buffering_ = false;

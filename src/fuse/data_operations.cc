@@ -1,6 +1,7 @@
 // Requests for the contents of regular files.
 #include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -9,6 +10,7 @@
 #include "base/metrics.h"
 #include "fuse/appends.h"
 #include "fuse/operations.h"
+#include "fuse/page_reads.h"
 #include "fuse/request_reader.h"
 
 namespace arenafs::fuse {
@@ -26,27 +28,13 @@ Buffer concatenate_buffers(const BufferList& buffers) {
   return joined;
 }
 
-Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
-                                    uint64_t offset, uint64_t length) {
+Task<Result<BufferList>> read_directly(Request request,
+                                       const OpenHandle& handle,
+                                       uint64_t offset, uint64_t length) {
   FileSystem& file_system = request.get_file_system();
-  const InodeId inode_id = handle.inode_id;
-  BufferedIo& buffered_io = file_system.buffered_io;
-  file_system.pages.add_inode(inode_id,
-                              file_system.get_initial_data_version(inode_id));
-  buffered_io.record_page_read(inode_id, offset, length,
-                               request.get_context().pid);
-  for (int attempt_index = 0;; ++attempt_index) {
-    const TimePoint start_time = file_system.runtime.get_time();
-    CO_ASSIGN_OR_RETURN(BufferList buffers, co_await file_system.client.read(
-                                                handle.file, offset, length));
-    const uint64_t size = get_total_size(buffers);
-    if (size == length ||
-        buffered_io.accept_short_read(inode_id, offset + size, start_time)) {
-      co_return std::move(buffers);
-    }
-    CO_RETURN_IF_ERROR(
-        co_await buffered_io.lower_size(inode_id, attempt_index));
-  }
+  CO_RETURN_IF_ERROR(co_await file_system.page_writer.wait_for_deferred_pages(
+      handle.inode_id));
+  co_return co_await file_system.client.read(handle.file, offset, length);
 }
 
 Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
@@ -54,9 +42,8 @@ Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
   const OpenHandle& handle = get_handle(info);
   // Only a direct read names a lock owner. Any other fills pages.
   Task<Result<BufferList>> reading =
-      info.lock_owner == 0
-          ? read_pages(request, handle, offset, length)
-          : request.get_client().read(handle.file, offset, length);
+      info.lock_owner == 0 ? read_pages(request, handle, offset, length)
+                           : read_directly(request, handle, offset, length);
   CO_ASSIGN_OR_RETURN(BufferList buffers, co_await reading);
   process_metrics.file_read_bytes.add_amount(get_total_size(buffers));
   // libfuse adds one vector for the header.
@@ -82,56 +69,93 @@ bool must_clear_privileges(const BorrowedRequest& raw_request) {
   return (arguments.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0;
 }
 
+Task<Result<void>> write_pages(Request request, Buffer data, uint64_t offset,
+                               fuse_file_info info) {
+  const size_t length = data.size();
+  const OpenHandle& handle = get_handle(info);
+  CO_RETURN_IF_ERROR(co_await request.get_file_system().page_writer.write_pages(
+      handle.inode_id, handle.file, offset, std::move(data)));
+  process_metrics.file_written_bytes.add_amount(length);
+  co_await request.reply(fuse_reply_write, length);
+  co_return {};
+}
+
+Task<Result<void>> apply_write(Request request, Buffer data,
+                               uint64_t kernel_offset, fuse_file_info info,
+                               bool clears_privileges) {
+  const size_t length = data.size();
+  FileSystem& file_system = request.get_file_system();
+  const OpenHandle& handle = get_handle(info);
+  const InodeId inode_id = handle.inode_id;
+  const fuse_ino_t node = to_integer(inode_id);
+  const pid_t thread_id = request.get_context().pid;
+  KernelInodes& inodes = file_system.kernel_inodes;
+  PageWriter& page_writer = file_system.page_writer;
+  BufferedIo& buffered_io = file_system.buffered_io;
+  // A buffered write holds a page lock, for which a refresh can wait.
+  if (!handle.is_buffered && inodes.is_refreshing(node)) {
+    co_await inodes.wait_until_idle(node);
+  }
+  WriteOptions options = co_await make_append_options(
+      request, info, kernel_offset, data.get_span());
+  Buffer page_data;
+  if (handle.is_buffered) {
+    // A write that waits must not keep a much larger buffer.
+    if (data.size() < data.get_storage_size() / 2) {
+      data = Buffer::copy_from(data.get_span());
+    }
+    page_data = data;
+    page_writer.begin_buffered_write(inode_id, kernel_offset, length);
+  } else if (page_writer.has_mappable_handle(inode_id)) {
+    page_writer.record_direct_write(inode_id, kernel_offset, length);
+    co_await buffered_io.prepare_direct_write(inode_id, kernel_offset, length);
+  }
+  CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(inode_id));
+  options.clear_privileges =
+      clears_privileges ||
+      (handle.is_buffered && request.must_clear_privileges());
+  const auto written = co_await file_system.client.write(
+      handle.file, kernel_offset, std::move(data), std::move(options));
+  page_writer.record_change(inode_id);
+  if (written.has_error(ErrorCode::kInterrupted)) {
+    co_return co_await prepare_write_retry(request, handle);
+  }
+  if (written.has_error()) co_return written.get_error();
+  inodes.extend_size(node, kernel_offset + length);
+  if (handle.is_buffered) {
+    buffered_io.record_buffered_write(inode_id, kernel_offset + length,
+                                      thread_id);
+    co_await buffered_io.invalidate_replaced_pages(inode_id, kernel_offset,
+                                                   length, thread_id);
+    page_writer.complete_buffered_write(inode_id, kernel_offset,
+                                        page_data.get_span());
+  } else {
+    page_writer.record_direct_write(inode_id, kernel_offset, length);
+    co_await buffered_io.complete_direct_write(inode_id, kernel_offset, length,
+                                               thread_id);
+    page_writer.record_direct_write(inode_id, kernel_offset, length);
+  }
+
+  // O_SYNC includes O_DSYNC.
+  if ((info.flags & O_DSYNC) != 0) {
+    CO_RETURN_IF_ERROR(co_await file_system.client.flush_file(
+        handle.file, /*is_closing=*/false));
+  }
+  co_return {};
+}
+
 Task<Result<void>> write_data(Request request, Buffer data,
                               uint64_t kernel_offset, fuse_file_info info,
                               bool clears_privileges) {
   const size_t length = data.size();
-  FileSystem& file_system = request.get_file_system();
-  const OpenHandle& handle = get_handle(info);
-  const fuse_ino_t node = to_integer(handle.inode_id);
-  KernelInodes& inodes = file_system.kernel_inodes;
-  WriteOptions options;
-  if (info.writepage) {
-    CO_RETURN_IF_ERROR(Client::check_page_writeback(handle.file));
-  } else {
-    // A buffered write holds a page lock, for which a refresh can wait.
-    if (!handle.is_buffered && inodes.is_refreshing(node)) {
-      co_await inodes.wait_until_idle(node);
-    }
-    options =
-        co_await make_append_options(request, info, kernel_offset, length);
-  }
-  BufferedIo& buffered_io = file_system.buffered_io;
-  const bool is_direct = !info.writepage && !handle.is_buffered;
-  if (is_direct && file_system.can_have_dirty_pages(handle.inode_id)) {
-    co_await buffered_io.prepare_direct_write(handle.inode_id, kernel_offset,
-                                              length);
-  }
-  options.clear_privileges =
-      clears_privileges || (handle.is_buffered && !info.writepage &&
-                            request.must_clear_privileges());
-  if (info.writepage) file_system.writeback.begin_write(handle.inode_id);
-  const auto written = co_await file_system.client.write(
-      handle.file, kernel_offset, std::move(data), std::move(options));
-  if (info.writepage) file_system.writeback.end_write(handle.inode_id);
-  if (written.has_error()) co_return written.get_error();
-  if (!info.writepage) inodes.extend_size(node, kernel_offset + length);
-  if (is_direct) {
-    co_await buffered_io.complete_direct_write(
-        handle.inode_id, kernel_offset, length, request.get_context().pid);
-  } else if (!info.writepage) {
-    buffered_io.record_buffered_write(handle.inode_id, kernel_offset + length,
-                                      request.get_context().pid);
-    co_await buffered_io.invalidate_replaced_pages(
-        handle.inode_id, kernel_offset, length, request.get_context().pid);
-  }
-
-  // O_SYNC includes O_DSYNC. munmap(2) after close(2) waits for its page
-  // writes, but not for the RELEASE that would commit them.
-  if ((info.flags & O_DSYNC) != 0 || (info.writepage && handle.is_flushed)) {
-    CO_RETURN_IF_ERROR(co_await file_system.client.flush_file(
-        handle.file, /*is_closing=*/false));
-  }
+  const InodeId inode_id = get_handle(info).inode_id;
+  TruncationFilter& truncations = request.get_file_system().truncations;
+  if ((info.flags & O_DIRECT) != 0) truncations.add_inode(inode_id);
+  const Result<void> written = co_await apply_write(
+      request, std::move(data), kernel_offset, info, clears_privileges);
+  truncations.record_change(inode_id, request.get_context().pid,
+                            written.has_error());
+  if (written.has_error()) co_return written;
   process_metrics.file_written_bytes.add_amount(length);
   co_await request.reply(fuse_reply_write, length);
   co_return {};
@@ -143,9 +167,11 @@ void dispatch_write(fuse_req_t raw_request, fuse_ino_t /*inode*/,
   const Request request(raw_request);
   const BorrowedRequest borrowed;
   const size_t data_offset = data - to_string_view(borrowed.get_bytes()).data();
-  request.start_handler(
-      write_data(request, borrowed.get_buffer().get_slice(data_offset, length),
-                 offset, *info, must_clear_privileges(borrowed)));
+  const Buffer buffer = borrowed.get_buffer().get_slice(data_offset, length);
+  request.start_handler(info->writepage
+                            ? write_pages(request, buffer, offset, *info)
+                            : write_data(request, buffer, offset, *info,
+                                         must_clear_privileges(borrowed)));
 }
 
 // Blocks are never overwritten in place, so no mode reserves space.
@@ -157,19 +183,32 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
     co_return make_error(ErrorCode::kNotSupported,
                          "unsupported fallocate mode={}", mode);
   }
-  Client& client = request.get_client();
+  FileSystem& file_system = request.get_file_system();
+  Client& client = file_system.client;
   FileHandle* file = get_handle(info).file;
+  const InodeId inode_id = get_handle(info).inode_id;
+  const pid_t thread_id = request.get_context().pid;
+  file_system.truncations.record_change(inode_id, thread_id,
+                                        /*has_failed=*/false);
+  CO_RETURN_IF_ERROR(
+      co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
   const bool clears_privileges = request.must_clear_privileges();
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(
         co_await client.extend_file(file, offset + length, clears_privileges));
-    request.get_file_system().kernel_inodes.extend_size(node, offset + length);
-    request.get_file_system().buffered_io.record_buffered_write(
-        get_handle(info).inode_id, offset + length, request.get_context().pid);
+    file_system.kernel_inodes.extend_size(node, offset + length);
+    file_system.buffered_io.record_buffered_write(inode_id, offset + length,
+                                                  thread_id);
   }
   if ((mode & kZeroingModes) != 0) {
-    CO_RETURN_IF_ERROR(
-        co_await client.punch_hole(file, offset, length, clears_privileges));
+    const Result<void> punched =
+        co_await client.punch_hole(file, offset, length, clears_privileges);
+    file_system.page_writer.record_change(inode_id);
+    if (punched.has_error()) co_return punched;
+    // The kernel would zero a part of a page, whose base then is wrong.
+    if (file_system.page_writer.can_be_mapped(inode_id)) {
+      co_await file_system.pages.invalidate_pages(inode_id, offset, length);
+    }
   }
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
@@ -192,6 +231,24 @@ Task<Result<void>> update_source_size(Request request, fuse_ino_t node,
       node, attributes, KernelInodes::Usage::kDescriptor);
 }
 
+// After a copy, the kernel drops the target's first and last page whole, with
+// the stores to their other bytes. After EOPNOTSUPP, it copies by itself.
+Task<Result<void>> check_copy_target(FileSystem& file_system, InodeId inode_id,
+                                     uint64_t offset, uint64_t length) {
+  if (!file_system.page_writer.can_be_mapped(inode_id)) co_return {};
+  const uint64_t page_size = getpagesize();
+  bool has_other_bytes = offset % page_size != 0;
+  if (!has_other_bytes && length % page_size != 0) {
+    CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                        co_await file_system.client.get_attributes(inode_id));
+    has_other_bytes = offset + length < attributes.size();
+  }
+  if (!has_other_bytes) co_return {};
+  co_return make_error(ErrorCode::kNotSupported,
+                       "offset={} length={} covers a part of a mapped page",
+                       offset, length);
+}
+
 Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
                               off_t source_offset, fuse_file_info source,
                               fuse_ino_t target_node, off_t target_offset,
@@ -205,18 +262,26 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
   };
   CO_RETURN_IF_ERROR(co_await update_source_size(request, source_node,
                                                  source_offset + length));
-  CO_ASSIGN_OR_RETURN(
-      const uint64_t copied_length,
-      co_await file_system.client.copy_range(
-          get_handle(source).file, source_offset, get_handle(target).file,
-          target_offset, length, request.must_clear_privileges()));
+  const InodeId target_id = get_handle(target).inode_id;
+  PageWriter& page_writer = file_system.page_writer;
+  file_system.truncations.record_change(target_id, request.get_context().pid,
+                                        /*has_failed=*/false);
+  CO_RETURN_IF_ERROR(co_await check_copy_target(file_system, target_id,
+                                                target_offset, length));
+  CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(
+      get_handle(source).inode_id));
+  CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(target_id));
+  Result<uint64_t> copied = co_await file_system.client.copy_range(
+      get_handle(source).file, source_offset, get_handle(target).file,
+      target_offset, length, request.must_clear_privileges());
+  page_writer.record_change(target_id);
+  CO_ASSIGN_OR_RETURN(const uint64_t copied_length, std::move(copied));
   if (copied_length > 0) {
     file_system.kernel_inodes.extend_size(target_node,
                                           target_offset + copied_length);
   }
   co_await file_system.buffered_io.complete_direct_write(
-      get_handle(target).inode_id, target_offset, copied_length,
-      request.get_context().pid);
+      target_id, target_offset, copied_length, request.get_context().pid);
   co_await request.reply(fuse_reply_write, copied_length);
   co_return {};
 }
@@ -224,6 +289,9 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
 // The kernel forwards only SEEK_DATA and SEEK_HOLE.
 Task<Result<void>> seek_file(Request request, fuse_ino_t /*inode*/,
                              off_t offset, int whence, fuse_file_info info) {
+  CO_RETURN_IF_ERROR(
+      co_await request.get_file_system().page_writer.write_back_pages(
+          get_handle(info).inode_id, /*is_inode_locked=*/true));
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await request.get_client().seek_file(
                           get_handle(info).file, offset, whence == SEEK_HOLE));

@@ -47,6 +47,10 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
   }
   CO_RETURN_IF_ERROR(check_name(name));
   FileSystem& file_system = request.get_file_system();
+  if (name == "security.capability") {
+    file_system.truncations.record_check(get_inode_id(inode),
+                                         request.get_context().pid);
+  }
   Result<std::string> result = co_await read_extended_attribute(
       file_system.client, get_inode_id(inode), name);
   if (name == kAccessAclName || name == kDefaultAclName) {

@@ -31,6 +31,7 @@ Task<void> FileSystem::drain_requests() {
   // Requests in the ready queue are not counted yet.
   co_await runtime.yield();
   while (active_request_count_ > 0) co_await requests_completed_.wait();
+  co_await page_writer.settle_all_deferred_pages();
 }
 
 OpenHandle& FileSystem::add_handle(const OpenedFile& opened,
@@ -43,13 +44,15 @@ OpenHandle& FileSystem::add_handle(const OpenedFile& opened,
   handle.is_buffered = !info.direct_io;
   OpenInodeState& inode = open_inodes_[handle.inode_id];
   if (inode.handle_count++ == 0) {
-    inode.initial_data_version = opened.attributes.data_version();
+    pages.add_inode(opened.attributes);
     buffered_io.add_inode(opened.attributes);
   }
-  if (handle.can_dirty_pages) ++inode.dirtying_handle_count;
+  if (handle.can_dirty_pages)
+    page_writer.add_handle(handle.inode_id, handle.file);
+  if ((info.flags & O_DIRECT) != 0) truncations.add_inode(handle.inode_id);
   // A buffered write creates pages without a read request.
   if ((info.flags & O_ACCMODE) != O_RDONLY && !info.direct_io) {
-    pages.add_inode(handle.inode_id, inode.initial_data_version);
+    pages.record_page_use(handle.inode_id);
   }
   record_attributes(opened.attributes);
   return handle;
@@ -57,12 +60,16 @@ OpenHandle& FileSystem::add_handle(const OpenedFile& opened,
 
 Task<void> FileSystem::close_handle(OpenHandle& handle) {
   FileHandle* file = handle.file;
-  const auto inode = open_inodes_.find(handle.inode_id);
-  if (handle.can_dirty_pages) --inode->second.dirtying_handle_count;
-  if (--inode->second.handle_count == 0) {
+  const InodeId inode_id = handle.inode_id;
+  if (handle.can_dirty_pages)
+    co_await page_writer.remove_handle(inode_id, file);
+  const auto inode = open_inodes_.find(inode_id);
+  const bool is_last_handle = --inode->second.handle_count == 0;
+  if (is_last_handle) {
     open_inodes_.erase(inode);
     pages.remove_inode(handle.inode_id);
     buffered_io.remove_inode(handle.inode_id);
+    truncations.remove_inode(inode_id);
   }
   const auto unnamed_file = unnamed_files.find(handle.inode_id);
   if (unnamed_file != unnamed_files.end() && unnamed_file->second == file) {
@@ -70,6 +77,9 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   }
   handles_.erase(handle.position);
   std::ignore = co_await client.close_file(file);
+  if (is_last_handle && !is_open(inode_id)) {
+    co_await mapping_owner.remove_inode(inode_id);
+  }
 }
 
 void FileSystem::forget_node(fuse_ino_t node, uint64_t lookup_count) {

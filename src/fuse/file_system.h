@@ -16,9 +16,12 @@
 #include "fuse/kernel_inodes.h"
 #include "fuse/lock_barrier.h"
 #include "fuse/lookup_tracker.h"
+#include "fuse/mapping_owner.h"
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
+#include "fuse/page_writer.h"
 #include "fuse/reply_writer.h"
+#include "fuse/truncation_filter.h"
 #include "fuse/walk_origins.h"
 #include "fuse/writeback_barrier.h"
 #include "system/system_runtime.h"
@@ -27,16 +30,20 @@ namespace arenafs::fuse {
 
 // The object behind fuse_file_info::fh.
 struct OpenHandle {
+  // An append that the kernel can split into several requests.
+  struct SplitAppend {
+    pid_t thread_id = 0;
+    uint64_t length = 0;
+    uint64_t remaining_length = 0;
+  };
+
   FileHandle* file = nullptr;
   InodeId inode_id{};
   // Opened with O_RDWR, as a writable shared mapping requires.
   bool can_dirty_pages = false;
   // read(2) and write(2) use the page cache.
   bool is_buffered = false;
-  // close(2) was called, so a mapping may be the handle's last user.
-  bool is_flushed = false;
-  // The rest of an append that the kernel has split into several requests.
-  uint64_t remaining_append_length = 0;
+  SplitAppend split_append;
   // The kernel's offset after the last write, if it was an append at a stale
   // size.
   std::optional<uint64_t> stale_append_end;
@@ -97,16 +104,9 @@ class FileSystem {
     return is_open(inode_id) ? KernelInodes::Usage::kOpenFile
                              : KernelInodes::Usage::kPermissions;
   }
-  // These require an open handle of `inode_id`.
+  // Requires an open handle of `inode_id`.
   uint64_t get_handle_count(InodeId inode_id) const {
     return open_inodes_.at(inode_id).handle_count;
-  }
-  bool can_have_dirty_pages(InodeId inode_id) const {
-    return open_inodes_.at(inode_id).dirtying_handle_count > 0;
-  }
-  // The data version at the first open.
-  uint64_t get_initial_data_version(InodeId inode_id) const {
-    return open_inodes_.at(inode_id).initial_data_version;
   }
 
   SystemRuntime& runtime;
@@ -134,13 +134,14 @@ class FileSystem {
   std::multiset<fuse_ino_t> copy_targets;
   PageCache pages;
   WritebackBarrier writeback{runtime};
-  BufferedIo buffered_io{runtime, pages};
+  PageWriter page_writer{runtime, client, pages, writeback};
+  MappingOwner mapping_owner{runtime, client};
+  TruncationFilter truncations;
+  BufferedIo buffered_io{runtime, pages, page_writer, kernel_inodes};
 
  private:
   struct OpenInodeState {
     uint64_t handle_count = 0;
-    uint64_t dirtying_handle_count = 0;
-    uint64_t initial_data_version = 0;
   };
 
   static constexpr uint64_t kFifoCacheSize = 4 * kMiB;

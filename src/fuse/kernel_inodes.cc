@@ -25,6 +25,7 @@ void KernelInodes::Inode::observe_attributes(
     if (size != attributes.size()) {
       ++version;
       was_resized = true;
+      earlier_sizes.add_size(size);
     }
     if (permissions != new_permissions) permission_version = ++version;
   }
@@ -87,6 +88,8 @@ void KernelInodes::begin_overwrite(fuse_ino_t node,
                                    pid_t thread_id) {
   Inode& inode = inodes_[node];
   inode.size = attributes.size();
+  // The caller holds the inode's lock, and the kernel applies the size.
+  inode.earlier_sizes = {};
   inode.permissions = extract_permissions(attributes);
   // The caller holds the inode's lock, so the previous overwrite is applied.
   inode.overwriter_id = thread_id;
@@ -101,14 +104,30 @@ void KernelInodes::end_overwrite(fuse_ino_t node) {
 }
 
 void KernelInodes::extend_size(fuse_ino_t node, uint64_t min_size) {
-  uint64_t& size = inodes_[node].size;
-  size = std::max(size, min_size);
+  Inode& inode = inodes_[node];
+  inode.size = std::max(inode.size, min_size);
+  inode.earlier_sizes.raise_sizes(min_size);
+}
+
+void KernelInodes::add_possible_size(fuse_ino_t node, uint64_t size) {
+  Inode& inode = inodes_[node];
+  if (size >= inode.size) return;
+  inode.earlier_sizes.add_size(size);
+  inode.was_resized = true;
+  ++inode.version;
+}
+
+bool KernelInodes::forget_earlier_sizes(fuse_ino_t node) {
+  Inode& inode = inodes_[node];
+  if (inode.is_unverified || inode.refreshed_version < inode.version) {
+    return false;
+  }
+  inode.earlier_sizes = {};
+  return true;
 }
 
 void KernelInodes::record_first_open(fuse_ino_t node) {
-  Inode& inode = inodes_[node];
-  inode.was_resized =
-      inode.is_unverified || inode.refreshed_version < inode.version;
+  inodes_[node].was_resized = !forget_earlier_sizes(node);
 }
 
 Task<void> KernelInodes::wait_for_overwrite(fuse_ino_t node, pid_t caller_id) {

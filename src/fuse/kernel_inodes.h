@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/result.h"
+#include "fuse/earlier_sizes.h"
 #include "fuse/inode_refresh.h"
 #include "fuse/node_table.h"
 #include "protocol/types.pb.h"
@@ -72,8 +73,9 @@ class KernelInodes {
                        pid_t thread_id);
   void end_overwrite(fuse_ino_t node);
 
-  // Record the kernel's own changes of the size, after O_TRUNC or a write.
-  void clear_size(fuse_ino_t node) { inodes_[node].size = 0; }
+  // Record the kernel's own changes of the size, after a write, and possibly
+  // after a short READ.
+  void add_possible_size(fuse_ino_t node, uint64_t size);
   void extend_size(fuse_ino_t node, uint64_t min_size);
   // Call it when the inode gets its first handle.
   void record_first_open(fuse_ino_t node);
@@ -88,6 +90,15 @@ class KernelInodes {
     const Inode& inode = inodes_[node];
     return offset == inode.size || inode.was_resized;
   }
+  // The same by the sizes that the kernel has received, so true for fewer
+  // offsets.
+  bool was_size(fuse_ino_t node, uint64_t offset) {
+    const Inode& inode = inodes_[node];
+    return offset == inode.size || inode.earlier_sizes.contains(offset);
+  }
+  // Call it while no append is in flight, except one that was checked. Returns
+  // false if the kernel can still have an earlier size.
+  bool forget_earlier_sizes(fuse_ino_t node);
   Permissions get_permissions(fuse_ino_t node) {
     return inodes_[node].permissions;
   }
@@ -100,6 +111,7 @@ class KernelInodes {
   struct Inode {
     uint64_t lookup_count = 0;
     uint64_t size = 0;
+    EarlierSizes earlier_sizes;
     // Counts the observed changes.
     uint64_t version = 0;
     // Its values after the last change of `permissions`, and at the start of

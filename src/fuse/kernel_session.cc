@@ -19,15 +19,16 @@ namespace {
 constexpr unsigned kMaxBackgroundRequestCount = 128;
 
 // Omitted on purpose:
+//   ATOMIC_O_TRUNC:  the kernel makes some of its checks after the OPEN.
+//   AUTO_INVAL_DATA: this mount's own writeback would drop pinned pages.
 //   WRITEBACK_CACHE: the kernel would ignore sizes that other nodes set.
 //   ASYNC_DIO:       the parts of one append could be reordered.
 //   HANDLE_KILLPRIV: without it, the kernel clears privilege bits in most
 //   cases.
 constexpr unsigned kCapabilities =
-    FUSE_CAP_ASYNC_READ | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-    FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK | FUSE_CAP_EXPORT_SUPPORT |
-    FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL |
-    FUSE_CAP_POSIX_LOCKS;
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK |
+    FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
+    FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
 
 void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
@@ -37,6 +38,10 @@ void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   auto& file_system = *static_cast<FileSystem*>(user_data);
   if (!negotiate_direct_io(*connection) && file_system.needs_shared_mmap) {
     file_system.buffered_io.enable_buffering();
+    // Only this makes a GETATTR precede each buffered read.
+    if (file_system.buffered_io.is_buffered(O_RDONLY)) {
+      connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
+    }
   }
   spdlog::info("FUSE protocol {}.{}, libfuse {}", connection->proto_major,
                connection->proto_minor, fuse_pkgversion());

@@ -36,7 +36,7 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
   }
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
   Result<void> result = co_await file_system.client.set_lock(
-      handle.file, std::move(lock), std::move(is_interrupted));
+      handle.file, lock, std::move(is_interrupted));
   if (result.has_error(ErrorCode::kInterrupted)) {
     if (deadline != kNoDeadline) {
       co_return make_error(ErrorCode::kWouldBlock, "the lock is held");
@@ -46,7 +46,20 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
       co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
     }
   }
+  if (!result.has_error() && !is_unlock) {
+    result = co_await file_system.mapping_owner.check_lock(handle.inode_id,
+                                                           handle.file, lock);
+    if (result.has_error()) {
+      lock.set_type(proto::FileLock::UNLOCKED);
+      std::ignore =
+          co_await file_system.client.set_lock(handle.file, lock, nullptr);
+    }
+  }
+  if (!result.has_error() || lock.type() == proto::FileLock::UNLOCKED) {
+    file_system.mapping_owner.record_lock(handle.inode_id, lock);
+  }
   if (result.has_error() || is_unlock) co_return std::move(result);
+  file_system.pages.record_opener(handle.inode_id, request.get_context().pid);
   co_return co_await file_system.pages.revalidate_pages(handle.inode_id);
 }
 
@@ -55,11 +68,18 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
                             proto::FileLock lock, TimePoint deadline) {
   const OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
-  if (lock.type() != proto::FileLock::EXCLUSIVE &&
-      file_system.can_have_dirty_pages(handle.inode_id) &&
-      file_system.pages.can_have_pages(handle.inode_id)) {
-    co_await file_system.pages.invalidate_pages(handle.inode_id);
-    co_await file_system.writeback.wait_for_writes(handle.inode_id);
+  PageWriter& page_writer = file_system.page_writer;
+  page_writer.record_lock(handle.inode_id);
+  if (lock.type() != proto::FileLock::EXCLUSIVE) {
+    // A failure reaches the program through fsync(2) or close(2).
+    std::ignore = co_await page_writer.write_back_pages(
+        handle.inode_id, /*is_inode_locked=*/false);
+    co_await page_writer.settle_deferred_pages(handle.inode_id);
+    if (page_writer.has_written_pages(handle.inode_id)) {
+      // If another mount is the owner, the next lock fails.
+      std::ignore =
+          co_await file_system.mapping_owner.claim_file(handle.inode_id, lock);
+    }
   }
   co_return co_await request.reply_status(
       change_lock(request, handle, std::move(lock), deadline));

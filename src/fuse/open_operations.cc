@@ -17,7 +17,8 @@ OpenMode get_open_mode(int flags) {
           .truncate = (flags & O_TRUNC) != 0};
 }
 
-// The kernel leaves it to O_TRUNC to clear set-user-ID and set-group-ID.
+// Only a CREATE has O_TRUNC. The kernel leaves it to that to clear set-user-ID
+// and set-group-ID.
 Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
                                     int flags) {
   OpenMode mode = get_open_mode(flags);
@@ -26,16 +27,25 @@ Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
 }
 
 // Reads and writes bypass the page cache, unless a shared mapping would then
-// fail. Without `keep_cache`, every open drops the inode's pages.
+// fail. Without `keep_cache`, an open drops the inode's pages.
 // `noflush` is not an option: FLUSH is the only notice that close(2) must
 // release record locks.
-fuse_file_info add_cache_flags(const Request& request, fuse_file_info info) {
-  info.direct_io =
-      !request.get_file_system().buffered_io.is_buffered(info.flags);
+Task<fuse_file_info> add_cache_flags(Request request, const OpenedFile& opened,
+                                     fuse_file_info info) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id{opened.attributes.inode_id()};
+  if (file_system.page_writer.has_mappable_handle(inode_id)) {
+    // The other opens can wait for those of the daemon.
+    info.keep_cache = true;
+    if (!is_own_thread(request.get_context().pid)) {
+      info.keep_cache = co_await file_system.page_writer.prepare_open(inode_id);
+    }
+  }
+  info.direct_io = !file_system.buffered_io.is_buffered(info.flags);
 #ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
   info.parallel_direct_writes = may_use_newer_kernel_features();
 #endif
-  return info;
+  co_return info;
 }
 
 Task<Result<void>> open_file(Request request, fuse_ino_t inode,
@@ -49,11 +59,12 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
     result = convert_stale_to_absent(std::move(result));
   }
   CO_ASSIGN_OR_RETURN(const OpenedFile opened, std::move(result));
-  if ((info.flags & O_TRUNC) != 0) inodes.clear_size(inode);
   if (inodes.exchange_acl_flag(inode, false)) {
     file_system.pages.invalidate_attributes(inode);
   }
-  if (S_ISREG(opened.attributes.mode())) info = add_cache_flags(request, info);
+  if (S_ISREG(opened.attributes.mode())) {
+    info = co_await add_cache_flags(request, opened, info);
+  }
   file_system.origins.add_origin(inode);
   co_return co_await request.reply_open(opened, info, /*is_create=*/false);
 }
@@ -127,7 +138,8 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
   }
-  co_return co_await request.reply_open(*opened, add_cache_flags(request, info),
+  info = co_await add_cache_flags(request, *opened, info);
+  co_return co_await request.reply_open(*opened, info,
                                         /*is_create=*/true);
 }
 
@@ -143,7 +155,8 @@ Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
       co_await request.get_client().create_file(std::move(create), open_mode));
   request.get_file_system()
       .unnamed_files[InodeId{opened.attributes.inode_id()}] = opened.handle;
-  co_return co_await request.reply_open(opened, add_cache_flags(request, info),
+  info = co_await add_cache_flags(request, opened, info);
+  co_return co_await request.reply_open(opened, info,
                                         /*is_create=*/true);
 }
 #endif
@@ -153,14 +166,20 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
                               fuse_file_info info) {
   Client& client = request.get_client();
   OpenHandle& handle = get_handle(info);
-  handle.is_flushed = true;
+  FileSystem& file_system = request.get_file_system();
+  const Result<void> pages_flushed =
+      co_await file_system.page_writer.prepare_flush(
+          handle.inode_id, handle.file, /*releases_locks=*/true);
   const Result<void> flushed =
       co_await client.flush_file(handle.file, /*is_closing=*/true);
   struct flock whole_file {};
   whole_file.l_type = F_UNLCK;
+  const proto::FileLock lock =
+      convert_to_file_lock(whole_file, info.lock_owner);
+  file_system.mapping_owner.record_lock(handle.inode_id, lock);
   // The client continues a failed unlock in the background.
-  std::ignore = co_await client.set_lock(
-      handle.file, convert_to_file_lock(whole_file, info.lock_owner), nullptr);
+  std::ignore = co_await client.set_lock(handle.file, lock, nullptr);
+  if (pages_flushed.has_error()) co_return pages_flushed;
   if (flushed.has_error()) co_return flushed.get_error();
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
@@ -168,8 +187,12 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
 
 Task<Result<void>> sync_file(Request request, fuse_ino_t /*inode*/,
                              int /*is_data_only*/, fuse_file_info info) {
-  co_return co_await request.reply_status(request.get_client().flush_file(
-      get_handle(info).file, /*is_closing=*/false));
+  const OpenHandle& handle = get_handle(info);
+  CO_RETURN_IF_ERROR(
+      co_await request.get_file_system().page_writer.prepare_flush(
+          handle.inode_id, handle.file, /*releases_locks=*/false));
+  co_return co_await request.reply_status(
+      request.get_client().flush_file(handle.file, /*is_closing=*/false));
 }
 
 // The kernel ignores the result.

@@ -1,60 +1,98 @@
 #include "fuse/page_cache.h"
 
 #include "base/counter.h"
+#include "client/membership.h"
 
 namespace arenafs::fuse {
 namespace {
 
 constexpr Duration kRevalidationInterval = 1s;
+constexpr Duration kLeasePollInterval = 100ms;
+constexpr Duration kPageFaultTimeout = 60s;
 
 }  // namespace
 
 Task<void> PageCache::stop() {
+  is_stopping_ = true;
   const std::vector<InodeId> inode_ids = list_inodes();
   for (const InodeId inode_id : inode_ids) co_await invalidate_pages(inode_id);
-  const Semaphore::Permit permit = co_await invalidation_mutex_.acquire();
+  while (invalidation_count_ > 0) co_await invalidation_ended_.wait();
   session_ = nullptr;
 }
 
-void PageCache::add_inode(InodeId inode_id, uint64_t data_version) {
-  data_versions_.try_emplace(inode_id, data_version);
+void PageCache::add_inode(const proto::Attributes& attributes) {
+  if (!S_ISREG(attributes.mode())) return;
+  auto file = std::make_shared<OpenFile>(runtime_);
+  file->data_version = attributes.data_version();
+  files_[InodeId{attributes.inode_id()}] = std::move(file);
   if (!std::exchange(is_revalidation_running_, true)) {
     runtime_.spawn(run_revalidation());
   }
 }
 
+void PageCache::record_opener(InodeId inode_id, pid_t thread_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (file && !can_open_nodes_ && !is_own_thread(thread_id)) {
+    file->opener_id = thread_id;
+  }
+}
+
+void PageCache::record_page_use(InodeId inode_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) return;
+  file->can_have_pages = true;
+  if (!std::exchange(is_lease_watch_running_, true)) {
+    last_live_time_ = runtime_.get_time();
+    runtime_.spawn(run_lease_watch());
+  }
+}
+
+bool PageCache::can_have_pages(InodeId inode_id) const {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  return file && file->can_have_pages;
+}
+
+uint64_t PageCache::get_data_version(InodeId inode_id) const {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  return file ? file->data_version : 0;
+}
+
+// Without a write lease, a truncation looks like another member's change.
+void PageCache::record_truncation(const proto::Attributes& attributes,
+                                  bool changes_kernel_size) {
+  const auto file = find_file(InodeId{attributes.inode_id()});
+  if (file && (changes_kernel_size || !file->can_have_pages)) {
+    file->data_version =
+        std::max(file->data_version, attributes.data_version());
+  }
+}
+
 Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
-  if (!data_versions_.contains(inode_id)) co_return {};
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) co_return {};
   CO_ASSIGN_OR_RETURN(const uint64_t data_version,
                       co_await client_.get_remote_data_version(inode_id));
-  auto entry = data_versions_.find(inode_id);
-  if (entry == data_versions_.end() || entry->second >= data_version) {
-    co_return {};
-  }
-  // An access to a mapping past the kernel's size raises SIGBUS.
+  if (file->data_version >= data_version) co_return {};
+  // An access to a mapping past the kernel's size raises SIGBUS, and writeback
+  // ends there.
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await client_.get_attributes(inode_id));
+  if (find_file(inode_id) != file) co_return {};
   CO_RETURN_IF_ERROR(co_await inodes_.update_inode(
-      to_integer(inode_id), attributes, KernelInodes::Usage::kOpenFile,
-      /*caller_id=*/0));
+      to_integer(inode_id), attributes, KernelInodes::Usage::kDescriptor,
+      file->opener_id));
   co_await invalidate_pages(inode_id);
-  entry = data_versions_.find(inode_id);
-  if (entry != data_versions_.end()) entry->second = data_version;
+  file->data_version = std::max(file->data_version, data_version);
   co_return {};
 }
 
 Task<void> PageCache::invalidate_pages(InodeId inode_id, uint64_t offset,
                                        uint64_t length) {
-  if (!data_versions_.contains(inode_id)) co_return;
-  const Semaphore::Permit permit = co_await invalidation_mutex_.acquire();
-  if (session_ == nullptr) co_return;
-  COUNT_EVENT("fuse.pages_invalidated");
-  // Fails only if the kernel has no such inode or no such mount any more.
-  const auto invalidate = [&] {
-    fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), offset,
-                                     length);
-  };
-  co_await runtime_.run_blocking(invalidate);
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file || !file->can_have_pages) co_return;
+  // A file whose reads are blocked must not take every permit.
+  const Semaphore::Permit permit = co_await file->invalidation_mutex.acquire();
+  co_await send_invalidation(inode_id, offset, length);
 }
 
 void PageCache::invalidate_attributes(fuse_ino_t node) {
@@ -62,26 +100,108 @@ void PageCache::invalidate_attributes(fuse_ino_t node) {
   fuse_lowlevel_notify_inval_inode(session_, node, -1, 0);
 }
 
+Task<void> PageCache::wait_for_lease(InodeId inode_id, uint64_t end_offset) {
+  COUNT_EVENT("fuse.page_fault_delayed");
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  bool has_continued_expiry = false;
+  while (!client_.get_membership().is_live() && !is_stopping_ &&
+         runtime_.get_time() < last_live_time_ + kPageFaultTimeout) {
+    co_await runtime_.sleep_for(kLeasePollInterval);
+    // An invalidation stops at the page that this READ has locked.
+    if (file->expiry_count > 0 && !std::exchange(has_continued_expiry, true)) {
+      runtime_.spawn(send_invalidation(inode_id, end_offset, /*length=*/0));
+    }
+  }
+}
+
+std::shared_ptr<PageCache::OpenFile> PageCache::find_file(
+    InodeId inode_id) const {
+  const auto entry = files_.find(inode_id);
+  return entry == files_.end() ? nullptr : entry->second;
+}
+
+std::vector<InodeId> PageCache::list_inodes() const {
+  std::vector<InodeId> inode_ids;
+  inode_ids.reserve(files_.size());
+  for (const auto& [inode_id, file] : files_) inode_ids.push_back(inode_id);
+  return inode_ids;
+}
+
+Task<void> PageCache::send_invalidation(InodeId inode_id, uint64_t offset,
+                                        uint64_t length) {
+  const Semaphore::Permit permit = co_await invalidation_permits_.acquire();
+  if (session_ == nullptr) co_return;
+  COUNT_EVENT("fuse.pages_invalidated");
+  // Fails only if the kernel has no such inode or no such mount any more.
+  const auto invalidate = [&] {
+    fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), offset,
+                                     length);
+  };
+  ++invalidation_count_;
+  co_await runtime_.run_blocking(invalidate);
+  --invalidation_count_;
+  invalidation_ended_.notify_all();
+}
+
 Task<void> PageCache::run_revalidation() {
-  while (!data_versions_.empty()) {
+  while (!files_.empty()) {
     co_await runtime_.sleep_for(kRevalidationInterval);
     const std::vector<InodeId> inode_ids = list_inodes();
     for (const InodeId inode_id : inode_ids) {
-      if (session_ == nullptr) co_return;
+      co_await runtime_.yield();
+      if (is_stopping_) co_return;
+      const std::shared_ptr<OpenFile> file = find_file(inode_id);
+      if (!file || file->is_revalidating) continue;
       // The next round repeats a check that fails.
-      std::ignore = co_await revalidate_pages(inode_id);
+      const Result<uint64_t> data_version =
+          co_await client_.get_remote_data_version(inode_id);
+      if (!data_version.has_error() &&
+          data_version.get_value() > file->data_version) {
+        file->is_revalidating = true;
+        runtime_.spawn(revalidate_file(inode_id, file));
+      }
     }
   }
   is_revalidation_running_ = false;
 }
 
-std::vector<InodeId> PageCache::list_inodes() const {
-  std::vector<InodeId> inode_ids;
-  inode_ids.reserve(data_versions_.size());
-  for (const auto& [inode_id, data_version] : data_versions_) {
-    inode_ids.push_back(inode_id);
+Task<void> PageCache::revalidate_file(InodeId inode_id,
+                                      std::shared_ptr<OpenFile> file) {
+  std::ignore = co_await revalidate_pages(inode_id);
+  file->is_revalidating = false;
+}
+
+// No READ succeeds without a lease, so the dropped pages do not return.
+Task<void> PageCache::run_lease_watch() {
+  const Membership& membership = client_.get_membership();
+  // Zero while there is no lease.
+  Generation live_generation = membership.get_generation();
+  while (!files_.empty() && !is_stopping_) {
+    const bool is_live = membership.is_live();
+    const Generation previous_generation = std::exchange(
+        live_generation, is_live ? membership.get_generation() : Generation{});
+    if (previous_generation != Generation{} &&
+        previous_generation != live_generation) {
+      for (const auto& [inode_id, file] : files_) {
+        if (file->can_have_pages) runtime_.spawn(expire_pages(inode_id, file));
+      }
+    }
+    TimePoint deadline = runtime_.get_time() + kLeasePollInterval;
+    if (is_live) {
+      last_live_time_ = runtime_.get_time();
+      deadline = std::min(deadline, membership.get_lease_expiry());
+    }
+    co_await runtime_.sleep_until(deadline);
   }
-  return inode_ids;
+  is_lease_watch_running_ = false;
+}
+
+Task<void> PageCache::expire_pages(InodeId inode_id,
+                                   std::shared_ptr<OpenFile> file) {
+  COUNT_EVENT("fuse.pages_expired");
+  ++file->expiry_count;
+  co_await invalidate_pages(inode_id);
+  --file->expiry_count;
 }
 
 }  // namespace arenafs::fuse

@@ -3,22 +3,27 @@
 #include <absl/container/btree_map.h>
 #include <fuse_lowlevel.h>
 
+#include <memory>
+
 #include "client/client.h"
 #include "fuse/kernel_inodes.h"
+#include "fuse/size_probe.h"
 #include "runtime/synchronization.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
 
-// Keeps the kernel's pages of open files coherent with other members. The
-// kernel checks them in open(2) and read(2), but never for a mapping.
+// Keeps the kernel's size and pages of open regular files coherent with other
+// members. A mapping, splice(2) and asynchronous reads use both without a
+// request, so they are revalidated periodically, and the pages are dropped when
+// the membership lease ends.
+//
+// An invalidation also detaches the pages that a direct read into a mapping has
+// pinned, and so loses that read's data. Invalidate only what has changed.
 class PageCache {
  public:
   PageCache(SystemRuntime& runtime, Client& client, KernelInodes& inodes)
-      : runtime_(runtime),
-        client_(client),
-        inodes_(inodes),
-        invalidation_mutex_(runtime, 1) {}
+      : runtime_(runtime), client_(client), inodes_(inodes) {}
 
   // `session` must stay valid until stop() has completed.
   void set_session(fuse_session* session) { session_ = session; }
@@ -27,13 +32,21 @@ class PageCache {
   Task<void> stop();
   bool is_stopped() const { return session_ == nullptr; }
 
-  // Records that the kernel can have pages of an open inode, none of which is
-  // older than `data_version`. They are revalidated periodically.
-  void add_inode(InodeId inode_id, uint64_t data_version);
-  void remove_inode(InodeId inode_id) { data_versions_.erase(inode_id); }
-  bool can_have_pages(InodeId inode_id) const {
-    return data_versions_.contains(inode_id);
-  }
+  // Call them for the first and the last handle of an inode.
+  void add_inode(const proto::Attributes& attributes);
+  void remove_inode(InodeId inode_id) { files_.erase(inode_id); }
+  // Records a thread that has a descriptor of the inode.
+  void record_opener(InodeId inode_id, pid_t thread_id);
+  // Records that the kernel can have pages of an open inode from now on.
+  void record_page_use(InodeId inode_id);
+  bool can_have_pages(InodeId inode_id) const;
+  // No page is older than this result of Client::get_remote_data_version().
+  uint64_t get_data_version(InodeId inode_id) const;
+  // Call it before the reply to a truncation that resulted in `attributes`.
+  // `changes_kernel_size` is true if the kernel certainly has another size, and
+  // therefore drops every page.
+  void record_truncation(const proto::Attributes& attributes,
+                         bool changes_kernel_size);
 
   // Updates the size and invalidates the pages if another member has changed
   // the data.
@@ -49,20 +62,54 @@ class PageCache {
     invalidate_attributes(to_integer(inode_id));
   }
 
+  // Delays the READ of a page fault that ends at `end_offset` while the
+  // membership lease has lapsed, because its failure raises SIGBUS. The wait
+  // ends a fixed time after the lapse.
+  Task<void> wait_for_lease(InodeId inode_id, uint64_t end_offset);
+
  private:
-  Task<void> run_revalidation();
+  struct OpenFile {
+    explicit OpenFile(Scheduler& scheduler)
+        : invalidation_mutex(scheduler, 1) {}
+
+    uint64_t data_version = 0;
+    pid_t opener_id = 0;
+    bool can_have_pages = false;
+    bool is_revalidating = false;
+    // The invalidations for the end of a lease that have not completed.
+    uint64_t expiry_count = 0;
+    Semaphore invalidation_mutex;
+  };
+
+  // Each blocks a thread.
+  static constexpr uint64_t kMaxInvalidationCount = 24;
+
+  // Returns null unless the inode is an open regular file.
+  std::shared_ptr<OpenFile> find_file(InodeId inode_id) const;
   std::vector<InodeId> list_inodes() const;
+  Task<void> send_invalidation(InodeId inode_id, uint64_t offset,
+                               uint64_t length);
+  Task<void> run_revalidation();
+  Task<void> revalidate_file(InodeId inode_id, std::shared_ptr<OpenFile> file);
+  Task<void> run_lease_watch();
+  Task<void> expire_pages(InodeId inode_id, std::shared_ptr<OpenFile> file);
 
   SystemRuntime& runtime_;
   Client& client_;
   KernelInodes& inodes_;
+  // Without the privilege, a refresh needs the descriptor of an opener.
+  const bool can_open_nodes_ = can_probe_sizes();
   // Null after stop().
   fuse_session* session_ = nullptr;
-  // The result of Client::get_remote_data_version() that the pages reflect.
-  absl::btree_map<InodeId, uint64_t> data_versions_;
-  // Each invalidation blocks a thread.
-  Semaphore invalidation_mutex_;
+  absl::btree_map<InodeId, std::shared_ptr<OpenFile>> files_;
+  Semaphore invalidation_permits_{runtime_, kMaxInvalidationCount};
+  uint64_t invalidation_count_ = 0;
+  Condition invalidation_ended_{runtime_};
+  // When run_lease_watch() last saw a live lease.
+  TimePoint last_live_time_;
+  bool is_stopping_ = false;
   bool is_revalidation_running_ = false;
+  bool is_lease_watch_running_ = false;
 };
 
 }  // namespace arenafs::fuse

@@ -1,10 +1,20 @@
 #include "fuse/writeback_barrier.h"
 
+#include <unistd.h>
+
+#include <thread>
+
 namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kMinPollInterval = 100us;
+constexpr Duration kMaxPollInterval = 10ms;
+
+}  // namespace
 
 Task<void> WritebackBarrier::stop() {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
   is_stopped_ = true;
+  while (thread_count_ > 0) co_await thread_polled_.wait();
 }
 
 void WritebackBarrier::end_write(InodeId inode_id) {
@@ -13,19 +23,56 @@ void WritebackBarrier::end_write(InodeId inode_id) {
   write_ended_.notify_all();
 }
 
-Task<void> WritebackBarrier::wait_for_writes(InodeId inode_id) {
-  // The close of any descriptor waits for the inode's writeback.
-  const auto open_and_close = [&] {
-    run_on_isolated_thread([&] {
-      open_node(mount_, to_integer(inode_id), /*generation=*/0,
-                O_RDONLY | O_NONBLOCK);
-    });
+Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id,
+                                              bool is_inode_locked) {
+  const auto progress =
+      std::make_shared<std::atomic<Progress>>(Progress::kFailed);
+  const auto sync_and_close = [progress, mount = mount_, inode_id] {
+    const int file = clear_descriptor_table()
+                         ? open_node(mount, to_integer(inode_id),
+                                     /*generation=*/0, O_RDONLY | O_NONBLOCK)
+                         : -1;
+    if (file >= 0) {
+      // Unlike fsync(2), it does not take the inode's lock.
+      sync_file_range(file, 0, 0,
+                      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE |
+                          SYNC_FILE_RANGE_WAIT_AFTER);
+      // Its request follows the writes of page copies.
+      struct statx status {};
+      statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status);
+      *progress = Progress::kSynced;
+    }
+    // The close takes the inode's lock, and waits for all its writes.
+    clear_descriptor_table();
+    *progress = file >= 0 ? Progress::kClosed : Progress::kFailed;
   };
-  {
-    const Semaphore::Permit permit = co_await mutex_.acquire();
-    if (!is_stopped_) co_await runtime_.run_blocking(open_and_close);
+  if (!is_stopped_) {
+    *progress = Progress::kRunning;
+    try {
+      std::thread(sync_and_close).detach();
+      ++thread_count_;
+      runtime_.spawn(wait_for_thread(progress));
+    } catch (const std::system_error&) {
+      *progress = Progress::kFailed;
+    }
+  }
+  while (*progress <
+         (is_inode_locked ? Progress::kSynced : Progress::kClosed)) {
+    co_await thread_polled_.wait();
   }
   while (write_counts_.contains(inode_id)) co_await write_ended_.wait();
+  co_return *progress != Progress::kFailed;
+}
+
+Task<void> WritebackBarrier::wait_for_thread(
+    std::shared_ptr<std::atomic<Progress>> progress) {
+  for (Duration interval = kMinPollInterval; *progress < Progress::kClosed;
+       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
+    co_await runtime_.sleep_for(interval);
+    thread_polled_.notify_all();
+  }
+  --thread_count_;
+  thread_polled_.notify_all();
 }
 
 }  // namespace arenafs::fuse

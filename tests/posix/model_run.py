@@ -185,7 +185,7 @@ class ModelRun:
         self._compare_results(expected, actual)
         self.outcome_counts[operation.__name__][expected[0]] += 1
         # Other mounts need not see this data before fsync or close.
-        if operation is operations.write_data:
+        if operation in (operations.write_data, operations.copy_range):
             self._unsynced_slots.add(arguments[0])
 
     def compare_trees(self):

@@ -1,0 +1,17 @@
+# N57: a failed AIO write truncates the file
+
+**Found by** an independent test of the client, by a model: 0 of 2,097,152 closed bytes of another mount remained.
+
+**Cause.** After a failed extending write, `fuse_direct_IO` truncates the file to the kernel's cached size, which can be stale.
+That SETATTR equals the one of `ftruncate`.
+
+**Fix.** Only `do_truncate` first asks for `security.capability`. For a file that has had an `O_DIRECT` handle, `TruncationFilter`
+refuses a truncation through a handle unless its thread has sent that GETXATTR since its last write. The kernel ignores the error.
+`HANDLE_KILLPRIV_V2` would suppress the GETXATTR, so it must stay off.
+
+Reading `/proc/TID/syscall` was rejected on paper, because it fails for io_uring and for callers in other PID namespaces.
+
+**Tests.** The case `failed_aio_write_truncates`, and `tests/posix/test_asynchronous_writes.py`, which also checks `ftruncate`.
+
+**Cost.** None was seen. Callers outside the daemon's PID namespace share one record, so the `ftruncate` of one can get EPERM if
+the write of another fails at that moment.

@@ -1,0 +1,35 @@
+# N55 and part of N3: the writeback of a page undoes other writes
+
+**Found by** independent tests of the client and of several mounts, by models.
+
+**How it showed.** A store to one byte of a page undid confirmed `pwrite` calls to its other bytes: 21 to 77 of 10,240 records on
+one mount, and any flushed write of another mount. `copy_file_range` discarded stores beside its range.
+
+**Cause.** The kernel writes a dirty page whole. A fault can reload the page between the kernel's invalidation and the WRITE, and
+another mount's write reaches the page up to 1 s later. After a copy, the kernel truncates whole pages, also dirty ones.
+
+## Fix
+
+`PageBases` records what each page of a file with an `O_RDWR` handle held when it was read or last written back. If anyone else
+has changed the file, a writeback reads the current bytes under the write lease, and replaces only those that differ from the
+base. It also ends at the file's size, so it undoes no truncation.
+
+The newest pages have a copy (1/32 of `memory_limit`), and older ones a 32-bit checksum (as much again, enough for about 1,000
+times its size). If such a page has changed in the file, the writeback fails with EIO.
+
+A copy that covers part of a page of a file that can be mapped gets EOPNOTSUPP, after which the kernel copies through `write`.
+
+| Rejected on paper | Why |
+|---|---|
+| Write only the runs that differ | An image over a base of zeros gives up to 2,048 slices per page |
+| Mask the bytes of local writes | Does nothing for other mounts |
+| Invalidate pages whose copy is evicted | Limits the cache of a mapped file to the budget, and drops pinned pages |
+
+**Tests.** The cases `mapped_page_undoes_local_write` and `copy_range_drops_mapped_stores`, `page_bases_test.cc`, and
+`tests/posix/test_shared_mappings.py`.
+
+**Cost.** A checksum and a copy for each page that such a file loads, and a read before each writeback once the file has had another
+writer. Neither was measured. The refused copies share no extents.
+
+**What remains.** Without a lock, a store of the value that a stale page already has is invisible, so another mount's write of
+that byte in the preceding second wins. A copy can still discard a store if the file's first page fault happens during that copy.

@@ -1,0 +1,28 @@
+# N56, N17, N16: the kernel's size and pages stay stale
+
+**Found by** independent tests of histories, of the client and of the cluster, by models.
+
+**How it showed.** A store under a lock was lost after another mount's append (N56). Mappings, `sendfile`, `splice`,
+`copy_file_range` and AIO reads ended at an old size for ever, and `SEEK_DATA` missed stores (N17). A fenced mount served
+overwritten data from its pages (N16).
+
+**Cause.** These calls use the kernel's size and pages without a request. `PageCache` revalidated only files with pages, did so
+one after another behind one mutex, and ignored a failed check.
+
+**Fix.**
+
+- Every open regular file is revalidated each second and at each lock. A file that has changed gets its own task, and up to 24
+  files are invalidated at once.
+- The pages are dropped when the lease lapses or the generation ends. [Dirty ones are kept](bug-lost-mapped-stores.md).
+- A page fault then waits up to 60 s for the lease, or every running program would get SIGBUS in a 6 s outage. `sendfile` and
+  `splice` fail at once. The daemon tells them apart by `/proc/TID/syscall`, and fails a caller that it cannot inspect.
+- `SEEK_DATA` and `SEEK_HOLE` write the dirty pages back first.
+
+**Tests.** The cases `mapped_store_lost_under_lock`, `stale_size_never_expires`, `aio_read_false_end_of_file` and
+`fenced_mount_serves_old_data`, and `tests/posix/test_shared_mappings.py`.
+
+**Cost.** One query per second for each open file whose attributes are not cached. Programs that run from the volume stall
+during a lapse.
+
+**What remains.** For up to 1 s, and without a lock, those calls still end at the old size, and a store above it is not written.
+A stopped daemon invalidates nothing.

@@ -1,0 +1,128 @@
+#include "fuse/page_bases.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/counter.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// Matches any content.
+constexpr uint32_t kUnknownChecksum = 0;
+
+uint32_t compute_page_checksum(ByteSpan page) {
+  return std::max<uint32_t>(compute_checksum(page), kUnknownChecksum + 1);
+}
+
+// Returns a copy of `length` bytes of `data` at `offset`, padded with zeros.
+Buffer copy_range(const BufferList& data, uint64_t offset, uint64_t length) {
+  Buffer copy = Buffer::allocate(length);
+  uint64_t copied_length = 0;
+  for (const Buffer& part : data) {
+    if (copied_length == length) break;
+    const uint64_t skipped_length = std::min<uint64_t>(offset, part.size());
+    const uint64_t part_length =
+        std::min(part.size() - skipped_length, length - copied_length);
+    std::copy_n(part.data() + skipped_length, part_length,
+                copy.data() + copied_length);
+    offset -= skipped_length;
+    copied_length += part_length;
+  }
+  std::fill(copy.data() + copied_length, copy.data() + length, std::byte{0});
+  return copy;
+}
+
+}  // namespace
+
+void PageBases::record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
+                             const BufferList& data) {
+  for (uint64_t position = 0; position < length; position += page_size_) {
+    set_base(file_id, (offset + position) / page_size_,
+             copy_range(data, position, page_size_));
+  }
+}
+
+void PageBases::begin_update(uint64_t file_id, uint64_t offset,
+                             uint64_t length) {
+  for (uint64_t index = offset / page_size_;
+       index * page_size_ < offset + length; ++index) {
+    set_checksum(file_id, index, kUnknownChecksum);
+  }
+}
+
+void PageBases::complete_update(uint64_t file_id, uint64_t offset,
+                                ByteSpan data) {
+  while (!data.empty()) {
+    const uint64_t page_index = offset / page_size_;
+    const uint64_t page_offset = offset % page_size_;
+    const ByteSpan part =
+        data.first(std::min<uint64_t>(data.size(), page_size_ - page_offset));
+    if (part.size() == page_size_) {
+      set_base(file_id, page_index, Buffer::copy_from(part));
+    } else if (const Buffer* base = copies_.find({file_id, page_index})) {
+      std::ranges::copy(part, base->data() + page_offset);
+      set_base(file_id, page_index, *base);
+    } else {
+      set_checksum(file_id, page_index, kUnknownChecksum);
+    }
+    offset += part.size();
+    data = data.subspan(part.size());
+  }
+}
+
+void PageBases::forget_page(uint64_t file_id, uint64_t offset) {
+  copies_.erase({file_id, offset / page_size_});
+  set_checksum(file_id, offset / page_size_, kUnknownChecksum);
+}
+
+Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
+                                       ByteSpan pages,
+                                       const BufferList& current) {
+  Buffer merged = Buffer::copy_from(pages);
+  for (uint64_t position = 0; position < pages.size(); position += page_size_) {
+    const uint64_t page_index = (offset + position) / page_size_;
+    const Buffer current_page = copy_range(current, position, page_size_);
+    if (const Buffer* base = copies_.find({file_id, page_index})) {
+      const uint64_t length = std::min(page_size_, pages.size() - position);
+      std::byte* const page = merged.data() + position;
+      for (uint64_t index = 0; index < length; ++index) {
+        if (page[index] == base->data()[index]) {
+          page[index] = current_page.data()[index];
+        }
+      }
+      continue;
+    }
+    if (const auto* group =
+            checksums_.find({file_id, page_index / kGroupPageCount})) {
+      const uint32_t checksum = (**group)[page_index % kGroupPageCount];
+      if (checksum == kUnknownChecksum ||
+          checksum == compute_page_checksum(current_page.get_span())) {
+        continue;
+      }
+    }
+    COUNT_EVENT("fuse.page_conflict");
+    return make_error(ErrorCode::kIoError,
+                      "the dirty page at offset={} would undo another write",
+                      offset + position);
+  }
+  return merged;
+}
+
+void PageBases::set_base(uint64_t file_id, uint64_t page_index, Buffer base) {
+  set_checksum(file_id, page_index, compute_page_checksum(base.get_span()));
+  // An aligned allocation can waste as much again.
+  copies_.insert({file_id, page_index}, std::move(base), 2 * page_size_);
+}
+
+void PageBases::set_checksum(uint64_t file_id, uint64_t page_index,
+                             uint32_t checksum) {
+  const Key key{file_id, page_index / kGroupPageCount};
+  const auto* existing = checksums_.find(key);
+  const std::shared_ptr<ChecksumGroup> group =
+      existing != nullptr ? *existing : std::make_shared<ChecksumGroup>();
+  (*group)[page_index % kGroupPageCount] = checksum;
+  if (existing == nullptr) checksums_.insert(key, group, sizeof(ChecksumGroup));
+}
+
+}  // namespace arenafs::fuse

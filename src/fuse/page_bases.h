@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <utility>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "client/lru_cache.h"
+
+namespace arenafs::fuse {
+
+// The base of a page in the kernel is its content without the stores that have
+// not been written back. The kernel writes a dirty page whole, so only the base
+// can tell those stores from bytes that another writer has changed since.
+//
+// Recent pages have a copy of the base, and older ones a checksum. `file_id`
+// must be new for each period in which an inode is open. Offsets are multiples
+// of the page size, except where a method takes any range.
+class PageBases {
+ public:
+  // Uses at most `capacity` bytes.
+  PageBases(uint64_t page_size, uint64_t capacity)
+      : page_size_(page_size),
+        copies_(capacity / 2),
+        checksums_(capacity / 2) {}
+
+  // Records that the pages of the range hold `data`, followed by zeros.
+  void record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
+                    const BufferList& data);
+  // Call them before and after a write(2) of any range that the kernel has also
+  // copied into its pages.
+  void begin_update(uint64_t file_id, uint64_t offset, uint64_t length);
+  void complete_update(uint64_t file_id, uint64_t offset, ByteSpan data);
+  // Makes the page that contains `offset` count as stored to in every byte.
+  void forget_page(uint64_t file_id, uint64_t offset);
+
+  // Returns the bytes of `current` that `pages` covers, with the stores of
+  // `pages`. `current` has the file's bytes from `offset` to the end of the
+  // last page or of the file. Returns kIoError if a base differs from `current`
+  // and has no copy.
+  Result<Buffer> merge_stores(uint64_t file_id, uint64_t offset, ByteSpan pages,
+                              const BufferList& current);
+
+ private:
+  using Key = std::pair<uint64_t, uint64_t>;
+  static constexpr size_t kGroupPageCount = 128;
+  using ChecksumGroup = std::array<uint32_t, kGroupPageCount>;
+
+  void set_base(uint64_t file_id, uint64_t page_index, Buffer base);
+  void set_checksum(uint64_t file_id, uint64_t page_index, uint32_t checksum);
+
+  const uint64_t page_size_;
+  // By file and page index.
+  LruCache<Key, Buffer> copies_;
+  // By file and page index divided by kGroupPageCount.
+  LruCache<Key, std::shared_ptr<ChecksumGroup>> checksums_;
+};
+
+}  // namespace arenafs::fuse

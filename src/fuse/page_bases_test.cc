@@ -1,0 +1,66 @@
+#include "fuse/page_bases.h"
+
+#include <gtest/gtest.h>
+
+#include "base/units.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr uint64_t kPageSize = 4;
+constexpr uint64_t kFileId = 1;
+constexpr uint64_t kCapacity = 4 * kKiB;
+
+class PageBasesTest : public testing::Test {
+ protected:
+  static BufferList make_data(std::string_view text) {
+    return {Buffer::copy_from(to_bytes(text.substr(0, 1))),
+            Buffer::copy_from(to_bytes(text.substr(1)))};
+  }
+  void record_pages(std::string_view text) {
+    bases_.record_pages(kFileId, /*offset=*/0, 2 * kPageSize, make_data(text));
+  }
+  void evict_copies(uint64_t page_count) {
+    bases_.record_pages(kFileId + 1, /*offset=*/0, page_count * kPageSize, {});
+  }
+  std::string merge_stores(std::string_view pages, std::string_view current) {
+    const Result<Buffer> merged = bases_.merge_stores(
+        kFileId, /*offset=*/0, to_bytes(pages), make_data(current));
+    if (merged.has_error()) return "error";
+    return std::string(to_string_view(merged.get_value().get_span()));
+  }
+
+  PageBases bases_{kPageSize, kCapacity};
+};
+
+TEST_F(PageBasesTest, KeepsStoresAndOtherWrites) {
+  record_pages("abcdef");
+  EXPECT_EQ(merge_stores("SbcdeS", "aWcdWW"), "SWcdWS");
+  EXPECT_EQ(merge_stores(std::string_view("abcdef\0S", 8), "abcdefWW"),
+            "abcdefWS");
+}
+
+TEST_F(PageBasesTest, StoreOfTheOriginalByteFollowsAnUpdate) {
+  record_pages("abcdefgh");
+  bases_.begin_update(kFileId, /*offset=*/3, /*length=*/2);
+  bases_.complete_update(kFileId, /*offset=*/3, to_bytes("UU"));
+  EXPECT_EQ(merge_stores("abcdUfgh", "WbcUWfgh"), "WbcdWfgh");
+}
+
+TEST_F(PageBasesTest, ChecksumDetectsConflict) {
+  record_pages("abcdef");
+  evict_copies(100);
+  EXPECT_EQ(merge_stores("SbcdeS", "abcdef"), "SbcdeS");
+  EXPECT_EQ(merge_stores("SbcdeS", "abcdWf"), "error");
+  bases_.forget_page(kFileId, /*offset=*/5);
+  EXPECT_EQ(merge_stores("Sbcde", "abcde"), "Sbcde");
+}
+
+TEST_F(PageBasesTest, EvictedChecksumIsConflict) {
+  record_pages("abcd");
+  evict_copies(1000);
+  EXPECT_EQ(merge_stores("Sbcd", "abcd"), "error");
+}
+
+}  // namespace
+}  // namespace arenafs::fuse

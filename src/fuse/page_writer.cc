@@ -1,0 +1,385 @@
+#include "fuse/page_writer.h"
+
+#include <unistd.h>
+
+#include "base/counter.h"
+#include "client/membership.h"
+#include "client/memory_budget.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kLeasePollInterval = 20ms;
+// How long the release of a handle waits for the lease, to save its pages.
+constexpr Duration kReleaseTimeout = 60s;
+// See is_laundering().
+constexpr uint64_t kMinLaunderingWriteCount = 8;
+constexpr Duration kMaxLaunderingGap = 10ms;
+
+Error make_lapse_error() {
+  return make_error(ErrorCode::kSuspended,
+                    "dirty pages wait for the membership lease");
+}
+
+}  // namespace
+
+// The write budget is 3/8 of the memory limit, and is mostly free during a
+// lapse. The bases take 1/16 of the limit.
+PageWriter::PageWriter(SystemRuntime& runtime, Client& client, PageCache& pages,
+                       WritebackBarrier& barrier)
+    : runtime_(runtime),
+      client_(client),
+      pages_(pages),
+      barrier_(barrier),
+      page_size_(getpagesize()),
+      max_deferred_size_(client.get_write_budget().get_limit() / 2),
+      bases_(page_size_, client.get_write_budget().get_limit() / 6) {}
+
+void PageWriter::add_handle(InodeId inode_id, FileHandle* handle) {
+  std::shared_ptr<File>& file = files_[inode_id];
+  if (!file) {
+    file = std::make_shared<File>(runtime_);
+    file->inode_id = inode_id;
+    file->file_id = ++last_file_id_;
+  }
+  file->handles[handle] = file->failure_count;
+}
+
+Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  const TimePoint deadline = runtime_.get_time() + kReleaseTimeout;
+  while (file->is_writing_deferred_pages && !file->has_locks &&
+         !pages_.is_stopped() && runtime_.get_time() < deadline) {
+    co_await file->changed.wait(runtime_.get_time() + kLeasePollInterval);
+  }
+  co_await settle_deferred_pages(inode_id);
+  // The stores of a fenced mapping must not leave with a later writeback.
+  if (Client::check_lost_writes(handle).has_error() &&
+      pages_.can_have_pages(inode_id)) {
+    COUNT_EVENT("fuse.failed_pages_dropped");
+    ++file->purge_count;
+    co_await pages_.invalidate_pages(inode_id);
+    co_await barrier_.write_back_pages(inode_id, /*is_inode_locked=*/false);
+    // For the pages that were refused during the first invalidation.
+    co_await pages_.invalidate_pages(inode_id);
+    --file->purge_count;
+    file->changed.notify_all();
+  }
+  while (file->committing_handles.contains(handle))
+    co_await file->changed.wait();
+  file->handles.erase(handle);
+  if (file->handles.empty()) files_.erase(inode_id);
+}
+
+bool PageWriter::has_written_pages(InodeId inode_id) const {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  return file && file->has_written_pages;
+}
+
+Task<bool> PageWriter::prepare_open(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return false;
+  // Until then, the pages of the new handle would be refused too.
+  while (file->purge_count > 0) co_await file->changed.wait();
+  // The pages can hold data that the client has dropped.
+  if (check_handles(*file).has_error()) co_return false;
+  const Result<void> revalidated = co_await pages_.revalidate_pages(inode_id);
+  co_return !revalidated.has_error() && has_mappable_handle(inode_id);
+}
+
+Task<Result<void>> PageWriter::write_back_pages(InodeId inode_id,
+                                                bool is_inode_locked) {
+  if (!can_be_mapped(inode_id)) co_return {};
+  const bool is_written =
+      co_await barrier_.write_back_pages(inode_id, is_inode_locked);
+  if (!is_written) co_await pages_.invalidate_pages(inode_id);
+  co_return co_await wait_for_deferred_pages(inode_id);
+}
+
+void PageWriter::record_page_read(InodeId inode_id, uint64_t offset,
+                                  uint64_t length, const BufferList& data) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) return;
+  record_base_version(*file);
+  bases_.record_pages(file->file_id, offset, length, data);
+  // Each mapping of a series can start with a page fault.
+  file->last_write_time = TimePoint();
+}
+
+void PageWriter::record_change(InodeId inode_id) {
+  if (can_be_mapped(inode_id)) find_file(inode_id)->has_local_change = true;
+}
+
+void PageWriter::record_direct_write(InodeId inode_id, uint64_t offset,
+                                     uint64_t length) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) return;
+  file->direct_write_offset = offset;
+  file->direct_write_end = offset + length;
+  file->direct_write_time = runtime_.get_time();
+}
+
+void PageWriter::begin_buffered_write(InodeId inode_id, uint64_t offset,
+                                      uint64_t length) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) return;
+  record_base_version(*file);
+  bases_.begin_update(file->file_id, offset, length);
+}
+
+void PageWriter::complete_buffered_write(InodeId inode_id, uint64_t offset,
+                                         ByteSpan data) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (file) bases_.complete_update(file->file_id, offset, data);
+}
+
+// The kernel zeroes the rest of the last page.
+void PageWriter::record_truncation(InodeId inode_id, uint64_t size) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  record_change(inode_id);
+  if (file && size % page_size_ != 0) bases_.forget_page(file->file_id, size);
+}
+
+Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
+                                           uint64_t offset, Buffer data) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  CHECK(file, "writeback of inode_id={} without a mappable handle", inode_id);
+  file->has_written_pages = true;
+  barrier_.begin_write(inode_id);
+  Result<void> result = check_handles(*file);
+  if (!result.has_error()) {
+    std::ignore = co_await wait_for_deferred_pages(inode_id);
+    if (is_live()) {
+      result = co_await write_and_commit(file, handle, offset, std::move(data));
+    } else {
+      result = defer_pages(file, {handle, offset, std::move(data)});
+    }
+  }
+  if (result.has_error()) {
+    record_failure(file, handle, offset, result.get_error());
+  }
+  barrier_.end_write(inode_id);
+  co_return std::move(result);
+}
+
+Task<Result<void>> PageWriter::wait_for_deferred_pages(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  while (file && file->is_writing_deferred_pages) {
+    if (!is_live()) co_return make_lapse_error();
+    co_await file->changed.wait(runtime_.get_time() + kLeasePollInterval);
+  }
+  co_return {};
+}
+
+Task<void> PageWriter::settle_deferred_pages(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  while (file && file->is_writing_deferred_pages) {
+    for (; !is_live() && !file->deferred_pages.empty();
+         file->deferred_pages.pop_front()) {
+      const DeferredPages& pages = file->deferred_pages.front();
+      deferred_size_ -= pages.data.size();
+      record_failure(file, pages.handle, pages.offset, make_lapse_error());
+    }
+    co_await file->changed.wait(runtime_.get_time() + kLeasePollInterval);
+  }
+}
+
+Task<void> PageWriter::settle_all_deferred_pages() {
+  std::vector<InodeId> inode_ids;
+  for (const auto& [inode_id, file] : files_) {
+    if (file->is_writing_deferred_pages) inode_ids.push_back(inode_id);
+  }
+  for (const InodeId inode_id : inode_ids) {
+    co_await settle_deferred_pages(inode_id);
+  }
+}
+
+void PageWriter::record_lock(InodeId inode_id) {
+  if (const auto file = find_file(inode_id)) file->has_locks = true;
+}
+
+Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
+                                             FileHandle* handle,
+                                             bool releases_locks) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return {};
+  // The client completes an unlock when the lease returns.
+  if (releases_locks && file->has_locks) {
+    co_await settle_deferred_pages(inode_id);
+  }
+  const Result<void> waited = co_await wait_for_deferred_pages(inode_id);
+  const auto entry = file->handles.find(handle);
+  if (entry == file->handles.end()) co_return {};
+  if (entry->second != file->failure_count) co_return file->last_failure;
+  co_return waited;
+}
+
+std::shared_ptr<PageWriter::File> PageWriter::find_file(
+    InodeId inode_id) const {
+  const auto entry = files_.find(inode_id);
+  return entry == files_.end() ? nullptr : entry->second;
+}
+
+bool PageWriter::is_live() const { return client_.get_membership().is_live(); }
+
+Result<void> PageWriter::check_handles(const File& file) {
+  for (const auto& [handle, failure_count] : file.handles) {
+    RETURN_IF_ERROR(Client::check_lost_writes(handle));
+  }
+  return {};
+}
+
+void PageWriter::record_base_version(File& file) const {
+  if (!file.base_version) {
+    file.base_version = pages_.get_data_version(file.inode_id);
+  }
+}
+
+void PageWriter::record_failure(const std::shared_ptr<File>& file,
+                                FileHandle* handle, uint64_t offset,
+                                const Error& error) {
+  COUNT_EVENT("fuse.page_write_failed");
+  client_.record_dropped_pages(handle, offset, error);
+  ++file->failure_count;
+  file->last_failure = error;
+  // The bases have stores that the file lacks.
+  file->has_local_change = true;
+  // The invalidation waits for the reply to the refused WRITE.
+  if (!std::exchange(file->is_invalidation_pending, true)) {
+    runtime_.spawn(drop_refused_pages(file));
+  }
+}
+
+Task<void> PageWriter::drop_refused_pages(std::shared_ptr<File> file) {
+  for (uint64_t failure_count = 0; failure_count != file->failure_count;) {
+    failure_count = file->failure_count;
+    co_await pages_.invalidate_pages(file->inode_id);
+  }
+  file->is_invalidation_pending = false;
+}
+
+// An invalidation writes one page at a time and waits for each reply: the pages
+// of a file in ascending order, or the same page for each of a series of direct
+// writes. Its caller expects no commit, and one for each page would take
+// minutes for a large mapping. munmap(2) sends its requests together.
+bool PageWriter::is_laundering(File& file, uint64_t offset,
+                               uint64_t length) const {
+  const TimePoint start_time = runtime_.get_time() - kMaxLaunderingGap;
+  const bool follows_page =
+      offset > file.last_write_offset && file.last_write_time > start_time;
+  const bool follows_direct_write =
+      offset < file.direct_write_end &&
+      file.direct_write_offset < offset + length &&
+      file.direct_write_time > start_time;
+  const bool is_serial = length <= page_size_ && file.active_write_count == 0 &&
+                         (follows_page || follows_direct_write);
+  file.serial_write_count = is_serial ? file.serial_write_count + 1 : 0;
+  file.last_write_offset = offset;
+  return file.serial_write_count >= kMinLaunderingWriteCount;
+}
+
+Task<void> PageWriter::commit_after_laundering(std::shared_ptr<File> file,
+                                               FileHandle* handle) {
+  co_await runtime_.sleep_for(kMaxLaunderingGap);
+  file->is_commit_scheduled = false;
+  // A failure reaches the program through its handle.
+  std::ignore = co_await client_.flush_file(handle, /*is_closing=*/false);
+  file->committing_handles.erase(file->committing_handles.find(handle));
+  file->changed.notify_all();
+}
+
+// munmap(2) sends no request besides its page writes, so they are committed.
+Task<Result<void>> PageWriter::write_and_commit(std::shared_ptr<File> file,
+                                                FileHandle* handle,
+                                                uint64_t offset, Buffer data) {
+  const bool must_commit = !is_laundering(*file, offset, data.size());
+  ++file->active_write_count;
+  Result<void> result =
+      co_await write_to_client(*file, handle, offset, std::move(data));
+  if (!result.has_error() && must_commit) {
+    result = co_await client_.flush_file(handle, /*is_closing=*/false);
+    // The client commits the accepted data when the lease returns.
+    if (result.has_error(ErrorCode::kSuspended)) result = {};
+  } else if (!result.has_error() &&
+             !std::exchange(file->is_commit_scheduled, true)) {
+    file->committing_handles.insert(handle);
+    runtime_.spawn(commit_after_laundering(file, handle));
+  }
+  --file->active_write_count;
+  file->last_write_time = runtime_.get_time();
+  co_return std::move(result);
+}
+
+Task<Result<void>> PageWriter::write_to_client(File& file, FileHandle* handle,
+                                               uint64_t offset, Buffer data) {
+  WriteOptions options;
+  options.prepare_data = [this, &file, handle, offset](Buffer pages,
+                                                       uint64_t file_size) {
+    return merge_pages(file, handle, offset, std::move(pages), file_size);
+  };
+  CO_RETURN_IF_ERROR(co_await client_.write(handle, offset, std::move(data),
+                                            std::move(options)));
+  co_return {};
+}
+
+Task<Result<Buffer>> PageWriter::merge_pages(File& file, FileHandle* handle,
+                                             uint64_t offset, Buffer pages,
+                                             uint64_t file_size) {
+  // A fence can have happened during the wait for the write lease.
+  CO_RETURN_IF_ERROR(check_handles(file));
+  // Another member's truncation discards the stores above it.
+  if (offset >= file_size) co_return Buffer();
+  pages = pages.get_slice(0, std::min(pages.size(), file_size - offset));
+  CO_ASSIGN_OR_RETURN(const uint64_t data_version,
+                      co_await client_.get_remote_data_version(file.inode_id));
+  Buffer merged = pages;
+  if (file.has_local_change || data_version > file.base_version) {
+    COUNT_EVENT("fuse.pages_merged");
+    const uint64_t length = round_up(pages.size(), page_size_);
+    CO_ASSIGN_OR_RETURN(const BufferList current,
+                        co_await client_.read(handle, offset, length));
+    CO_ASSIGN_OR_RETURN(merged, bases_.merge_stores(file.file_id, offset,
+                                                    pages.get_span(), current));
+  }
+  bases_.complete_update(file.file_id, offset, pages.get_span());
+  co_return std::move(merged);
+}
+
+Result<void> PageWriter::defer_pages(const std::shared_ptr<File>& file,
+                                     DeferredPages pages) {
+  if (deferred_size_ + pages.data.size() > max_deferred_size_) {
+    return make_error(ErrorCode::kSuspended,
+                      "more than {} bytes of dirty pages without a lease",
+                      max_deferred_size_);
+  }
+  COUNT_EVENT("fuse.pages_deferred");
+  // The request's buffer is much larger.
+  pages.data = Buffer::copy_from(pages.data.get_span());
+  deferred_size_ += pages.data.size();
+  file->deferred_pages.push_back(std::move(pages));
+  if (!std::exchange(file->is_writing_deferred_pages, true)) {
+    runtime_.spawn(write_deferred_pages(file));
+  }
+  return {};
+}
+
+Task<void> PageWriter::write_deferred_pages(std::shared_ptr<File> file) {
+  while (!file->deferred_pages.empty()) {
+    if (!is_live()) {
+      co_await runtime_.sleep_for(kLeasePollInterval);
+      continue;
+    }
+    const DeferredPages pages = std::move(file->deferred_pages.front());
+    file->deferred_pages.pop_front();
+    const Result<void> result =
+        co_await write_to_client(*file, pages.handle, pages.offset, pages.data);
+    deferred_size_ -= pages.data.size();
+    if (result.has_error()) {
+      record_failure(file, pages.handle, pages.offset, result.get_error());
+    }
+  }
+  file->is_writing_deferred_pages = false;
+  file->changed.notify_all();
+}
+
+}  // namespace arenafs::fuse

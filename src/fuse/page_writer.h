@@ -1,0 +1,159 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+#include <set>
+
+#include "fuse/page_bases.h"
+#include "fuse/page_cache.h"
+#include "fuse/writeback_barrier.h"
+
+namespace arenafs::fuse {
+
+// Writes the dirty pages of shared mappings to the client.
+//
+// All mappings of an inode share its pages. The kernel writes them through any
+// mapped handle, reports a failure to whichever descriptor is closed first, and
+// keeps the refused page. So failures are tracked by inode here. See
+// journal/bug-lost-mapped-stores.md and journal/bug-page-undoes-write.md.
+//
+// A mappable handle is one that was opened with O_RDWR. The methods do nothing
+// for an inode without one.
+class PageWriter {
+ public:
+  PageWriter(SystemRuntime& runtime, Client& client, PageCache& pages,
+             WritebackBarrier& barrier);
+
+  // Call them for each mappable handle. The second must complete before the
+  // client closes the handle.
+  void add_handle(InodeId inode_id, FileHandle* handle);
+  Task<void> remove_handle(InodeId inode_id, FileHandle* handle);
+  bool has_mappable_handle(InodeId inode_id) const {
+    return files_.contains(inode_id);
+  }
+  // Whether the inode can have dirty pages, or pages that a read has pinned.
+  bool can_be_mapped(InodeId inode_id) const {
+    return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
+  }
+  bool has_written_pages(InodeId inode_id) const;
+  // Call it before an open adds its handle. Returns whether the kernel must
+  // keep the inode's pages, which are then current.
+  Task<bool> prepare_open(InodeId inode_id);
+  // Completes once the client has every earlier store. See WritebackBarrier.
+  Task<Result<void>> write_back_pages(InodeId inode_id, bool is_inode_locked);
+
+  // Call it with the reply to each READ that fills pages.
+  void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
+                        const BufferList& data);
+  // Call it right after each other change of the data, also a failed one.
+  void record_change(InodeId inode_id);
+  // Call it before each invalidation, by the daemon or the kernel, for a
+  // write(2) that bypasses the pages.
+  void record_direct_write(InodeId inode_id, uint64_t offset, uint64_t length);
+  // Call them around a write(2) that goes through the pages.
+  void begin_buffered_write(InodeId inode_id, uint64_t offset, uint64_t length);
+  void complete_buffered_write(InodeId inode_id, uint64_t offset,
+                               ByteSpan data);
+  // Call it before the reply to a truncation to `size`.
+  void record_truncation(InodeId inode_id, uint64_t size);
+
+  // Serves a WRITE of dirty pages. While the membership lease has lapsed, keeps
+  // them in memory until it returns.
+  Task<Result<void>> write_pages(InodeId inode_id, FileHandle* handle,
+                                 uint64_t offset, Buffer data);
+  // Waits until the client has the pages that were kept in memory, which every
+  // other access to the data must follow. Fails while the lease has lapsed.
+  Task<Result<void>> wait_for_deferred_pages(InodeId inode_id);
+  // Drops those pages if the lease has lapsed, and otherwise waits for them.
+  Task<void> settle_deferred_pages(InodeId inode_id);
+  Task<void> settle_all_deferred_pages();
+  // Call it before a lock is requested.
+  void record_lock(InodeId inode_id);
+  // Call it before a flush of any `handle`. Fails if stores can have been lost
+  // since a mappable `handle` was opened. With `releases_locks`, no earlier
+  // store reaches the client afterwards.
+  Task<Result<void>> prepare_flush(InodeId inode_id, FileHandle* handle,
+                                   bool releases_locks);
+
+ private:
+  struct DeferredPages {
+    FileHandle* handle = nullptr;
+    uint64_t offset = 0;
+    Buffer data;
+  };
+
+  struct File {
+    explicit File(Scheduler& scheduler) : changed(scheduler) {}
+
+    InodeId inode_id{};
+    // For `bases_`.
+    uint64_t file_id = 0;
+    // Maps each handle to `failure_count` at its open.
+    absl::flat_hash_map<FileHandle*, uint64_t> handles;
+    uint64_t failure_count = 0;
+    Error last_failure{};
+    bool is_invalidation_pending = false;
+    // The failed handles whose pages are being dropped.
+    uint64_t purge_count = 0;
+    // No base is older than this data version. Empty without a base.
+    std::optional<uint64_t> base_version;
+    // This member has changed the data other than by writeback.
+    bool has_local_change = false;
+    bool has_written_pages = false;
+    bool has_locks = false;
+    std::deque<DeferredPages> deferred_pages;
+    bool is_writing_deferred_pages = false;
+    // For is_laundering().
+    uint64_t active_write_count = 0;
+    uint64_t serial_write_count = 0;
+    uint64_t last_write_offset = 0;
+    TimePoint last_write_time;
+    uint64_t direct_write_offset = 0;
+    uint64_t direct_write_end = 0;
+    TimePoint direct_write_time;
+    // For commit_after_laundering().
+    std::multiset<FileHandle*> committing_handles;
+    bool is_commit_scheduled = false;
+    Condition changed;
+  };
+
+  std::shared_ptr<File> find_file(InodeId inode_id) const;
+  bool is_live() const;
+  // Fails if a mappable handle has lost writes, as every fenced one has.
+  static Result<void> check_handles(const File& file);
+  void record_base_version(File& file) const;
+  void record_failure(const std::shared_ptr<File>& file, FileHandle* handle,
+                      uint64_t offset, const Error& error);
+  Task<void> drop_refused_pages(std::shared_ptr<File> file);
+  bool is_laundering(File& file, uint64_t offset, uint64_t length) const;
+
+  Task<void> commit_after_laundering(std::shared_ptr<File> file,
+                                     FileHandle* handle);
+  Task<Result<void>> write_and_commit(std::shared_ptr<File> file,
+                                      FileHandle* handle, uint64_t offset,
+                                      Buffer data);
+  Task<Result<void>> write_to_client(File& file, FileHandle* handle,
+                                     uint64_t offset, Buffer data);
+  // Returns the bytes to write for `pages`. Requires the write lease.
+  Task<Result<Buffer>> merge_pages(File& file, FileHandle* handle,
+                                   uint64_t offset, Buffer pages,
+                                   uint64_t file_size);
+  Result<void> defer_pages(const std::shared_ptr<File>& file,
+                           DeferredPages pages);
+  Task<void> write_deferred_pages(std::shared_ptr<File> file);
+
+  SystemRuntime& runtime_;
+  Client& client_;
+  PageCache& pages_;
+  WritebackBarrier& barrier_;
+  const uint64_t page_size_;
+  const uint64_t max_deferred_size_;
+  PageBases bases_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
+  uint64_t last_file_id_ = 0;
+  uint64_t deferred_size_ = 0;
+};
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/types.h>
+
+#include "base/identifiers.h"
+
+namespace arenafs::fuse {
+
+// After a failed asynchronous O_DIRECT write, the kernel truncates the file to
+// its cached size, which destroys what other members have written above it.
+// That SETATTR equals the one of ftruncate(2). But only a program's truncation
+// follows a GETXATTR for security.capability, so this class counts those.
+class TruncationFilter {
+ public:
+  // Call them for each handle that has or gets O_DIRECT, and for the last
+  // handle of an inode. The other methods ignore inodes without the first call.
+  void add_inode(InodeId inode_id) { check_counts_.try_emplace(inode_id); }
+  void remove_inode(InodeId inode_id) { check_counts_.erase(inode_id); }
+
+  // Call it for each GETXATTR of security.capability.
+  void record_check(InodeId inode_id, pid_t thread_id);
+  // Call it for each other change by `thread_id` that can follow such a
+  // request. Callers outside the PID namespace all have ID zero, so their
+  // records are dropped only if `has_failed`.
+  void record_change(InodeId inode_id, pid_t thread_id, bool has_failed);
+  // Call it for each truncation. Returns false if the kernel has started it.
+  bool consume_check(InodeId inode_id, pid_t thread_id);
+
+ private:
+  // By inode and thread.
+  absl::flat_hash_map<InodeId, absl::flat_hash_map<pid_t, uint64_t>>
+      check_counts_;
+};
+
+}  // namespace arenafs::fuse

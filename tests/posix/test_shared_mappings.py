@@ -1,0 +1,182 @@
+"""The writeback of shared mappings, beside other writers and during faults."""
+
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import sqlite3
+import time
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+
+from harness import wait_until
+from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, LIBC, MIB, PAGE_SIZE,
+                          allocate_range, call_libc, expect_errno, map_shared, open_descriptor,
+                          requires_root, run_in_parallel)
+
+pytestmark = [requires_root,
+              pytest.mark.parametrize("kernel_features", ["current", "baseline"], indirect=True)]
+
+
+@contextmanager
+def map_file(path):
+    """Yields the descriptor and the bytes. Unlike the mmap module, it calls neither fstat nor dup."""
+    size = path.stat().st_size
+    descriptor = os.open(path, os.O_RDWR)
+    address = map_shared(descriptor, size)
+    try:
+        yield descriptor, (ctypes.c_char * size).from_address(address.value)
+    finally:
+        call_libc("munmap", address, ctypes.c_size_t(size))
+        LIBC.close(descriptor)
+
+
+def write_at_offset(path, data, offset):
+    with open_descriptor(path, os.O_WRONLY) as descriptor:
+        os.pwrite(descriptor, data, offset)
+
+
+def is_cached(data):
+    status = ctypes.create_string_buffer(1)
+    call_libc("mincore", data, ctypes.c_size_t(1), status)
+    return status.raw != b"\0"
+
+
+def test_writeback_keeps_a_remote_write_to_the_same_page(paths):
+    paths[0].write_bytes(b"." * 10)
+    with map_file(paths[0]) as (descriptor, data):
+        for index in range(5):
+            data[index] = b"a"
+            write_at_offset(paths[1], b"b", 5 + index)
+            os.fsync(descriptor)
+    assert paths[1].read_bytes() == b"aaaaabbbbb"
+
+
+def test_writeback_keeps_a_remote_truncation(paths):
+    paths[0].write_bytes(b"." * 3 * PAGE_SIZE)
+    with map_file(paths[0]) as (descriptor, data):
+        data[0] = data[2 * PAGE_SIZE] = b"a"
+        os.truncate(paths[1], 2)
+        os.fsync(descriptor)
+    assert paths[1].read_bytes() == b"a."
+
+
+def test_records_of_one_page_are_locked_separately(paths):
+    def increment_counter(path, index):
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            for _ in range(40):
+                fcntl.lockf(file, fcntl.LOCK_EX, 1, index)
+                mapping[index] += 1
+                fcntl.lockf(file, fcntl.LOCK_UN, 1, index)
+
+    paths[0].write_bytes(bytes(2))
+    run_in_parallel(increment_counter, paths, range(2))
+    assert paths[0].read_bytes() == bytes([40, 40])
+
+
+@pytest.mark.parametrize("change", ["write", "punch", "truncate"])
+def test_store_restores_a_byte_that_a_system_call_has_changed(paths, change):
+    paths[0].write_bytes(b"abcd")
+    with map_file(paths[0]) as (descriptor, data):
+        assert data[:] == b"abcd"
+        if change == "write":
+            os.pwrite(descriptor, bytes(2), 2)
+        elif change == "punch":
+            allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 2, 2)
+        else:
+            os.ftruncate(descriptor, 2)
+            os.ftruncate(descriptor, 4)
+        data[2] = b"c"
+    assert paths[1].read_bytes() == b"abc\0"
+
+
+def test_large_mappings_keep_stores_to_different_pages(paths):
+    """The daemon has only checksums of the oldest pages."""
+    size = 48 * MIB
+    paths[0].touch()
+    os.truncate(paths[0], 2 * size)
+    with map_file(paths[0]) as (descriptor, data):
+        ctypes.memset(data, 1, size)
+        write_at_offset(paths[1], b"\2", size + MIB)
+        os.fsync(descriptor)
+    assert paths[1].read_bytes() == b"\1" * size + bytes(MIB) + b"\2" + bytes(size - MIB - 1)
+
+
+def test_seek_finds_a_store(paths):
+    paths[0].touch()
+    os.truncate(paths[0], MIB)
+    with map_file(paths[0]) as (descriptor, data):
+        data[8 * PAGE_SIZE] = b"a"
+        assert os.lseek(descriptor, 0, os.SEEK_DATA) == 8 * PAGE_SIZE
+
+
+def test_new_mapping_works_beside_a_fenced_write_only_descriptor(cluster, paths):
+    paths[0].write_bytes(b"old")
+    fenced_descriptor = os.open(paths[0], os.O_WRONLY)
+    try:
+        cluster.run_command("fence", "mount-0")
+        cluster.wait_until_writable(0)
+        with map_file(paths[0]) as (descriptor, data):
+            data[:] = b"new"
+            os.fsync(descriptor)
+    finally:
+        LIBC.close(fenced_descriptor)
+    assert paths[1].read_bytes() == b"new"
+
+
+def test_stores_and_page_faults_outlast_a_lapse_of_the_lease(cluster, paths):
+    paths[0].write_bytes(b"old")
+    with map_file(paths[0]) as (descriptor, data):
+        data[:] = b"new"
+        with cluster.pause_processes("metadata-0", "metadata-1"):
+            wait_until(lambda: not is_cached(data), "the page was dropped")
+            with expect_errno(errno.EIO):
+                os.fsync(descriptor)
+            reader_pid = os.fork()
+            if reader_pid == 0:
+                os._exit(data[:] != b"new")
+            time.sleep(0.5)
+            assert os.waitpid(reader_pid, os.WNOHANG) == (0, 0)
+        assert os.waitpid(reader_pid, 0)[1] == 0
+        os.fsync(descriptor)
+    cluster.wait_until_writable(1)
+    assert paths[1].read_bytes() == b"new"
+
+
+def test_unlock_without_a_lease_drops_the_stores_and_reports_it(cluster, paths):
+    """They would otherwise reach the file after the next holder's."""
+    paths[0].write_bytes(b"old")
+    with map_file(paths[0]) as (descriptor, data):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        data[:] = b"new"
+        with cluster.pause_processes("metadata-0", "metadata-1"):
+            wait_until(lambda: not is_cached(data), "the page was dropped")
+            with expect_errno(errno.EIO):
+                fcntl.flock(descriptor, fcntl.LOCK_UN)
+        for index in range(2):
+            cluster.wait_until_writable(index)
+        with expect_errno(errno.EIO):
+            os.fsync(descriptor)
+    assert paths[1].read_bytes() == b"old"
+
+
+def test_sqlite_wal_database_is_used_by_one_mount_at_a_time(paths):
+    def count_rows(path):
+        with closing(sqlite3.connect(path)) as connection:
+            return connection.execute("SELECT count(*) FROM jobs").fetchone()[0]
+
+    def try_count_rows(path):
+        with suppress(sqlite3.OperationalError):
+            return count_rows(path)
+
+    with closing(sqlite3.connect(paths[0])) as connection:
+        connection.executescript("PRAGMA journal_mode = WAL; CREATE TABLE jobs AS SELECT 1")
+        assert count_rows(paths[0]) == 1
+        with open(f"{paths[1]}-shm", "r+b") as index:
+            # SQLite retries a refused lock for 10 s, so these two calls stand for its own.
+            fcntl.lockf(index, fcntl.LOCK_SH, 1, 128)
+            with expect_errno(errno.ENOLCK):
+                fcntl.lockf(index, fcntl.LOCK_SH, 1, 124)
+    wait_until(lambda: try_count_rows(paths[1]) == 1, "the first mount has closed the database")
