@@ -1,7 +1,5 @@
 #include "backup/create.h"
 
-#include <algorithm>
-
 #include "backup/backup_file.h"
 #include "protocol/timestamp.h"
 #include "scrubber/checkpoint.h"
@@ -11,12 +9,11 @@ namespace {
 
 Result<void> check_majority(const scrubber::Checkpoint& checkpoint) {
   const auto& source = checkpoint.replicas[checkpoint.source_index];
-  const size_t equal_count =
-      std::ranges::count_if(checkpoint.replicas, [&](const auto& replica) {
-        return !replica.digest.has_error() &&
-               replica.digest.get_value() == source.digest.get_value();
-      });
-  if (2 * equal_count > checkpoint.replicas.size()) return {};
+  const bool has_majority = checkpoint.has_majority([&](const auto& replica) {
+    return !replica.digest.has_error() &&
+           replica.digest.get_value() == source.digest.get_value();
+  });
+  if (has_majority) return {};
   return make_error(
       ErrorCode::kChecksumMismatch,
       "the state of {} at log_index={} differs from that of other "
@@ -43,15 +40,26 @@ Task<Result<CreatedBackup>> write_backup(scrubber::ClusterAccess& access,
   co_return CreatedBackup{header, writer.get_size()};
 }
 
-}  // namespace
-
-Task<Result<CreatedBackup>> create_backup(scrubber::ClusterAccess& access,
-                                          std::string path) {
+Task<Result<CreatedBackup>> attempt_backup(scrubber::ClusterAccess& access,
+                                           std::string path) {
   BackupFileWriter writer(access.runtime.get_storage(), std::move(path));
   CO_RETURN_IF_ERROR(co_await writer.open_file(access.config.volume_id));
   Result<CreatedBackup> created = co_await write_backup(access, writer);
   if (created.has_error()) std::ignore = co_await writer.discard_file();
   co_return std::move(created);
+}
+
+}  // namespace
+
+Task<Result<CreatedBackup>> create_backup(scrubber::ClusterAccess& access,
+                                          std::string path) {
+  while (true) {
+    const size_t failed_count = access.failed_source_names.size();
+    Result<CreatedBackup> created = co_await attempt_backup(access, path);
+    // Only the failure of a source is repeated, once for each replica.
+    if (access.failed_source_names.size() <= failed_count)
+      co_return std::move(created);
+  }
 }
 
 }  // namespace arenafs::backup

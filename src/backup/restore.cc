@@ -9,9 +9,11 @@
 #include "metadata_server/metadata_server.h"
 #include "metadata_server/snapshot_adapters.h"
 #include "net/channel.h"
+#include "net/replica_probe.h"
 #include "protocol/block.pb.h"
 #include "protocol/limits.h"
 #include "raft/replica_restorer.h"
+#include "runtime/synchronization.h"
 
 namespace arenafs::backup {
 namespace {
@@ -33,37 +35,58 @@ Task<Result<proto::BlockResponse>> call_block_server(
   co_return std::move(reply.get_value().message);
 }
 
-// A running replica can hold later metadata than the backup.
-Task<Result<void>> check_store_stopped(AdminContext context) {
-  proto::MetadataRequest request;
-  request.mutable_get_replica_status();
-  for (const MetadataServerConfig& server : context.config.metadata_servers) {
-    Channel channel(context.runtime, context.credentials, server.address);
-    const auto reply = co_await channel.call<proto::MetadataResponse>(
-        ServiceId::kMetadata, request,
-        context.runtime.get_time() + kMaxServerWait);
-    if (reply.has_error()) continue;
-    co_return make_error(ErrorCode::kBusy,
-                         "{} is running. A restore discards what the store "
-                         "holds: stop every metadata server first",
-                         server.name);
+// The block servers know the replicas that the configuration may omit.
+Task<Result<void>> check_known_replicas_stopped(AdminContext context) {
+  CO_RETURN_IF_ERROR(co_await check_replicas_stopped(
+      context.runtime, context.credentials, context.config.metadata_servers));
+  proto::BlockRequest request;
+  request.mutable_check_store_stopped();
+  std::vector<Task<Result<proto::BlockResponse>>> calls;
+  calls.reserve(context.config.block_servers.size());
+  for (const BlockServerConfig& server : context.config.block_servers) {
+    calls.push_back(call_block_server(context, server, request));
+  }
+  const auto responses =
+      co_await collect_all(context.runtime, std::move(calls));
+  for (const auto& response : responses) {
+    if (response.has_error()) co_return response.get_error();
   }
   co_return {};
 }
 
-Task<Result<LunEpochs>> fetch_lun_epochs(AdminContext context) {
+Error make_block_server_error(const Error& cause) {
+  return make_error(cause.code, "a restore needs every block server: {}",
+                    cause.message);
+}
+
+// A running replica can hold later metadata than the backup.
+Task<Result<void>> check_store_stopped(AdminContext context) {
+  const Result<void> result = co_await check_known_replicas_stopped(context);
+  if (!result.has_error()) co_return {};
+  if (!result.has_error(ErrorCode::kBusy))
+    co_return make_block_server_error(result.get_error());
+  co_return make_error(ErrorCode::kBusy,
+                       "{}. A restore discards what the store "
+                       "holds: stop every metadata server first",
+                       result.get_error().message);
+}
+
+Task<Result<proto::BlockServerStatus>> fetch_status(
+    AdminContext context, const BlockServerConfig& server) {
   proto::BlockRequest request;
   request.mutable_get_status();
+  CO_ASSIGN_OR_RETURN(const proto::BlockResponse response,
+                      co_await call_block_server(context, server, request));
+  co_return response.status();
+}
+
+Task<Result<LunEpochs>> fetch_lun_epochs(AdminContext context) {
   LunEpochs luns;
   for (const BlockServerConfig& server : context.config.block_servers) {
-    const Result<proto::BlockResponse> response =
-        co_await call_block_server(context, server, request);
-    if (response.has_error()) {
-      co_return make_error(response.get_error().code,
-                           "a restore needs every block server: {}",
-                           response.get_error().message);
-    }
-    for (const auto& lun : response.get_value().status().lun_epochs()) {
+    const auto status = co_await fetch_status(context, server);
+    if (status.has_error())
+      co_return make_block_server_error(status.get_error());
+    for (const auto& lun : status.get_value().lun_epochs()) {
       luns[LunId{lun.lun_id()}] = lun;
     }
   }
@@ -177,10 +200,23 @@ Task<Result<RestoreReport>> restore_backup(AdminContext context,
   co_return std::move(report);
 }
 
+uint64_t get_reserved_epoch(const proto::BlockServerStatus& status) {
+  uint64_t store_epoch = 0;
+  for (const auto& lun : status.lun_epochs())
+    store_epoch = std::max(store_epoch, lun.reserved_epoch());
+  return store_epoch;
+}
+
 Task<Result<uint64_t>> adopt_lun(AdminContext context,
-                                 const BlockServerConfig& server,
-                                 LunId lun_id) {
+                                 const BlockServerConfig& server, LunId lun_id,
+                                 uint64_t store_epoch) {
+  CO_ASSIGN_OR_RETURN(const proto::BlockServerStatus status,
+                      co_await fetch_status(context, server));
   proto::BlockRequest request;
+  if (get_reserved_epoch(status) < store_epoch) {
+    request.set_reserve_store_epoch(store_epoch);
+    CO_RETURN_IF_ERROR(co_await call_block_server(context, server, request));
+  }
   request.set_adopt_lun_id(to_integer(lun_id));
   CO_ASSIGN_OR_RETURN(const proto::BlockResponse response,
                       co_await call_block_server(context, server, request));

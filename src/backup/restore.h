@@ -7,6 +7,7 @@
 #include "backup/backup.pb.h"
 #include "config/config.h"
 #include "net/credentials.h"
+#include "protocol/block.pb.h"
 #include "runtime/runtime.h"
 
 namespace arenafs::backup {
@@ -36,16 +37,19 @@ struct RestoreReport {
   std::vector<LunId> added_lun_ids;
 };
 
-// Requires that every block server answers and no metadata server does. Checks
-// that, the file and the directory before it changes anything. Then reserves a
-// store epoch on the block servers, which ends the previous one, and creates
-// the replica.
+// Requires that every block server answers and no metadata server that the
+// configuration or a block server knows. Checks that, the file and the
+// directory before it changes anything. Then reserves a store epoch on the
+// block servers, which ends the previous one, and creates the replica.
 Task<Result<RestoreReport>> restore_backup(AdminContext context,
                                            RestoreOptions options);
 
-// Lets the LUN open under the store epoch that its block server has reserved,
-// and returns that epoch. Idempotent.
+uint64_t get_reserved_epoch(const proto::BlockServerStatus& status);
+
+// Reserves `store_epoch` on a block server that missed the restore. Then lets
+// the LUN open under the server's reserved epoch, and returns that. Idempotent.
 Task<Result<uint64_t>> adopt_lun(AdminContext context,
-                                 const BlockServerConfig& server, LunId lun_id);
+                                 const BlockServerConfig& server, LunId lun_id,
+                                 uint64_t store_epoch);
 
 }  // namespace arenafs::backup

@@ -10,6 +10,7 @@
 #include "block_server/lun.h"
 #include "block_server/watermark_keeper.h"
 #include "config/config_file.h"
+#include "net/replica_probe.h"
 #include "net/server.h"
 #include "protocol/limits.h"
 #include "protocol/request_metrics.h"
@@ -65,10 +66,9 @@ class BlockServer::Implementation {
       : runtime_(runtime),
         config_(config),
         name_(std::move(name)),
-        leader_(runtime,
-                derive_credentials(cluster_key, config.volume_id,
-                                   {Role::kBlockServer, name_}),
-                config_.metadata_servers),
+        credentials_(derive_credentials(cluster_key, config.volume_id,
+                                        {Role::kBlockServer, name_})),
+        leader_(runtime, credentials_, config_.metadata_servers),
         watermark_written_(runtime),
         disk_calls_(runtime),
         attachment_mutex_(runtime, 1),
@@ -235,6 +235,9 @@ class BlockServer::Implementation {
     } else if (request.has_get_watermark()) {
       *reply.message.mutable_watermark() =
           raft::encode_watermark(watermark_.get_watermark());
+    } else if (request.has_check_store_stopped()) {
+      CO_RETURN_IF_ERROR(co_await check_replicas_stopped(
+          runtime_, credentials_, leader_.list_replicas()));
     } else if (request.has_reserve_store_epoch()) {
       CO_RETURN_IF_ERROR(
           co_await reserve_store_epoch(request.reserve_store_epoch()));
@@ -308,8 +311,21 @@ class BlockServer::Implementation {
     std::ignore = co_await collect_all(runtime_, std::move(acquisitions));
   }
 
+  // A restored store can consist of replicas that no known one would report.
+  Task<void> reload_replicas() {
+    const Result<Config> config =
+        co_await reload_config(runtime_.get_storage(), config_.path);
+    if (config.has_error()) {
+      spdlog::warn("cannot reload the replicas: {}",
+                   config.get_error().message);
+    } else {
+      leader_.add_replicas(config.get_value().metadata_servers);
+    }
+  }
+
   Task<Result<void>> adopt_lun(LunId lun_id) {
     CO_ASSIGN_OR_RETURN(Lun* const lun, find_lun(lun_id));
+    co_await reload_replicas();
     co_await acquire_luns();
     // The LUN can have been absent during the reservation.
     CO_RETURN_IF_ERROR(co_await raise_watermark_to_base(get_reserved_epoch()));
@@ -331,6 +347,7 @@ class BlockServer::Implementation {
   Runtime& runtime_;
   const Config config_;
   const std::string name_;
+  const Credentials credentials_;
   LeaderChannel leader_;
   Condition watermark_written_;
   block::CallTracker disk_calls_;

@@ -13,12 +13,16 @@
 #include "base/store_epoch.h"
 #include "cli/admin_client.h"
 #include "cli/commands.h"
+#include "cli/maintenance_client.h"
 #include "scrubber/admin_access.h"
 
 namespace arenafs {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Bounds the wait for adopted LUNs.
+constexpr Duration kOpenTimeout = 30s;
 
 struct BackupArguments {
   std::string path;
@@ -136,6 +140,39 @@ Result<void> run_restore(AdminClient& client,
   return {};
 }
 
+std::optional<uint64_t> find_leader_epoch(const ServerStatuses& statuses) {
+  for (const auto& status : statuses.replicas) {
+    if (get_replica_state(status) == "leader")
+      return get_store_epoch(status.get_value().term());
+  }
+  return std::nullopt;
+}
+
+// Only a leader proves that a store exists in the later epoch.
+Result<void> check_equal_epochs(const ServerStatuses& statuses) {
+  std::set<uint64_t> store_epochs;
+  for (const auto& status : statuses.block_servers) {
+    if (!status.has_error())
+      store_epochs.insert(backup::get_reserved_epoch(status.get_value()));
+  }
+  if (store_epochs.size() <= 1) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the block servers are in the store epochs {}, and no replica leads: "
+      "start the restored metadata servers, or repeat an interrupted restore",
+      fmt::join(store_epochs, ", "));
+}
+
+Result<void> check_lun_open(MaintenanceClient& client,
+                            const BlockServerConfig& server, LunId lun_id) {
+  ASSIGN_OR_RETURN(
+      const proto::LunAttachment attachment,
+      client.inspect_lun(server.name, server.address, to_integer(lun_id)));
+  if (attachment.is_open()) return {};
+  return make_error(ErrorCode::kBusy, "LUN {} on {} is adopted, but {}", lun_id,
+                    server.name, attachment.problem());
+}
+
 // An empty `lun_ids` selects every LUN.
 Result<void> run_adopt(AdminClient& client,
                        const std::vector<uint32_t>& lun_ids) {
@@ -153,11 +190,27 @@ Result<void> run_adopt(AdminClient& client,
                       "the configuration has no LUN {}",
                       fmt::join(unknown_ids, ", "));
   }
+  const ServerStatuses statuses = client.probe_servers();
+  const std::optional<uint64_t> leader_epoch = find_leader_epoch(statuses);
+  if (!leader_epoch) RETURN_IF_ERROR(check_equal_epochs(statuses));
   for (const auto& [server, lun_id] : targets) {
-    ASSIGN_OR_RETURN(const uint64_t store_epoch,
-                     client.get_runtime().run(backup::adopt_lun(
-                         make_context(client), *server, lun_id)));
+    ASSIGN_OR_RETURN(
+        const uint64_t store_epoch,
+        client.get_runtime().run(backup::adopt_lun(
+            make_context(client), *server, lun_id, leader_epoch.value_or(0))));
     fmt::print("LUN {} is in store epoch {}\n", lun_id, store_epoch);
+  }
+  if (!leader_epoch) {
+    fmt::print(
+        "No replica leads. The LUNs open when one does: run `arenafs "
+        "wait-healthy`\n");
+    return {};
+  }
+  MaintenanceClient maintenance(client, kOpenTimeout);
+  for (const auto& target : targets) {
+    RETURN_IF_ERROR(maintenance.repeat_step([&] {
+      return check_lun_open(maintenance, *target.first, target.second);
+    }));
   }
   return {};
 }

@@ -144,7 +144,28 @@ class LeaderChannel::Implementation
     return servers;
   }
 
+  void add_replicas(const std::vector<MetadataServerConfig>& servers) {
+    addresses_ = AddressOverrides(servers);
+    for (const MetadataServerConfig& server : servers)
+      add_replica(server, /*is_current=*/true);
+  }
+
  private:
+  void add_replica(const MetadataServerConfig& server, bool is_current) {
+    const auto known = std::find_if(replicas_.begin(), replicas_.end(),
+                                    [&](const Replica& replica) {
+                                      return replica.name == server.name &&
+                                             replica.address == server.address;
+                                    });
+    if (known == replicas_.end()) {
+      if (replicas_.size() == kMaxReplicaCount) return;
+      COUNT_EVENT("net.replica_learned");
+      replicas_.emplace_back(runtime_, credentials_, server);
+    } else if (is_current) {
+      known->is_removed = false;
+    }
+  }
+
   Task<Result<void>> wait_for_leader(TimePoint deadline, size_t lane) {
     const uint64_t cancellation_count = cancellation_counts_[lane];
     const uint64_t refusal_count = refusal_count_;
@@ -268,18 +289,7 @@ class LeaderChannel::Implementation
       const MetadataServerConfig server{
           member.name(),
           addresses_.resolve_address(member.name(), member.address())};
-      const auto known = std::find_if(
-          replicas_.begin(), replicas_.end(), [&](const Replica& replica) {
-            return replica.name == server.name &&
-                   replica.address == server.address;
-          });
-      if (known == replicas_.end()) {
-        if (replicas_.size() == kMaxReplicaCount) continue;
-        COUNT_EVENT("net.replica_learned");
-        replicas_.emplace_back(runtime_, credentials_, server);
-      } else if (is_from_leader || group.version() > group_version_) {
-        known->is_removed = false;
-      }
+      add_replica(server, is_from_leader || group.version() > group_version_);
     }
   }
 
@@ -370,6 +380,11 @@ Task<Result<proto::MetadataResponse>> LeaderChannel::call(
 
 std::vector<MetadataServerConfig> LeaderChannel::list_replicas() const {
   return implementation_->list_replicas();
+}
+
+void LeaderChannel::add_replicas(
+    const std::vector<MetadataServerConfig>& servers) {
+  implementation_->add_replicas(servers);
 }
 
 void LeaderChannel::cancel_calls(Lane lane) {

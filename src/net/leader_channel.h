@@ -40,6 +40,10 @@ class LeaderChannel {
   // directories. Before that, it returns `servers`.
   std::vector<MetadataServerConfig> list_replicas() const;
 
+  // Also searches `servers`, whose addresses replace those of the constructor
+  // as overrides.
+  void add_replicas(const std::vector<MetadataServerConfig>& servers);
+
   // Fails every attempt in progress on `lane` at once, with kUnavailable.
   void cancel_calls(Lane lane);
 

@@ -1,5 +1,6 @@
 #include "scrubber/checkpoint.h"
 
+#include <algorithm>
 #include <deque>
 
 #include "base/checksum.h"
@@ -34,8 +35,12 @@ class ReplicaReader {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "{} answers at its address", name);
     }
+    group_ = response.replica_status().group();
     co_return co_await send_request(proto::ReadCheckpoint::PROBE);
   }
+
+  // Empty unless the replica has answered the probe.
+  const proto::GroupConfiguration& get_group() const { return group_; }
 
   // Reads to the end, unless `probe` has failed. `consume_chunk` may be null.
   Task<Result<uint64_t>> read_digest(Result<proto::CheckpointChunk> probe,
@@ -88,35 +93,69 @@ class ReplicaReader {
   Runtime& runtime_;
   Channel channel_;
   uint64_t log_index_;
+  proto::GroupConfiguration group_;
 };
 
+// Prefers a replica that has not failed, and then a follower.
 size_t choose_source(
+    const ClusterAccess& access,
+    const std::vector<MetadataServerConfig>& servers,
     const std::vector<Result<proto::CheckpointChunk>>& probes) {
+  const auto get_rank = [&](size_t index) {
+    const bool has_error = probes[index].has_error();
+    return std::tuple(has_error,
+                      access.failed_source_names.contains(servers[index].name),
+                      !has_error && probes[index].get_value().is_leader());
+  };
   size_t source_index = 0;
-  for (size_t index = 0; index < probes.size(); ++index) {
-    if (probes[index].has_error()) continue;
-    source_index = index;
-    if (!probes[index].get_value().is_leader()) break;
+  for (size_t index = 1; index < probes.size(); ++index) {
+    if (get_rank(index) < get_rank(source_index)) source_index = index;
   }
   return source_index;
 }
 
+// Follows the latest configuration that a replica has reported.
+std::set<std::string> list_learners(const std::deque<ReplicaReader>& readers) {
+  const auto reader =
+      std::ranges::max_element(readers, {}, [](const ReplicaReader& candidate) {
+        return candidate.get_group().version();
+      });
+  std::set<std::string> names;
+  for (const auto& replica : reader->get_group().replicas()) {
+    if (replica.is_learner()) names.insert(replica.name());
+  }
+  return names;
+}
+
 Result<void> check_replicas(const Checkpoint& checkpoint) {
-  const auto& replicas = checkpoint.replicas;
-  size_t failure_count = 0;
-  for (size_t index = 0; index < replicas.size(); ++index) {
-    if (!replicas[index].digest.has_error()) continue;
-    if (index == checkpoint.source_index ||
-        2 * ++failure_count >= replicas.size()) {
-      return make_error(
-          ErrorCode::kUnavailable, "cannot read the metadata of {}: {}",
-          replicas[index].name, replicas[index].digest.get_error().message);
+  const auto has_digest = [](const Checkpoint::Replica& replica) {
+    return !replica.digest.has_error();
+  };
+  auto failed = checkpoint.replicas.begin() +
+                static_cast<ptrdiff_t>(checkpoint.source_index);
+  if (has_digest(*failed)) {
+    if (checkpoint.has_majority(has_digest)) return {};
+    failed = std::ranges::find_if_not(checkpoint.replicas, has_digest);
+    if (failed == checkpoint.replicas.end()) {
+      return make_error(ErrorCode::kUnavailable, "no voter is known");
     }
   }
-  return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "cannot read the metadata of {}: {}", failed->name,
+                    failed->digest.get_error().message);
 }
 
 }  // namespace
+
+bool Checkpoint::has_majority(
+    const std::function<bool(const Replica&)>& predicate) const {
+  int balance = 0;
+  for (const Replica& replica : replicas) {
+    if (learner_names.contains(replica.name)) continue;
+    balance += predicate(replica) ? 1 : -1;
+  }
+  return balance > 0;
+}
 
 Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access) {
   proto::ScrubRequest request;
@@ -140,7 +179,7 @@ Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
   const auto probes =
       co_await collect_all(access.runtime, std::move(probe_tasks));
 
-  checkpoint.source_index = choose_source(probes);
+  checkpoint.source_index = choose_source(access, servers, probes);
   std::vector<Task<Result<uint64_t>>> read_tasks;
   for (size_t index = 0; index < servers.size(); ++index) {
     read_tasks.push_back(readers[index].read_digest(
@@ -151,6 +190,13 @@ Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
       co_await collect_all(access.runtime, std::move(read_tasks));
   for (size_t index = 0; index < servers.size(); ++index) {
     checkpoint.replicas.push_back({servers[index].name, digests[index]});
+  }
+  checkpoint.learner_names = list_learners(readers);
+  std::set<std::string>& failed_names = access.failed_source_names;
+  // A second failure of one source means that every candidate has had its turn.
+  if (!digests[checkpoint.source_index].has_error() ||
+      !failed_names.insert(servers[checkpoint.source_index].name).second) {
+    failed_names.clear();
   }
   CO_RETURN_IF_ERROR(check_replicas(checkpoint));
   co_return std::move(checkpoint);

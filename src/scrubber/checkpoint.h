@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,10 +17,15 @@ struct Checkpoint {
   };
 
   uint64_t log_index = 0;
-  // In the order of the configuration. A majority has a digest.
+  // In the order of the configuration. A majority of the voters has a digest.
   std::vector<Replica> replicas;
   // The replica that sent the chunks, a follower if possible. It has a digest.
   size_t source_index = 0;
+  // These count in no majority.
+  std::set<std::string> learner_names;
+
+  // Returns whether `predicate` holds for more than half of the voters.
+  bool has_majority(const std::function<bool(const Replica&)>& predicate) const;
 };
 
 // Receives the chunks of a metadata::SnapshotReader, one at a time.
@@ -29,7 +35,8 @@ using ChunkConsumer = std::function<Task<Result<void>>(std::string chunk)>;
 Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access);
 
 // Reads and closes an open checkpoint while the replicas keep serving.
-// `consume_chunk` must outlive the task.
+// `consume_chunk` must outlive the task. After a source has failed, the next
+// call prefers another.
 Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
                                          uint64_t log_index,
                                          const ChunkConsumer& consume_chunk);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "config/config.h"
 #include "net/credentials.h"
 #include "protocol/scrub.pb.h"
@@ -29,6 +32,8 @@ class ClusterAccess {
   Runtime& runtime;
   const Config config;
   const Credentials credentials;
+  // The replicas that failed to send a checkpoint since the last success.
+  std::set<std::string> failed_source_names;
 };
 
 // Covers a disk that retries an unreadable sector many times.
