@@ -102,5 +102,7 @@ def test_control(run_script, name, flag):
     assert run_script(name, flag) == 0
 
 
-def test_open_bugs_name_existing_scripts():
+def test_open_bugs_have_a_script_and_a_known_issue():
     assert set(OPEN_BUGS) <= set(NAMES)
+    readme = (REPOSITORY / "README.md").read_text()
+    assert [bug_id for bug_id in OPEN_BUGS.values() if f"| {bug_id} |" not in readme] == []
