@@ -441,6 +441,9 @@ struct Globals {
   uint64_t used_bytes = 0;
   ScrubRow scrub;
   EventSummaryRow event_summary;
+  // From the latest RecordLeaseDurations.
+  uint64_t membership_lease_ns = 0;
+  uint64_t cache_lease_ns = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&Globals::applied_index, &Globals::name_hash_key,
@@ -449,6 +452,9 @@ struct Globals {
                       &Globals::confirmed_fence_count, &Globals::capacity_bytes,
                       &Globals::used_bytes, &Globals::scrub,
                       &Globals::event_summary);
+  }
+  static constexpr auto get_version_4_fields() {
+    return std::tuple(&Globals::membership_lease_ns, &Globals::cache_lease_ns);
   }
 };
 

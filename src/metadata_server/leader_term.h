@@ -74,12 +74,15 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
 
   // The owner of each live generation.
   absl::flat_hash_map<Generation, Principal> member_principals;
+  // When each block server last sent a request.
+  absl::flat_hash_map<std::string, TimePoint> block_server_request_times;
   // Renew.activity of each live generation.
   absl::flat_hash_map<Generation, std::string> member_activities;
 
   // The inode's write lease was released, or its queue has advanced.
   KeyedCondition<InodeId> write_lease_changed;
   KeyedCondition<InodeId> lock_released;
+  Semaphore lock_wakeup_mutex{runtime, 1};
   KeyedCondition<Generation> fence_confirmed;
 
  private:
@@ -88,10 +91,12 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   static Task<void> run_timers(Pointer term);
   static Task<void> run_health_probe(Pointer term);
   static Task<void> run_reclaim(Pointer term);
+  static Task<void> record_lease_durations(Pointer term);
   // Repeats the proposal until it is applied or the term ends.
   static Task<void> commit_command(Pointer term, proto::Command command);
 
   void add_member(Generation generation);
+  void claim_withheld_space(TimePoint now);
   void handle_fence(Generation generation);
   void add_unlinked_inodes();
   void apply_membership_effects(const proto::Command& command,
