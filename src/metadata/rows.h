@@ -224,10 +224,15 @@ struct ScrubCursorRow {
   uint64_t origin_offset = 0;
   // The distance from there, which wraps around at kLunOffsetLimit.
   uint64_t position = 0;
+  // The pass has verified the LUN already, and does not wait for it again.
+  bool is_repetition = false;
 
   static constexpr auto get_fields() {
     return std::tuple(&ScrubCursorRow::origin_offset,
                       &ScrubCursorRow::position);
+  }
+  static constexpr auto get_version_4_fields() {
+    return std::tuple(&ScrubCursorRow::is_repetition);
   }
 };
 
@@ -250,6 +255,11 @@ struct ScrubRow {
   uint64_t rate_start_bytes = 0;
   bool is_paused = false;
   bool is_check_pending = false;
+  // The log index of the latest StartRound.
+  uint64_t repetition_index = 0;
+  // When the pass last advanced at a normal rate, and the bytes verified since.
+  Time progress_time;
+  uint64_t progress_bytes = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&ScrubRow::bytes_per_second, &ScrubRow::interval_seconds,
@@ -261,6 +271,10 @@ struct ScrubRow {
                       &ScrubRow::rate_start_bytes, &ScrubRow::is_paused,
                       &ScrubRow::is_check_pending);
   }
+  static constexpr auto get_version_4_fields() {
+    return std::tuple(&ScrubRow::repetition_index, &ScrubRow::progress_time,
+                      &ScrubRow::progress_bytes);
+  }
 };
 
 // Outlasts the bounded log of events, for alerts.
@@ -269,12 +283,24 @@ struct EventSummaryRow {
   Time last_fence_time;
   Time last_failed_close_time;
   Time last_backup_time;
+  // The stored events of each EventClass but the first.
+  uint64_t lost_write_event_count = 0;
+  uint64_t refused_write_event_count = 0;
+  uint64_t failed_read_event_count = 0;
+  // The log index of the latest checkpoint that a backup has opened.
+  uint64_t last_backup_index = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&EventSummaryRow::failed_close_count,
                       &EventSummaryRow::last_fence_time,
                       &EventSummaryRow::last_failed_close_time,
                       &EventSummaryRow::last_backup_time);
+  }
+  static constexpr auto get_version_4_fields() {
+    return std::tuple(&EventSummaryRow::lost_write_event_count,
+                      &EventSummaryRow::refused_write_event_count,
+                      &EventSummaryRow::failed_read_event_count,
+                      &EventSummaryRow::last_backup_index);
   }
 };
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 
 #include "config/config.h"
 #include "metadata/state_machine.h"
@@ -78,6 +80,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   absl::flat_hash_map<std::string, TimePoint> block_server_request_times;
   // Renew.activity of each live generation.
   absl::flat_hash_map<Generation, std::string> member_activities;
+  // The LUNs that each live scrubber cannot reach.
+  std::map<Generation, std::set<LunId>> unreachable_luns;
 
   // The inode's write lease was released, or its queue has advanced.
   KeyedCondition<InodeId> write_lease_changed;
