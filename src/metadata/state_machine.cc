@@ -95,6 +95,12 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kRecordBackup:
       context.state.globals.event_summary.last_backup_time = context.time;
       break;
+    case proto::Command::kRecordLeaseDurations:
+      context.state.globals.membership_lease_ns =
+          command.record_lease_durations().membership_lease_ns();
+      context.state.globals.cache_lease_ns =
+          command.record_lease_durations().cache_lease_ns();
+      break;
     case proto::Command::kOpenCheckpoint:
       break;
     case proto::Command::KIND_NOT_SET:
