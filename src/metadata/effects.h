@@ -26,6 +26,9 @@ struct CacheKey {
   }
 };
 
+// In Effects::read_keys of a mutation, stands for every key.
+inline CacheKey make_wildcard_key() { return {InodeId{}, "*"}; }
+
 // Free of duplicates.
 using CacheKeyList = absl::InlinedVector<CacheKey, 4>;
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/units.h"
+#include "protocol/file_mode.h"
 #include "protocol/permission_key.h"
 
 namespace arenafs::metadata {
@@ -110,6 +111,24 @@ Result<void> check_owner(const InodeRow& inode, const proto::Owner& expected) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "the owner has changed to uid={} gid={}", inode.uid,
                     inode.gid);
+}
+
+Result<void> check_access(Context& context,
+                          const proto::ExpectedAccess& expected) {
+  for (const proto::ExpectedAccess::Inode& item : expected.inodes()) {
+    const Result<const InodeRow*> found =
+        read_inode(context, InodeId{item.inode_id()});
+    const InodeRow* inode = found.has_error() ? nullptr : found.get_value();
+    if (inode == nullptr || inode->uid != item.uid() ||
+        inode->gid != item.gid() ||
+        (inode->mode & kWriteAccessBits) != item.mode() ||
+        (S_ISDIR(inode->mode) && inode->device_number != item.acl_version())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the permissions of inode_id={} have changed",
+                        item.inode_id());
+    }
+  }
+  return {};
 }
 
 }  // namespace arenafs::metadata

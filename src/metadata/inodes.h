@@ -38,5 +38,8 @@ proto::MutationResult make_inode_result(const State& state, InodeId inode_id);
 
 // kFailedPrecondition unless `inode` has the `expected` owner and group.
 Result<void> check_owner(const InodeRow& inode, const proto::Owner& expected);
+// kFailedPrecondition unless each listed inode exists and is as `expected`.
+Result<void> check_access(Context& context,
+                          const proto::ExpectedAccess& expected);
 
 }  // namespace arenafs::metadata

@@ -55,7 +55,8 @@ size_t append_usage(const State& state, InodeId inode_id,
 }  // namespace
 
 Result<void> check_transfers(const State& state,
-                             std::initializer_list<Transfer> transfers) {
+                             std::initializer_list<Transfer> transfers,
+                             const Transfer& forced_transfer) {
   if (state.quotas.get_rows().empty()) return {};
   absl::btree_map<InodeId, Totals> changes;
   const auto add_change = [&](InodeId directory_id, const Totals& change) {
@@ -64,6 +65,11 @@ Result<void> check_transfers(const State& state,
                    changes[quota_id] += change;
                  });
   };
+  add_change(forced_transfer.source_id, -forced_transfer.totals);
+  visit_quotas(state, forced_transfer.target_id,
+               [&](InodeId quota_id, const Totals&, const QuotaRow&) {
+                 changes.erase(quota_id);
+               });
   for (const Transfer& transfer : transfers) {
     if (transfer.source_id == transfer.target_id) continue;
     add_change(transfer.source_id, -transfer.totals);

@@ -1,5 +1,6 @@
 #include "metadata_server/cache_coherence.h"
 
+#include <algorithm>
 #include <map>
 
 #include "base/counter.h"
@@ -36,6 +37,11 @@ BarrierPointer CacheCoherence::apply_changes(
   BarrierList barriers;
   collect_barriers(changed, barriers);
   collect_barriers(compute_digests(read_keys), barriers);
+  if (std::ranges::count(read_keys, metadata::make_wildcard_key()) > 0) {
+    std::vector<KeyDigest> all_keys;
+    for (const auto& [key, barrier] : key_barriers_) all_keys.push_back(key);
+    collect_barriers(all_keys, barriers);
+  }
   if (BarrierPointer recalls = recall_keys(changed_keys, changed)) {
     barriers.push_back(std::move(recalls));
   }

@@ -51,6 +51,16 @@ TEST_F(CacheCoherenceTest, BarrierWaitsForEveryHolderAndOnlyOnChangedKeys) {
   EXPECT_TRUE(is_key_settled(kInodeKey));
 }
 
+TEST_F(CacheCoherenceTest, WildcardKeyWaitsForEveryRecall) {
+  ASSERT_TRUE(coherence_.lease_key(kFirst, kInodeKey));
+  change_keys({kInodeKey});
+  const BarrierPointer barrier =
+      change_keys({kOtherKey}, /*read=*/{metadata::make_wildcard_key()});
+  EXPECT_FALSE(is_settled(barrier));
+  take_notices(kFirst);
+  EXPECT_TRUE(is_settled(barrier));
+}
+
 TEST_F(CacheCoherenceTest, LaterRenewalDoesNotExtendARecall) {
   ASSERT_TRUE(coherence_.lease_key(kFirst, kInodeKey));
   const BarrierPointer barrier = change_keys({kInodeKey});

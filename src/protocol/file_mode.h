@@ -6,6 +6,9 @@
 
 namespace arenafs {
 
+// The bits of a mode that decide who may change an inode or its entries.
+inline constexpr uint32_t kWriteAccessBits = S_ISVTX | 0333;
+
 // Returns `mode` without set-user-ID, and without set-group-ID if the group may
 // execute.
 constexpr uint32_t clear_privilege_bits(uint32_t mode) {

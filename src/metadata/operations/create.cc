@@ -105,6 +105,7 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
                  request.is_unnamed() ? kPlaceholderName
                                       : std::string_view(request.name())));
   if (!request.is_unnamed()) RETURN_IF_ERROR(check_insertable(slot));
+  RETURN_IF_ERROR(check_access(context, request.expected_access()));
 
   const InodeRow& parent = state.inodes.get_row(parent_id);
   const bool is_symlink = S_ISLNK(request.mode());

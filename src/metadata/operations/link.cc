@@ -15,6 +15,7 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
       const EntrySlot slot,
       read_entry(context, InodeId{request.parent_id()}, request.name()));
   RETURN_IF_ERROR(check_insertable(slot));
+  RETURN_IF_ERROR(check_access(context, request.expected_access()));
   if (S_ISDIR(inode->mode)) {
     return make_error(ErrorCode::kNotPermitted, "inode_id={} is a directory",
                       inode_id);
@@ -46,6 +47,7 @@ MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
       const EntrySlot slot,
       read_entry(context, InodeId{request.parent_id()}, request.name()));
   RETURN_IF_ERROR(check_present(slot));
+  RETURN_IF_ERROR(check_access(context, request.expected_access()));
   RETURN_IF_ERROR(check_sticky_bit(context, slot, request.uid()));
   RETURN_IF_ERROR(check_deletable(context, slot, request.is_directory()));
 

@@ -1,5 +1,7 @@
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "metadata/directories.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
@@ -8,14 +10,22 @@
 namespace arenafs::metadata {
 namespace {
 
+// Bounds the retry record, which holds the keys. Depth has no limit.
+constexpr size_t kMaxReadKeyCount = 1024;
+
 // Whether `inner` lies in the subtree of the inode that `outer` names.
 bool contains_entry(Context& context, const EntrySlot& outer,
                     const EntrySlot& inner) {
   if (!S_ISDIR(outer.file_type)) return false;
   InodeId directory_id = inner.key.parent_id;
+  CacheKeyList& keys = context.effects.read_keys;
   while (directory_id != kRootInodeId && directory_id != outer.key.parent_id) {
     // Moving a directory changes its inode key.
-    context.effects.read_keys.push_back({directory_id});
+    if (keys.size() < kMaxReadKeyCount) {
+      keys.push_back({directory_id});
+    } else if (keys.size() == kMaxReadKeyCount) {
+      keys.push_back(make_wildcard_key());
+    }
     if (directory_id == outer.inode_id) return true;
     directory_id = find_first_link(context.state, directory_id)->parent_id;
   }
@@ -44,8 +54,25 @@ Result<void> check_names(Context& context, const proto::Rename& request,
   return {};
 }
 
+// A directory needs write permission to get another parent.
+Result<void> check_move(const proto::Rename& request, const EntrySlot& slot) {
+  if (!request.has_expected_access() || !S_ISDIR(slot.file_type) ||
+      request.source_parent_id() == request.target_parent_id() ||
+      std::ranges::count(request.expected_access().inodes(),
+                         to_integer(slot.inode_id),
+                         &proto::ExpectedAccess::Inode::inode_id) > 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "expected_access omits directory inode_id={}",
+                    slot.inode_id);
+}
+
 Result<void> check_removals(Context& context, const proto::Rename& request,
                             const EntrySlot& source, const EntrySlot& target) {
+  RETURN_IF_ERROR(check_access(context, request.expected_access()));
+  RETURN_IF_ERROR(check_move(request, source));
+  if (request.exchange()) RETURN_IF_ERROR(check_move(request, target));
   RETURN_IF_ERROR(check_sticky_bit(context, source, request.uid()));
   if (!target.is_present()) return {};
   RETURN_IF_ERROR(check_sticky_bit(context, target, request.uid()));
@@ -54,9 +81,10 @@ Result<void> check_removals(Context& context, const proto::Rename& request,
 }
 
 // Moves the charges of both inodes, unless a quota refuses.
-Result<void> transfer_charges(State& state, const proto::Rename& request,
+Result<void> transfer_charges(Context& context, const proto::Rename& request,
                               const EntrySlot& source,
                               const EntrySlot& target) {
+  State& state = context.state;
   const Transfer moved = plan_move(state, source, target.key.parent_id);
   Transfer displaced;
   if (target.is_present()) {
@@ -67,8 +95,12 @@ Result<void> transfer_charges(State& state, const proto::Rename& request,
   // which no quota refuses.
   const bool is_checked =
       request.exchange() || displaced.target_id == InodeId{};
-  RETURN_IF_ERROR(
-      check_transfers(state, {moved, is_checked ? displaced : Transfer()}));
+  if (is_checked) {
+    RETURN_IF_ERROR(check_transfers(state, {moved, displaced}));
+  } else {
+    RETURN_IF_ERROR(check_transfers(
+        state, {moved}, context.rules_version >= 1 ? displaced : Transfer()));
+  }
   apply_transfer(state, moved);
   if (target.is_present()) apply_transfer(state, displaced);
   return {};
@@ -102,7 +134,7 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
     context.effects.read_keys.push_back({source.inode_id});
     return make_inode_result(context.state, source.inode_id);
   }
-  RETURN_IF_ERROR(transfer_charges(context.state, request, source, target));
+  RETURN_IF_ERROR(transfer_charges(context, request, source, target));
 
   erase_entry(context, source);
   if (request.exchange()) {

@@ -28,6 +28,7 @@ Result<void> check_request(Context& context,
   if (request.has_expected_owner()) {
     RETURN_IF_ERROR(check_owner(*inode, request.expected_owner()));
   }
+  RETURN_IF_ERROR(check_access(context, request.expected_access()));
   if (request.has_mode() && S_ISLNK(inode->mode)) {
     return make_error(ErrorCode::kNotSupported,
                       "the mode of symbolic link inode_id={} is fixed",
@@ -89,6 +90,7 @@ MutationOutcome apply_set_attributes(Context& context,
     record_acl_change(context, inode_id);
   }
   if (request.clear_privileges()) clear_privileges(state, inode_id, inode);
+  if (request.clear_set_group_id()) inode.mode &= ~S_ISGID;
   if (request.has_size()) erase_file_capabilities(state, inode_id, inode);
   if (request.has_uid()) inode.uid = request.uid();
   if (request.has_gid()) inode.gid = request.gid();

@@ -137,6 +137,7 @@ MutationOutcome apply_set_extended_attribute(
   if (request.has_expected_owner()) {
     RETURN_IF_ERROR(check_owner(*inode, request.expected_owner()));
   }
+  RETURN_IF_ERROR(check_access(context, request.expected_access()));
   if (key.name == kAccessAclName || key.name == kDefaultAclName) {
     RETURN_IF_ERROR(set_acl(context, request, key, inode->mode));
   } else {

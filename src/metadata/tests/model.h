@@ -131,13 +131,18 @@ class Model {
     return totals;
   }
 
-  // Whether a total has risen since `before`, to above its limit.
-  bool exceeds_quota(Model& before) {
+  // Whether a total has risen since `before`, to above its limit, both here and
+  // in `settled`, where the charges of removed names have passed on.
+  bool exceeds_quota(Model& before, Model& settled) {
     return std::ranges::any_of(before.inodes_, [&](const auto& element) {
       const auto& [inode_id, inode] = element;
       if ((inode.byte_limit & inode.inode_limit) == UINT64_MAX) return false;
       const ModelTotals old = before.compute_totals(inode_id);
-      const ModelTotals now = compute_totals(inode_id);
+      const ModelTotals now =
+          std::min(compute_totals(inode_id), settled.compute_totals(inode_id),
+                   [](const ModelTotals& left, const ModelTotals& right) {
+                     return left.file_count < right.file_count;
+                   });
       return now.used_bytes > std::max(old.used_bytes, inode.byte_limit) ||
              now.file_count + now.directory_count >
                  std::max(old.file_count + old.directory_count,

@@ -277,5 +277,18 @@ TEST_F(NamespaceTest, LookupDependsOnlyOnTheEntryAndItsInode) {
               ElementsAre(make_key(kRoot, "f"), make_key(file)));
 }
 
+TEST_F(NamespaceTest, RenameIntoDeepTreeHasBoundedKeys) {
+  uint64_t deepest_id = create_directory(kRoot, "deep");
+  for (int depth = 0; depth < 3000; ++depth) {
+    deepest_id = create_directory(deepest_id, "d");
+  }
+  create_directory(kRoot, "moved");
+  EXPECT_EQ(rename_entry(kRoot, "deep", deepest_id, "d"),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(rename_entry(kRoot, "moved", deepest_id, "d"), kSuccess);
+  EXPECT_LT(effects.read_keys.size(), 1100);
+  EXPECT_THAT(effects.read_keys, ::testing::Contains(make_wildcard_key()));
+}
+
 }  // namespace
 }  // namespace arenafs::metadata

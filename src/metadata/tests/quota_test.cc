@@ -83,6 +83,20 @@ TEST_F(QuotaTest, HardLinkedFileIsChargedOnce) {
   EXPECT_EQ(get_bytes(other), 0);
 }
 
+TEST_F(QuotaTest, ReplacedHardLinkIsCreditedOnlyIfItsChargeLeaves) {
+  const uint64_t replaced_id = write_file(shot, "a", 100).inode_id;
+  write_file(other, "b", 50);
+  ASSERT_EQ(set_quota(show, "byte_limit: 120"), kSuccess);
+  ASSERT_EQ(link_inode(replaced_id, show, "link"), kSuccess);
+  EXPECT_EQ(rename_entry(other, "b", shot, "a"), kExceeded);
+  ASSERT_EQ(rename_entry(show, "link", other, "link"), kSuccess);
+  rules_version = 0;
+  EXPECT_EQ(rename_entry(other, "b", shot, "a"), kExceeded);
+  rules_version = 1;
+  EXPECT_EQ(rename_entry(other, "b", shot, "a"), kSuccess);
+  EXPECT_EQ(get_bytes(show), 50);
+}
+
 TEST_F(QuotaTest, UnnamedFileIsChargedWhenItIsLinked) {
   ASSERT_EQ(set_quota(show, "byte_limit: 99"), kSuccess);
   const proto::MutationResult created = get_result(

@@ -32,12 +32,13 @@ class RandomTest : public SeededStateTest {
   bool change_model(Change change, const Arguments&... arguments) {
     Model changed = model;
     if (!std::invoke(change, changed, arguments...)) return false;
-    if (changed.exceeds_quota(model)) {
+    Model settled = changed;
+    settled.settle_charges();
+    if (changed.exceeds_quota(model, settled)) {
       ++refusal_count;
       return false;
     }
-    model = std::move(changed);
-    model.settle_charges();
+    model = std::move(settled);
     return true;
   }
 
