@@ -12,6 +12,8 @@ constexpr size_t kMaxPendingRaiseCount = 16;
 // After an answer of a server with a slow array, a raise waits this long for a
 // durable copy on another.
 constexpr Duration kDurableCopyWait = 50ms;
+// A leaving witness is often dead.
+constexpr Duration kLeavingWitnessWait = 250ms;
 
 Error add_server_name(const std::string& name, const Error& error) {
   return make_error(error.code, "block server {}: {}", name, error.message);
@@ -41,6 +43,7 @@ ArrayWatermarkStore::ArrayWatermarkStore(
 
 ArrayWatermarkStore::BlockServer& ArrayWatermarkStore::get_server(
     const raft::GroupMember& witness) {
+  addresses_.forget_addresses(witness.name, witness.former_addresses);
   const std::string& address =
       addresses_.resolve_address(witness.name, witness.address);
   BlockServer& server = servers_[{witness.name, address}];
@@ -85,12 +88,18 @@ Task<Result<raft::Watermark>> ArrayWatermarkStore::read_watermark(
   reads.reserve(witnesses.size());
   for (const raft::GroupMember& witness : witnesses) {
     BlockServer& server = get_server(witness);
-    reads.push_back(read_from_server(server, deadline));
+    const TimePoint leaving_deadline =
+        std::min(deadline, runtime_.get_time() + kLeavingWitnessWait);
+    reads.push_back(read_from_server(
+        server, witness.is_leaving ? leaving_deadline : deadline));
   }
   const std::vector<Result<raft::Watermark>> answers =
       co_await collect_all(runtime_, std::move(reads));
   raft::Watermark watermark;
-  for (const Result<raft::Watermark>& answer : answers) {
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const Result<raft::Watermark>& answer = answers[index];
+    // The servers that have taken over its LUNs answer for it.
+    if (answer.has_error() && witnesses[index].is_leaving) continue;
     if (answer.has_error()) co_return answer;
     watermark = raft::merge_watermarks(watermark, answer.get_value());
   }

@@ -58,5 +58,27 @@ TEST_F(ArrayWatermarkStoreTest, RaiseNeedsOneServerAndReadMergesAll) {
   EXPECT_EQ(read_watermark().get_value(), (raft::Watermark{5, {3, 20}}));
 }
 
+TEST_F(ArrayWatermarkStoreTest, ReadUsesALeavingServerOnlyIfItAnswers) {
+  SimulatedNetwork& network = simulation_.get_network();
+  network.isolate_machine("second");
+  ASSERT_FALSE(raise_watermark({5, {2, 10}}).has_error());
+  simulation_.advance_clock(10s);
+  network.heal();
+  witnesses_[0].is_leaving = true;
+  EXPECT_EQ(read_watermark().get_value(), (raft::Watermark{5, {2, 10}}));
+  network.isolate_machine("first");
+  EXPECT_FALSE(read_watermark().has_error());
+}
+
+TEST_F(ArrayWatermarkStoreTest, FormerAddressInTheFileIsNoOverride) {
+  simulation_.get_network().isolate_machine("first");
+  SimulatedProcess& moved = simulation_.start_process("moved");
+  moved.create_object<WatermarkServer>(moved, Key{}, "volume", "moved:1");
+  witnesses_[0].address = "moved:1";
+  EXPECT_TRUE(read_watermark().has_error());
+  witnesses_[0].former_addresses = {"first:1"};
+  EXPECT_FALSE(read_watermark().has_error());
+}
+
 }  // namespace
 }  // namespace arenafs::metadata_server

@@ -32,4 +32,7 @@ inline constexpr Duration kMaxServerWait = 2s;
 // The keys that one request may prefetch or drop.
 inline constexpr int kMaxPrefetchedKeyCount = 128;
 
+// Of one block server, as the store remembers them.
+inline constexpr int kMaxFormerAddressCount = 8;
+
 }  // namespace arenafs

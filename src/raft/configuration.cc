@@ -93,7 +93,11 @@ std::vector<GroupMember> list_witnesses(const Configuration& configuration,
   std::vector<GroupMember> witnesses;
   for (const Configuration::Witness& witness : configuration.witnesses()) {
     if (!is_raise || witness.state() == Configuration::Witness::ACTIVE) {
-      witnesses.push_back({witness.name(), witness.address()});
+      const auto& former_addresses = witness.former_addresses();
+      witnesses.push_back({witness.name(),
+                           witness.address(),
+                           {former_addresses.begin(), former_addresses.end()},
+                           witness.state() == Configuration::Witness::LEAVING});
     }
   }
   return witnesses;

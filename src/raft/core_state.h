@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "raft/log.h"
@@ -85,6 +86,17 @@ struct CoreState {
     voter_count = count_voters(get_configuration());
     self_index =
         find_member(get_configuration(), name).value_or(kMaxMemberCount);
+    if (!get_configuration().is_transitional()) forget_removed_members();
+  }
+  // A settled configuration that a recovered replica appends is no rollback.
+  void forget_removed_members() {
+    std::erase_if(listed_members, [&](const GroupMember& member) {
+      if (find_member(get_configuration(), member.name)) {
+        seen_member_names.insert(member.name);
+        return false;
+      }
+      return !self.is_recovering && seen_member_names.contains(member.name);
+    });
   }
   // Appends a leader's entry, which takes effect at once.
   void append_configuration(const Configuration& configuration) {
@@ -112,8 +124,11 @@ struct CoreState {
 
   Timing timing;
   std::string name;
-  // The replicas that the configuration file lists.
+  // The replicas that the configuration file lists, except those that this
+  // process has seen leave the group.
   std::vector<GroupMember> listed_members;
+  // Those of them that a settled configuration has contained.
+  std::set<std::string> seen_member_names;
   Voter self;
   Log log;
   ConfigurationHistory configurations;

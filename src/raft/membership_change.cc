@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/limits.h"
+
 namespace arenafs::raft {
 namespace {
 
@@ -79,6 +81,10 @@ ChangeStep plan_witness_change(Configuration configuration,
     const bool is_new = known == witnesses.end();
     if (!is_new && known->address() == server.address) continue;
     Configuration::Witness& witness = is_new ? *witnesses.Add() : *known;
+    if (!is_new) witness.add_former_addresses(witness.address());
+    if (witness.former_addresses_size() > kMaxFormerAddressCount) {
+      witness.mutable_former_addresses()->DeleteSubrange(0, 1);
+    }
     witness.set_name(server.name);
     witness.set_address(server.address);
     if (is_new && !replaces_all)

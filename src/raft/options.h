@@ -11,6 +11,9 @@ namespace arenafs::raft {
 struct GroupMember {
   std::string name;
   std::string address;
+  // Only of a witness. The LUNs of a leaving one have moved to the others.
+  std::vector<std::string> former_addresses;
+  bool is_leaving = false;
 };
 
 struct Timing {
