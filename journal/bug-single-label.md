@@ -12,8 +12,10 @@ every 5 s, and rewrites them from memory. That also gives a LUN of 0.1.0 its sec
 with `O_DIRECT`, because one bad sector fails a whole folio of the page cache, which can be the entire reserved area. If no copy is
 this LUN's and one is valid for another LUN, the storage was replaced, and the server stops writing instead of repairing it.
 
+`lun repair` rebuilds the records from the store if both copies were lost while no server ran.
+
 The record version stays 1. Version 0.1.0 never reads the second copy and its `format` erases it, so it can misread nothing.
 
-**Tests.** `array/label_damage_loses_lun` and `LabelTest`.
+**Tests.** `array/label_damage_loses_lun`, `LabelTest` and `test_repair_restores_lost_records`.
 
 **Cost.** Four reads of 4 KiB per LUN every 5 s.

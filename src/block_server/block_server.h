@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -21,10 +22,26 @@ namespace arenafs {
 Task<Result<void>> check_lun_formattable(Runtime& runtime, const Config& config,
                                          const LunConfig& lun, bool force);
 
-// Repeats that check, creates a sparse file if `lun.path` does not exist, and
-// durably writes a new label. The time does not depend on the LUN's size.
+using ScanObserver = std::function<void(uint64_t offset, uint64_t size)>;
+
+// That check samples the LUN. This one reads all of it except the holes of a
+// file, and returns kAlreadyExists for any byte that is not zero.
+Task<Result<void>> check_lun_zeroed(Runtime& runtime, const LunConfig& lun,
+                                    ScanObserver observer);
+
+// Repeats the sampling check, creates a sparse file if `lun.path` does not
+// exist, and durably writes a new label. The time does not depend on the LUN's
+// size.
 Task<Result<void>> format_lun(Runtime& runtime, const Config& config,
                               const LunConfig& lun, bool force);
+
+// Rewrites the label from the store's `registration`, and the log progress, if
+// they are lost. kFailedPrecondition if the records are those of another LUN,
+// or if none is left and `force` is false. kBusy if the LUN is locked.
+Task<Result<void>> repair_lun_records(Runtime& runtime, const Config& config,
+                                      const LunConfig& lun,
+                                      const proto::Lun& registration,
+                                      bool force);
 
 // Serves the LUNs of one entry of `config.block_servers` as
 // protocol/block.proto describes. Must outlive the tasks of `runtime`.

@@ -106,10 +106,14 @@ TEST(DataPathTest, FailedSyncIsNeverRetriedIntoSuccess) {
   EXPECT_THAT(cluster.write_block(grant, kBlockSize, 'b'), fails_after_sync);
   EXPECT_THAT(cluster.run_call(make_read(grant.generation(), kArenaAddress)),
               Succeeds());
+
+  // A confirmation needs a sync that succeeds, which makes no flush succeed.
+  cluster.disk.get_options().sync_error_probability = 1;
   const uint64_t index = cluster.store.revoke_grant(grant);
   EXPECT_FALSE(cluster.wait_for_confirmation(index));
-  cluster.restart_server();
+  cluster.disk.get_options().sync_error_probability = 0;
   EXPECT_TRUE(cluster.wait_for_confirmation(index));
+  EXPECT_THAT(cluster.flush_lun(grant), fails_after_sync);
 }
 
 TEST(DataPathTest, TruncatedLunServesTheRestAndDoesNotGrow) {

@@ -3,14 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "block_server/locked_file.h"
 #include "protocol/limits.h"
 
 namespace arenafs::block {
 namespace {
 
 constexpr Duration kMinBacklogAge = 250ms;
-constexpr Duration kLockTimeout = 1s;
-constexpr Duration kLockRetryInterval = 20ms;
 
 }  // namespace
 
@@ -20,27 +19,13 @@ Disk::Disk(Runtime& runtime, CallTracker& calls, LunConfig config,
       calls_(calls),
       config_(std::move(config)),
       permits_(runtime, max_call_count),
-      sync_completed_(runtime) {}
-
-// The lock of a process can outlive it for a moment: a reader of its /proc
-// entries keeps its mappings, and with them the open file.
-Task<Result<void>> Disk::open_locked_file() {
-  const OpenOptions options{
-      .lock = true, .direct = config_.direct_io, .bulk_writes = true};
-  const TimePoint deadline = runtime_.get_time() + kLockTimeout;
-  while (true) {
-    auto file =
-        co_await runtime_.get_storage().open_file(config_.path, options);
-    if (!file.has_error(ErrorCode::kBusy) || runtime_.get_time() >= deadline) {
-      CO_ASSIGN_OR_RETURN(file_, std::move(file));
-      co_return {};
-    }
-    co_await runtime_.sleep_for(kLockRetryInterval);
-  }
-}
+      sync_completed_(runtime),
+      settlement_mutex_(runtime, 1) {}
 
 Task<Result<void>> Disk::open() {
-  CO_RETURN_IF_ERROR(co_await open_locked_file());
+  const OpenOptions options{.direct = config_.direct_io, .bulk_writes = true};
+  CO_ASSIGN_OR_RETURN(
+      file_, co_await open_locked_file(runtime_, config_.path, options));
   CO_ASSIGN_OR_RETURN(size_, co_await file_->get_size());
   const OpenOptions direct_options{.direct = true};
   Result<std::unique_ptr<File>> direct_file =
@@ -137,7 +122,11 @@ Task<Result<void>> Disk::check_bounds(uint64_t offset, uint64_t length) {
 
 Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
   CO_RETURN_IF_ERROR(co_await check_bounds(offset, destination.size()));
-  const Result<void> result = co_await file_->read(offset, destination);
+  Result<void> result = co_await file_->read(offset, destination);
+  // One bad sector fails its whole folio of the page cache, of up to 2 MiB.
+  if (result.has_error() && direct_file_ && !config_.direct_io) {
+    result = co_await direct_file_->read(offset, destination);
+  }
   if (result.has_error()) {
     COUNT_EVENT("block.read_failed");
     // The file may have been truncated since open().
@@ -199,6 +188,15 @@ Task<Result<void>> Disk::flush(TimePoint deadline) {
     }
   }
   co_return {};
+}
+
+Task<Result<void>> Disk::settle_writes(TimePoint deadline) {
+  const Result<void> result = co_await flush(deadline);
+  if (!result.has_error() || !sync_error_) co_return result;
+  const Semaphore::Permit permit = co_await settlement_mutex_.acquire();
+  COUNT_EVENT("block.sync_after_failure");
+  file_->forget_sync_error();
+  co_return co_await file_->sync();
 }
 
 Task<void> Disk::sync_file() {

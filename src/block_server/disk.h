@@ -39,6 +39,7 @@ class Disk {
   Task<Result<Permit>> acquire_permit();
 
   // Both fail with kIoError beyond the end of the file, which never grows.
+  // `destination` must be aligned to kBlockSize.
   Task<Result<void>> read(uint64_t offset, MutableByteSpan destination);
   Task<Result<void>> write(uint64_t offset, ByteSpan source);
 
@@ -59,9 +60,11 @@ class Disk {
   // if another caller's sync is still running at `deadline`. After one failed
   // sync, every write and flush fails.
   Task<Result<void>> flush(TimePoint deadline);
+  // As flush(), but also succeeds for writes that a failed sync has lost, once
+  // a later one shows that none of them is left to reach the medium.
+  Task<Result<void>> settle_writes(TimePoint deadline);
 
  private:
-  Task<Result<void>> open_locked_file();
   bool is_within_bounds(uint64_t offset, uint64_t length) const;
   Task<void> refresh_size();
   // Queries the size again before it refuses, because a LUN can be repaired.
@@ -95,6 +98,8 @@ class Disk {
   bool is_following_writeback_ = false;
   Condition sync_completed_;
   std::optional<Error> sync_error_;
+  // Held during a sync after `sync_error_`.
+  Semaphore settlement_mutex_;
 };
 
 }  // namespace arenafs::block

@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <cstring>
 #include <filesystem>
 
 #include "block_server/block_server.h"
+#include "block_server/locked_file.h"
 #include "block_server/records.h"
 
 namespace arenafs {
@@ -21,8 +23,9 @@ Task<Result<void>> check_zeros(File& file, uint64_t offset, uint64_t length) {
   const Buffer contents = Buffer::allocate(length);
   CO_RETURN_IF_ERROR(co_await file.read(offset, contents.get_span()));
   const std::string_view bytes = to_string_view(contents.get_span());
-  const size_t data_index = bytes.find_first_not_of('\0');
-  if (data_index == std::string_view::npos) co_return {};
+  if (bytes[0] == '\0' &&
+      std::memcmp(bytes.data(), bytes.data() + 1, length - 1) == 0)
+    co_return {};
 
   proto::LunLabel label;
   if (offset == block::kLabelOffset && length >= kBlockSize &&
@@ -35,10 +38,10 @@ Task<Result<void>> check_zeros(File& file, uint64_t offset, uint64_t length) {
   }
   co_return make_error(ErrorCode::kAlreadyExists,
                        "holds data at offset={}; --force destroys it",
-                       offset + data_index);
+                       offset + bytes.find_first_not_of('\0'));
 }
 
-// Reading all of a large device takes days. File systems, partition tables and
+// File systems, partition tables and
 // volume managers keep signatures near the two ends; the rest is sampled.
 Task<Result<void>> check_empty(File& file, uint64_t size) {
   constexpr uint64_t kSampleCount = 256;
@@ -75,8 +78,7 @@ Result<proto::LunLabel> make_label(const Config& config, LunId lun_id,
 Task<Result<FormatPlan>> plan_format(Runtime& runtime, const Config& config,
                                      const LunConfig& lun, bool force) {
   FormatPlan plan;
-  const OpenOptions options{.lock = true};
-  auto file = co_await runtime.get_storage().open_file(lun.path, options);
+  auto file = co_await block::open_locked_file(runtime, lun.path, {});
   if (!file.has_error(ErrorCode::kNotFound) || lun.size == 0) {
     CO_ASSIGN_OR_RETURN(plan.file, std::move(file));
     CO_ASSIGN_OR_RETURN(plan.current_size, co_await plan.file->get_size());
@@ -147,6 +149,42 @@ Task<Result<void>> execute_format(Runtime& runtime, const Config& config,
   co_return co_await storage.sync_directory(directory);
 }
 
+// Returns the next ranges from `offset` on that can hold data.
+Task<Result<RangeSet>> list_data_ranges(File& file, uint64_t offset,
+                                        uint64_t size) {
+  constexpr size_t kMaxRangeCount = 1024;
+  Result<RangeSet> ranges =
+      co_await file.list_written_ranges(offset, kMaxRangeCount);
+  if (!ranges.has_error(ErrorCode::kNotSupported)) co_return std::move(ranges);
+  RangeSet remainder;
+  remainder.insert(offset, size - offset);
+  co_return std::move(remainder);
+}
+
+Task<Result<void>> scan_lun(Runtime& runtime, const LunConfig& lun,
+                            const ScanObserver& observer) {
+  constexpr uint64_t kReadSize = 4 * kMiB;
+  const OpenOptions options{.read_only = true, .single_pass = true};
+  auto opened = co_await runtime.get_storage().open_file(lun.path, options);
+  if (opened.has_error(ErrorCode::kNotFound)) co_return {};
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, std::move(opened));
+  CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
+  for (uint64_t offset = 0; offset < size;) {
+    CO_ASSIGN_OR_RETURN(const RangeSet ranges,
+                        co_await list_data_ranges(*file, offset, size));
+    if (ranges.empty()) break;
+    for (const auto& [start, end] : ranges.get_ranges()) {
+      for (offset = start; offset < end;
+           offset = std::min(offset + kReadSize, end)) {
+        CO_RETURN_IF_ERROR(co_await check_zeros(
+            *file, offset, std::min(kReadSize, end - offset)));
+        observer(offset, size);
+      }
+    }
+  }
+  co_return {};
+}
+
 Error make_format_error(const LunConfig& lun, const Error& cause) {
   return make_error(cause.code, "cannot format LUN {} ({}): {}", lun.id,
                     lun.path, cause.message);
@@ -158,6 +196,13 @@ Task<Result<void>> check_lun_formattable(Runtime& runtime, const Config& config,
                                          const LunConfig& lun, bool force) {
   const auto plan = co_await plan_format(runtime, config, lun, force);
   if (plan.has_error()) co_return make_format_error(lun, plan.get_error());
+  co_return {};
+}
+
+Task<Result<void>> check_lun_zeroed(Runtime& runtime, const LunConfig& lun,
+                                    ScanObserver observer) {
+  const auto result = co_await scan_lun(runtime, lun, observer);
+  if (result.has_error()) co_return make_format_error(lun, result.get_error());
   co_return {};
 }
 

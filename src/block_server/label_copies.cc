@@ -37,11 +37,11 @@ Task<Result<void>> LabelCopies::load(std::string volume_id) {
   for (const uint64_t offset : kLabelOffsets) {
     const Result<proto::LunLabel> copy = co_await read_copy(offset);
     const Result<void> result =
-        copy.has_error()
-            ? make_error(copy.get_error().code,
-                         "no valid label (not formatted, or damaged): {}",
-                         copy.get_error().message)
-            : check_names(copy.get_value(), volume_id);
+        copy.has_error() ? make_error(copy.get_error().code,
+                                      "no valid label (not formatted, or "
+                                      "damaged: see `arenafs lun repair`): {}",
+                                      copy.get_error().message)
+                         : check_names(copy.get_value(), volume_id);
     if (!result.has_error()) {
       label_ = copy.get_value();
       co_return {};

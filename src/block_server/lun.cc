@@ -37,22 +37,28 @@ Task<Result<void>> Lun::open_storage() {
 void Lun::spawn_tasks() {
   context_.runtime.spawn(reserved_area_.run_writer());
   context_.runtime.spawn(reserved_area_.run_verifier());
+  context_.runtime.spawn(reserved_area_.run_foreign_reader());
   context_.runtime.spawn(reserved_area_.get_ownership().run_monitor());
   follower_.spawn_tasks();
 }
 
 std::string Lun::get_problem() const {
   if (!is_open()) return follower_.describe_closure();
-  const std::string problem = disk_.get_problem();
-  return problem.empty() ? reserved_area_.get_problem() : problem;
+  std::string problem = disk_.get_problem();
+  if (problem.empty()) problem = reserved_area_.get_problem();
+  return problem.empty() ? follower_.get_problem() : problem;
 }
 
 proto::BlockResponse Lun::describe_backlog() {
   disk_.watch_running_sync();
   proto::BlockResponse response;
-  if (disk_.has_backlog()) {
+  // To a writer, a LUN that learns no new grant is as stalled as its disk.
+  const Duration lag = follower_.get_lag();
+  if (disk_.has_backlog() || lag > Duration()) {
+    const Duration idle_duration =
+        disk_.has_backlog() ? disk_.get_idle_duration() : lag;
     response.set_backlog_idle_ms(static_cast<uint32_t>(
-        std::min<int64_t>(disk_.get_idle_duration() / 1ms, UINT32_MAX)));
+        std::min<int64_t>(idle_duration / 1ms, UINT32_MAX)));
   }
   return response;
 }

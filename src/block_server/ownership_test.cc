@@ -163,6 +163,63 @@ TEST(OwnershipTest, ServerYieldsToACopyOfItsMachineAndFlushes) {
               FailsWith(ErrorCode::kUnavailable, "another block server"));
 }
 
+TEST(OwnershipTest, YieldingServerReportsOnlyAfterItsLastWrite) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  const auto write = start_slow_write(cluster, grant, 10s);
+  proto::RegisterLun successor;
+  successor.mutable_lun()->set_server_address("other:1");
+  ASSERT_THAT(cluster.store.register_lun(successor), Succeeds());
+  ASSERT_TRUE(cluster.simulation.wait_until(
+      [&] { return cluster.store.luns[0].is_released(); }, 20s));
+  EXPECT_EQ(cluster.read_medium(kArenaAddress), make_block('s'));
+  EXPECT_TRUE(cluster.get_file().is_durable(kArenaAddress, kBlockSize));
+}
+
+TEST(OwnershipTest, ForeignLunWithoutARecentExtentStaysClosed) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  cluster.server_process->crash();
+  record_other_owner(cluster);
+  const std::string record = cluster.read_medium(kOwnerOffset);
+  proto::Extent& extent = *cluster.store.recent_extents.add_extents();
+  extent.set_address(kArenaAddress);
+  extent.set_data_length(1);
+  ASSERT_THAT(cluster.start_server(), Succeeds());
+  cluster.simulation.advance_clock(10s);
+  const proto::BlockServerStatus status = cluster.get_status();
+  EXPECT_THAT(status.open_lun_ids(), testing::ElementsAre(1));
+  EXPECT_THAT(status.lun_healths(0).problem(),
+              testing::HasSubstr("outdated copy"));
+  EXPECT_EQ(cluster.read_medium(kOwnerOffset), record);
+}
+
+TEST(OwnershipTest, ServerWithoutStoreReportsItAndStaysOpen) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  cluster.store.is_leader = false;
+  cluster.simulation.advance_clock(20s);
+  EXPECT_THAT(cluster.get_status().lun_healths(0).problem(),
+              testing::HasSubstr("cannot follow"));
+  EXPECT_THAT(cluster.write_block(grant, kBlockSize, 'b'), Succeeds());
+  proto::BlockRequest probe;
+  probe.set_probe_lun_id(0);
+  EXPECT_FALSE(
+      cluster.run_call(probe).get_value().message.has_backlog_idle_ms());
+  const proto::Grant unseen_grant = cluster.store.open_grant(
+      grant.generation(), kArenaAddress + kArenaSize, kArenaSize);
+  EXPECT_THAT(cluster.write_block(unseen_grant, 0, 'c'),
+              FailsWith(ErrorCode::kUnavailable, "log_index"));
+  EXPECT_GT(cluster.run_call(probe).get_value().message.backlog_idle_ms(),
+            2000);
+  cluster.store.is_leader = true;
+  cluster.simulation.advance_clock(5s);
+  EXPECT_FALSE(
+      cluster.run_call(probe).get_value().message.has_backlog_idle_ms());
+  EXPECT_EQ(cluster.get_status().lun_healths(0).problem(), "");
+}
+
 TEST(OwnershipTest, StoppingServerReleasesLunOnlyAfterItsLastWrite) {
   for (const Duration latency : {Duration(1s), Duration(10s)}) {
     TestCluster cluster;

@@ -41,7 +41,14 @@ Task<Result<void>> ReservedArea::open(std::string volume_id) {
   if (ownership_.is_foreign()) co_return {};
   // The previous process may have left this copy in the page cache only. A torn
   // write of identical bytes does no harm.
-  co_return co_await write_progress(durable_progress_);
+  const Result<void> written = co_await write_progress(durable_progress_);
+  if (written.has_error()) {
+    // The writer repeats it and logs the error, and the LUN still serves reads.
+    has_write_error_ = true;
+    durable_progress_.set_sequence(durable_progress_.sequence() + 1);
+    required_sequence_ = durable_progress_.sequence() + 1;
+  }
+  co_return {};
 }
 
 Task<Result<void>> ReservedArea::acquire_ownership() {
@@ -52,6 +59,13 @@ Task<Result<void>> ReservedArea::acquire_ownership() {
   if (needs_reload_) CO_RETURN_IF_ERROR(co_await read_progress());
   needs_reload_ = false;
   co_return {};
+}
+
+Task<void> ReservedArea::run_foreign_reader() {
+  while (true) {
+    co_await ownership_.wait_for_read();
+    if (ownership_.is_foreign()) std::ignore = co_await read_progress();
+  }
 }
 
 Task<Result<proto::LogProgress>> ReservedArea::read_progress_copy(
@@ -76,7 +90,7 @@ Task<Result<void>> ReservedArea::read_progress() {
                          "both copies of the watermark are invalid: {}; {}",
                          even.get_error().message, odd.get_error().message);
   }
-  if (even.has_error() || odd.has_error()) {
+  if ((even.has_error() || odd.has_error()) && !ownership_.is_foreign()) {
     COUNT_EVENT("block.progress_copy_invalid");
     spdlog::warn("LUN {}: ignoring one copy of the watermark: {}", config_.id,
                  (even.has_error() ? even : odd).get_error().message);

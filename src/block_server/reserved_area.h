@@ -29,6 +29,9 @@ class ReservedArea {
   Task<void> run_writer();
   // Reads the label and the progress periodically, and rewrites damaged copies.
   Task<void> run_verifier();
+  // Follows the progress of a foreign LUN, because this server answers for the
+  // watermark of the previous one as soon as the LUN has moved.
+  Task<void> run_foreign_reader();
   // Describes why the records cannot be kept intact, or returns an empty
   // string.
   std::string get_problem() const;

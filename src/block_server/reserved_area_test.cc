@@ -197,6 +197,18 @@ TEST(WatermarkTest, NeverDecreasesAndDoesNotFlushData) {
   EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)), Succeeds());
 }
 
+TEST(WatermarkTest, FailedWriteAtTheStartDoesNotStopTheServer) {
+  TestCluster cluster;
+  const proto::Grant grant = cluster.start_with_grant();
+  ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
+  cluster.disk.get_options().write_error_probability = 1;
+  cluster.restart_server();
+  EXPECT_THAT(cluster.run_call(make_read(grant.generation(), kArenaAddress)),
+              Succeeds());
+  cluster.disk.get_options().write_error_probability = 0;
+  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)), Succeeds());
+}
+
 TEST(WatermarkTest, ClaimedTermAndPositionRiseIndependently) {
   TestCluster cluster;
   cluster.start_with_grant();

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kCallTimeout = 2 * kMaxServerWait;
 constexpr Duration kRetryInterval = 200ms;
+// Several elections fit in it.
+constexpr Duration kIsolationThreshold = 15s;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ StoreFollower::StoreFollower(Runtime& runtime, LeaderChannel& leader,
       server_(server),
       reserved_area_(reserved_area),
       disk_(disk),
+      copy_verifier_(runtime, leader, reserved_area, disk),
       table_changed_(runtime),
       confirmation_possible_(runtime),
       table_(confirmation_possible_) {}
@@ -90,7 +93,9 @@ Task<Result<void>> StoreFollower::check_claim(const Claim& claim) {
   while (is_open() && admit_request(claim).has_error(ErrorCode::kUnavailable)) {
     COUNT_EVENT("block.catch_up_waited");
     const bool is_notified = co_await table_changed_.wait(deadline);
-    if (!is_notified) break;
+    if (is_notified) continue;
+    is_lagging_ = true;
+    break;
   }
   CO_RETURN_IF_ERROR(admit_request(claim));
   co_return {};
@@ -126,6 +131,28 @@ proto::LunAttachment StoreFollower::describe_attachment() const {
   return attachment;
 }
 
+Task<Result<proto::LunAttachment>> StoreFollower::inspect_lun(
+    proto::InspectLun request) {
+  if (request.accepts_missing_extents()) {
+    copy_verifier_.accept_missing_extents();
+    is_refused_ = false;
+  } else if (request.verifies_recent_extents()) {
+    CO_RETURN_IF_ERROR(co_await copy_verifier_.verify_extents());
+  }
+  co_return describe_attachment();
+}
+
+Duration StoreFollower::get_lag() const {
+  return is_lagging_ ? runtime_.get_time() - last_change_time_ : Duration();
+}
+
+std::string StoreFollower::get_problem() const {
+  if (last_error_message_.empty() ||
+      runtime_.get_time() - last_change_time_ < kIsolationThreshold)
+    return "";
+  return "cannot follow the metadata store: " + last_error_message_;
+}
+
 Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
   const bool was_open = is_open();
   is_stopping_ = true;
@@ -133,10 +160,15 @@ Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
   close_lun();
   if (!was_open) co_return {};
   CO_RETURN_IF_ERROR(co_await drain_lun(deadline));
+  co_return co_await send_release(incarnation_, deadline);
+}
+
+Task<Result<void>> StoreFollower::send_release(uint64_t incarnation,
+                                               TimePoint deadline) {
   proto::MetadataRequest request;
   request.mutable_release_lun()->set_lun_id(
       reserved_area_.get_label().lun_id());
-  request.mutable_release_lun()->set_incarnation(incarnation_);
+  request.mutable_release_lun()->set_incarnation(incarnation);
   CO_RETURN_IF_ERROR(co_await leader_.call(request, deadline));
   co_return {};
 }
@@ -153,7 +185,18 @@ Task<Result<void>> StoreFollower::drain_lun(TimePoint deadline) {
       co_return Error{ErrorCode::kTimeout, "requests are still on the disk"};
     }
   }
-  co_return co_await disk_.flush(deadline);
+  co_return co_await disk_.settle_writes(deadline);
+}
+
+// The store withholds the space that this server could still write.
+Task<void> StoreFollower::report_drain(uint64_t incarnation) {
+  while (true) {
+    const Result<void> result =
+        co_await send_release(incarnation, runtime_.get_time() + kCallTimeout);
+    if (!result.has_error() || !is_transport_error(result.get_error()))
+      co_return;
+    co_await runtime_.sleep_for(kRetryInterval);
+  }
 }
 
 // Dirty pages must not reach the medium after a successor has opened the LUN.
@@ -161,7 +204,9 @@ Task<void> StoreFollower::yield_lun() {
   const bool was_open = is_open_;
   close_lun();
   if (!was_open) co_return;
-  std::ignore = co_await drain_lun(kNoDeadline);
+  const uint64_t incarnation = incarnation_;
+  const Result<void> drained = co_await drain_lun(kNoDeadline);
+  if (!drained.has_error()) runtime_.spawn(report_drain(incarnation));
 }
 
 void StoreFollower::close_lun() {
@@ -179,10 +224,9 @@ Task<void> StoreFollower::run_watcher() {
   }
 }
 
-Task<Result<void>> StoreFollower::register_lun() {
+proto::RegisterLun StoreFollower::make_registration() const {
   const proto::LunLabel& label = reserved_area_.get_label();
-  proto::MetadataRequest request;
-  proto::RegisterLun& registration = *request.mutable_register_lun();
+  proto::RegisterLun registration;
   registration.set_highest_seen_index(reserved_area_.get_highest_seen_index());
   // A delayed registration from this address can supersede the incarnation, and
   // must not close the LUN for good. Another server's registration must.
@@ -196,7 +240,35 @@ Task<Result<void>> StoreFollower::register_lun() {
   lun.set_server_name(server_.name);
   lun.set_server_address(server_.address);
   *lun.mutable_host() = reserved_area_.get_ownership().get_host();
-  const auto response = co_await call_store(request);
+  return registration;
+}
+
+Task<Result<void>> StoreFollower::check_same_store(TimePoint deadline) {
+  if (reserved_area_.get_highest_seen_index() == 0 ||
+      runtime_.get_time() >= deadline)
+    co_return {};
+  // The listing is empty, and only tries the registration.
+  proto::MetadataRequest request;
+  request.mutable_list_recent_extents()->set_start_offset(UINT64_MAX);
+  *request.mutable_list_recent_extents()->mutable_registration() =
+      make_registration();
+  const auto response = co_await leader_.call(request, deadline);
+  if (response.has_error(ErrorCode::kAlreadyExists))
+    co_return response.get_error();
+  co_return {};
+}
+
+Task<Result<void>> StoreFollower::register_lun() {
+  proto::MetadataRequest request;
+  *request.mutable_register_lun() = make_registration();
+  const Result<void> verified =
+      co_await copy_verifier_.verify_before(request.register_lun());
+  Result<proto::MetadataResponse> response = proto::MetadataResponse();
+  if (verified.has_error()) {
+    response = verified.get_error();
+  } else {
+    response = co_await call_store(request);
+  }
   is_refused_ =
       response.has_error() && !is_transport_error(response.get_error());
   if (response.has_error()) co_return response.get_error();
@@ -220,7 +292,7 @@ Task<Result<void>> StoreFollower::watch_changes() {
     co_await yield_lun();
   }
   if (response.has_error()) co_return response.get_error();
-  if (is_stopping_) co_return {};
+  if (is_stopping_ || !is_registered_) co_return {};
 
   const proto::LunChanges& changes = response.get_value().lun_changes();
   const uint64_t minimum_index =
@@ -242,6 +314,8 @@ Task<Result<void>> StoreFollower::watch_changes() {
                  incarnation_, changes.log_index());
   }
   last_error_message_.clear();
+  last_change_time_ = runtime_.get_time();
+  is_lagging_ = false;
   table_changed_.notify_all();
   confirmation_possible_.notify_all();
   co_return {};
@@ -291,7 +365,7 @@ Task<Result<void>> StoreFollower::confirm_index(uint64_t log_index) {
   confirmation.set_lun_id(reserved_area_.get_label().lun_id());
   confirmation.set_incarnation(incarnation_);
   confirmation.set_log_index(log_index);
-  CO_RETURN_IF_ERROR(co_await disk_.flush(kNoDeadline));
+  CO_RETURN_IF_ERROR(co_await disk_.settle_writes(kNoDeadline));
   CO_RETURN_IF_ERROR(co_await call_store(request));
   co_return {};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "block_server/admission_table.h"
+#include "block_server/copy_verifier.h"
 #include "block_server/disk.h"
 #include "block_server/reserved_area.h"
 #include "net/leader_channel.h"
@@ -15,6 +16,9 @@ class StoreFollower {
                 const BlockServerConfig& server, ReservedArea& reserved_area,
                 Disk& disk);
 
+  // Returns kAlreadyExists if a leader says before `deadline` that the LUN
+  // belongs to another store, whose watermark must not be served.
+  Task<Result<void>> check_same_store(TimePoint deadline);
   // Requires that the reserved area and the disk are open.
   void spawn_tasks();
 
@@ -25,6 +29,13 @@ class StoreFollower {
   std::string describe_closure() const;
   uint64_t get_incarnation() const { return incarnation_; }
   proto::LunAttachment describe_attachment() const;
+  // As describe_attachment(), after the verification that `request` asks for.
+  Task<Result<proto::LunAttachment>> inspect_lun(proto::InspectLun request);
+  // Returns why an open LUN has not heard from the store for long, if so.
+  std::string get_problem() const;
+  // Returns the age of the admission table once a request has waited in vain
+  // for a newer one, and otherwise zero.
+  Duration get_lag() const;
 
   // Closes the LUN for good, waits for the admitted requests, flushes, and
   // tells the store, so that another host may serve the LUN without an
@@ -49,7 +60,10 @@ class StoreFollower {
   Task<Result<void>> drain_lun(TimePoint deadline);
   // Closes and drains a LUN that another server may have taken.
   Task<void> yield_lun();
+  Task<Result<void>> send_release(uint64_t incarnation, TimePoint deadline);
+  Task<void> report_drain(uint64_t incarnation);
   Task<void> run_watcher();
+  proto::RegisterLun make_registration() const;
   Task<Result<void>> register_lun();
   Task<Result<void>> watch_changes();
   // Yields a foreign LUN, and asks the store while the owner record is invalid.
@@ -66,6 +80,7 @@ class StoreFollower {
   const BlockServerConfig& server_;
   ReservedArea& reserved_area_;
   Disk& disk_;
+  CopyVerifier copy_verifier_;
 
   Condition table_changed_;
   Condition confirmation_possible_;
@@ -79,6 +94,8 @@ class StoreFollower {
   uint64_t incarnation_ = 0;
   // The store awaits a confirmation of some change up to this index.
   uint64_t unconfirmed_index_ = 0;
+  TimePoint last_change_time_{};
+  bool is_lagging_ = false;
   std::string last_error_message_;
 };
 

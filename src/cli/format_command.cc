@@ -5,6 +5,7 @@
 #include "block_server/block_server.h"
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/format_checks.h"
 #include "metadata_server/metadata_server.h"
 #include "system/system_runtime.h"
 
@@ -16,6 +17,7 @@ struct FormatArguments {
   std::vector<std::string> names;
   std::vector<uint32_t> lun_ids;
   bool force = false;
+  bool is_quick = false;
 };
 
 // The storage that one call formats.
@@ -82,10 +84,30 @@ Task<Result<void>> check_targets(Runtime& runtime, const Config& config,
   for (const LunConfig& lun : targets.luns) {
     CO_RETURN_IF_ERROR(
         co_await check_lun_formattable(runtime, config, lun, force));
+    CO_RETURN_IF_ERROR(check_lun_writable(lun));
   }
   for (const MetadataServerConfig& replica : targets.replicas) {
     CO_RETURN_IF_ERROR(co_await check_metadata_server_formattable(
         runtime, config, replica.name, force));
+    CO_RETURN_IF_ERROR(check_directory_writable(replica.directory));
+  }
+  co_return {};
+}
+
+Task<Result<void>> scan_luns(Runtime& runtime, const Targets& targets) {
+  constexpr Duration kReportInterval = 5s;
+  TimePoint report_time = runtime.get_time() + kReportInterval;
+  for (const LunConfig& lun : targets.luns) {
+    const ScanObserver report_progress = [&](uint64_t offset, uint64_t size) {
+      if (runtime.get_time() < report_time) return;
+      report_time = runtime.get_time() + kReportInterval;
+      fmt::print(
+          stderr,
+          "Searching LUN {} for data: {} of {} GiB. --quick only samples it\n",
+          lun.id, offset / kGiB, size / kGiB);
+    };
+    CO_RETURN_IF_ERROR(
+        co_await check_lun_zeroed(runtime, lun, report_progress));
   }
   co_return {};
 }
@@ -111,6 +133,9 @@ Result<void> run_format(const Config& config,
   SystemRuntime runtime;
   RETURN_IF_ERROR(
       runtime.run(check_targets(runtime, config, targets, arguments.force)));
+  if (!arguments.force && !arguments.is_quick) {
+    RETURN_IF_ERROR(runtime.run(scan_luns(runtime, targets)));
+  }
   return runtime.run(format_targets(runtime, config, targets, arguments.force));
 }
 
@@ -132,6 +157,8 @@ void add_format_command(CLI::App& app) {
                   "A single LUN on this machine, for `lun add`")
       ->type_name("ID");
   command.add_flag("--force", arguments->force, "Destroy existing data");
+  command.add_flag("--quick", arguments->is_quick,
+                   "Sample each LUN for data instead of reading all of it");
 }
 
 }  // namespace arenafs

@@ -2,6 +2,7 @@
 #include <memory>
 #include <set>
 
+#include "block_server/block_server.h"
 #include "cli/commands.h"
 #include "cli/maintenance_client.h"
 #include "config/address_overrides.h"
@@ -14,6 +15,9 @@ struct LunArguments {
   std::vector<uint32_t> lun_ids;
   // The block servers that the administrator attests to be off.
   std::vector<std::string> attested_names;
+  bool accepts_data_loss = false;
+  bool reuses_space = false;
+  bool force = false;
 };
 
 // A LUN, and the block server to which the configuration file assigns it.
@@ -52,13 +56,18 @@ Result<std::vector<Target>> find_targets(MaintenanceClient& client,
 }
 
 Result<proto::LunAttachment> attach_lun(MaintenanceClient& client,
-                                        const Target& target) {
+                                        const Target& target,
+                                        const LunArguments& arguments) {
+  proto::InspectLun request;
+  request.set_lun_id(target.lun_id);
+  request.set_attach(true);
+  request.set_verifies_recent_extents(true);
+  request.set_accepts_missing_extents(arguments.accepts_data_loss);
   proto::LunAttachment attachment;
   RETURN_IF_ERROR(client.repeat_step([&]() -> Result<void> {
-    ASSIGN_OR_RETURN(
-        attachment,
-        client.inspect_lun(target.server->name, target.server->address,
-                           target.lun_id, /*attach=*/true));
+    ASSIGN_OR_RETURN(attachment,
+                     client.inspect_lun(target.server->name,
+                                        target.server->address, request));
     return {};
   }));
   return attachment;
@@ -102,6 +111,17 @@ Result<void> add_luns(MaintenanceClient& client,
     }
   }
   return wait_until_served(client, targets);
+}
+
+Result<void> check_registered(const std::vector<Target>& targets) {
+  for (const Target& target : targets) {
+    if (!target.registration) {
+      return make_error(ErrorCode::kNotFound,
+                        "the volume has no LUN {}: see `arenafs lun add`",
+                        target.lun_id);
+    }
+  }
+  return {};
 }
 
 Result<void> check_attested(const proto::Lun& lun,
@@ -148,13 +168,14 @@ Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
                                                const Target& target,
                                                const LunArguments& arguments) {
   ASSIGN_OR_RETURN(const proto::LunAttachment attachment,
-                   attach_lun(client, target));
+                   attach_lun(client, target, arguments));
   proto::MaintenanceRequest request;
   proto::MoveLun& move = *request.mutable_move_lun();
   move.set_lun_id(target.lun_id);
   move.set_uuid(attachment.uuid());
   move.set_server_name(target.server->name);
   move.set_server_address(attachment.server_address());
+  move.set_reuses_withheld_space(arguments.reuses_space);
   *move.mutable_host() = attachment.host();
   const proto::Lun& lun = *target.registration;
   if (lun.is_released() || is_same_server(lun, move)) return request;
@@ -168,13 +189,9 @@ Result<void> move_luns(MaintenanceClient& client,
                        const LunArguments& arguments) {
   ASSIGN_OR_RETURN(const std::vector<Target> targets,
                    find_targets(client, arguments.lun_ids));
+  RETURN_IF_ERROR(check_registered(targets));
   std::set<std::string> silent_addresses;
   for (const Target& target : targets) {
-    if (!target.registration) {
-      return make_error(ErrorCode::kNotFound,
-                        "the volume has no LUN {}: see `arenafs lun add`",
-                        target.lun_id);
-    }
     RETURN_IF_ERROR(
         check_attestation(client, target, arguments, silent_addresses));
   }
@@ -186,14 +203,41 @@ Result<void> move_luns(MaintenanceClient& client,
   }
   for (const proto::MaintenanceRequest& request : requests)
     RETURN_IF_ERROR(client.repeat_request(request));
-  return wait_until_served(client, targets);
+  RETURN_IF_ERROR(wait_until_served(client, targets));
+  if (!arguments.reuses_space &&
+      std::ranges::any_of(requests, [](const auto& request) {
+        return request.move_lun().attested_incarnation() != 0;
+      })) {
+    fmt::print(
+        "The arenas that were being written get no new data until the old "
+        "server has drained. "
+        "If it cannot resume, repeat this command with --reuse-space\n");
+  }
+  return {};
+}
+
+Result<void> repair_luns(MaintenanceClient& client,
+                         const LunArguments& arguments) {
+  ASSIGN_OR_RETURN(const std::vector<Target> targets,
+                   find_targets(client, arguments.lun_ids));
+  RETURN_IF_ERROR(check_registered(targets));
+  SystemRuntime runtime;
+  for (const Target& target : targets) {
+    const LunConfig& lun = *std::ranges::find(
+        target.server->luns, LunId{target.lun_id}, &LunConfig::id);
+    RETURN_IF_ERROR(
+        runtime.run(repair_lun_records(runtime, client.get_config(), lun,
+                                       *target.registration, arguments.force)));
+    fmt::print("LUN {} at {} has a valid label\n", lun.id, lun.path);
+  }
+  return {};
 }
 
 }  // namespace
 
 void add_lun_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand(
-      "lun", "Add LUNs, or move them to another block server");
+      "lun", "Add LUNs, move them to another block server, or repair them");
   const auto arguments = std::make_shared<LunArguments>();
   const auto add_command = [&](const char* name, const char* description,
                                auto* action) -> CLI::App& {
@@ -210,16 +254,25 @@ void add_lun_commands(CLI::App& app) {
     return command;
   };
   add_command("add", "Add formatted LUNs to the volume", add_luns);
-  add_command(
+  CLI::App& move = add_command(
       "move",
       "Serve LUNs from the block server that the configuration now names",
-      move_luns)
-      .add_option("--attest-off", arguments->attested_names,
+      move_luns);
+  move.add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                "Serve an outdated copy. Files that it lacks give EIO");
+  move.add_flag("--reuse-space", arguments->reuses_space,
+                "States that no write of an old server is pending. A false "
+                "statement can destroy data");
+  move.add_option("--attest-off", arguments->attested_names,
                   "States that the host of this block server is powered off or "
-                  "cut off from the array. A false statement can destroy data")
+                  "cut off from the array")
       ->type_name("NAME")
       ->allow_extra_args(false)
       ->check(make_name_validator());
+  add_command("repair", "Rewrite the lost labels of LUNs on this machine",
+              repair_luns)
+      .add_flag("--force", arguments->force,
+                "Also if no record identifies the storage");
   require_one_subcommand(group);
 }
 

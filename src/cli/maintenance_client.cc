@@ -130,9 +130,17 @@ Result<proto::BlockServerStatus> MaintenanceClient::probe_block_server(
 Result<proto::LunAttachment> MaintenanceClient::inspect_lun(
     const std::string& server_name, const std::string& address, uint32_t lun_id,
     bool attach) {
+  proto::InspectLun inspection;
+  inspection.set_lun_id(lun_id);
+  inspection.set_attach(attach);
+  return inspect_lun(server_name, address, inspection);
+}
+
+Result<proto::LunAttachment> MaintenanceClient::inspect_lun(
+    const std::string& server_name, const std::string& address,
+    const proto::InspectLun& inspection) {
   proto::BlockRequest request;
-  request.mutable_inspect_lun()->set_lun_id(lun_id);
-  request.mutable_inspect_lun()->set_attach(attach);
+  *request.mutable_inspect_lun() = inspection;
   ASSIGN_OR_RETURN(
       const proto::BlockResponse response,
       client_.get_runtime().run(call_server<proto::BlockResponse>(

@@ -40,6 +40,9 @@ class MaintenanceClient {
                                            const std::string& address,
                                            uint32_t lun_id,
                                            bool attach = false);
+  Result<proto::LunAttachment> inspect_lun(const std::string& server_name,
+                                           const std::string& address,
+                                           const proto::InspectLun& inspection);
 
  private:
   AdminClient& client_;

@@ -43,8 +43,7 @@ OpenHandle& FileSystem::add_handle(const OpenedFile& opened,
   handle.can_dirty_pages = (info.flags & O_ACCMODE) == O_RDWR;
   handle.is_buffered = !info.direct_io;
   OpenInodeState& inode = open_inodes_[handle.inode_id];
-  inode.handles.insert(&handle);
-  if (inode.handles.size() == 1) {
+  if (inode.handle_count++ == 0) {
     pages.add_inode(opened.attributes);
     buffered_io.add_inode(opened.attributes);
   }
@@ -65,9 +64,7 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   if (handle.can_dirty_pages)
     co_await page_writer.remove_handle(inode_id, file);
   const auto inode = open_inodes_.find(inode_id);
-  inode->second.handles.erase(&handle);
-  listed_pages.erase(&handle);
-  const bool is_last_handle = inode->second.handles.empty();
+  const bool is_last_handle = --inode->second.handle_count == 0;
   if (is_last_handle) {
     open_inodes_.erase(inode);
     pages.remove_inode(handle.inode_id);

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <iterator>
+#include <sstream>
 #include <tuple>
 #include <vector>
 
+#include "metadata/withheld_arenas.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -150,11 +152,7 @@ void close_grant(Context& context, uint64_t arena_address) {
   }
   state.grants.erase_row(arena_address);
   state.indexes.revoked_arena_addresses.erase(arena_address);
-  const uint64_t free_bytes = state.arenas.get_row(arena_address).free_bytes;
-  if (free_bytes > 0) {
-    state.indexes.grantable_arenas.insert(
-        {get_lun_id(arena_address), free_bytes, arena_address});
-  }
+  index_grantable_arena(state, state.indexes, arena_address);
   ++context.effects.closed_grant_count;
 }
 
@@ -223,13 +221,10 @@ void free_range(Context& context, uint64_t address, uint64_t length) {
   const ArenaBounds arena = get_arena(state, address);
   insert_free_range(context, arena, {address, length});
   uint64_t& free_bytes = state.arenas.edit_row(arena.address).free_bytes;
-  if (state.grants.find_row(arena.address) == nullptr) {
-    const LunId lun_id = get_lun_id(address);
-    state.indexes.grantable_arenas.erase({lun_id, free_bytes, arena.address});
-    state.indexes.grantable_arenas.insert(
-        {lun_id, free_bytes + length, arena.address});
-  }
+  state.indexes.grantable_arenas.erase(
+      {get_lun_id(address), free_bytes, arena.address});
   free_bytes += length;
+  index_grantable_arena(state, state.indexes, arena.address);
   add_used_bytes(state, get_lun_id(address), -length);
 }
 
@@ -244,6 +239,10 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
   description.set_server_address(lun.server_address);
   description.set_incarnation(lun.incarnation);
   description.set_is_released(lun.is_released);
+  std::istringstream former_addresses(lun.former_addresses);
+  for (std::string address; std::getline(former_addresses, address);) {
+    description.add_former_addresses(address);
+  }
   if (lun.boot_id != 0) {
     description.mutable_host()->set_machine_id(lun.machine_id);
     description.mutable_host()->set_boot_id(lun.boot_id);
@@ -255,7 +254,8 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
 proto::Usage get_usage(const State& state) {
   proto::Usage usage;
   usage.set_capacity_bytes(state.globals.capacity_bytes);
-  usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes);
+  usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes -
+                       count_withheld_bytes(state));
   usage.set_inode_count(state.inodes.get_rows().size());
   return usage;
 }

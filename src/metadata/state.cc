@@ -16,12 +16,21 @@ void index_row(const State& /*state*/, Indexes& indexes, uint64_t address,
   }
 }
 
-void index_row(const State& state, Indexes& indexes, uint64_t address,
-               const ArenaRow& arena) {
-  if (arena.free_bytes > 0 && state.grants.find_row(address) == nullptr) {
+void index_grantable_arena(const State& state, Indexes& indexes,
+                           uint64_t address) {
+  const ArenaRow& arena = state.arenas.get_row(address);
+  if (arena.free_bytes > 0 && arena.undrained_incarnation == 0 &&
+      state.grants.find_row(address) == nullptr) {
     indexes.grantable_arenas.insert(
         {get_lun_id(address), arena.free_bytes, address});
   }
+}
+
+void index_row(const State& state, Indexes& indexes, uint64_t address,
+               const ArenaRow& arena) {
+  index_grantable_arena(state, indexes, address);
+  if (arena.undrained_incarnation != 0)
+    indexes.withheld_arena_addresses.insert(address);
 }
 
 void index_row(const State& /*state*/, Indexes& indexes, Generation generation,

@@ -38,8 +38,9 @@ struct GrantableArena {
 struct Indexes {
   absl::btree_set<InodeId> unlinked_inode_ids;
 
-  // Arenas with a row, free bytes and no grant.
+  // Arenas with a row, free bytes and no grant, that are not withheld.
   absl::btree_set<GrantableArena> grantable_arenas;
+  absl::btree_set<uint64_t> withheld_arena_addresses;
   // Holder and arena address.
   absl::btree_set<std::pair<Generation, uint64_t>> open_grants;
   absl::btree_set<uint64_t> revoked_arena_addresses;
@@ -160,5 +161,9 @@ auto get_member_range(
   return get_key_range(index, {generation, Second{0}},
                        {generation, Second{kMaxUint64}});
 }
+
+// Adds the arena at `address` to `indexes.grantable_arenas`, if it qualifies.
+void index_grantable_arena(const State& state, Indexes& indexes,
+                           uint64_t address);
 
 }  // namespace arenafs::metadata

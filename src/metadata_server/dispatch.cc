@@ -86,6 +86,8 @@ Task<Response> serve_block_server(LeaderTerm& term, const Principal& principal,
       return serve_watch_lun(term, principal, request.watch_lun());
     case Request::kReleaseLun:
       return serve_release_lun(term, principal, request.release_lun());
+    case Request::kListRecentExtents:
+      return serve_list_recent_extents(term, request.list_recent_extents());
     case Request::kConfirmLun:
       return serve_confirm_lun(term, principal, request.confirm_lun());
     default:

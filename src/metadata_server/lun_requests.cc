@@ -1,5 +1,8 @@
 #include "base/counter.h"
+#include "base/store_epoch.h"
 #include "metadata/operations/operations.h"
+#include "metadata/recent_extents.h"
+#include "metadata/withheld_arenas.h"
 #include "metadata_server/requests.h"
 #include "protocol/limits.h"
 
@@ -27,8 +30,28 @@ Result<void> check_incarnation(const LeaderTerm& term,
   return check_server_name(principal, *lun);
 }
 
+// A LUN has seen a log only after its registration. If this store lacks that,
+// and no restore explains it, the LUN's data and watermark are another store's.
+Result<void> check_same_store(const LeaderTerm& term,
+                              const proto::RegisterLun& request) {
+  const uint32_t lun_id = request.lun().lun_id();
+  const uint64_t store_epoch = get_store_epoch(term.state.get_applied_index());
+  if (request.highest_seen_index() == 0 || term.state.find_lun(LunId{lun_id}) ||
+      (store_epoch > 0 &&
+       get_store_epoch(request.highest_seen_index()) <= store_epoch)) {
+    return {};
+  }
+  return make_error(ErrorCode::kAlreadyExists,
+                    "lun_id={0} has been in use, but is not registered: it "
+                    "belongs to an earlier format or another cluster, "
+                    "or the metadata store has lost entries. `arenafs format "
+                    "--lun {0} --force` erases it",
+                    lun_id);
+}
+
 Result<void> check_next_registration(const LeaderTerm& term,
                                      const proto::RegisterLun& request) {
+  RETURN_IF_ERROR(check_same_store(term, request));
   return metadata::check_registration(
       *term.state.get_state(), term.state.get_applied_index() + 1, request);
 }
@@ -59,10 +82,19 @@ Task<Response> execute_for_incarnation(LeaderTerm& term,
                                        const Principal& principal, LunId lun_id,
                                        uint64_t incarnation,
                                        proto::Command command) {
+  const auto check_sender = [&]() -> Result<void> {
+    // The server from which the LUN has moved reports that it has drained.
+    if (command.has_release_lun() &&
+        metadata::has_withheld_arena(*term.state.get_state(), lun_id,
+                                     incarnation)) {
+      return {};
+    }
+    return check_incarnation(term, principal, lun_id, incarnation);
+  };
   // A deposed leader does not know the latest incarnation.
-  if (check_incarnation(term, principal, lun_id, incarnation).has_error()) {
+  if (check_sender().has_error()) {
     CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
-    CO_RETURN_IF_ERROR(check_incarnation(term, principal, lun_id, incarnation));
+    CO_RETURN_IF_ERROR(check_sender());
   }
   CO_ASSIGN_OR_RETURN(
       AppliedCommand applied,
@@ -115,6 +147,18 @@ Task<Response> serve_watch_lun(LeaderTerm& term, const Principal& principal,
   changes->set_needs_confirmation(term.state.needs_confirmation(lun_id));
   proto::MetadataResponse response;
   *response.mutable_lun_changes() = std::move(*changes);
+  co_return response;
+}
+
+Task<Response> serve_list_recent_extents(
+    LeaderTerm& term, const proto::ListRecentExtents& request) {
+  CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  if (request.has_registration()) {
+    CO_RETURN_IF_ERROR(check_next_registration(term, request.registration()));
+  }
+  proto::MetadataResponse response;
+  *response.mutable_recent_extents() =
+      metadata::list_recent_extents(*term.state.get_state(), request);
   co_return response;
 }
 

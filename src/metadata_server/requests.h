@@ -57,6 +57,8 @@ Task<Response> serve_register_lun(LeaderTerm& term, const Principal& principal,
                                   const proto::RegisterLun& request);
 Task<Response> serve_watch_lun(LeaderTerm& term, const Principal& principal,
                                const proto::WatchLun& request);
+Task<Response> serve_list_recent_extents(
+    LeaderTerm& term, const proto::ListRecentExtents& request);
 Task<Response> serve_confirm_lun(LeaderTerm& term, const Principal& principal,
                                  const proto::ConfirmLun& request);
 Task<Response> serve_release_lun(LeaderTerm& term, const Principal& principal,

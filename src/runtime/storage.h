@@ -32,6 +32,8 @@ class File {
   // Makes durable the size and every write that completed before the call.
   // After one failure, every later call fails too.
   virtual Task<Result<void>> sync() = 0;
+  // Lets sync() succeed again. The writes before its failure may be lost.
+  virtual void forget_sync_error() = 0;
   // Waits until the range's dirty pages are on the device. Unlike sync(), it
   // makes nothing durable.
   virtual Task<Result<void>> write_back(uint64_t /*offset*/,

@@ -154,6 +154,8 @@ class SystemFile : public File {
     co_return sync_result_;
   }
 
+  void forget_sync_error() override { sync_result_ = {}; }
+
   Task<Result<void>> write_back(uint64_t offset, uint64_t length) override {
     const auto call = [&] {
       return sync_file_range(

@@ -9,16 +9,15 @@ namespace arenafs::metadata {
 namespace {
 
 Error make_allocation_error(const State& state) {
-  const Globals& globals = state.globals;
-  if (globals.capacity_bytes != 0 &&
-      globals.used_bytes == globals.capacity_bytes &&
+  const proto::Usage usage = get_usage(state);
+  if (usage.capacity_bytes() != 0 && usage.free_bytes() == 0 &&
       state.indexes.unlinked_inode_ids.empty()) {
     return make_error(ErrorCode::kNoSpace, "all {} bytes are in use",
-                      globals.capacity_bytes);
+                      usage.capacity_bytes());
   }
   return make_error(ErrorCode::kWouldBlock,
                     "no arena can be granted now: free_bytes={}",
-                    globals.capacity_bytes - globals.used_bytes);
+                    usage.free_bytes());
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
 #include "metadata/space.h"
+#include "metadata/withheld_arenas.h"
+#include "protocol/limits.h"
 #include "protocol/server_host.h"
 
 namespace arenafs::metadata {
@@ -66,13 +68,25 @@ Result<void> check_same_host(const LunRow& known,
                         : "");
 }
 
-void assign_server(const proto::Lun& lun, uint64_t incarnation, LunRow& row) {
+void record_former_address(LunRow& row) {
+  std::string& addresses = row.former_addresses;
+  addresses += row.server_address + '\n';
+  while (std::ranges::count(addresses, '\n') > kMaxFormerAddressCount) {
+    addresses.erase(0, addresses.find('\n') + 1);
+  }
+}
+
+void assign_server(const Context& context, const proto::Lun& lun, LunRow& row) {
+  if (context.rules_version >= 1 && !row.server_address.empty() &&
+      row.server_address != lun.server_address()) {
+    record_former_address(row);
+  }
   row.server_name = lun.server_name();
   row.server_address = lun.server_address();
   row.machine_id = lun.host().machine_id();
   row.boot_id = lun.host().boot_id();
   row.lock_id = lun.host().lock_id();
-  row.incarnation = incarnation;
+  row.incarnation = context.log_index;
   row.is_released = false;
 }
 
@@ -125,6 +139,26 @@ Result<void> check_adopted(const State& state, uint64_t log_index,
                     lun_id, lun_epoch, get_store_epoch(log_index));
 }
 
+Result<void> change_server(Context& context, const proto::Lun& lun,
+                           uint64_t attested_incarnation) {
+  const LunId lun_id{lun.lun_id()};
+  const LunRow& known = context.state.luns.get_row(lun_id);
+  if (!known.is_released && known.incarnation != attested_incarnation) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has started to serve LUN {} since the attestation: "
+                      "incarnation={} attested_incarnation={}",
+                      known.server_name, lun_id, known.incarnation,
+                      attested_incarnation);
+  }
+  if (!known.is_released && context.rules_version >= 1) {
+    withhold_granted_arenas(context.state, lun_id, known.incarnation);
+  }
+  LunRow& row = context.state.luns.edit_row(lun_id);
+  assign_server(context, lun, row);
+  row.has_moved = true;
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_registration(const State& state, uint64_t log_index,
@@ -164,7 +198,7 @@ Result<proto::Lun> apply_register_lun(Context& context,
     state.globals.capacity_bytes += lun.arena_size() * lun.arena_count();
   }
   LunRow& row = state.luns.edit_row(lun_id);
-  assign_server(lun, context.log_index, row);
+  assign_server(context, lun, row);
   row.awaits_adoption = false;
   return describe_lun(lun_id, row);
 }
@@ -196,6 +230,10 @@ Result<void> apply_confirm_lun(Context& context,
 Result<void> apply_release_lun(Context& context,
                                const proto::ReleaseLun& request) {
   const LunId lun_id{request.lun_id()};
+  if (has_withheld_arena(context.state, lun_id, request.incarnation())) {
+    reuse_withheld_arenas(context, lun_id, request.incarnation());
+    return {};
+  }
   RETURN_IF_ERROR(
       check_incarnation(context.state, lun_id, request.incarnation()));
   context.state.luns.edit_row(lun_id).is_released = true;
@@ -220,18 +258,13 @@ Result<void> apply_move_lun(Context& context, const proto::MoveLun& request) {
                       request.server_name(), lun_id, known->uuid,
                       request.uuid());
   }
-  if (is_same_server(describe_lun(lun_id, *known), lun)) return {};
-  if (!known->is_released &&
-      known->incarnation != request.attested_incarnation()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} has started to serve LUN {} since the attestation: "
-                      "incarnation={} attested_incarnation={}",
-                      known->server_name, lun_id, known->incarnation,
-                      request.attested_incarnation());
+  if (!is_same_server(describe_lun(lun_id, *known), lun)) {
+    RETURN_IF_ERROR(
+        change_server(context, lun, request.attested_incarnation()));
   }
-  LunRow& row = context.state.luns.edit_row(lun_id);
-  assign_server(lun, context.log_index, row);
-  row.has_moved = true;
+  if (request.reuses_withheld_space()) {
+    reuse_withheld_arenas(context, lun_id, std::nullopt);
+  }
   return {};
 }
 

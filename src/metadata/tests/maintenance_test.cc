@@ -91,6 +91,37 @@ TEST_F(MaintenanceTest, MoveNeedsAnAttestationOfTheLatestIncarnation) {
   EXPECT_EQ(get_incarnation(), new_incarnation);
 }
 
+TEST_F(MaintenanceTest, GrantedArenaIsWithheldUntilTheOldServerHasDrained) {
+  for (const bool has_drained : {true, false}) {
+    ASSERT_EQ(release_lun(get_incarnation()), kSuccess);
+    ASSERT_EQ(
+        run_command("move_lun {server_name: 'old' server_address: 'old:1'}"),
+        kSuccess);
+    const uint64_t free_bytes = machine.get_status().usage().free_bytes();
+    const std::string request = "acquire_grant {preferred_lun_id: 0}";
+    const proto::Grant grant = get_result(request).grant();
+    const uint64_t old_incarnation = get_incarnation();
+    ASSERT_EQ(move_lun(old_incarnation), kSuccess);
+    ASSERT_EQ(release_grant(grant), kSuccess);
+    ASSERT_EQ(confirm_lun(0), kSuccess);
+    EXPECT_EQ(machine.get_status().usage().free_bytes(),
+              free_bytes - kArenaSize);
+    const proto::Grant other = get_result(request).grant();
+    EXPECT_NE(other.arena_address(), grant.arena_address());
+    ASSERT_EQ(release_grant(other), kSuccess);
+    ASSERT_EQ(confirm_lun(0), kSuccess);
+
+    EXPECT_EQ(has_drained
+                  ? release_lun(old_incarnation)
+                  : run_command("move_lun {server_name: 'new' server_address: "
+                                "'new:1' reuses_withheld_space: true}"),
+              kSuccess);
+    EXPECT_EQ(machine.get_status().usage().free_bytes(), free_bytes);
+    EXPECT_FALSE(machine.find_lun(LunId{0})->is_released());
+    EXPECT_THAT(machine.check_invariants(), testing::IsEmpty());
+  }
+}
+
 TEST_F(MaintenanceTest, ReleasedLunMovesWithoutAttestation) {
   ASSERT_EQ(release_lun(get_incarnation()), kSuccess);
   EXPECT_EQ(move_lun(0), kSuccess);

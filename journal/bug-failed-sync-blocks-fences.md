@@ -1,0 +1,14 @@
+# One failed `fdatasync` blocked every fence (N41)
+
+Found by an independent test of suspected bugs, by a model. The docs stated the limit.
+
+**Symptom.** After one failed sync of one LUN, no fence was confirmed until its server restarted.
+
+**Cause.** A confirmation used the flush of the mounts, which must never succeed after a failure.
+
+**Fix.** A confirmation needs less: that no write is left to reach the medium. A later sync that succeeds shows that. Flushes and writes keep failing until a restart.
+
+**Tests.** `suspects/failed_sync_blocks_fences`. `FailedSyncIsNeverRetriedIntoSuccess` expected no confirmation before a restart. It now expects none while syncs
+fail, one afterwards, and that the flush still fails.
+
+**Cost.** None.

@@ -1,0 +1,20 @@
+# A paused block server wrote into a later file after `lun move` (part of N10)
+
+Found by an independent test of suspected bugs, by a model. The docs stated the limit.
+
+**Symptom.** A server was only paused during `lun move --attest-off`. It then performed a write that it had admitted before, and a file that was
+closed later gave EIO.
+
+**Cause.** The new server confirmed revocations for which only the old one could have drained.
+
+**Fix.** Every admitted write or discard lies in an arena that still has a grant, because closing a grant needs that server's confirmation. A move without
+a release marks these arenas, and they get no new grant. The old server reports when it has drained and flushed, which returns them.
+
+Without a reservation at the array, a dead host and a paused one look the same, so the space of a dead one returns only by the administrator's
+`--reuse-space`. No timer does it, because a pause has no bound. A false `--reuse-space` can still destroy data. A late write of the watermark can
+also lower one of its copies until the next raise.
+
+**Tests.** `suspects/paused_server_writes_after_lun_move`, `GrantedArenaIsWithheldUntilTheOldServerHasDrained`,
+`YieldingServerReportsOnlyAfterItsLastWrite` and `test_space_of_a_dead_server_returns_on_request`.
+
+**Cost.** Up to one arena per grant is unavailable until then, and an arena's row has 8 more bytes.

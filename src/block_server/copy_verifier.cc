@@ -1,0 +1,73 @@
+#include "block_server/copy_verifier.h"
+
+#include "base/counter.h"
+#include "protocol/extent_format.h"
+#include "protocol/limits.h"
+
+namespace arenafs::block {
+
+Task<Result<void>> CopyVerifier::verify_extents() {
+  finding_.reset();
+  const Ownership& ownership = reserved_area_.get_ownership();
+  if (ownership.is_foreign() ||
+      (!ownership.is_recorded() && ownership.is_record_invalid())) {
+    const proto::MetadataRequest request;
+    co_return co_await verify_pages(request);
+  }
+  co_return {};
+}
+
+Task<Result<void>> CopyVerifier::verify_before(
+    proto::RegisterLun registration) {
+  if (!reserved_area_.get_ownership().is_foreign()) co_return {};
+  if (finding_) co_return *finding_;
+  proto::MetadataRequest request;
+  *request.mutable_list_recent_extents()->mutable_registration() =
+      std::move(registration);
+  co_return co_await verify_pages(std::move(request));
+}
+
+Task<Result<void>> CopyVerifier::read_table(proto::Extent extent) {
+  if (extent.data_length() > kMaxExtentDataLength) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "data_length={} exceeds the limit",
+                         extent.data_length());
+  }
+  const proto::Range range = get_table_range(extent);
+  const Buffer contents = Buffer::allocate(range.length());
+  CO_RETURN_IF_ERROR(co_await disk_.read_uncached(
+      get_lun_offset(range.address()), contents.get_span()));
+  CO_RETURN_IF_ERROR(parse_checksum_table(extent, contents.get_span()));
+  co_return {};
+}
+
+Task<Result<void>> CopyVerifier::verify_pages(proto::MetadataRequest request) {
+  if (accepts_missing_extents_) co_return {};
+  const uint32_t lun_id = reserved_area_.get_label().lun_id();
+  proto::ListRecentExtents& listing = *request.mutable_list_recent_extents();
+  listing.set_lun_id(lun_id);
+  listing.set_after_index(reserved_area_.get_highest_seen_index());
+  do {
+    CO_ASSIGN_OR_RETURN(const proto::MetadataResponse response,
+                        co_await leader_.call(
+                            request, runtime_.get_time() + 2 * kMaxServerWait));
+    for (const proto::Extent& extent : response.recent_extents().extents()) {
+      const Result<void> result = co_await read_table(extent);
+      if (result.has_error(ErrorCode::kUnavailable)) co_return result;
+      if (!result.has_error()) continue;
+      COUNT_EVENT("block.outdated_copy_refused");
+      finding_ = make_error(
+          ErrorCode::kFailedPrecondition,
+          "the storage of LUN {} is an outdated copy or damaged, because it "
+          "lacks "
+          "data that was committed after its log_index={} ({}). Correct its "
+          "path, or accept the loss with `arenafs lun move --accept-data-loss`",
+          lun_id, listing.after_index(), result.get_error().message);
+      co_return *finding_;
+    }
+    listing.set_start_offset(response.recent_extents().next_offset());
+  } while (listing.start_offset() != 0);
+  co_return {};
+}
+
+}  // namespace arenafs::block

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "block_server/disk.h"
+#include "block_server/reserved_area.h"
+#include "net/leader_channel.h"
+
+namespace arenafs::block {
+
+// Tells a LUN that another server has written from an outdated copy of it, such
+// as a snapshot of the array, which has the same label. The storage holds every
+// extent up to the log index that it has seen, and a sample of the later ones
+// is read. The references must outlive it.
+class CopyVerifier {
+ public:
+  CopyVerifier(Runtime& runtime, LeaderChannel& leader,
+               ReservedArea& reserved_area, Disk& disk)
+      : runtime_(runtime),
+        leader_(leader),
+        reserved_area_(reserved_area),
+        disk_(disk) {}
+
+  // Returns kFailedPrecondition if an extent is missing. Succeeds at once if
+  // this server owns the LUN, or after accept_missing_extents().
+  Task<Result<void>> verify_extents();
+  // The same, but only for a foreign LUN. It repeats the last finding without
+  // I/O, and reads nothing while the store would refuse `registration`.
+  Task<Result<void>> verify_before(proto::RegisterLun registration);
+
+  void accept_missing_extents() {
+    accepts_missing_extents_ = true;
+    finding_.reset();
+  }
+
+ private:
+  Task<Result<void>> verify_pages(proto::MetadataRequest request);
+  Task<Result<void>> read_table(proto::Extent extent);
+
+  Runtime& runtime_;
+  LeaderChannel& leader_;
+  ReservedArea& reserved_area_;
+  Disk& disk_;
+  bool accepts_missing_extents_ = false;
+  std::optional<Error> finding_;
+};
+
+}  // namespace arenafs::block

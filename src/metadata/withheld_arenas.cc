@@ -1,0 +1,62 @@
+#include "metadata/withheld_arenas.h"
+
+#include <vector>
+
+namespace arenafs::metadata {
+namespace {
+
+std::vector<uint64_t> list_withheld_arenas(
+    const State& state, LunId lun_id, std::optional<uint64_t> incarnation) {
+  std::vector<uint64_t> addresses;
+  for (const uint64_t address : state.indexes.withheld_arena_addresses) {
+    if (get_lun_id(address) == lun_id &&
+        (!incarnation ||
+         state.arenas.get_row(address).undrained_incarnation == *incarnation)) {
+      addresses.push_back(address);
+    }
+  }
+  return addresses;
+}
+
+}  // namespace
+
+void withhold_granted_arenas(State& state, LunId lun_id, uint64_t incarnation) {
+  for (const auto& [address, grant] : state.grants.get_rows()) {
+    if (get_lun_id(address) != lun_id) continue;
+    const bool is_first =
+        state.indexes.withheld_arena_addresses.insert(address).second;
+    state.arenas.edit_row(address).undrained_incarnation =
+        is_first ? incarnation : kMaxUint64;
+  }
+}
+
+bool has_withheld_arena(const State& state, LunId lun_id,
+                        uint64_t incarnation) {
+  return incarnation != kMaxUint64 &&
+         !list_withheld_arenas(state, lun_id, incarnation).empty();
+}
+
+void reuse_withheld_arenas(Context& context, LunId lun_id,
+                           std::optional<uint64_t> incarnation) {
+  State& state = context.state;
+  for (const uint64_t address :
+       list_withheld_arenas(state, lun_id, incarnation)) {
+    state.indexes.withheld_arena_addresses.erase(address);
+    ArenaRow& arena = state.arenas.edit_row(address);
+    arena.undrained_incarnation = 0;
+    context.effects.freed_bytes += arena.free_bytes;
+    index_grantable_arena(state, state.indexes, address);
+  }
+}
+
+uint64_t count_withheld_bytes(const State& state) {
+  uint64_t byte_count = 0;
+  for (const uint64_t address : state.indexes.withheld_arena_addresses) {
+    if (state.grants.find_row(address) == nullptr) {
+      byte_count += state.arenas.get_row(address).free_bytes;
+    }
+  }
+  return byte_count;
+}
+
+}  // namespace arenafs::metadata
