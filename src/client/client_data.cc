@@ -109,6 +109,10 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
                                       uint64_t length) {
   Result<BufferList> result =
       co_await read_current_data(*components_, handle, offset, length);
+  if (result.has_error()) {
+    components_->failures.report_failed_read(handle->inode->id,
+                                             result.get_error());
+  }
   // The handle's own writes may be missing from the result.
   if (handle->is_writable) CO_RETURN_IF_ERROR(check_handle_intact(*handle));
   co_return std::move(result);

@@ -1,5 +1,7 @@
 #include "client/failure_reporter.h"
 
+#include <spdlog/spdlog.h>
+
 namespace arenafs {
 
 void FailureReporter::report_failure(InodeId inode_id, const Error& cause) {
@@ -9,6 +11,20 @@ void FailureReporter::report_failure(InodeId inode_id, const Error& cause) {
   report.set_cause(cause.message);
   ++pending_report_count_;
   runtime_.spawn(send_report(std::move(mutation)));
+}
+
+void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
+  constexpr Duration kReportPeriod = 10s;
+  if (cause.code == ErrorCode::kChecksumMismatch ||
+      cause.code == ErrorCode::kInterrupted) {
+    return;
+  }
+  if (runtime_.get_time() >= period_end_time_) {
+    unreadable_inode_ids_.clear();
+    period_end_time_ = runtime_.get_time() + kReportPeriod;
+  }
+  if (!unreadable_inode_ids_.insert(inode_id).second) return;
+  spdlog::warn("read of inode_id={} failed: {}", inode_id, cause.message);
 }
 
 Task<Result<void>> FailureReporter::wait_for_reports(TimePoint deadline) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/metadata_client.h"
 
 namespace arenafs {
@@ -14,6 +16,9 @@ class FailureReporter {
   // Sends the report in the background. It outlasts a fence, which is a common
   // cause of the failure.
   void report_failure(InodeId inode_id, const Error& cause);
+  // Names the file of a failed read, at most once in 10 s. Ignores damage,
+  // which has a finding.
+  void report_failed_read(InodeId inode_id, const Error& cause);
   // kTimeout if a report is still unanswered at `deadline`.
   Task<Result<void>> wait_for_reports(TimePoint deadline);
 
@@ -25,6 +30,9 @@ class FailureReporter {
   MetadataClient& metadata_;
   uint64_t pending_report_count_ = 0;
   Condition report_completed_{runtime_};
+  // The files with a failed read in the period that ends at that time.
+  std::set<InodeId> unreadable_inode_ids_;
+  TimePoint period_end_time_;
 };
 
 }  // namespace arenafs

@@ -102,6 +102,10 @@ Result<proto::MetadataResponse> dispatch_command(
           command.record_lease_durations().cache_lease_ns();
       break;
     case proto::Command::kOpenCheckpoint:
+      if (command.open_checkpoint().is_backup()) {
+        context.state.globals.event_summary.last_backup_index =
+            context.log_index;
+      }
       break;
     case proto::Command::KIND_NOT_SET:
       return make_error(ErrorCode::kNotSupported, "unknown command");

@@ -33,7 +33,8 @@ Task<Response> serve_fence_member(LeaderTerm& term,
   co_return response;
 }
 
-Task<Response> serve_list_events(LeaderTerm& term) {
+Task<Response> serve_list_events(LeaderTerm& term,
+                                 const proto::ListEvents& /*request*/) {
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
   proto::MetadataResponse response;
   *response.mutable_events() = term.state.list_events();

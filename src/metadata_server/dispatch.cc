@@ -107,7 +107,7 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
     case Request::kQuota:
       return serve_quota_request(term, request.quota());
     case Request::kListEvents:
-      return serve_list_events(term);
+      return serve_list_events(term, request.list_events());
     case Request::kRecordBackup:
       return serve_record_backup(term);
     case Request::kInspect:

@@ -69,7 +69,8 @@ Task<Response> serve_release_lun(LeaderTerm& term, const Principal& principal,
 Task<Response> serve_get_status(LeaderTerm& term);
 Task<Response> serve_fence_member(LeaderTerm& term,
                                   const proto::FenceMember& request);
-Task<Response> serve_list_events(LeaderTerm& term);
+Task<Response> serve_list_events(LeaderTerm& term,
+                                 const proto::ListEvents& request);
 Task<Response> serve_record_backup(LeaderTerm& term);
 
 // Monitoring: monitoring_requests.cc.
