@@ -97,6 +97,9 @@ class BlockServer::Implementation {
       health.set_lun_id(to_integer(lun_id));
       health.set_problem(lun.get_problem());
     }
+    for (const MetadataServerConfig& replica : leader_.list_replicas()) {
+      (*status.mutable_replica_addresses())[replica.name] = replica.address;
+    }
     status.set_metrics_address(process_metrics.address);
     const auto counters = get_counter_values();
     status.mutable_counters()->insert(counters.begin(), counters.end());
