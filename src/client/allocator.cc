@@ -76,16 +76,34 @@ Allocator::Allocator(Runtime& runtime, Membership& membership,
 }
 
 Task<Result<void>> Allocator::wait_for_space(Operation operation) {
-  while (!has_space()) CO_RETURN_IF_ERROR(co_await request_space(operation));
+  const uint64_t initial_shortage_count = shortage_count_;
+  while (!has_space()) {
+    CO_RETURN_IF_ERROR(
+        co_await request_space(operation, initial_shortage_count));
+  }
   co_return membership_.check_operation(operation);
 }
 
-Task<Result<void>> Allocator::request_space(Operation operation) {
-  const uint64_t initial_no_space_count = no_space_count_;
+Task<Result<void>> Allocator::wait_for_reachable_space(Operation operation) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await wait_for_space(operation));
+    std::vector<Task<bool>> probes;
+    for (const auto& grant : grants_) {
+      if (!is_usable(*grant)) continue;
+      probes.push_back(array_.verify_lun(get_lun_id(grant->arena_address)));
+    }
+    const std::vector<bool> results =
+        co_await collect_all(runtime_, std::move(probes));
+    if (std::ranges::all_of(results, std::identity())) co_return {};
+  }
+}
+
+Task<Result<void>> Allocator::request_space(Operation operation,
+                                            uint64_t initial_shortage_count) {
   start_acquisition(/*is_prefetch=*/false);
   CO_RETURN_IF_ERROR(
       co_await membership_.wait_for_change(space_changed_, operation));
-  if (no_space_count_ != initial_no_space_count && !has_space()) {
+  if (refused_shortage_count_ > initial_shortage_count && !has_space()) {
     co_return make_error(ErrorCode::kNoSpace, "the array is full");
   }
   co_return {};
@@ -173,6 +191,7 @@ bool Allocator::should_prefetch() const {
 
 void Allocator::start_acquisition(bool is_prefetch) {
   if (std::exchange(is_acquiring_, true)) return;
+  if (!is_prefetch && !std::exchange(is_in_shortage_, true)) ++shortage_count_;
   grant_idle_.notify_all();
   runtime_.spawn(
       acquire_grant(membership_.begin_background_operation(), is_prefetch));
@@ -187,6 +206,9 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
   }
   const Result<proto::MutationResult> result =
       co_await metadata_.run_mutation(operation, mutation);
+  if (!is_prefetch && !result.has_error(ErrorCode::kWouldBlock)) {
+    is_in_shortage_ = false;
+  }
   if (operation.generation != membership_.get_generation()) {
     // The fence has revoked the grant, if there is one.
   } else if (!result.has_error()) {
@@ -196,7 +218,7 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
   } else if (result.has_error(ErrorCode::kNoSpace) &&
              request.excluded_lun_ids().empty()) {
     COUNT_EVENT("client.no_space");
-    ++no_space_count_;
+    refused_shortage_count_ = shortage_count_;
   } else {
     std::ignore = co_await membership_.wait_before_retry(operation);
   }

@@ -47,11 +47,19 @@ class Allocator {
             ArrayClient& array);
 
   bool has_space() const;
+  // A shortage is a series of acquisitions that ends with a grant or a refusal.
+  uint64_t get_shortage_count() const { return shortage_count_; }
+  // Whether an acquisition is in progress, and nothing can be reserved.
+  bool is_waiting_for_grant() const { return is_acquiring_ && !has_space(); }
   // Waits for one attempt to acquire a grant, which need not bring space.
-  // kNoSpace if the array is full.
-  Task<Result<void>> request_space(Operation operation);
+  // kNoSpace if the array was full in a shortage after the first
+  // `initial_shortage_count`. An earlier one can have missed a deletion.
+  Task<Result<void>> request_space(Operation operation,
+                                   uint64_t initial_shortage_count);
   // Waits until this member has free space. kNoSpace if the array is full.
   Task<Result<void>> wait_for_space(Operation operation);
+  // The same, until every LUN with such space has also answered a probe.
+  Task<Result<void>> wait_for_reachable_space(Operation operation);
   // Whether every grant has a full queue. A large write then waits, so that it
   // goes to the server that drains its queue first (journal/placement.md).
   bool is_congested() const;
@@ -97,8 +105,10 @@ class Allocator {
   std::vector<std::shared_ptr<Grant>> grants_;
   bool is_acquiring_ = false;
   TimePoint next_prefetch_time_ = TimePoint::min();
-  // Counts the acquisitions that found the array full.
-  uint64_t no_space_count_ = 0;
+  uint64_t shortage_count_ = 0;
+  bool is_in_shortage_ = false;
+  // The value of `shortage_count_` when the array was last found full.
+  uint64_t refused_shortage_count_ = 0;
   Condition space_changed_{runtime_};
   Condition grant_idle_{runtime_};
 };

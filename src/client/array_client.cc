@@ -187,18 +187,21 @@ ArrayClient::Connection& ArrayClient::select_connection(
 }
 
 ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {
-  const auto probe = [this, lun_id] { return probe_backlog(lun_id); };
+  // A timeout can close the connection, so it must not precede those of the
+  // requests that share it.
+  const auto probe = [this, lun_id] {
+    return probe_backlog(lun_id, max_backlog_wait_);
+  };
   return monitors_.try_emplace(lun_id, runtime_, probe).first->second;
 }
 
-Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(LunId lun_id) {
+Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
+    LunId lun_id, Duration timeout) {
   proto::BlockRequest request;
   request.set_probe_lun_id(to_integer(lun_id));
-  // A timeout can close the connection, so it must not precede those of the
-  // requests that share it.
   const Result<Reply<proto::BlockResponse>> reply =
       co_await call(membership_.begin_background_operation(), lun_id, request,
-                    runtime_.get_time() + max_backlog_wait_);
+                    runtime_.get_time() + timeout);
   if (reply.has_error()) co_return reply.get_error();
   const proto::BlockResponse& response = reply.get_value().message;
   std::optional<Duration> idle_duration;
@@ -206,6 +209,17 @@ Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(LunId lun_id) {
     idle_duration = 1ms * response.backlog_idle_ms();
   }
   co_return idle_duration;
+}
+
+Task<bool> ArrayClient::verify_lun(LunId lun_id) {
+  const Result<std::optional<Duration>> backlog =
+      co_await probe_backlog(lun_id, kBacklogTimeout);
+  if (backlog.has_error()) {
+    suspend_lun(lun_id, backlog.get_error());
+  } else if (backlog.get_value().value_or(Duration()) >= kBacklogTimeout) {
+    suspend_lun(lun_id, {ErrorCode::kIoError, "its disk is stalled"});
+  }
+  co_return !suspended_luns_.contains(lun_id);
 }
 
 TimePoint ArrayClient::get_write_progress_time() const {
@@ -265,7 +279,7 @@ Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
     if (reply.has_error() && !reply.has_error(ErrorCode::kIoError)) continue;
     // A LUN whose sync hangs still answers reads.
     const Result<std::optional<Duration>> backlog =
-        co_await probe_backlog(lun_id);
+        co_await probe_backlog(lun_id, 2 * kMaxServerWait);
     if (!backlog.has_error() &&
         backlog.get_value().value_or(Duration()) < kMaxServerWait) {
       break;

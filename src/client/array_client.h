@@ -38,6 +38,8 @@ class ArrayClient {
       Operation operation, LunId lun_id, const proto::BlockRequest& request,
       TimePoint deadline, BufferList payload = {});
 
+  // Suspends the LUN and returns false if it is unreachable or stalled.
+  Task<bool> verify_lun(LunId lun_id);
   // The LUNs that take no new writes until they answer a probe.
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
   // Returns when a write was last acknowledged, or a backlog advanced.
@@ -69,7 +71,8 @@ class ArrayClient {
   Connection& select_connection(const proto::Lun& lun, bool is_write,
                                 uint64_t transfer_size);
   ProgressMonitor& get_monitor(LunId lun_id);
-  Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id);
+  Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id,
+                                                      Duration timeout);
   void suspend_lun(LunId lun_id, const Error& error);
   Task<void> probe_lun(LunId lun_id, Duration delay);
 

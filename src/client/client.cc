@@ -111,10 +111,10 @@ Task<Result<void>> Client::wait_until_live(TimePoint deadline) {
   return components_->membership.wait_until_live(deadline);
 }
 
-Task<Result<void>> Client::leave() {
+Task<Result<void>> Client::leave(TimePoint deadline) {
   ClientComponents& client = *components_;
-  const TimePoint deadline =
-      client.runtime.get_time() + client.timers.operation_timeout;
+  deadline = std::min(
+      deadline, client.runtime.get_time() + client.timers.operation_timeout);
   // Without a Leave, the fence lists the files whose leases remain.
   CO_ASSIGN_OR_RETURN(const std::optional<Error> write_failure,
                       co_await release_write_leases(client, deadline));

@@ -57,9 +57,9 @@ class Client {
   // Waits until the client holds a membership lease. On failure, returns the
   // last error of its attempts.
   Task<Result<void>> wait_until_live(TimePoint deadline);
-  // Commits pending writes, for which it waits at most operation_timeout, and
-  // ends the membership. No call may follow.
-  Task<Result<void>> leave();
+  // Commits pending writes, for which it waits at most operation_timeout or
+  // until `deadline`, and ends the membership. No call may follow.
+  Task<Result<void>> leave(TimePoint deadline = kNoDeadline);
   // Zero before the first join.
   Generation get_generation() const;
   // For monitoring.
@@ -151,6 +151,10 @@ class Client {
   // Commits the write that preceded it, for O_SYNC. A failure counts as one of
   // that write, which may still be committed, and so must not be repeated.
   Task<Result<void>> flush_write(FileHandle* handle);
+  // kNoSpace or kQuotaExceeded if the holes of the range could not be written
+  // now. Reserves no space.
+  Task<Result<void>> check_space(FileHandle* handle, uint64_t offset,
+                                 uint64_t length);
   // Grows the file to at least `size`. Reserves no space.
   Task<Result<void>> extend_file(FileHandle* handle, uint64_t size,
                                  bool clear_privileges = false);

@@ -17,6 +17,7 @@ namespace {
 constexpr uint64_t kMaxPendingSize = 3 * kMaxExtentDataLength;
 // Leaves room in one commit for the slices that extent boundaries add.
 constexpr size_t kMaxPendingSegmentCount = kMaxCommitSliceCount / 2;
+constexpr Duration kLeaseRetryDelay = 1ms;
 constexpr Duration kStallPollInterval = 50ms;
 
 // Returns a commit that only proves that the sender holds the lease.
@@ -113,13 +114,20 @@ Task<Result<uint64_t>> FileWriter::write(Operation operation,
       data = Buffer::copy_from(data.get_span());
     deduction.emplace(context_.budget, data.get_storage_size());
   }
-  CO_RETURN_IF_ERROR(co_await context_.allocator.wait_for_space(operation));
-  CO_RETURN_IF_ERROR(co_await lock(operation));
-  const absl::Cleanup unlocker = [this] { unlock(); };
-  if (failure_count_ != initial_failure_count) co_return last_failure_;
-  CO_RETURN_IF_ERROR(co_await acquire_lease(operation));
-  co_return co_await append_to_log(operation, offset, std::move(data),
-                                   std::move(options));
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await context_.allocator.wait_for_space(operation));
+    CO_RETURN_IF_ERROR(co_await lock(operation));
+    const absl::Cleanup unlocker = [this] { unlock(); };
+    if (failure_count_ != initial_failure_count) co_return last_failure_;
+    if (!lease_) {
+      CO_RETURN_IF_ERROR(co_await acquire_lease_for_write(operation));
+      // The grant was recalled meanwhile. Data that waits for the next one
+      // would delay every other writer of the file.
+      if (!context_.allocator.has_space()) continue;
+    }
+    co_return co_await append_to_log(operation, offset, std::move(data),
+                                     std::move(options));
+  }
 }
 
 Task<Result<void>> FileWriter::flush(Operation operation, bool release) {
@@ -247,7 +255,11 @@ void FileWriter::report_handover_progress() {
   const TimePoint now = context_.runtime.get_time();
   std::optional<TimePoint>& report_time = lease_->handover_report_time;
   if (!report_time) report_time = now;
-  if (now - *report_time < context_.timers.membership_lease / 6 ||
+  if (now - *report_time < context_.timers.membership_lease / 6) return;
+  // On a nearly full array, the members take turns with one grant.
+  const bool is_queued_for_space = context_.allocator.is_waiting_for_grant() &&
+                                   context_.array.get_suspended_luns().empty();
+  if (!is_queued_for_space &&
       context_.array.get_write_progress_time() <= *report_time) {
     return;
   }
@@ -367,12 +379,33 @@ bool FileWriter::erases_lost_writes(const proto::Mutation& mutation) {
 }
 
 Task<Result<void>> FileWriter::acquire_lease(Operation operation) {
-  if (lease_) co_return {};
+  while (!lease_) {
+    Result<void> result = co_await request_lease(operation);
+    if (!result.has_error(ErrorCode::kWouldBlock)) co_return std::move(result);
+    co_await context_.runtime.sleep_for(kLeaseRetryDelay);
+  }
+  co_return {};
+}
+
+Task<Result<void>> FileWriter::acquire_lease_for_write(Operation operation) {
+  TimePoint probe_time = context_.runtime.get_time() + kMaxServerWait / 2;
+  while (true) {
+    Result<void> result = co_await request_lease(operation);
+    if (!result.has_error(ErrorCode::kWouldBlock)) co_return std::move(result);
+    co_await context_.runtime.sleep_for(kLeaseRetryDelay);
+    if (context_.runtime.get_time() < probe_time) continue;
+    CO_RETURN_IF_ERROR(
+        co_await context_.allocator.wait_for_reachable_space(operation));
+    probe_time = context_.runtime.get_time() + kMaxServerWait / 2;
+  }
+}
+
+Task<Result<void>> FileWriter::request_lease(Operation operation) {
   proto::Mutation mutation;
   mutation.mutable_acquire_write_lease()->set_inode_id(to_integer(inode_id_));
   CO_ASSIGN_OR_RETURN(
       const proto::MutationResult result,
-      co_await context_.metadata.run_blocking_mutation(operation, mutation));
+      co_await context_.metadata.run_mutation(operation, mutation));
   CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
   adopt_lease(result);
   co_return {};

@@ -121,6 +121,11 @@ class FileWriter {
   // Whether `mutation` has the same result with and without the dropped writes.
   bool erases_lost_writes(const proto::Mutation& mutation);
   Task<Result<void>> acquire_lease(Operation operation);
+  // The same for a write. A holder that cannot upload would delay every other
+  // writer, so a long wait continues only while the array is reachable.
+  Task<Result<void>> acquire_lease_for_write(Operation operation);
+  // kWouldBlock if another member still holds the lease after one request.
+  Task<Result<void>> request_lease(Operation operation);
   // Whether a write would be accepted without waiting.
   bool can_append() const;
   Task<Result<void>> wait_for_memory(Operation operation, Lease& lease);

@@ -118,8 +118,15 @@ Task<Result<void>> LogUploader::start_extent(Operation operation) {
   // can hold the last free space, and only rewind() or the end of run() drops
   // it.
   if (!allocator_.has_space()) {
-    co_return co_await allocator_.request_space(operation);
+    if (!initial_shortage_count_) {
+      initial_shortage_count_ = allocator_.get_shortage_count();
+    }
+    Result<void> result =
+        co_await allocator_.request_space(operation, *initial_shortage_count_);
+    if (result.has_error()) initial_shortage_count_.reset();
+    co_return std::move(result);
   }
+  initial_shortage_count_.reset();
   const uint64_t unsent_length = log_.get_end() - position_;
   if (unsent_length >= kTransferSize && allocator_.is_congested()) {
     co_return co_await allocator_.wait_for_queue_change(operation);

@@ -68,6 +68,8 @@ class LogUploader {
   // The last of `uploads_`, while it takes more data.
   std::shared_ptr<ExtentUpload> open_extent_;
   Duration timeout_;
+  // The allocator's count when this uploader began to wait for space.
+  std::optional<uint64_t> initial_shortage_count_;
   bool is_cancelled_ = false;
 };
 

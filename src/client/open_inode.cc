@@ -1,6 +1,16 @@
 #include "client/open_inode.h"
 
 namespace arenafs {
+namespace {
+
+// Runs after the uploaders that are ready, so that accepted data gets its space
+// and need not wait for the next grant.
+Task<void> retire_grants(Allocator& allocator) {
+  allocator.retire_grants();
+  co_return;
+}
+
+}  // namespace
 
 OpenInode::~OpenInode() {
   table.inodes_.erase(id);
@@ -69,7 +79,7 @@ void OpenInodeTable::end_create(uint64_t create_id) {
 void OpenInodeTable::handle_notice(const proto::Notice& notice) {
   if (notice.has_release_grants()) {
     request_commits();
-    context_.allocator.retire_grants();
+    context_.runtime.spawn(retire_grants(context_.allocator));
   } else {
     context_.runtime.spawn(
         process_notice(notice, session_.get_id(), last_create_id_));

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "fuse/conversion.h"
+#include "fuse/fenced_handles.h"
 #include "fuse/guarded_reply.h"
 #include "fuse/inode_overwrite.h"
 #include "fuse/operations.h"
@@ -114,6 +115,10 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   co_await file_system.origins.check_walk(node, thread_id);
   // A request with a handle precedes a buffered read, or lseek(2).
   const bool precedes_read = handle != nullptr && handle->is_buffered;
+  // That read can use pages that another handle has filled.
+  if (precedes_read) {
+    CO_RETURN_IF_ERROR(file_system.client.check_generation(handle->file));
+  }
   // Programs call fstat(2) before they map a file.
   if (!precedes_read && file_system.pages.can_have_pages(inode_id) &&
       !is_own_thread(thread_id)) {
@@ -229,6 +234,9 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   }
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
+  if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
+    CO_RETURN_IF_ERROR(co_await reject_fenced_descriptor(request, inode_id));
+  }
   CO_RETURN_IF_ERROR(
       co_await prepare_data_update(request, inode_id, fields,
                                    /*has_handle=*/file != nullptr));

@@ -138,8 +138,7 @@ Task<Result<void>> apply_write(Request request, Buffer data,
 
   // O_SYNC includes O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) {
-    CO_RETURN_IF_ERROR(co_await file_system.client.flush_file(
-        handle.file, /*is_closing=*/false));
+    CO_RETURN_IF_ERROR(co_await file_system.client.flush_write(handle.file));
   }
   co_return {};
 }
@@ -192,6 +191,9 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
                                         /*has_failed=*/false);
   CO_RETURN_IF_ERROR(
       co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
+    CO_RETURN_IF_ERROR(co_await client.check_space(file, offset, length));
+  }
   const bool clears_privileges = request.must_clear_privileges();
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(

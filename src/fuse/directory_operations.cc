@@ -37,35 +37,50 @@ class EntryBuffer {
   size_t size_ = 0;
 };
 
-bool has_entries_after(const OpenHandle& handle, uint64_t cookie) {
-  return !handle.page.entries.empty() && handle.page_cookie <= cookie &&
-         cookie < handle.page.entries.back().cookie();
+bool has_entries_after(const ListedPage& listed, uint64_t cookie) {
+  return !listed.page.entries.empty() && listed.cookie <= cookie &&
+         cookie < listed.page.entries.back().cookie();
+}
+
+// Returns a page with the entries that follow `cookie`.
+Task<Result<std::shared_ptr<const ListedPage>>> read_page(
+    FileSystem& file_system, const OpenHandle& handle, uint64_t cookie) {
+  const auto* cached = file_system.listed_pages.find(&handle);
+  // After rewinddir the listing must be current.
+  if (cookie != 0 && cached != nullptr && has_entries_after(**cached, cookie)) {
+    co_return *cached;
+  }
+  const auto listed = std::make_shared<ListedPage>();
+  listed->cookie = cookie > kParentCookie ? cookie : 0;
+  CO_ASSIGN_OR_RETURN(listed->page, co_await file_system.client.list_directory(
+                                        handle.inode_id, listed->cookie));
+  uint64_t heap_size = 0;
+  for (const proto::DirectoryEntry& entry : listed->page.entries) {
+    heap_size += 2 * sizeof(entry) + sizeof(std::string) + entry.name().size();
+  }
+  file_system.listed_pages.insert(&handle, listed, heap_size);
+  co_return listed;
 }
 
 // A page can fill several replies. The kernel serializes the reads of a handle.
 Task<Result<void>> read_directory(Request request, fuse_ino_t /*inode*/,
                                   size_t capacity, off_t offset,
                                   fuse_file_info info) {
-  OpenHandle& handle = get_handle(info);
+  const OpenHandle& handle = get_handle(info);
   const uint64_t cookie = offset;
-  // After rewinddir the listing must be current.
-  if (cookie == 0 || !has_entries_after(handle, cookie)) {
-    const uint64_t page_cookie = cookie > kParentCookie ? cookie : 0;
-    CO_ASSIGN_OR_RETURN(handle.page,
-                        co_await request.get_client().list_directory(
-                            handle.inode_id, page_cookie));
-    handle.page_cookie = page_cookie;
-  }
+  CO_ASSIGN_OR_RETURN(
+      const std::shared_ptr<const ListedPage> listed,
+      co_await read_page(request.get_file_system(), handle, cookie));
 
   EntryBuffer buffer(request.get(), capacity);
   if (cookie < kSelfCookie) {
     buffer.add_entry(".", to_integer(handle.inode_id), S_IFDIR, kSelfCookie);
   }
   if (cookie < kParentCookie) {
-    buffer.add_entry("..", to_integer(handle.page.parent_id), S_IFDIR,
+    buffer.add_entry("..", to_integer(listed->page.parent_id), S_IFDIR,
                      kParentCookie);
   }
-  for (const proto::DirectoryEntry& entry : handle.page.entries) {
+  for (const proto::DirectoryEntry& entry : listed->page.entries) {
     if (entry.cookie() > cookie &&
         !buffer.add_entry(entry.name().c_str(), entry.inode_id(), entry.mode(),
                           entry.cookie())) {

@@ -1,6 +1,7 @@
 // Requests for extended attributes, which include POSIX ACLs.
 #include <sys/xattr.h>
 
+#include "fuse/fenced_handles.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
 #include "protocol/quota.h"
@@ -102,6 +103,8 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
                                     std::optional<std::string> value,
                                     int flags) {
   CO_RETURN_IF_ERROR(check_name(name));
+  CO_RETURN_IF_ERROR(
+      co_await reject_fenced_descriptor(request, get_inode_id(inode)));
   proto::SetExtendedAttribute update;
   if (value && name == kAccessAclName) {
     CO_ASSIGN_OR_RETURN(

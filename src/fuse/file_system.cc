@@ -43,7 +43,8 @@ OpenHandle& FileSystem::add_handle(const OpenedFile& opened,
   handle.can_dirty_pages = (info.flags & O_ACCMODE) == O_RDWR;
   handle.is_buffered = !info.direct_io;
   OpenInodeState& inode = open_inodes_[handle.inode_id];
-  if (inode.handle_count++ == 0) {
+  inode.handles.insert(&handle);
+  if (inode.handles.size() == 1) {
     pages.add_inode(opened.attributes);
     buffered_io.add_inode(opened.attributes);
   }
@@ -64,7 +65,9 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   if (handle.can_dirty_pages)
     co_await page_writer.remove_handle(inode_id, file);
   const auto inode = open_inodes_.find(inode_id);
-  const bool is_last_handle = --inode->second.handle_count == 0;
+  inode->second.handles.erase(&handle);
+  listed_pages.erase(&handle);
+  const bool is_last_handle = inode->second.handles.empty();
   if (is_last_handle) {
     open_inodes_.erase(inode);
     pages.remove_inode(handle.inode_id);

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "client/client.h"
 #include "client/lru_cache.h"
+#include "client/memory_budget.h"
 #include "fuse/attribute_cache.h"
 #include "fuse/buffered_io.h"
 #include "fuse/entry_cache.h"
@@ -47,10 +48,16 @@ struct OpenHandle {
   // The kernel's offset after the last write, if it was an append at a stale
   // size.
   std::optional<uint64_t> stale_append_end;
-  // For a directory: the last page, and the cookie that precedes it.
-  DirectoryPage page;
-  uint64_t page_cookie = 0;
+  // The thread that opened it, or zero outside the daemon's PID namespace.
+  pid_t opener_id = 0;
   std::list<OpenHandle>::iterator position;
+};
+
+// The last page that a directory's handle has read.
+struct ListedPage {
+  DirectoryPage page;
+  // The cookie that precedes it.
+  uint64_t cookie = 0;
 };
 
 inline OpenHandle& get_handle(const fuse_file_info& info) {
@@ -106,7 +113,10 @@ class FileSystem {
   }
   // Requires an open handle of `inode_id`.
   uint64_t get_handle_count(InodeId inode_id) const {
-    return open_inodes_.at(inode_id).handle_count;
+    return get_handles(inode_id).size();
+  }
+  const std::set<const OpenHandle*>& get_handles(InodeId inode_id) const {
+    return open_inodes_.at(inode_id).handles;
   }
 
   SystemRuntime& runtime;
@@ -132,6 +142,9 @@ class FileSystem {
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
   // The targets of the COPY_FILE_RANGE requests in progress.
   std::multiset<fuse_ino_t> copy_targets;
+  // Takes 1/32 of memory_limit.
+  LruCache<const OpenHandle*, std::shared_ptr<const ListedPage>> listed_pages{
+      client.get_write_budget().get_limit() / 12};
   PageCache pages;
   WritebackBarrier writeback{runtime};
   PageWriter page_writer{runtime, client, pages, writeback};
@@ -141,7 +154,7 @@ class FileSystem {
 
  private:
   struct OpenInodeState {
-    uint64_t handle_count = 0;
+    std::set<const OpenHandle*> handles;
   };
 
   static constexpr uint64_t kFifoCacheSize = 4 * kMiB;

@@ -89,7 +89,12 @@ bool may_allow_other_users() {
 }  // namespace
 
 void SessionDeleter::operator()(fuse_session* session) const {
-  fuse_session_unmount(session);
+  // libfuse would detach whatever is at the path, such as the successor of a
+  // lazily unmounted daemon.
+  if (!location || location->contains_inode(
+                       read_cached_status(AT_FDCWD, location->path.c_str()))) {
+    fuse_session_unmount(session);
+  }
   fuse_session_destroy(session);
 }
 
@@ -98,7 +103,8 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                                     std::span<const std::string> flags) {
   std::string program_name = "arenafs";
   std::string options = fmt::format(
-      "-onosuid,nodev,default_permissions,subtype=arenafs,max_read={}{}",
+      "-onosuid,nodev,noatime,default_permissions,subtype=arenafs,max_read={}{"
+      "}",
       kMaxTransferSize, may_allow_other_users() ? ",allow_other" : "");
   for (const std::string& flag : flags) {
     options += "," + absl::StrReplaceAll(flag, {{",", "\\,"}, {"\\", "\\\\"}});
@@ -117,6 +123,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                       mount_point);
   }
   const MountLocation location = locate_mount(mount_point);
+  session.get_deleter().location = location;
   file_system.writeback.set_mount(location);
   file_system.buffered_io.set_mount(location);
   file_system.barrier.set_mount(location);

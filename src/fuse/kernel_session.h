@@ -3,15 +3,21 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "fuse/file_system.h"
+#include "fuse/own_mount.h"
 
 namespace arenafs::fuse {
 
 struct SessionDeleter {
-  // Unmounts, and fails the requests that nobody has read.
+  // Unmounts, unless the path now leads to another mount, and fails the
+  // requests that nobody has read.
   void operator()(fuse_session* session) const;
+
+  // Empty before the mount has succeeded.
+  std::optional<MountLocation> location;
 };
 using KernelSession = std::unique_ptr<fuse_session, SessionDeleter>;
 

@@ -10,6 +10,7 @@ namespace {
 // close(2) does not wait for the RELEASE that ends a flock(2) lock. A request
 // with LOCK_NB waits this long for it, so that it succeeds after that close.
 constexpr Duration kReleaseTimeout = 50ms;
+constexpr Duration kReleasePollInterval = 5ms;
 
 Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
                              fuse_file_info info, struct flock lock) {
@@ -22,30 +23,51 @@ Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
   co_return {};
 }
 
+// Repeats a refused request until `deadline`. A wait at the leader would end
+// the hold on the fence of the lock's holder, and count in deadlock detection.
+Task<Result<void>> poll_for_lock(FileSystem& file_system, FileHandle* file,
+                                 proto::FileLock lock, TimePoint deadline) {
+  Client& client = file_system.client;
+  Result<void> result = co_await client.set_lock(file, lock, nullptr);
+  while (result.has_error(ErrorCode::kWouldBlock) &&
+         file_system.runtime.get_time() < deadline) {
+    co_await file_system.runtime.sleep_for(kReleasePollInterval);
+    CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
+                        co_await client.test_lock(file, lock));
+    if (conflict.type() == proto::FileLock::UNLOCKED) {
+      result = co_await client.set_lock(file, lock, nullptr);
+    }
+  }
+  co_return std::move(result);
+}
+
+Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
+                                 proto::FileLock lock) {
+  FileSystem& file_system = request.get_file_system();
+  const auto is_interrupted = [request, &file_system] {
+    return fuse_req_interrupted(request.get()) != 0 ||
+           file_system.is_draining();
+  };
+  Result<void> result =
+      co_await file_system.client.set_lock(file, lock, is_interrupted);
+  // The kernel turns EINTR into a restart, which requires a pending signal.
+  if (result.has_error(ErrorCode::kInterrupted) &&
+      fuse_req_interrupted(request.get()) == 0) {
+    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+  }
+  co_return std::move(result);
+}
+
 // Waits for a conflicting lock until `deadline`.
 Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
                                proto::FileLock lock, TimePoint deadline) {
   FileSystem& file_system = request.get_file_system();
-  std::function<bool()> is_interrupted;
-  if (file_system.runtime.get_time() < deadline) {
-    is_interrupted = [request, deadline, &file_system] {
-      return fuse_req_interrupted(request.get()) != 0 ||
-             file_system.is_draining() ||
-             file_system.runtime.get_time() >= deadline;
-    };
-  }
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
-  Result<void> result = co_await file_system.client.set_lock(
-      handle.file, lock, std::move(is_interrupted));
-  if (result.has_error(ErrorCode::kInterrupted)) {
-    if (deadline != kNoDeadline) {
-      co_return make_error(ErrorCode::kWouldBlock, "the lock is held");
-    }
-    // The kernel turns EINTR into a restart, which requires a pending signal.
-    if (fuse_req_interrupted(request.get()) == 0) {
-      co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
-    }
-  }
+  Task<Result<void>> locking =
+      deadline == kNoDeadline
+          ? wait_for_lock(request, handle.file, lock)
+          : poll_for_lock(file_system, handle.file, lock, deadline);
+  Result<void> result = co_await locking;
   if (!result.has_error() && !is_unlock) {
     result = co_await file_system.mapping_owner.check_lock(handle.inode_id,
                                                            handle.file, lock);

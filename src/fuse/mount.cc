@@ -12,6 +12,8 @@
 namespace arenafs {
 namespace {
 
+constexpr Duration kStoreRetryDelay = 20ms;
+
 // Returns the absolute path of the directory `mount_point`.
 Result<std::string> resolve_mount_point(const std::string& mount_point) {
   std::error_code error;
@@ -36,7 +38,8 @@ class Mount {
         file_system_(runtime, client_, config.mount.kernel_cache),
         reader_(runtime.get_event_loop(), file_system_.replies,
                 client_.get_write_budget()),
-        flags_(std::move(flags)) {
+        flags_(std::move(flags)),
+        operation_timeout_(config.timers.operation_timeout) {
     file_system_.needs_shared_mmap = config.mount.shared_mmap;
     flags_.push_back("fsname=" + get_mount_source(config.volume_id));
   }
@@ -50,8 +53,12 @@ class Mount {
     // Installs the signal handler before a signal could leave a stale mount.
     co_await runtime_.yield();
     const Result<void> served = co_await serve_requests(mount_point);
-    const Result<void> left = co_await client_.leave();
+    const Result<void> left = co_await client_.leave(stop_deadline_);
     if (served.has_error()) co_return served.get_error();
+    if (auto failure = file_system_.page_writer.take_last_failure()) {
+      co_return make_error(failure->code, "dropped stores to a mapping: {}",
+                           failure->message);
+    }
     co_return left;
   }
 
@@ -69,10 +76,7 @@ class Mount {
     file_system_.replies.start(fuse_session_fd(session_.get()));
     const Result<void> served = co_await reader_.read_requests(session_.get());
     spdlog::info("unmounting {}", mount_point);
-    co_await file_system_.kernel_inodes.stop();
-    co_await file_system_.barrier.stop();
-    co_await file_system_.writeback.stop();
-    co_await file_system_.pages.stop();
+    co_await write_back_mappings();
     co_await file_system_.drain_requests();
     file_system_.replies.stop();
     co_return served;
@@ -80,11 +84,36 @@ class Mount {
 
   Task<void> stop_on_signal() {
     co_await runtime_.wait_for_stop_signal();
+    co_await write_back_mappings();
+    reader_.stop();
+  }
+
+  // Ends the daemon's own calls on the mount, and passes the dirty pages to the
+  // client. Without a lease they would be dropped, so it waits for the store.
+  Task<void> write_back_mappings() {
+    fuse::PageWriter& page_writer = file_system_.page_writer;
+    if (stop_deadline_ == kNoDeadline) {
+      stop_deadline_ = runtime_.get_time() + operation_timeout_;
+      // Only later failures change the exit code.
+      page_writer.take_last_failure();
+    }
+    if (page_writer.has_mappable_handles()) co_await wait_for_store();
     co_await file_system_.kernel_inodes.stop();
     co_await file_system_.barrier.stop();
     co_await file_system_.writeback.stop();
     co_await file_system_.pages.stop();
-    reader_.stop();
+  }
+
+  // A live lease is not enough, because it outlasts the start of an outage.
+  Task<void> wait_for_store() {
+    while (runtime_.get_time() < stop_deadline_) {
+      const Result<void> live =
+          co_await client_.wait_until_live(stop_deadline_);
+      if (live.has_error()) break;
+      const Result<proto::Usage> usage = co_await client_.get_usage();
+      if (!usage.has_error()) break;
+      co_await runtime_.sleep_for(kStoreRetryDelay);
+    }
   }
 
   SystemRuntime& runtime_;
@@ -94,6 +123,9 @@ class Mount {
   fuse::KernelSession session_;
   fuse::RequestReader reader_;
   std::vector<std::string> flags_;
+  const Duration operation_timeout_;
+  // Set when the mount starts to stop.
+  TimePoint stop_deadline_ = kNoDeadline;
 };
 
 }  // namespace

@@ -241,7 +241,7 @@ void PageWriter::record_failure(const std::shared_ptr<File>& file,
   COUNT_EVENT("fuse.page_write_failed");
   client_.record_dropped_pages(handle, offset, error);
   ++file->failure_count;
-  file->last_failure = error;
+  last_failure_ = file->last_failure = error;
   // The bases have stores that the file lacks.
   file->has_local_change = true;
   // The invalidation waits for the reply to the refused WRITE.

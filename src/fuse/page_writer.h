@@ -33,6 +33,11 @@ class PageWriter {
   bool has_mappable_handle(InodeId inode_id) const {
     return files_.contains(inode_id);
   }
+  bool has_mappable_handles() const { return !files_.empty(); }
+  // Returns the last failure to write a page since the previous call.
+  std::optional<Error> take_last_failure() {
+    return std::exchange(last_failure_, std::nullopt);
+  }
   // Whether the inode can have dirty pages, or pages that a read has pinned.
   bool can_be_mapped(InodeId inode_id) const {
     return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
@@ -154,6 +159,7 @@ class PageWriter {
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
   uint64_t last_file_id_ = 0;
   uint64_t deferred_size_ = 0;
+  std::optional<Error> last_failure_;
 };
 
 }  // namespace arenafs::fuse

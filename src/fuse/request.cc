@@ -53,6 +53,7 @@ Task<Result<void>> Request::reply_open(const OpenedFile& opened,
                                        fuse_file_info info,
                                        bool is_create) const {
   OpenHandle& handle = file_system_.add_handle(opened, info);
+  handle.opener_id = get_context().pid;
   info.fh = reinterpret_cast<uint64_t>(&handle);
   file_system_.pages.record_opener(handle.inode_id, get_context().pid);
   co_await file_system_.buffered_io.prepare_attributes(opened.attributes,

@@ -1,0 +1,101 @@
+#include "fuse/fenced_handles.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "base/counter.h"
+
+namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kInspectionTimeout = 1s;
+
+// Returns nothing if the call is unknown, or can name either a descriptor or a
+// path, as those with AT_EMPTY_PATH and those of io_uring can.
+std::optional<bool> names_descriptor(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_fchmod:
+    case SYS_fchown:
+    case SYS_fsetxattr:
+    case SYS_fremovexattr:
+      return true;
+    case SYS_utimensat:
+      if (call.arguments[1] == 0) return true;
+      if ((call.arguments[3] & AT_EMPTY_PATH) != 0) return std::nullopt;
+      return false;
+    case SYS_fchownat:
+      if ((call.arguments[4] & AT_EMPTY_PATH) != 0) return std::nullopt;
+      return false;
+#ifdef SYS_chmod
+    case SYS_chmod:
+    case SYS_chown:
+    case SYS_lchown:
+#endif
+    case SYS_fchmodat:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
+      return false;
+    default:
+      return std::nullopt;
+  }
+}
+
+// Whether one of `thread_ids` belongs to the process of `caller_id`.
+bool contains_caller(const std::set<pid_t>& thread_ids, pid_t caller_id) {
+  return std::ranges::any_of(thread_ids, [caller_id](pid_t thread_id) {
+    const std::string path =
+        fmt::format("/proc/{}/task/{}", caller_id, thread_id);
+    return access(path.c_str(), F_OK) == 0;
+  });
+}
+
+}  // namespace
+
+Task<Result<void>> reject_fenced_descriptor(Request request, InodeId inode_id) {
+  FileSystem& file_system = request.get_file_system();
+  if (!file_system.is_open(inode_id)) co_return {};
+  Result<void> fenced;
+  for (const OpenHandle* handle : file_system.get_handles(inode_id)) {
+    fenced = file_system.client.check_generation(handle->file);
+    if (fenced.has_error()) break;
+  }
+  const pid_t caller_id = request.get_context().pid;
+  if (!fenced.has_error() || is_own_thread(caller_id)) co_return {};
+
+  std::set<pid_t> fenced_opener_ids;
+  std::set<pid_t> live_opener_ids;
+  for (const OpenHandle* handle : file_system.get_handles(inode_id)) {
+    const bool is_fenced =
+        file_system.client.check_generation(handle->file).has_error();
+    (is_fenced ? fenced_opener_ids : live_opener_ids).insert(handle->opener_id);
+  }
+  std::optional<bool> is_descriptor_call;
+  if (caller_id != 0) {
+    is_descriptor_call =
+        names_descriptor(co_await file_system.inspector.try_wait_for_call(
+            caller_id, kInspectionTimeout));
+  }
+  if (is_descriptor_call == false) co_return {};
+  bool is_refused = false;
+  const auto identify_caller = [&] {
+    // Callers outside the daemon's PID namespace all have the ID 0.
+    if (caller_id == 0) {
+      is_refused = fenced_opener_ids.contains(0);
+    } else {
+      // A descriptor that the caller has inherited can be any of the handles.
+      is_refused =
+          contains_caller(fenced_opener_ids, caller_id) ||
+          (is_descriptor_call && !contains_caller(live_opener_ids, caller_id));
+    }
+  };
+  co_await file_system.runtime.run_blocking(identify_caller);
+  if (!is_refused) co_return {};
+  COUNT_EVENT("fuse.fenced_attribute_change_refused");
+  co_return fenced;
+}
+
+}  // namespace arenafs::fuse
