@@ -98,6 +98,17 @@ Task<Result<std::optional<Error>>> release_write_leases(
   co_return failure;
 }
 
+// `result` is that of a mutation that gave its inode a new name.
+void apply_new_quota(ClientComponents& client,
+                     const proto::MutationResult& result) {
+  if (!result.has_quota_remaining_bytes()) return;
+  const std::shared_ptr<OpenInode> inode =
+      client.inodes.find(InodeId{result.attributes().inode_id()});
+  if (inode && inode->writer) {
+    inode->writer->lower_quota(result.quota_remaining_bytes());
+  }
+}
+
 }  // namespace
 
 Client::Client(Runtime& runtime, const Config& config,
@@ -216,11 +227,15 @@ Task<Result<proto::Attributes>> Client::create_link(proto::Link request) {
 Task<Result<proto::Attributes>> Client::link_unnamed_file(FileHandle* handle,
                                                           proto::Link request) {
   ClientComponents& client = *components_;
-  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(*handle));
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      handle->is_writable ? client.begin_write(*handle)
+                                          : client.begin_operation(*handle));
   // Prevents the reclaim until the link is applied.
   const std::shared_ptr<OpenInode> inode = handle->inode;
-  CO_RETURN_IF_ERROR(
-      co_await client.commit_pending_writes(operation, inode->id));
+  CO_ASSIGN_OR_RETURN(
+      const std::optional<Error> loss,
+      co_await prepare_publication(client, operation, inode->id));
+  if (loss) co_return *loss;
   request.set_is_unnamed(true);
   proto::Mutation mutation;
   *mutation.mutable_link() = std::move(request);
@@ -228,6 +243,7 @@ Task<Result<proto::Attributes>> Client::link_unnamed_file(FileHandle* handle,
       proto::MutationResult result,
       co_await client.metadata.run_mutation(operation, std::move(mutation)));
   inode->is_close_awaited = false;
+  apply_new_quota(client, result);
   co_return std::move(*result.mutable_attributes());
 }
 
@@ -265,6 +281,7 @@ Task<Result<void>> Client::rename_entry(proto::Rename request) {
       co_await client.metadata.run_mutation(operation, std::move(mutation));
   if (loss && result.has_error(ErrorCode::kAlreadyExists)) co_return *loss;
   if (result.has_error()) co_return result.get_error();
+  apply_new_quota(client, result.get_value());
   co_return {};
 }
 

@@ -436,6 +436,10 @@ Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
   }
 }
 
+void FileWriter::lower_quota(uint64_t remaining_bytes) {
+  if (lease_) lease_->quota.lower_limit(remaining_bytes);
+}
+
 Task<Result<void>> FileWriter::refresh_quota(Operation operation,
                                              Lease& lease) {
   CO_RETURN_IF_ERROR(co_await flush(operation, /*release=*/false));

@@ -51,6 +51,9 @@ class FileWriter {
   // Takes over the lease that a Create acquired.
   void adopt_lease(const proto::MutationResult& result);
 
+  // Applies the quotas that a rename or a link has moved the file into.
+  void lower_quota(uint64_t remaining_bytes);
+
   // Appends if `offset` is absent. Returns the offset.
   Task<Result<uint64_t>> write(Operation operation,
                                std::optional<uint64_t> offset, Buffer data,

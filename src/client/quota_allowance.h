@@ -24,6 +24,10 @@ class QuotaAllowance {
     return std::min(length, file_size - mapped_bytes_) <= remaining_bytes_;
   }
 
+  void lower_limit(uint64_t remaining_bytes) {
+    remaining_bytes_ = std::min(remaining_bytes_, remaining_bytes);
+  }
+
  private:
   uint64_t mapped_bytes_;
   uint64_t remaining_bytes_;

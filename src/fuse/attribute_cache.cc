@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/counter.h"
+#include "fuse/node_table.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -55,6 +56,11 @@ AttributeCache::Grant AttributeCache::grant_timeout(
   COUNT_EVENT("fuse.attributes_cached");
   cached_nodes_[inode_id] = {node, lease_expiry};
   return {duration, now + remaining_lease / 8};
+}
+
+bool AttributeCache::is_cached(fuse_ino_t node) const {
+  const auto cached = cached_nodes_.find(get_inode_id(node));
+  return cached != cached_nodes_.end() && cached->second.node == node;
 }
 
 void AttributeCache::check_lease() {

@@ -33,6 +33,8 @@ class AttributeCache : public ExternalCache {
   // Returns the timeout for the reply to a GETATTR of `node` by `thread_id`.
   Grant grant_timeout(fuse_ino_t node, const proto::Attributes& attributes,
                       pid_t thread_id);
+  // Returns whether a recall invalidates the kernel's attributes of `node`.
+  bool is_cached(fuse_ino_t node) const;
   // Invalidates everything unless the client has its cache lease.
   void check_lease();
   // As recall_all(), for attributes that have not changed.

@@ -12,6 +12,7 @@
 #include "fuse/permission_check.h"
 #include "fuse/rename_lookups.h"
 #include "fuse/request_reader.h"
+#include "fuse/set_group_id.h"
 #include "protocol/file_mode.h"
 #include "protocol/limits.h"
 #include "protocol/quota.h"
@@ -173,22 +174,32 @@ void dispatch_get_attributes(fuse_req_t raw_request, fuse_ino_t inode,
 // Whether the kernel has derived the mode of `update` from its cached one, to
 // clear the set-ID bits. It does for chown, truncate, fallocate and
 // copy_file_range. For the last two, the request resembles a chmod.
-bool is_derived_mode(Request request, fuse_ino_t node,
-                     const proto::SetAttributes& update) {
-  if (!update.has_mode()) return false;
-  if (update.has_size() || update.has_uid() || update.has_gid()) return true;
+Task<bool> is_derived_mode(Request request, fuse_ino_t node,
+                           const proto::SetAttributes& update) {
+  if (!update.has_mode()) co_return false;
+  if (update.has_size() || update.has_uid() || update.has_gid()) co_return true;
   const auto [mode, uid, gid] =
       request.get_file_system().kernel_inodes.get_permissions(node);
-  return request.get_context().uid != uid && S_ISREG(mode) &&
-         clear_privilege_bits(mode) != mode &&
-         update.mode() == (clear_privilege_bits(mode) & ALLPERMS);
+  if (request.get_context().uid == uid || !S_ISREG(mode) ||
+      clear_privilege_bits(mode) == mode ||
+      update.mode() != (clear_privilege_bits(mode) & ALLPERMS)) {
+    co_return false;
+  }
+  // For a caller that may change the mode, a chmod is right in both cases.
+  proto::Attributes inode;
+  inode.set_uid(uid);
+  const Caller caller = co_await request.read_caller();
+  co_return !caller.can_act_as_owner(inode);
 }
 
 Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
                                              proto::SetAttributes update,
                                              FileHandle* file) {
   const bool is_chown = update.has_uid() || update.has_gid();
-  const bool is_derived = is_derived_mode(request, node, update);
+  const bool is_derived = co_await is_derived_mode(request, node, update);
+  if (update.has_size()) {
+    CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node));
+  }
   if (is_derived) update.clear_mode();
   update.set_clear_privileges(
       is_chown || is_derived ||
@@ -196,9 +207,10 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   const bool has_time =
       update.has_access_time() || update.has_modification_time();
   if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
-    return apply_owner_update(request, node, std::move(update));
+    co_return co_await apply_owner_update(request, node, std::move(update));
   }
-  return request.get_client().set_attributes(std::move(update), file);
+  co_return co_await request.get_client().set_attributes(std::move(update),
+                                                         file);
 }
 
 // Completes once the client has the stores that a change of `fields` follows.

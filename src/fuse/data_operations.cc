@@ -12,6 +12,7 @@
 #include "fuse/operations.h"
 #include "fuse/page_reads.h"
 #include "fuse/request_reader.h"
+#include "fuse/set_group_id.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -96,6 +97,7 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   if (!handle.is_buffered && inodes.is_refreshing(node)) {
     co_await inodes.wait_until_idle(node);
   }
+  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node));
   WriteOptions options = co_await make_append_options(
       request, info, kernel_offset, data.get_span());
   Buffer page_data;
@@ -194,6 +196,7 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
     CO_RETURN_IF_ERROR(co_await client.check_space(file, offset, length));
   }
+  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node));
   const bool clears_privileges = request.must_clear_privileges();
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(
@@ -273,6 +276,7 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(
       get_handle(source).inode_id));
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(target_id));
+  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, target_node));
   Result<uint64_t> copied = co_await file_system.client.copy_range(
       get_handle(source).file, source_offset, get_handle(target).file,
       target_offset, length, request.must_clear_privileges());

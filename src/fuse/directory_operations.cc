@@ -11,8 +11,10 @@ constexpr uint64_t kParentCookie = 2;
 // The kernel's format of a list of entries.
 class EntryBuffer {
  public:
-  EntryBuffer(fuse_req_t request, size_t capacity)
-      : request_(request), buffer_(Buffer::allocate(capacity)) {}
+  EntryBuffer(fuse_req_t request, size_t capacity, ShortOffsets* offsets)
+      : request_(request),
+        offsets_(offsets),
+        buffer_(Buffer::allocate(capacity)) {}
 
   // Returns false if the entry does not fit.
   bool add_entry(const char* name, uint64_t inode_id, mode_t mode,
@@ -22,7 +24,8 @@ class EntryBuffer {
     status.st_mode = mode;
     const size_t free_size = buffer_.size() - size_;
     const size_t entry_size = fuse_add_direntry(
-        request_, data() + size_, free_size, name, &status, cookie);
+        request_, data() + size_, free_size, name, &status,
+        offsets_ == nullptr ? cookie : offsets_->get_offset(cookie));
     if (entry_size > free_size) return false;
     size_ += entry_size;
     return true;
@@ -33,6 +36,7 @@ class EntryBuffer {
 
  private:
   fuse_req_t request_;
+  ShortOffsets* offsets_;
   Buffer buffer_;
   size_t size_ = 0;
 };
@@ -62,17 +66,36 @@ Task<Result<std::shared_ptr<const ListedPage>>> read_page(
   co_return listed;
 }
 
+Task<Result<uint64_t>> convert_offset(Request request, OpenHandle& handle,
+                                      uint64_t offset) {
+  if (!std::exchange(handle.is_listed, true) && offset == 0) {
+    const pid_t thread_id = request.get_context().pid;
+    bool is_32_bit = false;
+    const auto inspect = [&] { is_32_bit = is_32_bit_process(thread_id); };
+    co_await request.get_file_system().runtime.run_unlocked(/*byte_count=*/0,
+                                                            inspect);
+    if (is_32_bit) handle.short_offsets = std::make_unique<ShortOffsets>();
+  }
+  if (!handle.short_offsets) co_return offset;
+  const std::optional<uint64_t> cookie =
+      handle.short_offsets->find_cookie(offset);
+  if (cookie) co_return *cookie;
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "offset={} is not from this directory handle", offset);
+}
+
 // A page can fill several replies. The kernel serializes the reads of a handle.
 Task<Result<void>> read_directory(Request request, fuse_ino_t /*inode*/,
                                   size_t capacity, off_t offset,
                                   fuse_file_info info) {
-  const OpenHandle& handle = get_handle(info);
-  const uint64_t cookie = offset;
+  OpenHandle& handle = get_handle(info);
+  CO_ASSIGN_OR_RETURN(const uint64_t cookie,
+                      co_await convert_offset(request, handle, offset));
   CO_ASSIGN_OR_RETURN(
       const std::shared_ptr<const ListedPage> listed,
       co_await read_page(request.get_file_system(), handle, cookie));
 
-  EntryBuffer buffer(request.get(), capacity);
+  EntryBuffer buffer(request.get(), capacity, handle.short_offsets.get());
   if (cookie < kSelfCookie) {
     buffer.add_entry(".", to_integer(handle.inode_id), S_IFDIR, kSelfCookie);
   }

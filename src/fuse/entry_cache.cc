@@ -65,6 +65,10 @@ TimeoutGrant EntryCache::grant_timeout(const Lookup& lookup, pid_t thread_id) {
     return {};
   }
   if (now < directory.backoff_end) return {};
+  // The kernel revalidates an existing entry without a lock, so only the
+  // thread's own progress can show that the timeout has started.
+  const bool is_absent = lookup.inode_id == InodeId{};
+  if (!is_absent && has_low_priority(thread_id)) return {};
   if (!lookup.is_directory && now < directory.change_time + kMinConstantTime) {
     return {};
   }
@@ -78,7 +82,8 @@ TimeoutGrant EntryCache::grant_timeout(const Lookup& lookup, pid_t thread_id) {
   entry.cached_directory = {lookup.is_directory ? lookup.inode_id : InodeId{},
                             now};
   if (!entry.timeout) entry.timeout = std::make_shared<KernelTimeout>();
-  return timeouts_.add_reply(thread_id, entry.timeout, duration);
+  return timeouts_.add_reply(thread_id, entry.timeout, duration,
+                             is_absent ? lookup.parent_node : 0);
 }
 
 EntryCache::CachedDirectory EntryCache::get_cached_directory(

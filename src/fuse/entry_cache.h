@@ -39,6 +39,7 @@ class EntryCache {
   // The result of one lookup.
   struct Lookup {
     InodeId parent_id{};
+    fuse_ino_t parent_node = 0;
     std::string name;
     // Zero for an absent name.
     InodeId inode_id{};

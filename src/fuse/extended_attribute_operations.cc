@@ -4,6 +4,7 @@
 #include "fuse/fenced_handles.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
+#include "fuse/request_filter.h"
 #include "protocol/quota.h"
 
 namespace arenafs::fuse {
@@ -55,10 +56,12 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
   Result<std::string> result = co_await read_extended_attribute(
       file_system.client, get_inode_id(inode), name);
   if (name == kAccessAclName || name == kDefaultAclName) {
-    // fgetxattr(2) would return a cached ACL without a request, for ever.
-    const bool is_open = file_system.is_open(get_inode_id(inode));
-    if (is_open) file_system.pages.invalidate_attributes(inode);
-    file_system.kernel_inodes.exchange_acl_flag(inode, !is_open);
+    // The kernel would keep the ACL for ever, and return it without a request
+    // for a descriptor or a path such as "..". An invalidation prevents that.
+    const bool may_cache = file_system.attribute_cache.is_cached(inode) &&
+                           !file_system.is_open(get_inode_id(inode));
+    if (!may_cache) file_system.pages.invalidate_attributes(inode);
+    file_system.kernel_inodes.exchange_acl_flag(inode, may_cache);
     // A permission check of a removed working directory must not fail.
     if (result.has_error(ErrorCode::kStaleInode) &&
         S_ISDIR(file_system.kernel_inodes.get_permissions(inode).mode)) {
@@ -90,12 +93,14 @@ Task<Result<void>> list_attributes(Request request, fuse_ino_t inode,
 
 // As with chmod, a new access ACL clears set-group-ID unless the caller is in
 // the inode's group.
-Task<Result<bool>> must_clear_set_group_id(Request request, InodeId inode_id) {
+Task<Result<bool>> must_clear_set_group_id(Request request, InodeId inode_id,
+                                           int flags) {
+  if ((flags & kKeepSetGroupIdFlag) != 0) co_return false;
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await request.get_client().get_attributes(inode_id));
   if ((attributes.mode() & S_ISGID) == 0) co_return false;
   const Caller caller = co_await request.read_caller();
-  co_return !caller.may_set_group_id(attributes.gid());
+  co_return !caller.may_set_group_id(attributes);
 }
 
 Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
@@ -109,7 +114,7 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
   if (value && name == kAccessAclName) {
     CO_ASSIGN_OR_RETURN(
         const bool must_clear,
-        co_await must_clear_set_group_id(request, get_inode_id(inode)));
+        co_await must_clear_set_group_id(request, get_inode_id(inode), flags));
     update.set_clear_set_group_id(must_clear);
   }
   update.set_inode_id(to_integer(get_inode_id(inode)));

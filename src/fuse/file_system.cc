@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/counter.h"
 #include "fuse/conversion.h"
 #include "fuse/request.h"
@@ -76,7 +78,14 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   }
   const auto unnamed_file = unnamed_files.find(handle.inode_id);
   if (unnamed_file != unnamed_files.end() && unnamed_file->second == file) {
-    unnamed_files.erase(unnamed_file);
+    const auto other = std::ranges::find_if(handles_, [&](const auto& item) {
+      return item.inode_id == inode_id && item.file != file;
+    });
+    if (other == handles_.end()) {
+      unnamed_files.erase(unnamed_file);
+    } else {
+      unnamed_file->second = other->file;
+    }
   }
   handles_.erase(handle.position);
   std::ignore = co_await client.close_file(file);

@@ -22,6 +22,7 @@
 #include "fuse/page_cache.h"
 #include "fuse/page_writer.h"
 #include "fuse/reply_writer.h"
+#include "fuse/short_offsets.h"
 #include "fuse/truncation_filter.h"
 #include "fuse/walk_origins.h"
 #include "fuse/writeback_barrier.h"
@@ -50,6 +51,10 @@ struct OpenHandle {
   std::optional<uint64_t> stale_append_end;
   // The thread that opened it, or zero outside the daemon's PID namespace.
   pid_t opener_id = 0;
+  // For a directory.
+  bool is_listed = false;
+  // Null unless a 32-bit program lists it.
+  std::unique_ptr<ShortOffsets> short_offsets;
   std::list<OpenHandle>::iterator position;
 };
 
@@ -72,7 +77,7 @@ class FileSystem {
       : runtime(system_runtime),
         client(cluster_client),
         kernel_cache_mode(cache_mode),
-        timeouts(system_runtime),
+        timeouts(system_runtime, barrier),
         entry_cache(system_runtime, cluster_client, timeouts, cache_mode),
         attribute_cache(system_runtime, cluster_client,
                         timeouts.get_rounding_margin(), cache_mode),
@@ -131,14 +136,14 @@ class FileSystem {
   TimeoutTracker timeouts;
   EntryCache entry_cache;
   AttributeCache attribute_cache;
-  KernelInodes kernel_inodes{runtime, nodes};
+  KernelInodes kernel_inodes{runtime, barrier};
   CallInspector inspector{runtime};
   WalkOrigins origins;
   LookupTracker lookups;
   // For lost_races.h, by the hash of a thread and a name.
   LruCache<size_t, TimePoint> race_loss_times{kMiB};
   FileNames file_names;
-  // The handles of O_TMPFILE, until they are closed or their file is linked.
+  // A handle of each open file of O_TMPFILE, until it is linked.
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
   // The targets of the COPY_FILE_RANGE requests in progress.
   std::multiset<fuse_ino_t> copy_targets;

@@ -22,6 +22,14 @@ auto get_verified_fields(const struct statx& status) {
                     status.stx_gid);
 }
 
+RefreshOutcome verify_on_new_thread(absl::FunctionRef<int()> open_inode) {
+  RefreshOutcome outcome = RefreshOutcome::kUnverified;
+  run_on_isolated_thread([&] { outcome = verify_inode(open_inode()); });
+  return outcome;
+}
+
+}  // namespace
+
 // With AT_STATX_FORCE_SYNC, the kernel returns a reply even if it discards it.
 RefreshOutcome verify_inode(int descriptor) {
   for (int index = 0; descriptor >= 0 && index < kMaxAttemptCount; ++index) {
@@ -39,14 +47,6 @@ RefreshOutcome verify_inode(int descriptor) {
   }
   return errno == EIO ? RefreshOutcome::kFailed : RefreshOutcome::kUnverified;
 }
-
-RefreshOutcome verify_on_new_thread(absl::FunctionRef<int()> open_inode) {
-  RefreshOutcome outcome = RefreshOutcome::kUnverified;
-  run_on_isolated_thread([&] { outcome = verify_inode(open_inode()); });
-  return outcome;
-}
-
-}  // namespace
 
 RefreshOutcome refresh_inode(const MountLocation& mount, fuse_ino_t node,
                              pid_t caller_id) {

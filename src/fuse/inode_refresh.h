@@ -15,6 +15,9 @@ enum class RefreshOutcome {
   kFailed,
 };
 
+// Refreshes the inode of `descriptor`. Requires clear_descriptor_table().
+RefreshOutcome verify_inode(int descriptor);
+
 // Blocks until the daemon has answered the requests of a new thread. Opens
 // `node` by its file handle or, failing that, through a descriptor of
 // `caller_id`.

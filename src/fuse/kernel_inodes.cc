@@ -4,12 +4,15 @@
 
 #include "base/counter.h"
 #include "fuse/caller_set.h"
+#include "protocol/file_mode.h"
 
 namespace arenafs::fuse {
 namespace {
 
 // Bounds the wait for a thread that runs only in the kernel.
 constexpr Duration kWakeUpTimeout = 5s;
+// Bounds a refresh by path, which can need a lock that the caller holds.
+constexpr Duration kPathRefreshTimeout = 2s;
 
 KernelInodes::Permissions extract_permissions(
     const proto::Attributes& attributes) {
@@ -28,7 +31,16 @@ void KernelInodes::Inode::observe_attributes(
       earlier_sizes.add_size(size);
     }
     if (permissions != new_permissions) permission_version = ++version;
+    if (permissions.uid != attributes.uid() ||
+        permissions.gid != attributes.gid()) {
+      is_owner_certain = is_access_certain = false;
+    }
+    if (((permissions.mode ^ attributes.mode()) & kWriteAccessBits) != 0 ||
+        acl_version != attributes.acl_version()) {
+      is_access_certain = false;
+    }
   }
+  acl_version = attributes.acl_version();
   size = attributes.size();
   permissions = new_permissions;
 }
@@ -91,6 +103,7 @@ void KernelInodes::begin_overwrite(fuse_ino_t node,
   // The caller holds the inode's lock, and the kernel applies the size.
   inode.earlier_sizes = {};
   inode.permissions = extract_permissions(attributes);
+  inode.acl_version = attributes.acl_version();
   // The caller holds the inode's lock, so the previous overwrite is applied.
   inode.overwriter_id = thread_id;
   ++inode.overwrite_count;
@@ -130,6 +143,19 @@ void KernelInodes::record_first_open(fuse_ino_t node) {
   inodes_[node].was_resized = !forget_earlier_sizes(node);
 }
 
+void KernelInodes::confirm_permissions(fuse_ino_t node) {
+  Inode& inode = inodes_[node];
+  if (inode.refreshed_version >= inode.permission_version) {
+    inode.is_owner_certain = inode.is_access_certain = true;
+  }
+}
+
+bool KernelInodes::are_permissions_unverified(fuse_ino_t node) const {
+  const auto position = inodes_.find(node);
+  return position != inodes_.end() && position->second.is_unverified &&
+         position->second.permission_version > 0;
+}
+
 Task<void> KernelInodes::wait_for_overwrite(fuse_ino_t node, pid_t caller_id) {
   while (inodes_.at(node).overwrite_count > 0) co_await overwrite_ended_.wait();
   const pid_t thread_id = std::exchange(inodes_.at(node).overwriter_id, 0);
@@ -156,6 +182,17 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
     outcome = refresh_inode(mount_, node, caller_id);
   };
   co_await runtime_.run_blocking(refresh);
+  if (outcome == RefreshOutcome::kUnverified &&
+      S_ISDIR(inodes_.at(node).permissions.mode)) {
+    const auto verify = [](int descriptor) {
+      return verify_inode(descriptor) == RefreshOutcome::kVerified;
+    };
+    const LockBarrier::Outcome path_outcome =
+        co_await barrier_.run_in_directory(node, verify, kPathRefreshTimeout);
+    if (path_outcome == LockBarrier::Outcome::kPassed) {
+      outcome = RefreshOutcome::kVerified;
+    }
+  }
   if (outcome != RefreshOutcome::kFailed) {
     Inode& inode = inodes_.at(node);
     inode.refreshed_version = version;

@@ -6,7 +6,7 @@
 #include "base/result.h"
 #include "fuse/earlier_sizes.h"
 #include "fuse/inode_refresh.h"
-#include "fuse/node_table.h"
+#include "fuse/lock_barrier.h"
 #include "protocol/types.pb.h"
 #include "system/system_runtime.h"
 
@@ -38,8 +38,8 @@ class KernelInodes {
     kDescriptor,
   };
 
-  KernelInodes(SystemRuntime& runtime, const NodeTable& nodes)
-      : runtime_(runtime), nodes_(nodes) {}
+  KernelInodes(SystemRuntime& runtime, LockBarrier& barrier)
+      : runtime_(runtime), barrier_(barrier) {}
 
   void set_mount(MountLocation mount) { mount_ = std::move(mount); }
   // Ends all refreshes. Requests must still be served.
@@ -102,10 +102,22 @@ class KernelInodes {
   Permissions get_permissions(fuse_ino_t node) {
     return inodes_[node].permissions;
   }
-  // Whether the kernel can have checked a request against other permissions.
-  bool have_permissions_changed(fuse_ino_t node) {
-    return inodes_[node].permission_version > 0;
+  uint64_t get_acl_version(fuse_ino_t node) {
+    return inodes_[node].acl_version;
   }
+  // Whether the kernel has checked the current mutation against the recorded
+  // owner and group, or also against kWriteAccessBits and the ACL version.
+  bool is_owner_certain(fuse_ino_t node) {
+    return inodes_[node].is_owner_certain;
+  }
+  bool is_access_certain(fuse_ino_t node) {
+    return inodes_[node].is_access_certain;
+  }
+  // Call it during a mutation. The kernel holds the inode's lock from its check
+  // to the reply, so the next one is checked against every completed refresh.
+  void confirm_permissions(fuse_ino_t node);
+  // Whether no refresh could be verified since the permissions changed.
+  bool are_permissions_unverified(fuse_ino_t node) const;
 
  private:
   struct Inode {
@@ -120,6 +132,7 @@ class KernelInodes {
     uint64_t refreshed_version = 0;
     // Zero before the first reply.
     Permissions permissions;
+    uint64_t acl_version = 0;
     // The caller of the last overwrite, until a refresh has waited for it.
     pid_t overwriter_id = 0;
     uint8_t overwrite_count = 0;
@@ -128,6 +141,8 @@ class KernelInodes {
     // The kernel can have had another size since the first open.
     bool was_resized = false;
     bool has_cached_acl = false;
+    bool is_owner_certain = true;
+    bool is_access_certain = true;
 
     void observe_attributes(const proto::Attributes& attributes);
   };
@@ -139,7 +154,7 @@ class KernelInodes {
   Task<Result<void>> run_refresh(fuse_ino_t node, pid_t caller_id);
 
   SystemRuntime& runtime_;
-  const NodeTable& nodes_;
+  LockBarrier& barrier_;
   MountLocation mount_;
   // The kernel never looks up the root.
   absl::flat_hash_map<fuse_ino_t, Inode> inodes_{

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <linux/fuse.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include <fstream>
 
 #include "fuse/direct_io.h"
+#include "fuse/init_flags.h"
 #include "fuse/operations.h"
 #include "fuse/request_reader.h"
 
@@ -35,6 +37,7 @@ void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->max_write = kMaxTransferSize;
   connection->max_read = kMaxTransferSize;
   connection->max_background = kMaxBackgroundRequestCount;
+  enable_init_flag(FUSE_SETXATTR_EXT);
   auto& file_system = *static_cast<FileSystem*>(user_data);
   if (!negotiate_direct_io(*connection) && file_system.needs_shared_mmap) {
     file_system.buffered_io.enable_buffering();

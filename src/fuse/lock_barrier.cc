@@ -29,11 +29,20 @@ Task<void> LockBarrier::stop() {
 
 Task<LockBarrier::Outcome> LockBarrier::pass_lock(fuse_ino_t directory,
                                                   Mode mode, Duration timeout) {
+  const auto take_lock = [mode](int descriptor) {
+    return look_up_invalid_name(descriptor, mode);
+  };
+  return run_in_directory(directory, take_lock, timeout);
+}
+
+Task<LockBarrier::Outcome> LockBarrier::run_in_directory(
+    fuse_ino_t directory, std::function<bool(int)> function, Duration timeout) {
   if (is_stopped_) co_return Outcome::kUnavailable;
   const auto attempt = std::make_shared<Attempt>();
   attempt->deadline = runtime_.get_time() + timeout;
+  attempt->function = std::move(function);
   ++attempt_count_;
-  runtime_.spawn(run_attempt(directory, mode, attempt));
+  runtime_.spawn(run_attempt(directory, attempt));
   while (attempt->outcome == Outcome::kTimedOut &&
          runtime_.get_time() < attempt->deadline) {
     co_await attempt_ended_.wait(attempt->deadline);
@@ -41,20 +50,20 @@ Task<LockBarrier::Outcome> LockBarrier::pass_lock(fuse_ino_t directory,
   co_return attempt->outcome;
 }
 
-Task<void> LockBarrier::run_attempt(fuse_ino_t directory, Mode mode,
+Task<void> LockBarrier::run_attempt(fuse_ino_t directory,
                                     std::shared_ptr<Attempt> attempt) {
   const Semaphore::Permit permit = co_await thread_permits_.acquire();
   if (runtime_.get_time() < attempt->deadline) {
     COUNT_EVENT("fuse.lock_barrier_started");
     const std::optional<std::string> path = nodes_.find_path(directory);
     bool has_passed = false;
-    const auto take_lock = [&] {
+    const auto run_function = [&] {
       run_on_isolated_thread([&] {
         const int descriptor = open_directory(mount_, directory, path);
-        has_passed = descriptor >= 0 && look_up_invalid_name(descriptor, mode);
+        has_passed = descriptor >= 0 && attempt->function(descriptor);
       });
     };
-    co_await runtime_.run_blocking(take_lock);
+    co_await runtime_.run_blocking(run_function);
     attempt->outcome = has_passed ? Outcome::kPassed : Outcome::kUnavailable;
   }
   --attempt_count_;

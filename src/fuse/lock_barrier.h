@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "fuse/node_table.h"
@@ -36,6 +37,11 @@ class LockBarrier {
   Task<void> stop();
 
   Task<Outcome> pass_lock(fuse_ino_t directory, Mode mode, Duration timeout);
+  // Calls `function` on another thread, possibly after the timeout, with an
+  // O_PATH descriptor of `directory`. kPassed if it returns true.
+  Task<Outcome> run_in_directory(fuse_ino_t directory,
+                                 std::function<bool(int)> function,
+                                 Duration timeout);
 
  private:
   static constexpr uint64_t kMaxThreadCount = 32;
@@ -43,9 +49,10 @@ class LockBarrier {
   struct Attempt {
     Outcome outcome = Outcome::kTimedOut;
     TimePoint deadline;
+    std::function<bool(int)> function;
   };
 
-  Task<void> run_attempt(fuse_ino_t directory, Mode mode,
+  Task<void> run_attempt(fuse_ino_t directory,
                          std::shared_ptr<Attempt> attempt);
 
   SystemRuntime& runtime_;

@@ -1,13 +1,17 @@
 // Requests that look up, create, remove and rename directory entries.
+#include <unistd.h>
+
 #include <cstdio>
 
 #include "base/counter.h"
+#include "fuse/access_check.h"
 #include "fuse/file_handles.h"
 #include "fuse/inode_overwrite.h"
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
 #include "fuse/rename_lookups.h"
 #include "protocol/limits.h"
+#include "system/kernel_features.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -59,6 +63,14 @@ Task<Result<fuse_entry_param>> make_lookup_entry(
   co_return entry;
 }
 
+// Older kernels take any error but ENOMEM from a revalidation to mean that the
+// entry is gone. They then detach the mounts below it, and fail getcwd(2).
+bool can_detach_mounts(const FileSystem& file_system,
+                       const Location& location) {
+  return file_system.nodes.find_last_node(location) != 0 &&
+         is_kernel_older_than("7.3");
+}
+
 Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                            std::string name) {
   FileSystem& file_system = request.get_file_system();
@@ -72,8 +84,11 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   if (name == "." || name == "..") {
     co_return co_await look_up_handle(request, parent, name == "..");
   }
+  CO_RETURN_IF_ERROR(convert_stale_to_absent(
+      co_await check_unverified_access(request, parent, X_OK)));
   const Location location{parent, name};
   EntryCache::Lookup lookup{.parent_id = get_inode_id(parent),
+                            .parent_node = parent,
                             .name = std::move(name),
                             .epoch = file_system.entry_cache.get_epoch()};
   const Result<proto::Attributes> result =
@@ -97,7 +112,9 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
           ? file_system.entry_cache.grant_timeout(lookup, thread_id)
           : TimeoutGrant();
   if (is_file) record_file_lookup(request, location, lookup.inode_id);
-  if (!lookup.is_directory) file_system.nodes.clear_entry(location);
+  if ((is_absent || !result.has_error()) && !lookup.is_directory) {
+    file_system.nodes.clear_entry(location);
+  }
   file_system.lookups.record_lookup(
       thread_id, {parent, std::move(lookup.name),
                   lookup.is_directory ? to_integer(lookup.inode_id) : 0,
@@ -106,7 +123,11 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
     // As before the reclaim. mkdir and symlink would not retry after ESTALE.
     co_return make_error(ErrorCode::kNotFound, "the directory was removed");
   }
-  if (result.has_error() && !is_absent) co_return result.get_error();
+  if (result.has_error() && !is_absent) {
+    if (!can_detach_mounts(file_system, location)) co_return result.get_error();
+    co_await request.reply(fuse_reply_err, ENOMEM);
+    co_return {};
+  }
   entry.entry_timeout = std::chrono::duration<double>(grant.duration).count();
   co_await request.reply(fuse_reply_entry, &entry);
   file_system.timeouts.mark_sent(grant);
@@ -118,14 +139,28 @@ void forget_node(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
   fuse_reply_none(request);
 }
 
+// kStaleInode from the store means that an inode was reclaimed.
+Task<Result<proto::Attributes>> await_new_entry(
+    Task<Result<proto::Attributes>> mutation) {
+  co_return convert_stale_to_absent(co_await mutation);
+}
+
+Task<Result<void>> create_node(Request request, fuse_ino_t parent,
+                               proto::Create create) {
+  AccessCheck check(request, parent, Access::kChangeEntries);
+  const auto apply_create = [&] {
+    return await_new_entry(request.get_client().create_node(create));
+  };
+  co_return co_await request.reply_entry(
+      parent, create.name(), check.apply_mutation(create, apply_create));
+}
+
 Task<Result<void>> make_node(Request request, fuse_ino_t parent,
                              std::string name, mode_t mode, dev_t device) {
   CO_ASSIGN_OR_RETURN(proto::Create create,
                       co_await make_create(request, parent, name, mode));
   create.set_device_number(device);
-  co_return co_await request.reply_entry(
-      parent, std::move(name),
-      request.get_client().create_node(std::move(create)));
+  co_return co_await create_node(request, parent, std::move(create));
 }
 
 Task<Result<void>> make_directory(Request request, fuse_ino_t parent,
@@ -140,9 +175,7 @@ Task<Result<void>> make_symlink(Request request, std::string target,
       co_await make_create(request, parent, name, S_IFLNK | ACCESSPERMS));
   create.clear_umask();
   create.set_symlink_target(std::move(target));
-  co_return co_await request.reply_entry(
-      parent, std::move(name),
-      request.get_client().create_node(std::move(create)));
+  co_return co_await create_node(request, parent, std::move(create));
 }
 
 Task<Result<proto::Attributes>> link_inode(FileSystem& file_system,
@@ -166,11 +199,44 @@ Task<Result<void>> make_link(Request request, fuse_ino_t inode,
   link.set_parent_id(to_integer(get_inode_id(parent)));
   link.set_name(name);
   InodeOverwrite overwrite(request, inode);
+  AccessCheck check(request, parent, Access::kChangeEntries);
+  const auto apply_link = [&] {
+    return await_new_entry(link_inode(request.get_file_system(), link));
+  };
   co_return co_await request.reply_entry(
       parent, std::move(name),
-      overwrite.run_mutation(
-          link_inode(request.get_file_system(), std::move(link)),
-          /*changes_inode=*/false));
+      overwrite.run_mutation(check.apply_mutation(link, apply_link),
+                             /*changes_inode=*/false));
+}
+
+std::vector<Location> list_removed_names(const proto::Remove& remove) {
+  return {{remove.parent_id(), remove.name()}};
+}
+
+std::vector<Location> list_removed_names(const proto::Rename& rename) {
+  return {{rename.source_parent_id(), rename.source_name()},
+          {rename.target_parent_id(), rename.target_name()}};
+}
+
+// Whether CAP_FOWNER in the caller's user namespace covers each of `names` that
+// the sticky bit protects.
+Task<Result<bool>> overrides_sticky_bit(Client& client, const Caller& caller,
+                                        std::vector<Location> names) {
+  for (const Location& name : names) {
+    const InodeId parent_id{name.first};
+    CO_ASSIGN_OR_RETURN(const proto::Attributes parent,
+                        co_await client.get_attributes(parent_id));
+    if ((parent.mode() & S_ISVTX) == 0 || parent.uid() == caller.uid) continue;
+    Result<proto::Attributes> found =
+        co_await client.look_up(parent_id, name.second);
+    if (found.has_error(ErrorCode::kNotFound)) continue;
+    CO_ASSIGN_OR_RETURN(const proto::Attributes inode, std::move(found));
+    if (inode.uid() != caller.uid &&
+        !caller.has_capability(CAP_FOWNER, inode)) {
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 // Applies a Remove or a Rename. The store repeats the kernel's sticky bit check
@@ -184,7 +250,13 @@ Task<Result<void>> apply_removal(Request request,
   Result<void> result = co_await (client.*apply)(message);
   if (!result.has_error(ErrorCode::kNotPermitted)) co_return std::move(result);
   const Caller caller = co_await request.read_caller();
-  if (!caller.has_capability(CAP_FOWNER)) co_return std::move(result);
+  if (!caller.has_capability(CAP_FOWNER)) {
+    if (caller.namespace_capabilities == 0) co_return std::move(result);
+    CO_ASSIGN_OR_RETURN(const bool is_exempt,
+                        co_await overrides_sticky_bit(
+                            client, caller, list_removed_names(message)));
+    if (!is_exempt) co_return std::move(result);
+  }
   message.set_uid(0);
   co_return co_await (client.*apply)(std::move(message));
 }
@@ -194,16 +266,22 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
                                 std::string name) {
   proto::Remove remove;
   record_exclusive_lock(request.get_file_system(), parent);
-  remove.set_expected_directory_id(to_integer(
-      get_inode_id(get_looked_up_directory(request, {parent, name}))));
+  const fuse_ino_t directory = get_looked_up_directory(request, {parent, name});
+  remove.set_expected_directory_id(to_integer(get_inode_id(directory)));
   remove.set_parent_id(to_integer(get_inode_id(parent)));
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
   const auto apply_remove = [&] {
     return apply_removal(request, &Client::remove_entry, remove);
   };
-  co_return co_await request.reply_status(
-      retry_lost_race(request, parent, remove.name(), apply_remove));
+  const auto retry_remove = [&] {
+    return retry_lost_race(request, parent, remove.name(), apply_remove);
+  };
+  AccessCheck check(request, parent, Access::kChangeEntries);
+  CO_RETURN_IF_ERROR(co_await check.apply_mutation(remove, retry_remove));
+  request.get_file_system().nodes.record_removal(directory);
+  co_await request.reply(fuse_reply_err, 0);
+  co_return {};
 }
 
 Task<Result<void>> apply_rename(Request request, proto::Rename rename) {
@@ -254,8 +332,17 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
     file_system.origins.prepare_move(target_directory, source_parent);
   }
   const auto apply_mutation = [&] { return apply_rename(request, rename); };
-  CO_RETURN_IF_ERROR(co_await retry_lost_race(request, target_parent,
-                                              target_name, apply_mutation));
+  const auto retry_rename = [&] {
+    return retry_lost_race(request, target_parent, target_name, apply_mutation);
+  };
+  AccessCheck check(request, source_parent, Access::kChangeEntries);
+  if (source_parent != target_parent) {
+    check.add_node(target_parent, Access::kChangeEntries);
+    check.add_moved_entry(source, source_directory);
+    if (rename.exchange()) check.add_moved_entry(target, target_directory);
+  }
+  CO_RETURN_IF_ERROR(co_await check.apply_mutation(rename, retry_rename));
+  if (!rename.exchange()) file_system.nodes.record_removal(target_directory);
   file_system.nodes.record_move(source_directory, target);
   if (moves_target) file_system.nodes.record_move(target_directory, source);
   co_await request.reply(fuse_reply_err, 0);
@@ -273,7 +360,8 @@ Task<Result<proto::Create>> make_create(Request request, fuse_ino_t parent,
         co_await request.get_client().get_attributes(get_inode_id(parent)));
     const Caller caller = co_await request.read_caller();
     if ((directory.mode() & S_ISGID) != 0 &&
-        !caller.may_set_group_id(directory.gid())) {
+        (caller.is_complete || is_kernel_older_than("6.0")) &&
+        !caller.may_set_group_id(directory)) {
       mode &= ~S_ISGID;
     }
   }

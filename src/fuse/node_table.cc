@@ -41,6 +41,15 @@ void NodeTable::record_move(fuse_ino_t node, const Location& target) {
   if (directories_.contains(make_key(node))) set_location(node, target);
 }
 
+void NodeTable::record_removal(fuse_ino_t node) {
+  const auto position = directories_.find(make_key(node));
+  if (position == directories_.end()) return;
+  Directory& directory = position->second;
+  remove_from_entry(node, directory.location);
+  clear_entry(directory.location);
+  directory.is_removed = true;
+}
+
 fuse_ino_t NodeTable::find_node(const Location& location,
                                 InodeId directory_id) const {
   const auto entry = entries_.find(location);
@@ -93,7 +102,10 @@ fuse_ino_t NodeTable::choose_node(InodeId directory_id) {
   for (auto position = directories_.lower_bound({directory_id, 0});
        position != directories_.end() && position->first.first == directory_id;
        ++position) {
-    if (position->second.location.first == 0) return position->first.second;
+    const Directory& directory = position->second;
+    if (directory.location.first == 0 && !directory.is_removed) {
+      return position->first.second;
+    }
   }
   fuse_ino_t node = to_integer(directory_id);
   // If the kernel holds every alias, it has to move one.

@@ -43,6 +43,10 @@ class NodeTable {
   void clear_entry(const Location& location);
   // Records a rename through this mount, in which the directory keeps its node.
   void record_move(fuse_ino_t node, const Location& target);
+  // Records that the kernel marks `node` as dead, after an rmdir or a rename
+  // through this mount. If a restore brings the directory back, it gets
+  // another.
+  void record_removal(fuse_ino_t node);
 
   // Returns the node of `directory_id` at `location`, or zero.
   fuse_ino_t find_node(const Location& location, InodeId directory_id) const;
@@ -65,6 +69,7 @@ class NodeTable {
     uint64_t lookup_count = 0;
     // The value of `location_count_` when `location` was last set.
     uint64_t sequence = 0;
+    bool is_removed = false;
   };
 
   struct Entry {

@@ -2,10 +2,10 @@
 #include <unistd.h>
 
 #include "base/counter.h"
+#include "fuse/access_check.h"
 #include "fuse/conversion.h"
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
-#include "fuse/owner_check.h"
 #include "fuse/rename_lookups.h"
 #include "system/kernel_features.h"
 
@@ -15,6 +15,16 @@ namespace {
 OpenMode get_open_mode(int flags) {
   return {.is_writable = (flags & O_ACCMODE) != O_RDONLY,
           .truncate = (flags & O_TRUNC) != 0};
+}
+
+uint32_t get_required_access(int flags) {
+  // The kernel's __FMODE_EXEC.
+  constexpr int kExecutionFlag = 0x20;
+  if ((flags & kExecutionFlag) != 0) return X_OK;
+  uint32_t access = 0;
+  if ((flags & O_ACCMODE) != O_WRONLY) access |= R_OK;
+  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) access |= W_OK;
+  return access;
 }
 
 // Only a CREATE has O_TRUNC. The kernel leaves it to that to clear set-user-ID
@@ -53,6 +63,8 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
   FileSystem& file_system = request.get_file_system();
   KernelInodes& inodes = file_system.kernel_inodes;
   CO_RETURN_IF_ERROR(co_await reject_file_alias(file_system, inode));
+  CO_RETURN_IF_ERROR(co_await check_unverified_access(
+      request, inode, get_required_access(info.flags)));
   Result<OpenedFile> result =
       co_await open_inode(request, get_inode_id(inode), info.flags);
   if (S_ISDIR(inodes.get_permissions(inode).mode)) {
@@ -74,10 +86,8 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
 Task<Result<OpenedFile>> open_existing_file(Request request,
                                             const proto::Attributes& attributes,
                                             int flags) {
-  uint32_t access = 0;
-  if ((flags & O_ACCMODE) != O_WRONLY) access |= R_OK;
-  if ((flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) access |= W_OK;
-  CO_RETURN_IF_ERROR(co_await check_access(request, attributes, access));
+  CO_RETURN_IF_ERROR(
+      co_await check_access(request, attributes, get_required_access(flags)));
   co_return co_await open_inode(
       request, static_cast<InodeId>(attributes.inode_id()), flags);
 }
@@ -126,14 +136,17 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
                                std::string name, mode_t mode,
                                fuse_file_info info) {
   CO_ASSIGN_OR_RETURN(
-      const proto::Create create,
+      proto::Create create,
       co_await make_create(request, parent, std::move(name), mode));
   const auto apply_create = [&] {
     return create_or_open_file(request, create, info.flags);
   };
-  CO_ASSIGN_OR_RETURN(
-      const std::optional<OpenedFile> opened,
-      co_await retry_lost_race(request, parent, create.name(), apply_create));
+  const auto retry_create = [&] {
+    return retry_lost_race(request, parent, create.name(), apply_create);
+  };
+  AccessCheck check(request, parent, Access::kChangeEntries);
+  CO_ASSIGN_OR_RETURN(const std::optional<OpenedFile> opened,
+                      co_await check.apply_mutation(create, retry_create));
   if (!opened) {
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
@@ -150,9 +163,12 @@ Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
                       co_await make_create(request, parent, "", mode));
   create.set_is_unnamed(true);
   const OpenMode open_mode = get_open_mode(info.flags);
-  CO_ASSIGN_OR_RETURN(
-      const OpenedFile opened,
-      co_await request.get_client().create_file(std::move(create), open_mode));
+  const auto apply_create = [&] {
+    return request.get_client().create_file(create, open_mode);
+  };
+  AccessCheck check(request, parent, Access::kChangeEntries);
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
+                      co_await check.apply_mutation(create, apply_create));
   request.get_file_system()
       .unnamed_files[InodeId{opened.attributes.inode_id()}] = opened.handle;
   info = co_await add_cache_flags(request, opened, info);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,6 +15,7 @@
 #include <map>
 #include <optional>
 #include <sstream>
+#include <utility>
 
 namespace arenafs::fuse {
 namespace {
@@ -25,11 +27,22 @@ bool includes_access(uint32_t permissions, uint32_t access) {
   return (permissions & access) == access;
 }
 
-// Capabilities in another user namespace do not apply to the mount.
-bool is_in_own_user_namespace(const std::string& process_directory) {
-  std::error_code error;
-  return std::filesystem::equivalent(process_directory + "/ns/user",
-                                     "/proc/self/ns/user", error);
+// Returns the IDs of the daemon's user namespace that an ID map contains.
+std::vector<Caller::IdRange> read_id_map(const std::string& path) {
+  std::ifstream stream(path);
+  std::vector<Caller::IdRange> ranges;
+  Caller::IdRange range;
+  for (uint64_t inner_id = 0;
+       stream >> inner_id >> range.first_id >> range.id_count;) {
+    ranges.push_back(range);
+  }
+  return ranges;
+}
+
+bool contains_id(const std::vector<Caller::IdRange>& ranges, uint32_t id) {
+  return std::ranges::any_of(ranges, [id](const Caller::IdRange& range) {
+    return id >= range.first_id && id - range.first_id < range.id_count;
+  });
 }
 
 }  // namespace
@@ -51,8 +64,15 @@ Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
 
   for (uint32_t id = 0; fields["Groups:"] >> id;) caller.gids.push_back(id);
   fields["CapEff:"] >> std::hex >> caller.capabilities;
-  caller.is_complete = is_in_own_user_namespace(directory);
-  if (!caller.is_complete) caller.capabilities = 0;
+  std::error_code error;
+  const bool is_in_own_namespace = std::filesystem::equivalent(
+      directory + "/ns/user", "/proc/self/ns/user", error);
+  caller.is_complete = !error;
+  if (!is_in_own_namespace) {
+    caller.namespace_capabilities = std::exchange(caller.capabilities, 0);
+    caller.mapped_uids = read_id_map(directory + "/uid_map");
+    caller.mapped_gids = read_id_map(directory + "/gid_map");
+  }
   return caller;
 }
 
@@ -68,6 +88,20 @@ bool read_capability(pid_t thread_id, uint32_t uid, int capability) {
           read_caller(thread_id, uid, /*gid=*/0).has_capability(capability));
 }
 
+bool Caller::has_capability(int capability,
+                            const proto::Attributes& inode) const {
+  return has_capability(capability) ||
+         (((namespace_capabilities >> capability) & 1) != 0 &&
+          contains_id(mapped_uids, inode.uid()) &&
+          contains_id(mapped_gids, inode.gid()));
+}
+
+bool Caller::can_act_as_owner(const proto::Attributes& inode) const {
+  return uid == inode.uid() || has_capability(CAP_FOWNER) ||
+         (((namespace_capabilities >> CAP_FOWNER) & 1) != 0 &&
+          contains_id(mapped_uids, inode.uid()));
+}
+
 bool Caller::is_in_group(uint32_t gid) const {
   return std::find(gids.begin(), gids.end(), gid) != gids.end();
 }
@@ -75,8 +109,9 @@ bool Caller::is_in_group(uint32_t gid) const {
 bool has_access(const Caller& caller, const proto::Attributes& attributes,
                 std::string_view acl, uint32_t access) {
   const uint32_t mode = attributes.mode();
-  if (caller.has_capability(CAP_DAC_OVERRIDE) ||
-      (access == R_OK && caller.has_capability(CAP_DAC_READ_SEARCH))) {
+  const bool is_read = S_ISDIR(mode) ? (access & W_OK) == 0 : access == R_OK;
+  if (caller.has_capability(CAP_DAC_OVERRIDE, attributes) ||
+      (is_read && caller.has_capability(CAP_DAC_READ_SEARCH, attributes))) {
     return true;
   }
   if (caller.uid == attributes.uid()) {

@@ -16,23 +16,36 @@ inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
 inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 
 struct Caller {
+  struct IdRange {
+    uint64_t first_id = 0;
+    uint64_t id_count = 0;
+  };
+
   // `capability` is a CAP_ constant.
   bool has_capability(int capability) const {
     return ((capabilities >> capability) & 1) != 0;
   }
+  // Also counts a capability in a user namespace that maps the inode's IDs.
+  bool has_capability(int capability, const proto::Attributes& inode) const;
+  bool can_act_as_owner(const proto::Attributes& inode) const;
   bool is_in_group(uint32_t gid) const;
-  // Whether a file of group `gid` can keep set-group-ID when this caller
-  // creates it or changes its permissions.
-  bool may_set_group_id(uint32_t gid) const {
-    return is_in_group(gid) || has_capability(CAP_FSETID);
+  // Whether `inode` can keep set-group-ID when this caller changes it, or can
+  // pass it to a file that the caller creates.
+  bool may_set_group_id(const proto::Attributes& inode) const {
+    return is_in_group(inode.gid()) || has_capability(CAP_FSETID, inode);
   }
 
   uint32_t uid = 0;
   // The primary and the supplementary groups.
   std::vector<uint32_t> gids;
+  // In the daemon's user namespace.
   uint64_t capabilities = 0;
-  // /proc showed the credentials, in the daemon's user namespace.
+  // /proc showed the credentials.
   bool is_complete = false;
+  // For a caller in another user namespace.
+  uint64_t namespace_capabilities = 0;
+  std::vector<IdRange> mapped_uids;
+  std::vector<IdRange> mapped_gids;
 };
 
 // FUSE reports only `uid` and `gid`, so this reads the rest from /proc. If that
@@ -42,8 +55,8 @@ Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid);
 // As read_caller().has_capability(), but usually without /proc.
 bool read_capability(pid_t thread_id, uint32_t uid, int capability);
 
-// Returns whether `caller` has `access`, a combination of R_OK and W_OK. `acl`
-// is the inode's value of kAccessAclName, or empty.
+// Returns whether `caller` has `access`, a combination of R_OK, W_OK and X_OK.
+// `acl` is the inode's value of kAccessAclName, or empty.
 bool has_access(const Caller& caller, const proto::Attributes& attributes,
                 std::string_view acl, uint32_t access);
 

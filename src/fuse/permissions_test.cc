@@ -38,6 +38,16 @@ TEST(PermissionsTest, OnlyTheFirstMatchingClassCounts) {
   EXPECT_FALSE(may_write({11, {5}}, 0664));
 }
 
+TEST(PermissionsTest, NamespaceCapabilityNeedsBothIdsMapped) {
+  Caller caller{.uid = 11,
+                .namespace_capabilities = 1 << CAP_DAC_OVERRIDE,
+                .mapped_uids = {{kOwnerUid, 1}},
+                .mapped_gids = {{kOwnerGid - 5, 5}}};
+  EXPECT_FALSE(may_write(caller, 0));
+  caller.mapped_gids.push_back({kOwnerGid, 1});
+  EXPECT_TRUE(may_write(caller, 0));
+}
+
 TEST(PermissionsTest, AclEntriesApplyUnderTheMask) {
   const std::vector<posix_acl_xattr_entry> entries{
       {ACL_USER_OBJ, 6, 0},  {ACL_USER, 6, 11},  {ACL_USER, 4, 12},

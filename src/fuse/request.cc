@@ -2,7 +2,6 @@
 
 #include "base/counter.h"
 #include "fuse/conversion.h"
-#include "fuse/lost_races.h"
 
 namespace arenafs::fuse {
 
@@ -25,8 +24,7 @@ Task<Result<void>> Request::reply_status(Task<Result<void>> operation) const {
 Task<Result<void>> Request::reply_entry(
     fuse_ino_t parent, std::string name,
     Task<Result<proto::Attributes>> operation) const {
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      convert_stale_to_absent(co_await operation));
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
   co_await file_system_.buffered_io.prepare_attributes(attributes,
                                                        get_context().pid);
   const fuse_entry_param entry = make_entry(parent, name, attributes);

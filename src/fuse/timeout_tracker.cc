@@ -5,7 +5,9 @@
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +22,12 @@ namespace {
 
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kSampleInterval = 50ms;
+// The samples usually end a wait within this time, and cost no thread.
+constexpr Duration kBarrierDelay = 50ms;
+constexpr Duration kBarrierTimeout = 30s;
+// A thread that exceeds the daemon's nice value by this gets a tenth of its
+// CPU.
+constexpr int kLowPriorityNiceOffset = 10;
 // One sample can show a sleep that the reply has already ended, or CPU time
 // that was charged for a pause of the machine.
 constexpr int kRequiredProgressCount = 2;
@@ -79,6 +87,24 @@ std::string read_thread_file(pid_t thread_id, std::string_view name) {
   return stream.str();
 }
 
+bool can_read_stacks() {
+  if (!has_own_proc() ||
+      !is_stack_outside_lookup_reply(read_thread_file(gettid(), "stack"))) {
+    spdlog::info(
+        "kernel_cache has no effect: it needs /proc/PID/stack of this PID "
+        "namespace, which needs CAP_SYS_ADMIN");
+    return false;
+  }
+  // Opening the device loads the module, which the mount needs anyway.
+  const std::ifstream device("/dev/fuse");
+  std::ifstream symbols("/proc/kallsyms");
+  if (has_lookup_symbols(symbols)) return true;
+  spdlog::warn(
+      "kernel_cache has no effect: /proc/kallsyms lacks the functions by which "
+      "a stack shows a FUSE lookup");
+  return false;
+}
+
 }  // namespace
 
 bool is_stack_outside_lookup_reply(const std::string& stack) {
@@ -89,11 +115,36 @@ bool is_stack_outside_lookup_reply(const std::string& stack) {
   };
   const bool is_in_reply = std::ranges::any_of(kLookupFunctions, has_frame) &&
                            std::ranges::none_of(kUnrelatedFunctions, has_frame);
+  // A frame without a symbol has only an address.
+  const bool has_symbols = std::ranges::all_of(frames, [](const auto& frame) {
+    return absl::StrContains(frame, "+0x");
+  });
   // The kernel truncates a deep trace, and that of a thread that has woken.
-  return !frames.empty() && !is_in_reply &&
+  return !frames.empty() && has_symbols && !is_in_reply &&
          std::ranges::any_of(kEntryPrefixes, [&](const char* prefix) {
            return absl::StrContains(frames.back(), prefix);
          });
+}
+
+bool has_lookup_symbols(std::istream& symbols) {
+  std::vector<std::string_view> missing_names(kLookupFunctions.begin(),
+                                              kLookupFunctions.end());
+  for (std::string line;
+       !missing_names.empty() && std::getline(symbols, line);) {
+    // A line has an address, a type, a name with optional suffixes of the
+    // compiler, and an optional module.
+    const size_t start = line.find(" fuse_");
+    if (start == std::string::npos) continue;
+    const std::string_view name = std::string_view(line).substr(start + 1);
+    std::erase(missing_names, name.substr(0, name.find_first_of(".\t")));
+  }
+  return missing_names.empty();
+}
+
+bool has_low_priority(pid_t thread_id) {
+  return getpriority(PRIO_PROCESS, thread_id) >=
+             getpriority(PRIO_PROCESS, 0) + kLowPriorityNiceOffset ||
+         (sched_getscheduler(thread_id) & ~SCHED_RESET_ON_FORK) == SCHED_IDLE;
 }
 
 std::optional<ThreadSample> sample_thread(pid_t thread_id) {
@@ -139,18 +190,12 @@ bool ProgressDetector::add_sample(const ThreadSample& sample) {
          system_progress_count_ >= kRequiredSystemProgressCount;
 }
 
-TimeoutTracker::TimeoutTracker(SystemRuntime& runtime)
+TimeoutTracker::TimeoutTracker(SystemRuntime& runtime, LockBarrier& barrier)
     : runtime_(runtime),
+      barrier_(barrier),
       rounding_margin_(kRoundingTickCount * get_tick_length()),
-      can_sample_(has_own_proc() && is_stack_outside_lookup_reply(
-                                        read_thread_file(gettid(), "stack"))),
-      own_uid_(geteuid()) {
-  if (!can_sample_) {
-    spdlog::info(
-        "kernel_cache has no effect: it needs /proc/PID/stack of this PID "
-        "namespace, which needs CAP_SYS_ADMIN");
-  }
-}
+      can_sample_(can_read_stacks()),
+      own_uid_(geteuid()) {}
 
 // A caller outside the daemon's PID namespace has ID zero, and the hidepid
 // option of /proc can hide another user's threads.
@@ -160,11 +205,12 @@ bool TimeoutTracker::can_track(pid_t thread_id, uid_t uid) const {
 
 TimeoutGrant TimeoutTracker::add_reply(pid_t thread_id,
                                        std::shared_ptr<KernelTimeout> timeout,
-                                       Duration duration) {
+                                       Duration duration,
+                                       fuse_ino_t locked_directory) {
   observe_request(thread_id);
   ++timeout->pending_count;
-  pending_replies_[thread_id] = {++last_reply_id_, std::move(timeout),
-                                 duration};
+  pending_replies_[thread_id] = {++last_reply_id_, std::move(timeout), duration,
+                                 locked_directory, runtime_.get_time()};
   if (!std::exchange(is_sampler_running_, true)) runtime_.spawn(run_sampler());
   return {duration, thread_id, last_reply_id_};
 }
@@ -196,10 +242,39 @@ TimePoint TimeoutTracker::get_poll_time(const KernelTimeout& timeout) {
   Duration delay = kPollInterval;
   if (timeout.pending_count > 0) {
     sample_requested_.notify_all();
+    start_barriers(timeout);
   } else {
     delay = std::max(delay, timeout.expiry - read_clock(CLOCK_MONOTONIC));
   }
   return runtime_.get_time() + delay;
+}
+
+void TimeoutTracker::start_barriers(const KernelTimeout& timeout) {
+  absl::flat_hash_map<fuse_ino_t, std::vector<TimeoutGrant>> grants;
+  for (auto& [thread_id, reply] : pending_replies_) {
+    if (reply.timeout.get() == &timeout && reply.locked_directory != 0 &&
+        runtime_.get_time() >= reply.time + kBarrierDelay) {
+      grants[std::exchange(reply.locked_directory, 0)].push_back(
+          {reply.duration, thread_id, reply.id});
+    }
+  }
+  for (auto& [directory, directory_grants] : grants) {
+    runtime_.spawn(run_barrier(directory, std::move(directory_grants)));
+  }
+}
+
+// The waiting caller can hold the lock, so the samples continue meanwhile.
+Task<void> TimeoutTracker::run_barrier(fuse_ino_t directory,
+                                       std::vector<TimeoutGrant> grants) {
+  const LockBarrier::Outcome outcome = co_await barrier_.pass_lock(
+      directory, LockBarrier::Mode::kExclusive, kBarrierTimeout);
+  if (outcome != LockBarrier::Outcome::kPassed) co_return;
+  for (const TimeoutGrant& grant : grants) {
+    const auto reply = pending_replies_.find(grant.thread_id);
+    if (reply != pending_replies_.end() && reply->second.id == grant.reply_id) {
+      observe_request(grant.thread_id);
+    }
+  }
 }
 
 Task<void> TimeoutTracker::run_sampler() {

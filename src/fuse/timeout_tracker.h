@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/types.h>
 
+#include <istream>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "fuse/lock_barrier.h"
 #include "runtime/synchronization.h"
 #include "system/system_runtime.h"
 
@@ -49,6 +51,13 @@ class ProgressDetector {
 // needs CAP_SYS_ADMIN.
 bool is_stack_outside_lookup_reply(const std::string& stack);
 
+// Returns whether `symbols`, the text of /proc/kallsyms, has each function by
+// which is_stack_outside_lookup_reply() recognizes a lookup.
+bool has_lookup_symbols(std::istream& symbols);
+
+// Whether ordinary load can keep the thread from running for seconds.
+bool has_low_priority(pid_t thread_id);
+
 // Can block. Returns nothing if the thread exists, but /proc does not show it.
 std::optional<ThreadSample> sample_thread(pid_t thread_id);
 
@@ -63,18 +72,20 @@ struct TimeoutGrant {
 //
 // The kernel starts a timeout when the calling thread wakes, which can be any
 // time after the reply. A timeout is therefore pending until that thread sends
-// another request, or until /proc shows that it has slept or run.
+// another request, until /proc shows that it has slept or run, or until it has
+// released the lock under which the kernel starts the timeout.
 class TimeoutTracker {
  public:
-  explicit TimeoutTracker(SystemRuntime& runtime);
+  TimeoutTracker(SystemRuntime& runtime, LockBarrier& barrier);
 
   bool can_sample() const { return can_sample_; }
   // Returns whether a reply to this caller may carry a timeout.
   bool can_track(pid_t thread_id, uid_t uid) const;
   // Call it before a reply to `thread_id` that sets `duration` on an item.
+  // `locked_directory` is the node under whose lock that happens, or zero.
   TimeoutGrant add_reply(pid_t thread_id,
                          std::shared_ptr<KernelTimeout> timeout,
-                         Duration duration);
+                         Duration duration, fuse_ino_t locked_directory);
   // Call it once that reply has been written.
   void mark_sent(const TimeoutGrant& grant);
   // Starts the timeout of the last reply to `thread_id`. Only for synchronous
@@ -93,15 +104,22 @@ class TimeoutTracker {
     uint64_t id = 0;
     std::shared_ptr<KernelTimeout> timeout;
     Duration duration{};
+    // Zero once a barrier has started.
+    fuse_ino_t locked_directory = 0;
+    TimePoint time;
     bool is_sent = false;
     ProgressDetector progress;
   };
 
+  void start_barriers(const KernelTimeout& timeout);
+  Task<void> run_barrier(fuse_ino_t directory,
+                         std::vector<TimeoutGrant> grants);
   Task<void> run_sampler();
   Task<void> sample_threads();
   void apply_sample(pid_t thread_id, uint64_t reply_id, ThreadSample sample);
 
   SystemRuntime& runtime_;
+  LockBarrier& barrier_;
   const Duration rounding_margin_;
   // Whether /proc uses the thread IDs of the requests, and shows stacks.
   const bool can_sample_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <sstream>
+
 namespace arenafs::fuse {
 namespace {
 
@@ -53,6 +55,20 @@ TEST(ProgressDetectorTest, TimeThatIsChargedForOnePauseIsNoProgress) {
 TEST(KernelStackTest, UnreadableOrTruncatedTraceIsNotOutside) {
   EXPECT_FALSE(is_stack_outside_lookup_reply(""));
   EXPECT_FALSE(is_stack_outside_lookup_reply(kLockFrames));
+}
+
+TEST(KernelStackTest, FrameWithoutSymbolProvesNothing) {
+  EXPECT_FALSE(is_stack_outside_lookup_reply("[<0>] 0xffffffffc0a01234\n" +
+                                             kEntryFrames));
+}
+
+TEST(KernelStackTest, KernelMustHaveEachLookupFunction) {
+  const std::string common =
+      "0 t fuse_atomic_open\t[fuse]\n0 t fuse_dentry_revalidate.llvm.12\n";
+  std::istringstream complete(common + "0 t fuse_lookup\n");
+  EXPECT_TRUE(has_lookup_symbols(complete));
+  std::istringstream renamed(common + "0 T fuse_lookup_name\n");
+  EXPECT_FALSE(has_lookup_symbols(renamed));
 }
 
 }  // namespace

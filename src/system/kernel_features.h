@@ -1,6 +1,9 @@
 #pragma once
 
+#include <sys/utsname.h>
+
 #include <cstdlib>
+#include <cstring>
 #include <string_view>
 
 namespace arenafs {
@@ -10,6 +13,12 @@ namespace arenafs {
 inline bool may_use_newer_kernel_features() {
   static const char* const value = std::getenv("ARENAFS_BASELINE_KERNEL");
   return value == nullptr || std::string_view(value) != "1";
+}
+
+// Compares the running kernel with a `version` such as "6.0".
+inline bool is_kernel_older_than(const char* version) {
+  utsname system{};
+  return uname(&system) != 0 || strverscmp(system.release, version) < 0;
 }
 
 }  // namespace arenafs

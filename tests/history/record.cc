@@ -26,7 +26,9 @@ std::string format_call(const Call& call, int64_t origin_ns) {
 }  // namespace
 
 bool has_unknown_outcome(const Call& call) {
-  constexpr std::array kErrors = {EIO, ENOTCONN, ECONNABORTED, ESTALE, EINTR};
+  // ENOMEM replaces EIO in some lookups. See docs/posix.md.
+  constexpr std::array kErrors = {EIO,    ENOTCONN, ECONNABORTED,
+                                  ESTALE, EINTR,    ENOMEM};
   return call.start_ns() != 0 &&
          (call.end_ns() == 0 || std::ranges::count(kErrors, call.error()) > 0);
 }

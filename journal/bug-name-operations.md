@@ -1,0 +1,27 @@
+# Smaller bugs of names (N82, N76, N87, N17, N133)
+
+Found by independent tests, by models.
+
+| Id | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| N82 | A restored directory stayed empty on the mount that had deleted it | Its lookup returned the node that the kernel had marked as dead | `NodeTable` retires a node at its removal | `operator/restored_directory_stays_empty` |
+| N76 | On Linux 6.1 and 6.12, one EIO detached the mounts below a directory | They take any failed revalidation, except ENOMEM, for a removed entry | Before Linux 7.3, the failed lookup of a directory that the kernel holds gives ENOMEM | `names/failed_lookup_detaches_submount` |
+| N87 | `linkat` of a reopened `O_TMPFILE` file gave ENOENT | Only the creating handle could link it | Another handle takes over | `names/unnamed_file_link_after_reopen` |
+| N87 | 32-bit programs listed every directory as empty | Offsets have 63 bits | A handle of a 32-bit process numbers its cookies | `programs/readdir_fails_in_32_bit_program` |
+| N17 | `getxattr` returned an old ACL for ever through `..` or an `O_PATH` descriptor | The kernel caches ACLs without a timeout | An invalidation precedes each ACL reply, unless a recall will send one | `test_acl_is_current_through_paths_without_a_lookup` |
+| N133 | A file that was renamed into a full quota could grow | The writer kept the allowance of its create | The result of a rename, or of a link of an unnamed file, lowers it | `core/file_moved_into_full_quota_has_no_limit` |
+
+For N76, replying with the last known entry was rejected: if the store returned before the next request, the walk would continue in
+a directory that may have been renamed long ago. The first kernel that does not need ENOMEM is unknown; 7.3 is the oldest seen.
+
+## Cost
+
+The first read of each directory handle reads `/proc/PID/auxv`. Each ACL that the kernel reads adds one notification. Neither was measured.
+
+## Still open
+
+- The kernel refuses a new owner's `chmod` or `chown` without a request if the path needs no lookup (`cluster/stale_acl_and_owner`).
+  A prototype polled the owners of all cached inodes, which only shortens the error, and broke the test that a cached walk is quiet.
+- `F_GETLK` gives `l_pid` 0 for a holder on another node: the kernel translates the ID through its own PID table.
+- A 32-bit program outside the daemon's PID namespace still gets 63-bit offsets.
+- A file that is open for writing while its directory moves into a quota, or while another mount moves it, keeps its allowance until its next commit.

@@ -1,0 +1,185 @@
+#include "fuse/access_check.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "fuse/lost_races.h"
+#include "fuse/operations.h"
+#include "protocol/file_mode.h"
+
+namespace arenafs::fuse {
+namespace {
+
+using ExpectedInode = proto::ExpectedAccess::Inode;
+
+ExpectedInode make_expected_inode(uint64_t inode_id,
+                                  KernelInodes::Permissions permissions,
+                                  uint64_t acl_version) {
+  ExpectedInode inode;
+  inode.set_inode_id(inode_id);
+  inode.set_uid(permissions.uid);
+  inode.set_gid(permissions.gid);
+  inode.set_mode(permissions.mode & kWriteAccessBits);
+  inode.set_acl_version(acl_version);
+  return inode;
+}
+
+Task<Result<void>> check_caller(Client& client, const Caller& caller,
+                                const proto::Attributes& inode,
+                                uint32_t access) {
+  const Result<std::string> acl = co_await read_extended_attribute(
+      client, InodeId{inode.inode_id()}, kAccessAclName);
+  if (acl.has_error() && !acl.has_error(ErrorCode::kNoAttribute)) {
+    co_return acl.get_error();
+  }
+  if (has_access(caller, inode, acl.has_error() ? "" : acl.get_value(),
+                 access)) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kAccessDenied,
+                       "uid={} lacks access={} to inode_id={}", caller.uid,
+                       access, inode.inode_id());
+}
+
+Task<Result<void>> check_change(Client& client, const Caller& caller,
+                                const proto::Attributes& inode, Access access) {
+  const bool is_owner = caller.can_act_as_owner(inode);
+  if (access == Access::kTouch && is_owner) co_return {};
+  if (access == Access::kSetUserAttribute && !is_owner &&
+      S_ISDIR(inode.mode()) && (inode.mode() & S_ISVTX) != 0) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "uid={} does not own sticky directory inode_id={}",
+                         caller.uid, inode.inode_id());
+  }
+  // The kernel does not repeat these calls if they use a descriptor.
+  if ((access == Access::kTouch || access == Access::kSetUserAttribute) &&
+      !caller.is_complete && !is_owner && (inode.mode() & S_IWGRP) != 0) {
+    co_return {};
+  }
+  co_return co_await check_caller(
+      client, caller, inode,
+      access == Access::kChangeEntries ? W_OK | X_OK : W_OK);
+}
+
+}  // namespace
+
+void AccessCheck::add_node(fuse_ino_t node, Access access) {
+  Requirement& requirement =
+      requirements_.emplace_back(Requirement{node, access});
+  if (node == 0) return;
+  KernelInodes& inodes = request_.get_file_system().kernel_inodes;
+  if (inodes.is_access_certain(node)) {
+    requirement.checked = make_expected_inode(to_integer(get_inode_id(node)),
+                                              inodes.get_permissions(node),
+                                              inodes.get_acl_version(node));
+  }
+}
+
+void AccessCheck::add_moved_entry(const NodeTable::Location& location,
+                                  fuse_ino_t node) {
+  add_node(node, Access::kMove);
+  requirements_.back().location = location;
+}
+
+Task<Result<std::optional<proto::ExpectedAccess>>>
+AccessCheck::get_expected_access(bool is_first) {
+  KernelInodes& inodes = request_.get_file_system().kernel_inodes;
+  const auto is_trusted = [&](const Requirement& requirement) {
+    return requirement.node == 0 ||
+           (requirement.checked &&
+            !inodes.are_permissions_unverified(requirement.node));
+  };
+  std::optional<proto::ExpectedAccess> expected(std::in_place);
+  if (is_first && std::ranges::all_of(requirements_, is_trusted)) {
+    for (const Requirement& requirement : requirements_) {
+      if (requirement.checked) *expected->add_inodes() = *requirement.checked;
+    }
+    co_return std::move(expected);
+  }
+  COUNT_EVENT("fuse.access_check_repeated");
+  const Caller caller = co_await request_.read_caller();
+  Result<void> outcome;
+  if (caller.has_capability(CAP_DAC_OVERRIDE) &&
+      caller.has_capability(CAP_FOWNER)) {
+    expected.reset();
+  }
+  for (const Requirement& requirement : requirements_) {
+    // After kStaleInode, the kernel's only retry needs each inode confirmed.
+    if (expected &&
+        (!outcome.has_error() || outcome.has_error(ErrorCode::kStaleInode))) {
+      Result<void> checked =
+          co_await check_requirement(requirement, caller, *expected);
+      if (checked.has_error()) outcome = std::move(checked);
+    }
+    if (requirement.node != 0) inodes.confirm_permissions(requirement.node);
+  }
+  CO_RETURN_IF_ERROR(outcome);
+  co_return std::move(expected);
+}
+
+Task<Result<void>> AccessCheck::check_requirement(
+    const Requirement& requirement, const Caller& caller,
+    proto::ExpectedAccess& expected) {
+  Client& client = request_.get_client();
+  const bool is_move = requirement.access == Access::kMove;
+  Task<Result<proto::Attributes>> query =
+      is_move ? client.look_up(get_inode_id(requirement.location.first),
+                               requirement.location.second)
+              : client.get_attributes(get_inode_id(requirement.node));
+  Result<proto::Attributes> found = co_await query;
+  const bool is_name_change =
+      is_move || requirement.access == Access::kChangeEntries;
+  if (is_name_change) found = convert_stale_to_absent(std::move(found));
+  CO_ASSIGN_OR_RETURN(const proto::Attributes inode, std::move(found));
+  if (is_move && !S_ISDIR(inode.mode())) co_return {};
+  ExpectedInode& current = *expected.add_inodes() = make_expected_inode(
+      inode.inode_id(), {inode.mode(), inode.uid(), inode.gid()},
+      inode.acl_version());
+  const Result<void> permitted =
+      co_await check_change(client, caller, inode, requirement.access);
+  if (caller.is_complete || !(permitted.has_error(ErrorCode::kAccessDenied) ||
+                              permitted.has_error(ErrorCode::kNotPermitted))) {
+    co_return permitted;
+  }
+  // The kernel knows this caller's credentials better.
+  if (requirement.checked &&
+      requirement.checked->SerializeAsString() == current.SerializeAsString()) {
+    co_return {};
+  }
+  if (!is_name_change) co_return permitted;
+  if (get_inode_id(requirement.node) == InodeId{inode.inode_id()}) {
+    CO_RETURN_IF_ERROR(co_await request_.update_kernel_inode(
+        requirement.node, inode, KernelInodes::Usage::kPermissions));
+  }
+  co_return make_error(ErrorCode::kStaleInode,
+                       "the permissions of inode_id={} have changed",
+                       inode.inode_id());
+}
+
+Task<Result<void>> check_access(Request request,
+                                const proto::Attributes& attributes,
+                                uint32_t access) {
+  const Caller caller = co_await request.read_caller();
+  co_return co_await check_caller(request.get_client(), caller, attributes,
+                                  access);
+}
+
+Task<Result<void>> check_unverified_access(Request request, fuse_ino_t node,
+                                           uint32_t access) {
+  if (!request.get_file_system().kernel_inodes.are_permissions_unverified(
+          node) ||
+      is_own_thread(request.get_context().pid)) {
+    co_return {};
+  }
+  const Caller caller = co_await request.read_caller();
+  if (!caller.is_complete) co_return {};
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await request.get_client().get_attributes(get_inode_id(node)));
+  co_return co_await check_caller(request.get_client(), caller, attributes,
+                                  access);
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,19 @@
+// Negotiates the protocol flags that libfuse 3.14 does not know.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <span>
+
+namespace arenafs::fuse {
+
+// Call it while INIT is processed. `flag` is a FUSE_ constant of linux/fuse.h.
+// Returns whether the kernel offers it.
+bool enable_init_flag(uint64_t flag);
+bool is_init_flag_enabled(uint64_t flag);
+
+// Call it with every reply. Adds the enabled flags to that of INIT.
+void amend_init_reply(std::span<const iovec> reply);
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,31 @@
+#include "fuse/set_group_id.h"
+
+namespace arenafs::fuse {
+namespace {
+
+bool has_plain_set_group_id(uint32_t mode) {
+  return S_ISREG(mode) && (mode & (S_ISGID | S_IXGRP)) == S_ISGID;
+}
+
+}  // namespace
+
+Task<Result<void>> clear_foreign_set_group_id(Request request,
+                                              fuse_ino_t node) {
+  KernelInodes& inodes = request.get_file_system().kernel_inodes;
+  if (!has_plain_set_group_id(inodes.get_permissions(node).mode)) co_return {};
+  Client& client = request.get_client();
+  CO_ASSIGN_OR_RETURN(const proto::Attributes inode,
+                      co_await client.get_attributes(get_inode_id(node)));
+  if (!has_plain_set_group_id(inode.mode())) co_return {};
+  const Caller caller = co_await request.read_caller();
+  // The bit grants nothing, so a possible member keeps it, as before Linux 6.2.
+  if (!caller.is_complete || caller.may_set_group_id(inode)) co_return {};
+  proto::SetAttributes update;
+  update.set_inode_id(inode.inode_id());
+  update.set_clear_set_group_id(true);
+  CO_RETURN_IF_ERROR(
+      co_await client.set_attributes(update, /*handle=*/nullptr));
+  co_return {};
+}
+
+}  // namespace arenafs::fuse
