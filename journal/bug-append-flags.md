@@ -7,7 +7,7 @@
 | `RWF_APPEND` through io_uring, or from another PID namespace, overwrote another mount's records | A WRITE lacks the call's flags, and the daemon took an unreadable call for a positional write | The daemon finds the io_uring entry or the AIO control block by file, length and first 128 bytes. If that fails and the offset is a stale size of the kernel, it corrects that size and returns EINTR. The repeated call has one meaning |
 | A first `O_SYNC` append over 1 MiB was split | The flush of its first part requested a release of the write lease, which waited for the next part | No release before the last part |
 | An append of over 256 buffers was split | Only requests of 512 KiB were inspected | Every append from 256 bytes on is inspected |
-| An append that ended early left its remaining length behind | It belonged to the handle | It applies only to the same thread and call length |
+| An append that ended early left its remaining length behind | It belonged to the handle | It applies only to the same thread and call length, and ends at `RLIMIT_FSIZE` (N124) |
 
 The write lease waits for the repeated call, or a busy writer elsewhere could starve it. Where the kernel accepts no size, as
 during a buffered write before Linux 6.6, the error is ESTALE, because a retry would never end.
@@ -15,7 +15,8 @@ during a buffered write before Linux 6.6, the error is ESTALE, because a retry w
 Treating the ambiguous write as an append was rejected on paper: it moves the data of a program that fills its own range of a
 shared file. The design follows an earlier attempt that never landed.
 
-**Tests.** The cases `append_flag_overwrites`, `synchronous_append_is_split` and `small_vectored_append_is_split`, and
+**Tests.** The cases `append_flag_overwrites`, `synchronous_append_is_split`, `small_vectored_append_is_split` and
+`short_append_splits_later_appends`, and
 `tests/posix/test_asynchronous_writes.py`.
 
 **Cost.** One read of `/proc/TID/syscall` for each append from 256 bytes on. A caller that the daemon cannot inspect can get EINTR

@@ -64,16 +64,20 @@ Task<Result<bool>> is_append_call(FileSystem& file_system, OpenHandle& handle,
 // end before its last part.
 Task<bool> has_next_part(FileSystem& file_system, OpenHandle& handle,
                          WriteRequest request) {
-  uint64_t call_length = 0;
+  WriteCall call;
   if (request.length >= get_min_split_length()) {
-    const std::optional<WriteCall> call =
+    const std::optional<WriteCall> inspected =
         co_await inspect_call(file_system, request);
-    if (call) call_length = call->length;
+    call = inspected.value_or(WriteCall());
   }
   OpenHandle::SplitAppend& append = handle.split_append;
   if (append.remaining_length < request.length ||
-      append.thread_id != request.thread_id || append.length != call_length) {
-    append = {request.thread_id, call_length, call_length};
+      append.thread_id != request.thread_id || append.length != call.length) {
+    append = {request.thread_id, call.length, call.length};
+    if (call.length > request.length) {
+      append.remaining_length =
+          limit_call_length(request.thread_id, request.offset, call.length);
+    }
   }
   append.remaining_length -= std::min(append.remaining_length, request.length);
   co_return append.remaining_length > 0;

@@ -1,7 +1,12 @@
 #include "fuse/caller_set.h"
 
+#include <absl/strings/match.h>
+
+#include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <list>
+#include <sstream>
 
 #include "fuse/timeout_tracker.h"
 
@@ -11,10 +16,28 @@ namespace {
 constexpr Duration kSampleInterval = 500us;
 constexpr size_t kMinPruningSize = 16;
 
+// Each step has one of these in the names of its kernel functions.
+constexpr std::array kStepFunctions{"fuse_", "filemap_", "splice", "truncate",
+                                    "_inode_pages"};
+
 struct PendingThread {
   pid_t thread_id = 0;
   std::optional<uint64_t> initial_tick_count;
 };
+
+// A thread of low priority can wait for a CPU for any time. Its stack then
+// shows where it was preempted, and is empty while it runs. Needs
+// CAP_SYS_ADMIN.
+bool is_preempted_outside_steps(pid_t thread_id) {
+  std::stringstream stream;
+  stream << std::ifstream(fmt::format("/proc/{0}/task/{0}/stack", thread_id))
+                .rdbuf();
+  const std::string stack = stream.str();
+  return is_stack_outside_lookup_reply(stack) &&
+         std::ranges::none_of(kStepFunctions, [&](const char* function) {
+           return absl::StrContains(stack, function);
+         });
+}
 
 // Can block.
 bool sample_progress(PendingThread& thread) {
@@ -23,7 +46,8 @@ bool sample_progress(PendingThread& thread) {
   if (!thread.initial_tick_count) {
     thread.initial_tick_count = sample->user_tick_count;
   }
-  return sample->user_tick_count > *thread.initial_tick_count;
+  return sample->user_tick_count > *thread.initial_tick_count ||
+         is_preempted_outside_steps(thread.thread_id);
 }
 
 }  // namespace

@@ -3,26 +3,25 @@
 namespace arenafs::fuse {
 
 void TruncationFilter::record_check(InodeId inode_id, pid_t thread_id) {
-  const auto inode = check_counts_.find(inode_id);
-  if (inode == check_counts_.end()) return;
-  uint64_t& count = inode->second[thread_id];
-  count = thread_id == 0 ? count + 1 : 1;
+  const uint64_t* count = check_counts_.find({inode_id, thread_id});
+  const bool is_shared = thread_id == 0 && count != nullptr;
+  check_counts_.insert({inode_id, thread_id}, is_shared ? *count + 1 : 1,
+                       /*heap_size=*/0);
 }
 
 void TruncationFilter::record_change(InodeId inode_id, pid_t thread_id,
                                      bool has_failed) {
-  const auto inode = check_counts_.find(inode_id);
-  if (inode != check_counts_.end() && (thread_id != 0 || has_failed)) {
-    inode->second.erase(thread_id);
-  }
+  if (thread_id != 0 || has_failed) check_counts_.erase({inode_id, thread_id});
 }
 
 bool TruncationFilter::consume_check(InodeId inode_id, pid_t thread_id) {
-  const auto inode = check_counts_.find(inode_id);
-  if (inode == check_counts_.end()) return true;
-  const auto count = inode->second.find(thread_id);
-  if (count == inode->second.end()) return false;
-  if (--count->second == 0) inode->second.erase(count);
+  const uint64_t* count = check_counts_.find({inode_id, thread_id});
+  if (count == nullptr) return !direct_inode_ids_.contains(inode_id);
+  if (*count > 1) {
+    check_counts_.insert({inode_id, thread_id}, *count - 1, /*heap_size=*/0);
+  } else {
+    check_counts_.erase({inode_id, thread_id});
+  }
   return true;
 }
 

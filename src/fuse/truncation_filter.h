@@ -1,9 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
+#include <utility>
+
 #include "base/identifiers.h"
+#include "base/units.h"
+#include "client/lru_cache.h"
 
 namespace arenafs::fuse {
 
@@ -14,9 +18,9 @@ namespace arenafs::fuse {
 class TruncationFilter {
  public:
   // Call them for each handle that has or gets O_DIRECT, and for the last
-  // handle of an inode. The other methods ignore inodes without the first call.
-  void add_inode(InodeId inode_id) { check_counts_.try_emplace(inode_id); }
-  void remove_inode(InodeId inode_id) { check_counts_.erase(inode_id); }
+  // handle of an inode. Only such inodes can have a rollback.
+  void add_inode(InodeId inode_id) { direct_inode_ids_.insert(inode_id); }
+  void remove_inode(InodeId inode_id) { direct_inode_ids_.erase(inode_id); }
 
   // Call it for each GETXATTR of security.capability.
   void record_check(InodeId inode_id, pid_t thread_id);
@@ -28,9 +32,10 @@ class TruncationFilter {
   bool consume_check(InodeId inode_id, pid_t thread_id);
 
  private:
-  // By inode and thread.
-  absl::flat_hash_map<InodeId, absl::flat_hash_map<pid_t, uint64_t>>
-      check_counts_;
+  absl::flat_hash_set<InodeId> direct_inode_ids_;
+  // Covers all inodes, because one can get its first O_DIRECT handle between
+  // the two requests of a truncation.
+  LruCache<std::pair<InodeId, pid_t>, uint64_t> check_counts_{4 * kMiB};
 };
 
 }  // namespace arenafs::fuse

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -182,6 +184,17 @@ WriteRequest::WriteRequest(pid_t caller_id, InodeId target_id,
       length(data.size()) {
   std::copy_n(data.begin(), std::min(data.size(), prefix.size()),
               prefix.begin());
+}
+
+uint64_t limit_call_length(pid_t thread_id, uint64_t offset, uint64_t length) {
+  // MAX_RW_COUNT.
+  length = std::min(length, round_down(INT_MAX, getpagesize()));
+  rlimit limit{};
+  if (prlimit(thread_id, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
+      limit.rlim_cur <= offset) {
+    return length;
+  }
+  return std::min<uint64_t>(length, limit.rlim_cur - offset);
 }
 
 std::optional<WriteCall> decode_simple_call(const SystemCall& system_call) {

@@ -34,6 +34,10 @@ struct WriteRequest {
   std::array<std::byte, 128> prefix{};
 };
 
+// Returns how many bytes of a call of `length` the kernel writes at most, if
+// the first goes to `offset`.
+uint64_t limit_call_length(pid_t thread_id, uint64_t offset, uint64_t length);
+
 // Interprets a write(2) or pwrite(2), and returns nothing for other calls.
 std::optional<WriteCall> decode_simple_call(const SystemCall& system_call);
 
