@@ -9,6 +9,8 @@ That SETATTR equals the one of `ftruncate`.
 refuses a truncation through a handle unless its thread has sent that GETXATTR since its last write. The kernel ignores the error.
 `HANDLE_KILLPRIV_V2` would suppress the GETXATTR, so it must stay off.
 
+The first version recorded the GETXATTR only for such files, so a truncation that raced with the first `O_DIRECT` open got EPERM.
+
 Reading `/proc/TID/syscall` was rejected on paper, because it fails for io_uring and for callers in other PID namespaces.
 
 **Tests.** The case `failed_aio_write_truncates`, and `tests/posix/test_asynchronous_writes.py`, which also checks `ftruncate`.

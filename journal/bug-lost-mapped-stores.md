@@ -28,7 +28,8 @@ All mappings of an inode share its pages, but a failure belonged to one handle.
 Every other access to the data waits for those deferred pages. An unlock without a lease drops them and reports the loss, because
 the client completes the unlock later, and they could then follow the next holder's writes.
 
-Letting the WRITE wait for the lease was rejected on paper: `msync` and `close` would outlast the 6 s of P3.
+Above that budget the WRITE waits for the lease, for up to 60 s. That is not the rule, because `msync` and `close` then outlast
+the 6 s of P3, and the pages behind it stay readable. The first version dropped those pages, which a tester reported as a new loss.
 
 **Tests.** The cases `fenced_mapping_overwrites_confirmed_data`, `close_hides_lost_mapped_stores`, `mapping_lost_without_fence`
 and `mapping_lost_after_fence`, and the tests with a fence or a lapse in `tests/posix/test_shared_mappings.py`.

@@ -15,9 +15,11 @@ has changed the file, a writeback reads the current bytes under the write lease,
 base. It also ends at the file's size, so it undoes no truncation.
 
 The newest pages have a copy (1/32 of `memory_limit`), and older ones a 32-bit checksum (as much again, enough for about 1,000
-times its size). If such a page has changed in the file, the writeback fails with EIO.
+times its size). If such a page has changed in the file, the writeback fails with EIO. So does one
+whose checksum was evicted, if another mount has changed the file since the last invalidation.
 
-A copy that covers part of a page of a file that can be mapped gets EOPNOTSUPP, after which the kernel copies through `write`.
+A copy that covers part of a page of a file with an `O_RDWR` handle gets EOPNOTSUPP, after which the kernel copies through
+`write`. Refusing only for files with pages lost a store in 1 of 20 runs, because the first fault came during a copy.
 
 | Rejected on paper | Why |
 |---|---|
@@ -32,4 +34,4 @@ A copy that covers part of a page of a file that can be mapped gets EOPNOTSUPP, 
 writer. Neither was measured. The refused copies share no extents.
 
 **What remains.** Without a lock, a store of the value that a stale page already has is invisible, so another mount's write of
-that byte in the preceding second wins. A copy can still discard a store if the file's first page fault happens during that copy.
+that byte in the preceding second wins. A copy can still discard a store if the file's first `O_RDWR` open and that store both happen during the copy.

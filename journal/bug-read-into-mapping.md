@@ -7,7 +7,8 @@ pinned pages too. It ran at each open, at each unlock, and whenever the mount's 
 
 **Fix.** The pages of a file with an `O_RDWR` handle are dropped only for a change.
 
-- An open revalidates them and sets `keep_cache`.
+- An open revalidates them and sets `keep_cache`. If the mount has cached the file before, that waits until an `O_RDWR` handle has used
+  a page: the first open can still be dropping older pages, which a tester's `sendfile` then returned.
 - `AUTO_INVAL_DATA` is off, except before Linux 6.6, where buffered reads need it. There the daemon makes the kernel discard the
   attribute replies of a file whose pages it has written.
 - An unlock writes the pages back with `sync_file_range` and a close, on a thread of the daemon.
@@ -17,4 +18,5 @@ pinned pages too. It ran at each open, at each unlock, and whenever the mount's 
 
 **What remains.** The kernel still drops the pages during such a read if the target file is mapped again on the same mount
 (`fuse_file_mmap` sends no request), is resized, is changed by another mount or by compaction, or before Linux 6.6 is read with `read`.
+So can an open that just precedes the first page fault of a file that was cached before.
 The daemon cannot see which pages are pinned.

@@ -10,6 +10,9 @@ on part of a page, and releases another lock after its pages were written back, 
 exclusive lock at offset 2^63, held until the mount's last close. On other mounts, a process with such a shared lock then gets
 ENOLCK for further locks. SQLite reports a locking or I/O error, and the mount logs the cause.
 
+The first version never released that lock, because a close unlocks only the offsets of programs. The case failed in 3 of 20 runs,
+in which the `-shm` file outlived its connections.
+
 | Rejected on paper | Why |
 |---|---|
 | Refuse every lock on part of a page | Records that are locked one by one work, and would fail |

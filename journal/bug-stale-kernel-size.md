@@ -15,7 +15,8 @@ one after another behind one mutex, and ignored a failed check.
   files are invalidated at once.
 - The pages are dropped when the lease lapses or the generation ends. [Dirty ones are kept](bug-lost-mapped-stores.md).
 - A page fault then waits up to 60 s for the lease, or every running program would get SIGBUS in a 6 s outage. `sendfile` and
-  `splice` fail at once. The daemon tells them apart by `/proc/TID/syscall`, and fails a caller that it cannot inspect.
+  `splice` fail at once. The daemon tells them apart by `/proc/TID/syscall`. The first version failed a caller that it could not
+  inspect, which a tester showed to kill every program of a daemon in a container. Such a caller now waits, also in `sendfile`.
 - `SEEK_DATA` and `SEEK_HOLE` write the dirty pages back first.
 
 **Tests.** The cases `mapped_store_lost_under_lock`, `stale_size_never_expires`, `aio_read_false_end_of_file` and

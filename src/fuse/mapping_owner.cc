@@ -40,13 +40,10 @@ Task<Result<void>> MappingOwner::claim_file(InodeId inode_id,
                       co_await client_.open_file(inode_id, OpenMode()));
   const Result<void> locked =
       co_await client_.set_lock(opened.handle, make_owner_lock(), nullptr);
-  if (locked.has_error()) {
-    std::ignore = co_await client_.close_file(opened.handle);
-    co_return locked;
-  }
   file->handle = opened.handle;
-  file->generation = generation;
-  co_return {};
+  file->generation = locked.has_error() ? Generation{} : generation;
+  if (locked.has_error()) co_await close_handle(*file);
+  co_return locked;
 }
 
 Task<Result<void>> MappingOwner::check_lock(InodeId inode_id,
@@ -110,7 +107,13 @@ bool MappingOwner::is_owner(const File& file) const {
 
 Task<void> MappingOwner::close_handle(File& file) {
   FileHandle* const handle = std::exchange(file.handle, nullptr);
-  if (handle != nullptr) std::ignore = co_await client_.close_file(handle);
+  if (handle == nullptr) co_return;
+  // A close releases only the offsets of programs. The client continues a
+  // failed unlock in the background.
+  proto::FileLock lock = make_owner_lock();
+  lock.set_type(proto::FileLock::UNLOCKED);
+  std::ignore = co_await client_.set_lock(handle, lock, nullptr);
+  std::ignore = co_await client_.close_file(handle);
 }
 
 }  // namespace arenafs::fuse

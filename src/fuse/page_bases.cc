@@ -78,7 +78,8 @@ void PageBases::forget_page(uint64_t file_id, uint64_t offset) {
 
 Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
                                        ByteSpan pages,
-                                       const BufferList& current) {
+                                       const BufferList& current,
+                                       bool has_old_pages) {
   Buffer merged = Buffer::copy_from(pages);
   for (uint64_t position = 0; position < pages.size(); position += page_size_) {
     const uint64_t page_index = (offset + position) / page_size_;
@@ -100,6 +101,8 @@ Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
           checksum == compute_page_checksum(current_page.get_span())) {
         continue;
       }
+    } else if (!has_old_pages) {
+      continue;
     }
     COUNT_EVENT("fuse.page_conflict");
     return make_error(ErrorCode::kIoError,

@@ -38,9 +38,10 @@ class PageBases {
   // Returns the bytes of `current` that `pages` covers, with the stores of
   // `pages`. `current` has the file's bytes from `offset` to the end of the
   // last page or of the file. Returns kIoError if a base differs from `current`
-  // and has no copy.
+  // and has no copy. Without a checksum either, it counts as different if
+  // `has_old_pages`.
   Result<Buffer> merge_stores(uint64_t file_id, uint64_t offset, ByteSpan pages,
-                              const BufferList& current);
+                              const BufferList& current, bool has_old_pages);
 
  private:
   using Key = std::pair<uint64_t, uint64_t>;

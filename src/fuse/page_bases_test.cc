@@ -23,9 +23,11 @@ class PageBasesTest : public testing::Test {
   void evict_copies(uint64_t page_count) {
     bases_.record_pages(kFileId + 1, /*offset=*/0, page_count * kPageSize, {});
   }
-  std::string merge_stores(std::string_view pages, std::string_view current) {
-    const Result<Buffer> merged = bases_.merge_stores(
-        kFileId, /*offset=*/0, to_bytes(pages), make_data(current));
+  std::string merge_stores(std::string_view pages, std::string_view current,
+                           bool has_old_pages = true) {
+    const Result<Buffer> merged =
+        bases_.merge_stores(kFileId, /*offset=*/0, to_bytes(pages),
+                            make_data(current), has_old_pages);
     if (merged.has_error()) return "error";
     return std::string(to_string_view(merged.get_value().get_span()));
   }
@@ -60,6 +62,7 @@ TEST_F(PageBasesTest, EvictedChecksumIsConflict) {
   record_pages("abcd");
   evict_copies(1000);
   EXPECT_EQ(merge_stores("Sbcd", "abcd"), "error");
+  EXPECT_EQ(merge_stores("Sbcd", "abcd", /*has_old_pages=*/false), "Sbcd");
 }
 
 }  // namespace

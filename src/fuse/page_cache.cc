@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kRevalidationInterval = 1s;
 constexpr Duration kLeasePollInterval = 100ms;
 constexpr Duration kPageFaultTimeout = 60s;
+constexpr Duration kReadaheadStallTimeout = 1s;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ Task<void> PageCache::stop() {
   is_stopping_ = true;
   const std::vector<InodeId> inode_ids = list_inodes();
   for (const InodeId inode_id : inode_ids) co_await invalidate_pages(inode_id);
-  while (invalidation_count_ > 0) co_await invalidation_ended_.wait();
+  while (!invalidating_inode_ids_.empty()) co_await invalidation_ended_.wait();
   session_ = nullptr;
 }
 
@@ -41,6 +42,7 @@ void PageCache::record_page_use(InodeId inode_id) {
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
   if (!file) return;
   file->can_have_pages = true;
+  page_use_flags_[to_integer(inode_id) % page_use_flags_.size()] = true;
   if (!std::exchange(is_lease_watch_running_, true)) {
     last_live_time_ = runtime_.get_time();
     runtime_.spawn(run_lease_watch());
@@ -100,18 +102,39 @@ void PageCache::invalidate_attributes(fuse_ino_t node) {
   fuse_lowlevel_notify_inval_inode(session_, node, -1, 0);
 }
 
-Task<void> PageCache::wait_for_lease(InodeId inode_id, uint64_t end_offset) {
-  COUNT_EVENT("fuse.page_fault_delayed");
+Task<void> PageCache::wait_for_lease(InodeId inode_id,
+                                     std::optional<uint64_t> end_offset) {
+  COUNT_EVENT("fuse.page_request_delayed");
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  bool has_continued_expiry = false;
   while (!client_.get_membership().is_live() && !is_stopping_ &&
          runtime_.get_time() < last_live_time_ + kPageFaultTimeout) {
     co_await runtime_.sleep_for(kLeasePollInterval);
     // An invalidation stops at the page that this READ has locked.
-    if (file->expiry_count > 0 && !std::exchange(has_continued_expiry, true)) {
-      runtime_.spawn(send_invalidation(inode_id, end_offset, /*length=*/0));
+    if (file->expiry_count > 0 && end_offset) {
+      runtime_.spawn(send_invalidation(inode_id, *end_offset, /*length=*/0));
+      end_offset.reset();
     }
   }
+}
+
+Task<Result<void>> PageCache::begin_readahead() {
+  while (readahead_count_ == kMaxReadaheadCount) {
+    const TimePoint deadline = readahead_time_ + kReadaheadStallTimeout;
+    if (runtime_.get_time() >= deadline) {
+      COUNT_EVENT("fuse.readahead_refused");
+      co_return make_error(ErrorCode::kBusy, "{} readaheads make no progress",
+                           readahead_count_);
+    }
+    co_await readahead_ended_.wait(deadline);
+  }
+  ++readahead_count_;
+  readahead_time_ = runtime_.get_time();
+  co_return {};
+}
+
+void PageCache::end_readahead() {
+  --readahead_count_;
+  readahead_ended_.notify_one();
 }
 
 std::shared_ptr<PageCache::OpenFile> PageCache::find_file(
@@ -137,9 +160,9 @@ Task<void> PageCache::send_invalidation(InodeId inode_id, uint64_t offset,
     fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), offset,
                                      length);
   };
-  ++invalidation_count_;
+  const auto position = invalidating_inode_ids_.insert(inode_id);
   co_await runtime_.run_blocking(invalidate);
-  --invalidation_count_;
+  invalidating_inode_ids_.erase(position);
   invalidation_ended_.notify_all();
 }
 

@@ -4,6 +4,8 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
+#include <set>
+#include <vector>
 
 #include "client/client.h"
 #include "fuse/kernel_inodes.h"
@@ -40,6 +42,15 @@ class PageCache {
   // Records that the kernel can have pages of an open inode from now on.
   void record_page_use(InodeId inode_id);
   bool can_have_pages(InodeId inode_id) const;
+  // Returns false only if the kernel has never had pages of the inode.
+  bool can_have_had_pages(InodeId inode_id) const {
+    return page_use_flags_[to_integer(inode_id) % page_use_flags_.size()];
+  }
+  // Whether the daemon is making the kernel drop pages of the inode.
+  bool is_invalidating(InodeId inode_id) const {
+    return invalidating_inode_ids_.contains(inode_id) ||
+           inodes_.is_refreshing(to_integer(inode_id));
+  }
   // No page is older than this result of Client::get_remote_data_version().
   uint64_t get_data_version(InodeId inode_id) const;
   // Call it before the reply to a truncation that resulted in `attributes`.
@@ -62,10 +73,18 @@ class PageCache {
     invalidate_attributes(to_integer(inode_id));
   }
 
-  // Delays the READ of a page fault that ends at `end_offset` while the
-  // membership lease has lapsed, because its failure raises SIGBUS. The wait
-  // ends a fixed time after the lapse.
-  Task<void> wait_for_lease(InodeId inode_id, uint64_t end_offset);
+  // Delays a request for pages while the membership lease has lapsed, because
+  // its failure raises SIGBUS or loses stores. The wait ends a fixed time after
+  // the lapse. With `end_offset`, the pages above it are dropped meanwhile.
+  Task<void> wait_for_lease(InodeId inode_id,
+                            std::optional<uint64_t> end_offset);
+
+  // Call them around each READ of several pages. Those requests take the
+  // kernel's background slots, which RELEASE needs too. So the first fails
+  // while many make no progress, after which the kernel reads single pages on
+  // demand.
+  Task<Result<void>> begin_readahead();
+  void end_readahead();
 
  private:
   struct OpenFile {
@@ -83,6 +102,9 @@ class PageCache {
 
   // Each blocks a thread.
   static constexpr uint64_t kMaxInvalidationCount = 24;
+
+  // Of the kernel's 128 background requests.
+  static constexpr uint64_t kMaxReadaheadCount = 96;
 
   // Returns null unless the inode is an open regular file.
   std::shared_ptr<OpenFile> find_file(InodeId inode_id) const;
@@ -102,11 +124,17 @@ class PageCache {
   // Null after stop().
   fuse_session* session_ = nullptr;
   absl::btree_map<InodeId, std::shared_ptr<OpenFile>> files_;
+  // Inodes share these flags, which are never cleared.
+  std::vector<bool> page_use_flags_ = std::vector<bool>(4 * kMiB);
   Semaphore invalidation_permits_{runtime_, kMaxInvalidationCount};
-  uint64_t invalidation_count_ = 0;
+  std::multiset<InodeId> invalidating_inode_ids_;
   Condition invalidation_ended_{runtime_};
   // When run_lease_watch() last saw a live lease.
   TimePoint last_live_time_;
+  uint64_t readahead_count_ = 0;
+  // When a readahead last began.
+  TimePoint readahead_time_;
+  Condition readahead_ended_{runtime_};
   bool is_stopping_ = false;
   bool is_revalidation_running_ = false;
   bool is_lease_watch_running_ = false;

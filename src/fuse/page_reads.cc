@@ -1,5 +1,6 @@
 #include "fuse/page_reads.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -66,15 +67,21 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
   if (!file_system.client.get_membership().is_live() &&
       is_single_page(length)) {
     const std::optional<SystemCall> call = co_await find_waiting_call(request);
-    if (call && std::ranges::count(kSpliceCalls, call->number) == 0) {
+    if (!call || std::ranges::count(kSpliceCalls, call->number) == 0) {
       co_await file_system.pages.wait_for_lease(inode_id, offset + length);
     }
   }
   CO_RETURN_IF_ERROR(
       co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
+  const bool is_readahead = !is_single_page(length);
+  if (is_readahead)
+    CO_RETURN_IF_ERROR(co_await file_system.pages.begin_readahead());
+  const absl::Cleanup readahead_ender = [&] {
+    if (is_readahead) file_system.pages.end_readahead();
+  };
   // Slow reads of the data do not count.
   Duration remaining_time =
-      is_single_page(length) ? kPageLoweringTimeout : kReadaheadLoweringTimeout;
+      is_readahead ? kReadaheadLoweringTimeout : kPageLoweringTimeout;
   for (int attempt_index = 0;; ++attempt_index) {
     const TimePoint start_time = file_system.runtime.get_time();
     CO_ASSIGN_OR_RETURN(BufferList buffers, co_await file_system.client.read(
@@ -96,7 +103,8 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
       file_system.kernel_inodes.add_possible_size(to_integer(inode_id),
                                                   offset + size);
     }
-    file_system.page_writer.record_page_read(inode_id, offset, length, buffers);
+    file_system.page_writer.record_page_read(inode_id, handle.file, offset,
+                                             length, buffers);
     co_return std::move(buffers);
   }
 }

@@ -13,8 +13,10 @@ constexpr Duration kLeasePollInterval = 20ms;
 // How long the release of a handle waits for the lease, to save its pages.
 constexpr Duration kReleaseTimeout = 60s;
 // See is_laundering().
-constexpr uint64_t kMinLaunderingWriteCount = 8;
-constexpr Duration kMaxLaunderingGap = 10ms;
+constexpr uint64_t kMinRepeatedPageCount = 8;
+constexpr uint64_t kMinAscendingPageCount = 128;
+constexpr Duration kMaxLaunderingGap = 20ms;
+constexpr Duration kLaunderingCommitDelay = 10ms;
 
 Error make_lapse_error() {
   return make_error(ErrorCode::kSuspended,
@@ -41,6 +43,7 @@ void PageWriter::add_handle(InodeId inode_id, FileHandle* handle) {
     file = std::make_shared<File>(runtime_);
     file->inode_id = inode_id;
     file->file_id = ++last_file_id_;
+    file->has_known_pages = !pages_.can_have_had_pages(inode_id);
   }
   file->handles[handle] = file->failure_count;
 }
@@ -82,32 +85,34 @@ Task<bool> PageWriter::prepare_open(InodeId inode_id) {
   // Until then, the pages of the new handle would be refused too.
   while (file->purge_count > 0) co_await file->changed.wait();
   // The pages can hold data that the client has dropped.
-  if (check_handles(*file).has_error()) co_return false;
+  if (!file->has_known_pages || check_handles(*file).has_error())
+    co_return false;
   const Result<void> revalidated = co_await pages_.revalidate_pages(inode_id);
   co_return !revalidated.has_error() && has_mappable_handle(inode_id);
 }
 
 Task<Result<void>> PageWriter::write_back_pages(InodeId inode_id,
                                                 bool is_inode_locked) {
-  if (!can_be_mapped(inode_id)) co_return {};
+  if (!can_have_dirty_pages(inode_id)) co_return {};
   const bool is_written =
       co_await barrier_.write_back_pages(inode_id, is_inode_locked);
   if (!is_written) co_await pages_.invalidate_pages(inode_id);
   co_return co_await wait_for_deferred_pages(inode_id);
 }
 
-void PageWriter::record_page_read(InodeId inode_id, uint64_t offset,
-                                  uint64_t length, const BufferList& data) {
+void PageWriter::record_page_read(InodeId inode_id, FileHandle* handle,
+                                  uint64_t offset, uint64_t length,
+                                  const BufferList& data) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   record_base_version(*file);
+  if (file->handles.contains(handle)) file->has_known_pages = true;
   bases_.record_pages(file->file_id, offset, length, data);
-  // Each mapping of a series can start with a page fault.
-  file->last_write_time = TimePoint();
 }
 
 void PageWriter::record_change(InodeId inode_id) {
-  if (can_be_mapped(inode_id)) find_file(inode_id)->has_local_change = true;
+  if (can_have_dirty_pages(inode_id))
+    find_file(inode_id)->has_local_change = true;
 }
 
 void PageWriter::record_direct_write(InodeId inode_id, uint64_t offset,
@@ -124,6 +129,7 @@ void PageWriter::begin_buffered_write(InodeId inode_id, uint64_t offset,
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   record_base_version(*file);
+  file->has_known_pages = true;
   bases_.begin_update(file->file_id, offset, length);
 }
 
@@ -148,6 +154,10 @@ Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
   barrier_.begin_write(inode_id);
   Result<void> result = check_handles(*file);
   if (!result.has_error()) {
+    if (deferred_size_ + data.size() > max_deferred_size_ && !is_live()) {
+      // The kernel keeps the remaining pages.
+      co_await pages_.wait_for_lease(inode_id, /*end_offset=*/std::nullopt);
+    }
     std::ignore = co_await wait_for_deferred_pages(inode_id);
     if (is_live()) {
       result = co_await write_and_commit(file, handle, offset, std::move(data));
@@ -258,10 +268,11 @@ Task<void> PageWriter::drop_refused_pages(std::shared_ptr<File> file) {
   file->is_invalidation_pending = false;
 }
 
-// An invalidation writes one page at a time and waits for each reply: the pages
-// of a file in ascending order, or the same page for each of a series of direct
-// writes. Its caller expects no commit, and one for each page would take
-// minutes for a large mapping. munmap(2) sends its requests together.
+// An invalidation writes one page at a time and waits for each reply. Its
+// caller expects no commit, and one for each page would take minutes for a
+// large mapping. munmap(2) sends its requests together. The kernel's own
+// invalidations show only as a series: the pages of a file in ascending order,
+// or the same page for each of several direct writes.
 bool PageWriter::is_laundering(File& file, uint64_t offset,
                                uint64_t length) const {
   const TimePoint start_time = runtime_.get_time() - kMaxLaunderingGap;
@@ -271,16 +282,19 @@ bool PageWriter::is_laundering(File& file, uint64_t offset,
       offset < file.direct_write_end &&
       file.direct_write_offset < offset + length &&
       file.direct_write_time > start_time;
-  const bool is_serial = length <= page_size_ && file.active_write_count == 0 &&
-                         (follows_page || follows_direct_write);
+  const bool is_single = length <= page_size_ && file.active_write_count == 0;
+  const bool is_serial = is_single && (follows_page || follows_direct_write);
   file.serial_write_count = is_serial ? file.serial_write_count + 1 : 0;
   file.last_write_offset = offset;
-  return file.serial_write_count >= kMinLaunderingWriteCount;
+  return (is_single && pages_.is_invalidating(file.inode_id)) ||
+         file.serial_write_count >= (follows_direct_write
+                                         ? kMinRepeatedPageCount
+                                         : kMinAscendingPageCount);
 }
 
 Task<void> PageWriter::commit_after_laundering(std::shared_ptr<File> file,
                                                FileHandle* handle) {
-  co_await runtime_.sleep_for(kMaxLaunderingGap);
+  co_await runtime_.sleep_for(kLaunderingCommitDelay);
   file->is_commit_scheduled = false;
   // A failure reaches the program through its handle.
   std::ignore = co_await client_.flush_file(handle, /*is_closing=*/false);
@@ -335,11 +349,15 @@ Task<Result<Buffer>> PageWriter::merge_pages(File& file, FileHandle* handle,
   Buffer merged = pages;
   if (file.has_local_change || data_version > file.base_version) {
     COUNT_EVENT("fuse.pages_merged");
+    // Each local change has dropped its pages.
+    const bool has_old_pages =
+        data_version > pages_.get_data_version(file.inode_id);
     const uint64_t length = round_up(pages.size(), page_size_);
     CO_ASSIGN_OR_RETURN(const BufferList current,
                         co_await client_.read(handle, offset, length));
-    CO_ASSIGN_OR_RETURN(merged, bases_.merge_stores(file.file_id, offset,
-                                                    pages.get_span(), current));
+    CO_ASSIGN_OR_RETURN(
+        merged, bases_.merge_stores(file.file_id, offset, pages.get_span(),
+                                    current, has_old_pages));
   }
   bases_.complete_update(file.file_id, offset, pages.get_span());
   co_return std::move(merged);

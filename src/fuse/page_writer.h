@@ -38,9 +38,9 @@ class PageWriter {
   std::optional<Error> take_last_failure() {
     return std::exchange(last_failure_, std::nullopt);
   }
-  // Whether the inode can have dirty pages, or pages that a read has pinned.
+  // Whether the inode can get dirty pages, also by its first page fault.
   bool can_be_mapped(InodeId inode_id) const {
-    return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
+    return has_mappable_handle(inode_id);
   }
   bool has_written_pages(InodeId inode_id) const;
   // Call it before an open adds its handle. Returns whether the kernel must
@@ -50,8 +50,8 @@ class PageWriter {
   Task<Result<void>> write_back_pages(InodeId inode_id, bool is_inode_locked);
 
   // Call it with the reply to each READ that fills pages.
-  void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
-                        const BufferList& data);
+  void record_page_read(InodeId inode_id, FileHandle* handle, uint64_t offset,
+                        uint64_t length, const BufferList& data);
   // Call it right after each other change of the data, also a failed one.
   void record_change(InodeId inode_id);
   // Call it before each invalidation, by the daemon or the kernel, for a
@@ -108,6 +108,9 @@ class PageWriter {
     bool has_local_change = false;
     bool has_written_pages = false;
     bool has_locks = false;
+    // No page is older than the first handle. Its open drops such pages after
+    // the reply, which is certain once one of `handles` has used a page.
+    bool has_known_pages = false;
     std::deque<DeferredPages> deferred_pages;
     bool is_writing_deferred_pages = false;
     // For is_laundering().
@@ -126,6 +129,9 @@ class PageWriter {
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
   bool is_live() const;
+  bool can_have_dirty_pages(InodeId inode_id) const {
+    return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
+  }
   // Fails if a mappable handle has lost writes, as every fenced one has.
   static Result<void> check_handles(const File& file);
   void record_base_version(File& file) const;

@@ -131,18 +131,24 @@ bool is_descriptor_of(const WriteRequest& request, int descriptor) {
   return false;
 }
 
+// Whether `request` starts with the bytes at `position` of `buffers`.
 bool has_matching_data(const WriteRequest& request,
-                       const std::vector<iovec>& buffers) {
-  const auto buffer = std::ranges::find_if(
-      buffers, [](const iovec& candidate) { return candidate.iov_len > 0; });
-  if (buffer == buffers.end()) return false;
-  const ByteSpan prefix(request.prefix.data(),
-                        std::min<uint64_t>({request.prefix.size(),
-                                            request.length, buffer->iov_len}));
-  return std::ranges::equal(
-      prefix, read_memory<std::byte>(
-                  request.thread_id,
-                  reinterpret_cast<uint64_t>(buffer->iov_base), prefix.size()));
+                       const std::vector<iovec>& buffers, uint64_t position) {
+  for (const iovec& buffer : buffers) {
+    if (position >= buffer.iov_len) {
+      position -= buffer.iov_len;
+      continue;
+    }
+    const ByteSpan prefix(
+        request.prefix.data(),
+        std::min<uint64_t>({request.prefix.size(), request.length,
+                            buffer.iov_len - position}));
+    const auto address = reinterpret_cast<uint64_t>(buffer.iov_base) + position;
+    return std::ranges::equal(
+        prefix,
+        read_memory<std::byte>(request.thread_id, address, prefix.size()));
+  }
+  return false;
 }
 
 // Returns nothing unless some submissions can have caused `request`, and they
@@ -151,11 +157,12 @@ std::optional<WriteCall> find_submission(
     const WriteRequest& request, const std::vector<Submission>& submissions) {
   std::optional<WriteCall> found;
   for (const Submission& submission : submissions) {
-    if ((submission.flags & RWF_APPEND) == 0 &&
-        submission.offset != request.offset &&
-        submission.offset != kFilePositionOffset) {
-      continue;
-    }
+    const bool has_offset = (submission.flags & RWF_APPEND) == 0 &&
+                            submission.offset != kFilePositionOffset;
+    if (has_offset && submission.offset > request.offset) continue;
+    // The request can be a later part of the call.
+    const uint64_t position =
+        has_offset ? request.offset - submission.offset : 0;
     const std::vector<iovec> buffers =
         submission.has_vectors
             ? read_vectors(request.thread_id, submission.address,
@@ -163,7 +170,8 @@ std::optional<WriteCall> find_submission(
             : std::vector<iovec>{{reinterpret_cast<void*>(submission.address),
                                   submission.count}};
     const WriteCall call = make_call(buffers, submission.flags);
-    if (call.length < request.length || !has_matching_data(request, buffers) ||
+    if (call.length < position + request.length ||
+        !has_matching_data(request, buffers, position) ||
         (submission.descriptor >= 0 &&
          !is_descriptor_of(request, submission.descriptor))) {
       continue;

@@ -22,7 +22,7 @@ pytestmark = [requires_root,
 
 @contextmanager
 def map_file(path):
-    """Yields the descriptor and the bytes. Unlike the mmap module, it calls neither fstat nor dup."""
+    """Yields the descriptor and the bytes. Unlike the mmap module, it calls no fstat or dup."""
     size = path.stat().st_size
     descriptor = os.open(path, os.O_RDWR)
     address = map_shared(descriptor, size)
@@ -180,3 +180,21 @@ def test_sqlite_wal_database_is_used_by_one_mount_at_a_time(paths):
             with expect_errno(errno.ENOLCK):
                 fcntl.lockf(index, fcntl.LOCK_SH, 1, 124)
     wait_until(lambda: try_count_rows(paths[1]) == 1, "the first mount has closed the database")
+
+
+def test_owner_of_shared_memory_ends_with_its_last_close(paths):
+    def try_nested_lock():
+        with suppress(OSError):
+            fcntl.lockf(other_file, fcntl.LOCK_EX, 1, 1)
+            return True
+
+    paths[0].write_bytes(b"old")
+    with open(paths[1], "r+b") as other_file:
+        fcntl.lockf(other_file, fcntl.LOCK_SH, 1, 0)
+        with map_file(paths[0]) as (descriptor, data):
+            fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 0)
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
+            data[:] = b"new"
+            fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 1)
+            assert not try_nested_lock()
+        wait_until(try_nested_lock, "the first mount has closed the file")
