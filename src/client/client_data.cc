@@ -84,6 +84,14 @@ Task<Result<BufferList>> read_current_data(ClientComponents& client,
         writer->find_pending_writes(offset, visible_length);
     Result<BufferList> committed = co_await read_committed_data(
         client.runtime, *handle, operation, offset, visible_length);
+    const bool is_damaged = committed.has_error(ErrorCode::kChecksumMismatch) ||
+                            committed.has_error(ErrorCode::kIoError);
+    if (is_damaged && !writes.empty()) {
+      // The damage can lie in data that the pending writes replace.
+      CO_RETURN_IF_ERROR(co_await writer->settle_writes(operation));
+      co_return co_await read_committed_data(client.runtime, *handle, operation,
+                                             offset, length);
+    }
     if (committed.has_error()) co_return committed.get_error();
     const uint64_t data_version = handle->reader.get_max_data_version();
     if (!writer->is_superseded(*pending, data_version)) {

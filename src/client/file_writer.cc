@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "client/quota_allowance.h"
+#include "client/write_times.h"
 #include "protocol/limits.h"
 #include "protocol/timestamp.h"
 
@@ -58,7 +59,7 @@ struct FileWriter::Lease {
   uint64_t size;
   // Does not include them.
   QuotaAllowance quota;
-  int64_t modification_time_ns = 0;
+  WriteTimes write_times;
   WriteLog log;
   LogUploader uploader;
   // When the oldest write that no seal covers must start to commit.
@@ -213,7 +214,12 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   const uint64_t settled_loss_count = loss_count_;
   Result<proto::MutationResult> result =
       co_await context_.metadata.run_blocking_mutation(operation, mutation);
+  const bool keeps_lease = mutation.set_attributes().acquire_write_lease();
   while (!result.has_error() && result.get_value().is_partial()) {
+    // The first step of a truncation has acquired the lease in any case.
+    if (mutation.has_set_attributes() && !lease_) {
+      mutation.mutable_set_attributes()->set_acquire_write_lease(true);
+    }
     result =
         co_await context_.metadata.run_blocking_mutation(operation, mutation);
   }
@@ -236,6 +242,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   } else if (mutation.set_attributes().acquire_write_lease() &&
              operation.generation == context_.membership.get_generation()) {
     adopt_lease(result.get_value());
+    if (!keeps_lease) request_commit(/*release=*/true);
   }
   co_return std::move(result);
 }
@@ -330,7 +337,7 @@ std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
   if (!lease_ || lease_->log.empty()) return std::nullopt;
   return PendingAttributes{lease_->size,
                            lease_->log.get_end() - lease_->log.get_start(),
-                           lease_->modification_time_ns,
+                           lease_->write_times.get_latest_time_ns(),
                            lease_->epoch,
                            lease_->log.get_end(),
                            lease_->must_clear_privileges()};
@@ -407,6 +414,10 @@ Task<Result<void>> FileWriter::request_lease(Operation operation) {
       const proto::MutationResult result,
       co_await context_.metadata.run_mutation(operation, mutation));
   CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+  if (result.is_partial()) {
+    co_return make_error(ErrorCode::kWouldBlock,
+                         "inode_id={} still has truncated slices", inode_id_);
+  }
   adopt_lease(result);
   co_return {};
 }
@@ -501,7 +512,8 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
   }
   lease->size = std::max(lease->size, file_offset + data.size());
   if (options.clear_privileges) lease->unprivileged_end = lease->log.get_end();
-  lease->modification_time_ns = context_.runtime.get_wall_time_ns();
+  lease->write_times.record_write(lease->log.get_end(),
+                                  context_.runtime.get_wall_time_ns());
   if (lease->is_release_requested) {
     request_commit(/*release=*/false);
   } else if (lease->seal_deadline == kNoDeadline) {
@@ -560,10 +572,10 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     commit.set_lease_epoch(to_integer(lease->epoch));
     commit.set_release_write_lease(release);
     if (!commit.slices().empty()) {
+      sent_modification_time_ns_ = lease->write_times.take_commit_time_ns(end);
       *commit.mutable_modification_time() =
-          make_timestamp(lease->modification_time_ns);
+          make_timestamp(sent_modification_time_ns_);
       commit.set_clear_privileges(lease->must_clear_privileges());
-      sent_modification_time_ns_ = lease->modification_time_ns;
     }
     proto::Mutation mutation;
     *mutation.mutable_commit() = std::move(commit);

@@ -59,40 +59,34 @@ Task<Result<void>> reject_fenced_descriptor(Request request, InodeId inode_id) {
   FileSystem& file_system = request.get_file_system();
   if (!file_system.is_open(inode_id)) co_return {};
   Result<void> fenced;
-  for (const OpenHandle* handle : file_system.get_handles(inode_id)) {
-    fenced = file_system.client.check_generation(handle->file);
-    if (fenced.has_error()) break;
-  }
-  const pid_t caller_id = request.get_context().pid;
-  if (!fenced.has_error() || is_own_thread(caller_id)) co_return {};
-
   std::set<pid_t> fenced_opener_ids;
-  std::set<pid_t> live_opener_ids;
+  bool has_live_handle = false;
   for (const OpenHandle* handle : file_system.get_handles(inode_id)) {
-    const bool is_fenced =
-        file_system.client.check_generation(handle->file).has_error();
-    (is_fenced ? fenced_opener_ids : live_opener_ids).insert(handle->opener_id);
-  }
-  std::optional<bool> is_descriptor_call;
-  if (caller_id != 0) {
-    is_descriptor_call =
-        names_descriptor(co_await file_system.inspector.try_wait_for_call(
-            caller_id, kInspectionTimeout));
-  }
-  if (is_descriptor_call == false) co_return {};
-  bool is_refused = false;
-  const auto identify_caller = [&] {
-    // Callers outside the daemon's PID namespace all have the ID 0.
-    if (caller_id == 0) {
-      is_refused = fenced_opener_ids.contains(0);
+    Result<void> checked = file_system.client.check_generation(handle->file);
+    if (checked.has_error()) {
+      fenced = std::move(checked);
+      fenced_opener_ids.insert(handle->opener_id);
     } else {
-      // A descriptor that the caller has inherited can be any of the handles.
-      is_refused =
-          contains_caller(fenced_opener_ids, caller_id) ||
-          (is_descriptor_call && !contains_caller(live_opener_ids, caller_id));
+      has_live_handle = true;
     }
-  };
-  co_await file_system.runtime.run_blocking(identify_caller);
+  }
+  // Callers outside the daemon's PID namespace all have the ID 0.
+  const pid_t caller_id = request.get_context().pid;
+  if (!fenced.has_error() || caller_id == 0 || is_own_thread(caller_id)) {
+    co_return {};
+  }
+
+  const std::optional<bool> is_descriptor_call =
+      names_descriptor(co_await file_system.inspector.try_wait_for_call(
+          caller_id, kInspectionTimeout));
+  if (is_descriptor_call == false) co_return {};
+  bool is_refused = is_descriptor_call == true && !has_live_handle;
+  if (!is_refused) {
+    const auto identify_caller = [&] {
+      is_refused = contains_caller(fenced_opener_ids, caller_id);
+    };
+    co_await file_system.runtime.run_blocking(identify_caller);
+  }
   if (!is_refused) co_return {};
   COUNT_EVENT("fuse.fenced_attribute_change_refused");
   co_return fenced;

@@ -89,7 +89,7 @@ void store_attributes(InodeId inode_id, const InodeRow& inode,
   attributes.set_mapped_bytes(inode.mapped_bytes);
   if (S_ISDIR(inode.mode)) {
     attributes.set_acl_version(inode.device_number);
-  } else {
+  } else if (!S_ISREG(inode.mode)) {
     attributes.set_device_number(inode.device_number);
   }
   store_time(inode.access_time, *attributes.mutable_access_time());

@@ -4,6 +4,7 @@
 
 #include "metadata/extent_map.h"
 #include "metadata/invariants/invariants.h"
+#include "metadata/truncation.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -19,7 +20,9 @@ size_t check_file(const State& state, InodeId inode_id, const InodeRow& inode,
     const uint64_t end = key.file_offset + slice.length;
     violations.expect_true(
         S_ISREG(inode.mode) && key.file_offset >= previous_end &&
-            key.file_offset < end && end <= inode.size,
+            key.file_offset < end &&
+            (end <= inode.size ||
+             (has_truncated_slices(inode) && key.file_offset >= inode.size)),
         "slice at file_offset={} of inode_id={} is empty, overlaps another or "
         "lies outside the file",
         key.file_offset, inode_id);

@@ -8,6 +8,7 @@
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 #include "protocol/file_mode.h"
 #include "protocol/limits.h"
@@ -98,17 +99,24 @@ MutationOutcome apply_set_attributes(Context& context,
   if (request.has_modification_time() || request.has_size()) {
     inode.modification_time = modification_time;
   }
-  if (request.has_size() && request.size() != inode.size) {
+  bool is_partial = false;
+  bool needs_lease = request.acquire_write_lease();
+  if (request.has_size() && context.rules_version >= 1) {
+    is_partial = !resize_file(context, inode_id, request.size());
+    // The repetitions must not erase what another member writes meanwhile.
+    needs_lease |= is_partial && !state.write_leases.find_row(inode_id);
+  } else if (request.has_size() && request.size() != inode.size) {
     inode.size = find_erase_start(state, inode_id, request.size(), inode.size);
     FileEditor(context, inode_id).erase_range(inode.size, kMaxFileSize);
+    is_partial = inode.size != request.size();
   }
 
   proto::MutationResult result = make_inode_result(state, inode_id);
-  result.set_is_partial(request.has_size() && inode.size != request.size());
+  result.set_is_partial(is_partial);
   if (S_ISDIR(inode.mode) && get_ownership(inode) != old_ownership) {
     advance_parent_version(context, inode_id);
   }
-  if (request.acquire_write_lease()) {
+  if (needs_lease) {
     result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
   }
   return result;

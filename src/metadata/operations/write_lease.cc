@@ -3,6 +3,7 @@
 #include "metadata/inodes.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
+#include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 
 namespace arenafs::metadata {
@@ -10,10 +11,15 @@ namespace arenafs::metadata {
 MutationOutcome apply_acquire_write_lease(
     Context& context, const proto::AcquireWriteLease& request) {
   const InodeId inode_id{request.inode_id()};
-  RETURN_IF_ERROR(read_regular_file(context, inode_id));
+  ASSIGN_OR_RETURN(const InodeRow* inode, read_regular_file(context, inode_id));
   RETURN_IF_ERROR(check_lease_available(context, inode_id));
+  const bool is_partial = has_truncated_slices(*inode) &&
+                          !erase_truncated_slices(context, inode_id);
   proto::MutationResult result = make_inode_result(context.state, inode_id);
-  result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
+  result.set_is_partial(is_partial);
+  if (!is_partial) {
+    result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
+  }
   return result;
 }
 

@@ -1,0 +1,39 @@
+#include "metadata/truncation.h"
+
+#include <sys/stat.h>
+
+#include "metadata/extent_map.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+
+// A regular file has no device number, so that field holds the mark.
+bool has_truncated_slices(const InodeRow& inode) {
+  return S_ISREG(inode.mode) && inode.device_number != 0;
+}
+
+bool erase_truncated_slices(Context& context, InodeId inode_id) {
+  FileEditor editor(context, inode_id);
+  InodeRow& inode = editor.get_inode();
+  const uint64_t start =
+      find_erase_start(context.state, inode_id, inode.size, kMaxFileSize);
+  editor.erase_range(start, kMaxFileSize);
+  const bool is_complete = start == inode.size;
+  // Splits the slice that spans the size.
+  if (!is_complete) editor.erase_range(inode.size, inode.size + 1);
+  inode.device_number = is_complete ? 0 : 1;
+  return is_complete;
+}
+
+bool resize_file(Context& context, InodeId inode_id, uint64_t size) {
+  InodeRow& inode = context.state.inodes.edit_row(inode_id);
+  if (size >= inode.size && has_truncated_slices(inode) &&
+      !erase_truncated_slices(context, inode_id)) {
+    return false;
+  }
+  if (size == inode.size) return true;
+  inode.size = size;
+  return erase_truncated_slices(context, inode_id);
+}
+
+}  // namespace arenafs::metadata
