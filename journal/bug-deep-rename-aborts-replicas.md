@@ -18,5 +18,6 @@ existing volumes could exceed the limit.
 
 ## Tests and cost
 
-`limits/deep_rename_aborts_replicas`, `RenameIntoDeepTreeHasBoundedKeys` and `WildcardKeyWaitsForEveryRecall`.
+`RenameIntoDeepTreeHasBoundedKeys` and `WildcardKeyWaitsForEveryRecall`. `limits/deep_rename_aborts_replicas` has not confirmed the
+fix: at a load average above 130 both runs exceeded their 300 s.
 Each mutation still walks its directory's ancestors to update their totals, so its time grows with the depth.

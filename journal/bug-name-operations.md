@@ -13,6 +13,7 @@ Found by independent tests, by models.
 
 For N76, replying with the last known entry was rejected: if the store returned before the next request, the walk would continue in
 a directory that may have been renamed long ago. The first kernel that does not need ENOMEM is unknown; 7.3 is the oldest seen.
+The script passed once on Linux 6.1.197 under emulation.
 
 ## Cost
 

@@ -33,6 +33,10 @@ The model no longer has the exemption, and takes a path call that fails with EST
 
 A rename by the kernel's NFS server checks permissions between its lookups, so the first rule does not match it. This was read, not run.
 
+`RENAME_NOREPLACE` can give EEXIST although the source was gone before another file took the target's name: the kernel refuses by
+its two lookups. A tester saw it about once in 2,000 to 25,000 calls of a preempted caller. Replying "absent" whenever the source has
+vanished was not tried. It would invalidate the entry of a target that exists.
+
 ## Tests and cost
 
 `names/rename_succeeds_on_two_mounts`, `tests/posix/test_rename_races.py` (each kind of caller), and two cases of `checker_test.cc`.

@@ -115,7 +115,7 @@ AccessCheck::get_expected_access(bool is_first) {
     }
     if (requirement.node != 0) inodes.confirm_permissions(requirement.node);
   }
-  CO_RETURN_IF_ERROR(outcome);
+  if (outcome.has_error()) co_return outcome.get_error();
   co_return std::move(expected);
 }
 

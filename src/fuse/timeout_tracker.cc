@@ -135,7 +135,7 @@ bool has_lookup_symbols(std::istream& symbols) {
     // compiler, and an optional module.
     const size_t start = line.find(" fuse_");
     if (start == std::string::npos) continue;
-    const std::string_view name = std::string_view(line).substr(start + 1);
+    const std::string_view name = &line[start + 1];
     std::erase(missing_names, name.substr(0, name.find_first_of(".\t")));
   }
   return missing_names.empty();

@@ -37,14 +37,15 @@ TEST_F(ExpectedAccessTest, EachMutationRequiresTheCheckedPermissions) {
                        "value: ''",
                        show),
        }) {
-    SCOPED_TRACE(mutation);
+    const std::string text = fmt::format("{} {}}}", mutation, access);
+    SCOPED_TRACE(text);
     for (const char* change : {"mode: 0555", "uid: 1", "gid: 1"}) {
       get_result("set_attributes {inode_id: $ $}", show, change);
-      EXPECT_EQ(run_mutation(mutation + " " + access + "}"), kChanged);
+      EXPECT_EQ(run_mutation(text), kChanged);
       // Read permission is irrelevant.
       get_result("set_attributes {inode_id: $ mode: 0711 uid: 0 gid: 0}", show);
     }
-    EXPECT_EQ(run_mutation(mutation + " " + access + "}"), kSuccess);
+    EXPECT_EQ(run_mutation(text), kSuccess);
   }
 }
 
