@@ -1,4 +1,4 @@
-# A block server without the store looked healthy
+# A block server without the store looked healthy (N129)
 
 Found by an independent test of the core, by a model.
 

@@ -25,6 +25,8 @@ using BlockReply = Reply<proto::BlockResponse>;
 // The LUNs divide this number of concurrent reads and writes equally.
 constexpr uint64_t kMaxDiskCallCount = 32;
 constexpr uint64_t kMinDiskCallCountPerLun = 2;
+// An election can need this server, so it does not wait long for a leader.
+constexpr Duration kMaxStoreWaitAtStart = 300ms;
 
 bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
   switch (kind) {
@@ -44,7 +46,7 @@ bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
 }
 
 Task<Result<Config>> reload_config(Storage& storage, std::string path) {
-  const OpenOptions options;
+  const OpenOptions options{.read_only = true};
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
                       co_await storage.open_file(path, options));
   CO_ASSIGN_OR_RETURN(const uint64_t size, co_await file->get_size());
@@ -76,9 +78,16 @@ class BlockServer::Implementation {
 
   Task<Result<void>> start() {
     CO_ASSIGN_OR_RETURN(server_config_, find_server_config(config_));
+    const TimePoint store_deadline = runtime_.get_time() + kMaxStoreWaitAtStart;
+    Result<void> result;
     for (const LunConfig& lun : server_config_.luns) {
-      CO_RETURN_IF_ERROR(co_await open_lun(lun, server_config_.luns.size()));
+      result =
+          co_await open_lun(lun, server_config_.luns.size(), store_deadline);
+      if (!result.has_error(ErrorCode::kAlreadyExists))
+        CO_RETURN_IF_ERROR(result);
+      if (result.has_error()) spdlog::error("{}", result.get_error().message);
     }
+    if (luns_.empty()) co_return result;
     server_.add_service<proto::BlockRequest, proto::BlockResponse>(
         ServiceId::kBlock,
         std::bind_front(&Implementation::handle_request, this));
@@ -127,8 +136,10 @@ class BlockServer::Implementation {
                       name_);
   }
 
-  // Requests find the LUN only after its storage is open.
-  Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count) {
+  // Requests find the LUN only after its storage is open. kAlreadyExists means
+  // that it belongs to another store.
+  Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count,
+                              TimePoint store_deadline) {
     const Lun::Context context{runtime_,           config_,
                                server_config_,     leader_,
                                watermark_written_, disk_calls_};
@@ -138,7 +149,9 @@ class BlockServer::Implementation {
     Lun& lun =
         opened_luns.try_emplace(config.id, context, config, max_call_count)
             .first->second;
-    const Result<void> result = co_await lun.open_storage();
+    Result<void> result = co_await lun.open_storage();
+    if (!result.has_error())
+      result = co_await lun.get_follower().check_same_store(store_deadline);
     if (result.has_error()) {
       co_return make_error(result.get_error().code,
                            "cannot open LUN {} ({}): {}", config.id,
@@ -164,7 +177,8 @@ class BlockServer::Implementation {
           "{} on the machine of {} does not assign LUN {} to it", config_.path,
           name_, lun_id);
     }
-    CO_RETURN_IF_ERROR(co_await open_lun(*lun, server.luns.size()));
+    CO_RETURN_IF_ERROR(co_await open_lun(*lun, server.luns.size(),
+                                         runtime_.get_time() + kMaxServerWait));
     spdlog::info("attached LUN {} ({})", lun_id, lun->path);
     luns_.at(lun_id).spawn_tasks();
     co_return {};
@@ -175,7 +189,7 @@ class BlockServer::Implementation {
     const LunId lun_id{request.lun_id()};
     if (request.attach()) CO_RETURN_IF_ERROR(co_await attach_lun(lun_id));
     if (!luns_.contains(lun_id)) co_return proto::LunAttachment();
-    co_return luns_.at(lun_id).get_follower().describe_attachment();
+    co_return co_await luns_.at(lun_id).get_follower().inspect_lun(request);
   }
 
   static Task<void> release_lun(LunId lun_id, Lun& lun, TimePoint deadline) {

@@ -51,7 +51,7 @@ class BlockServer {
               const Key& cluster_key);
   ~BlockServer();
 
-  // Locks each LUN, checks its label and listens. Does not wait for the
+  // Locks each LUN, checks its label and listens. Does not need the
   // metadata store: each LUN opens when it has obtained the current grants.
   // Call it once.
   Task<Result<void>> start();

@@ -157,7 +157,10 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
   query.mutable_list_luns();
   CO_ASSIGN_OR_RETURN(const proto::QueryResult result,
                       co_await metadata_.run_query(operation, query));
-  for (const proto::Lun& lun : result.luns()) luns_[LunId{lun.lun_id()}] = lun;
+  for (const proto::Lun& lun : result.luns()) {
+    addresses_.forget_addresses(lun.server_name(), lun.former_addresses());
+    luns_[LunId{lun.lun_id()}] = lun;
+  }
   co_return {};
 }
 
