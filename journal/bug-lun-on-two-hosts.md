@@ -35,3 +35,7 @@ explanation comes from reading and was not reproduced. A starting server now wai
 
 **Cost.** LUNs open 2.5 s later after a reboot. After an unclean stop, a changed mainboard, network adapter, IP address or, within one
 boot, device number needs `lun move --attest-off`.
+
+**Regression.** An independent review, by a model, found that the only block server could not return on another device after a clean stop while a replica was down. Its LUNs
+counted as foreign, so it stored no watermark, and its registration could not commit. The owner record now states the release
+(`operator/new_device_with_replica_down`).

@@ -17,3 +17,7 @@ its missing data gives EIO and findings.
 **Tests.** `suspects/lun_move_accepts_stale_clone`, `test_move_of_a_dead_server_refuses_an_outdated_copy` and `ForeignLunWithoutARecentExtentStaysClosed`.
 
 **Cost.** A takeover scans the LUN's extent rows once or twice on the leader, in pages.
+
+**Follow-up.** The first fix skipped the verification if the owner record named the target, which a copy has too. An independent review, by a model, showed that with a
+move back to an earlier server. Every move now verifies a closed LUN (`operator/move_back_accepts_outdated_copy`). A copy with the server's own record that replaces
+a released LUN, without a move, still looks like a rollback.

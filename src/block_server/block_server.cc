@@ -83,9 +83,9 @@ class BlockServer::Implementation {
     for (const LunConfig& lun : server_config_.luns) {
       result =
           co_await open_lun(lun, server_config_.luns.size(), store_deadline);
-      if (!result.has_error(ErrorCode::kAlreadyExists))
-        CO_RETURN_IF_ERROR(result);
-      if (result.has_error()) spdlog::error("{}", result.get_error().message);
+      if (!result.has_error()) continue;
+      if (!result.has_error(ErrorCode::kAlreadyExists)) co_return result;
+      spdlog::error("{}", result.get_error().message);
     }
     if (luns_.empty()) co_return result;
     server_.add_service<proto::BlockRequest, proto::BlockResponse>(

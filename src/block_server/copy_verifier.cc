@@ -8,18 +8,12 @@ namespace arenafs::block {
 
 Task<Result<void>> CopyVerifier::verify_extents() {
   finding_.reset();
-  const Ownership& ownership = reserved_area_.get_ownership();
-  if (ownership.is_foreign() ||
-      (!ownership.is_recorded() && ownership.is_record_invalid())) {
-    const proto::MetadataRequest request;
-    co_return co_await verify_pages(request);
-  }
-  co_return {};
+  return verify_pages({});
 }
 
 Task<Result<void>> CopyVerifier::verify_before(
     proto::RegisterLun registration) {
-  if (!reserved_area_.get_ownership().is_foreign()) co_return {};
+  if (!reserved_area_.get_ownership().has_other_owner()) co_return {};
   if (finding_) co_return *finding_;
   proto::MetadataRequest request;
   *request.mutable_list_recent_extents()->mutable_registration() =

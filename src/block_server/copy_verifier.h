@@ -21,10 +21,11 @@ class CopyVerifier {
         reserved_area_(reserved_area),
         disk_(disk) {}
 
-  // Returns kFailedPrecondition if an extent is missing. Succeeds at once if
-  // this server owns the LUN, or after accept_missing_extents().
+  // Returns kFailedPrecondition if an extent is missing. The owner record
+  // proves nothing, because a copy has it too. Succeeds at once after
+  // accept_missing_extents().
   Task<Result<void>> verify_extents();
-  // The same, but only for a foreign LUN. It repeats the last finding without
+  // The same, but only for another's LUN. It repeats the last finding without
   // I/O, and reads nothing while the store would refuse `registration`.
   Task<Result<void>> verify_before(proto::RegisterLun registration);
 

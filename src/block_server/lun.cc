@@ -9,6 +9,22 @@
 #include "protocol/extent_format.h"
 
 namespace arenafs::block {
+namespace {
+
+Task<Result<Reply<proto::BlockResponse>>> read_medium(
+    Disk& disk, const proto::ReadBlocks& request, uint64_t total_length) {
+  Reply<proto::BlockResponse> reply;
+  reply.payload = Buffer::allocate(total_length);
+  MutableByteSpan remainder = reply.payload.get_span();
+  for (const proto::Range& range : request.ranges()) {
+    CO_RETURN_IF_ERROR(co_await disk.read_uncached(
+        get_lun_offset(range.address()), remainder.first(range.length())));
+    remainder = remainder.subspan(range.length());
+  }
+  co_return std::move(reply);
+}
+
+}  // namespace
 
 Lun::Lun(const Context& context, const LunConfig& config,
          uint64_t max_call_count)
@@ -133,6 +149,9 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
   }
   const Claim claim{member_name, Generation{request.generation()}};
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
+  if (request.bypasses_cache()) {
+    co_return co_await read_medium(disk_, request, total_length);
+  }
   CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();

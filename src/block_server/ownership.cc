@@ -47,12 +47,18 @@ void Ownership::compare_record(const proto::LunOwner& owner) {
   const bool was_recorded =
       std::exchange(is_recorded_, owner.SerializeAsString() ==
                                       own_record_.SerializeAsString());
+  const Succession succession = get_succession(owner.host(), get_host());
+  has_other_host_ = succession == Succession::kOtherHost;
+  // The store accepts any host after a release, but can need the watermark on
+  // this LUN to commit that.
+  const bool is_predecessor =
+      owner.server_name() == own_record_.server_name() &&
+      owner.server_address() == own_record_.server_address() &&
+      (owner.is_released() || !has_other_host_);
   // Only acquire() makes a foreign LUN this server's.
-  is_foreign_ |=
-      !is_recorded_ && (was_recorded || !is_same_server(owner, own_record_));
+  is_foreign_ |= !is_recorded_ && (was_recorded || !is_predecessor);
   // A copy of this machine that still runs looks like an earlier boot.
-  needs_takeover_delay_ |=
-      get_succession(owner.host(), get_host()) == Succession::kReboot;
+  needs_takeover_delay_ |= succession != Succession::kSameLock;
 }
 
 Task<void> Ownership::read_record() {
@@ -142,6 +148,13 @@ Task<void> Ownership::confirm(TimePoint start_time) {
   COUNT_EVENT("block.owner_record_rewritten");
   // After a failure, the store keeps confirming the ownership.
   std::ignore = co_await write_record();
+}
+
+Task<Result<void>> Ownership::record_release() {
+  if (is_foreign_ || has_unchecked_pause() || needs_confirmation())
+    co_return {};
+  own_record_.set_is_released(true);
+  co_return co_await write_record();
 }
 
 Task<Result<void>> Ownership::acquire() {

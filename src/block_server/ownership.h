@@ -28,6 +28,8 @@ class Ownership {
   const proto::ServerHost& get_host() const { return own_record_.host(); }
   // Whether the record named another server when it was last read.
   bool is_foreign() const { return is_foreign_; }
+  // Also true if another host has released the LUN.
+  bool has_other_owner() const { return is_foreign_ || has_other_host_; }
   // Whether it has named this server, in this boot of its machine.
   bool is_recorded() const { return is_recorded_; }
   // kUnavailable if it is foreign, if no read has completed since a pause of
@@ -51,6 +53,8 @@ class Ownership {
   // Records this server as the owner. If another one can have been, waits until
   // that one must have noticed it.
   Task<Result<void>> acquire();
+  // Call it after abandon(), once the LUN is drained and flushed.
+  Task<Result<void>> record_release();
   // Ends the ownership for good. check_held() then fails with `reason`.
   void abandon(std::string reason) { abandonment_reason_ = std::move(reason); }
   const std::string& get_abandonment_reason() const {
@@ -70,6 +74,7 @@ class Ownership {
   Condition changed_;
   bool is_recorded_ = false;
   bool is_foreign_ = false;
+  bool has_other_host_ = false;
   // The LUN may have had an owner that the lock does not exclude.
   bool needs_takeover_delay_ = false;
   bool is_record_invalid_ = false;

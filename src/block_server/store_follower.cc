@@ -136,7 +136,7 @@ Task<Result<proto::LunAttachment>> StoreFollower::inspect_lun(
   if (request.accepts_missing_extents()) {
     copy_verifier_.accept_missing_extents();
     is_refused_ = false;
-  } else if (request.verifies_recent_extents()) {
+  } else if (request.verifies_recent_extents() && !is_open()) {
     CO_RETURN_IF_ERROR(co_await copy_verifier_.verify_extents());
   }
   co_return describe_attachment();
@@ -160,6 +160,8 @@ Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
   close_lun();
   if (!was_open) co_return {};
   CO_RETURN_IF_ERROR(co_await drain_lun(deadline));
+  // Without the record, a successor only waits for its registration.
+  std::ignore = co_await reserved_area_.get_ownership().record_release();
   co_return co_await send_release(incarnation_, deadline);
 }
 

@@ -60,14 +60,17 @@ Result<proto::LunAttachment> attach_lun(MaintenanceClient& client,
                                         const LunArguments& arguments) {
   proto::InspectLun request;
   request.set_lun_id(target.lun_id);
-  request.set_attach(true);
   request.set_verifies_recent_extents(true);
   request.set_accepts_missing_extents(arguments.accepts_data_loss);
+  const BlockServerConfig& server = *target.server;
   proto::LunAttachment attachment;
   RETURN_IF_ERROR(client.repeat_step([&]() -> Result<void> {
     ASSIGN_OR_RETURN(attachment,
-                     client.inspect_lun(target.server->name,
-                                        target.server->address, request));
+                     client.inspect_lun(server.name, server.address,
+                                        target.lun_id, /*attach=*/true));
+    // The store refuses other storage, with its own message.
+    if (attachment.uuid() != target.registration->uuid()) return {};
+    RETURN_IF_ERROR(client.inspect_lun(server.name, server.address, request));
     return {};
   }));
   return attachment;

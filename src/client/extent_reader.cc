@@ -94,6 +94,20 @@ bool ExtentReader::should_keep_chunk(const ChunkCache::Key& key,
 Task<Result<Buffer>> ExtentReader::fetch_blocks(Operation operation,
                                                 const proto::Extent& extent,
                                                 uint64_t start, uint64_t end) {
+  Result<Buffer> data = co_await request_blocks(operation, extent, start, end,
+                                                /*bypasses_cache=*/false);
+  if (!data.has_error(ErrorCode::kChecksumMismatch)) co_return std::move(data);
+  data = co_await request_blocks(operation, extent, start, end,
+                                 /*bypasses_cache=*/true);
+  // The caller counts the repetitions after a failure.
+  if (!data.has_error()) COUNT_EVENT("client.read_repeated");
+  co_return std::move(data);
+}
+
+Task<Result<Buffer>> ExtentReader::request_blocks(Operation operation,
+                                                  const proto::Extent& extent,
+                                                  uint64_t start, uint64_t end,
+                                                  bool bypasses_cache) {
   COUNT_EVENT("client.array_read");
   const ExtentKey key(extent.nonce(), extent.root_checksum());
   const auto* cached_table = tables_.find(key);
@@ -101,6 +115,7 @@ Task<Result<Buffer>> ExtentReader::fetch_blocks(Operation operation,
       cached_table == nullptr ? nullptr : *cached_table;
 
   proto::ReadBlocks request;
+  request.set_bypasses_cache(bypasses_cache);
   proto::Range& data_range = *request.add_ranges();
   data_range.set_address(extent.address() + start);
   data_range.set_length(round_up(end, kBlockSize) - start);

@@ -42,6 +42,10 @@ class ExtentReader {
   Task<Result<Buffer>> fetch_blocks(Operation operation,
                                     const proto::Extent& extent, uint64_t start,
                                     uint64_t end);
+  Task<Result<Buffer>> request_blocks(Operation operation,
+                                      const proto::Extent& extent,
+                                      uint64_t start, uint64_t end,
+                                      bool bypasses_cache);
 
   Runtime& runtime_;
   ArrayClient& array_;
