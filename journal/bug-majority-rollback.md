@@ -33,3 +33,4 @@ block server that lacks its position answers, the loss is reported only by LUNs 
 
 **Cost.** Each commit waits for one watermark write and one heartbeat round, as it did with a replica down. When all block servers
 go silent, commits pause once for 500 ms.
+An independent test measured 32 sequential `mkdir` calls per second instead of about 200 on a busy array whose queue stayed below 100 ms.

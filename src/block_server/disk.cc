@@ -122,7 +122,9 @@ Task<Result<void>> Disk::check_bounds(uint64_t offset, uint64_t length) {
 
 Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
   CO_RETURN_IF_ERROR(co_await check_bounds(offset, destination.size()));
+  const TimePoint start_time = runtime_.get_time();
   Result<void> result = co_await file_->read(offset, destination);
+  permits_.record_call(start_time);
   // One bad sector fails its whole folio of the page cache, of up to 2 MiB.
   if (result.has_error() && direct_file_ && !config_.direct_io) {
     result = co_await direct_file_->read(offset, destination);
@@ -144,7 +146,9 @@ Task<std::unique_ptr<PinnedBytes>> Disk::pin(uint64_t offset, uint64_t length) {
 Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
   if (sync_error_) co_return *sync_error_;
   CO_RETURN_IF_ERROR(co_await check_bounds(offset, source.size()));
+  const TimePoint start_time = runtime_.get_time();
   const Result<void> result = co_await file_->write(offset, source);
+  permits_.record_call(start_time);
   // A failed write can have changed part of its range.
   ++completed_write_count_;
   dirty_ranges_.insert(offset, source.size());

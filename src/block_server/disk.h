@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "block_server/call_tracker.h"
+#include "block_server/concurrency_limit.h"
 #include "config/config.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
@@ -81,7 +82,7 @@ class Disk {
   std::unique_ptr<File> direct_file_;
   uint64_t size_ = 0;
 
-  Semaphore permits_;
+  ConcurrencyLimit permits_;
   uint64_t queued_count_ = 0;
   // When the queue for permits formed, and when it last advanced.
   TimePoint queue_start_time_;

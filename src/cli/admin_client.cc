@@ -69,11 +69,21 @@ Result<proto::MetadataResponse> AdminClient::call_leader(
   if (!response.has_error() || !is_transport_error(response.get_error())) {
     return response;
   }
+  const ServerStatuses statuses = probe_servers();
+  // The configuration can list only replicas that have yet to join.
+  const size_t known_count = known_servers_.metadata_servers.size();
+  for (const auto& status : statuses.block_servers) {
+    if (status.has_error()) continue;
+    for (const auto& [name, address] : status.get_value().replica_addresses()) {
+      find_or_add_server(known_servers_.metadata_servers, name, address);
+    }
+  }
+  if (known_servers_.metadata_servers.size() > known_count)
+    return call_leader(request);
   Error error =
       make_error(ErrorCode::kUnavailable,
                  "no leader of the metadata store answered within {} s",
                  kLeaderTimeout / 1s);
-  const ServerStatuses statuses = probe_servers();
   for (size_t index = 0; index < statuses.replicas.size(); ++index) {
     const std::string problem = get_replica_problem(statuses.replicas[index]);
     error.message += fmt::format("\n  {}: {}{}{}",

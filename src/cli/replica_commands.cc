@@ -24,14 +24,16 @@ Result<void> check_resulting_count(const proto::Topology& topology,
   std::set<std::string> names(change.added_names.begin(),
                               change.added_names.end());
   for (const auto& replica : topology.group().replicas()) {
-    if (!replica.name().empty()) names.insert(replica.name());
+    if (!replica.name().empty() && !replica.is_learner() &&
+        std::ranges::count(change.removed_names, replica.name()) == 0) {
+      names.insert(replica.name());
+    }
   }
-  for (const std::string& name : change.removed_names) names.erase(name);
   const Result<void> result = validate_replica_count(names.size());
   if (!result.has_error()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "the replicas would be [{}]: {}", fmt::join(names, ", "),
-                    result.get_error().message);
+                    "the voting replicas would be [{}]: {}",
+                    fmt::join(names, ", "), result.get_error().message);
 }
 
 // Returns the entry of the replica `name`, once its process answers.
@@ -81,13 +83,19 @@ Result<void> remove_replica(MaintenanceClient& client,
   return {};
 }
 
+// A replica has one address, so it leaves the group before it joins again.
+Result<void> move_replica(MaintenanceClient& client,
+                          const proto::Topology& topology,
+                          const MetadataServerConfig& server) {
+  const auto index = raft::find_member(topology.group(), server.name);
+  if (index && topology.group().replicas(*index).address() != server.address) {
+    RETURN_IF_ERROR(remove_replica(client, server.name));
+  }
+  return add_replica(client, server);
+}
+
 Result<void> change_replicas(MaintenanceClient& client,
                              const ReplicaChange& change) {
-  if (change.added_names == change.removed_names) {
-    return Error{ErrorCode::kInvalidArgument,
-                 "OLD and NEW are equal: to replace a replica under its name, "
-                 "start it with an empty directory"};
-  }
   for (const std::string& name : change.removed_names) {
     if (std::ranges::count(client.get_config().block_servers, name,
                            &BlockServerConfig::name) > 0) {
@@ -97,6 +105,20 @@ Result<void> change_replicas(MaintenanceClient& client,
   }
   ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
   RETURN_IF_ERROR(check_resulting_count(topology, change));
+  if (change.added_names == change.removed_names) {
+    const std::string& name = change.added_names.front();
+    const auto index = raft::find_member(topology.group(), name);
+    ASSIGN_OR_RETURN(const MetadataServerConfig server,
+                     find_running_replica(client, name));
+    if (index && raft::is_voter(topology.group(), *index) &&
+        topology.group().replicas(*index).address() == server.address) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "OLD and NEW are equal: to replace a replica under its name "
+                   "and address, "
+                   "start it with an empty directory"};
+    }
+    return move_replica(client, topology, server);
+  }
   std::vector<MetadataServerConfig> servers;
   for (const std::string& name : change.added_names) {
     ASSIGN_OR_RETURN(MetadataServerConfig server,

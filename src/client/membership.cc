@@ -142,8 +142,8 @@ Task<void> Membership::run() {
 Task<void> Membership::cancel_requests_on_lapse() {
   while (true) {
     while (!is_live()) co_await state_changed_.wait();
-    // A fence and a rejoin can move the expiry, but never to an earlier time.
-    while (is_live()) co_await runtime_.sleep_until(lease_expiry_);
+    // A leader with a shorter lease moves the expiry to an earlier time.
+    while (is_live()) co_await state_changed_.wait(lease_expiry_);
     leader_.cancel_calls(LeaderChannel::Lane::kRequests);
   }
 }
@@ -172,10 +172,14 @@ Task<Result<TimePoint>> Membership::renew() {
   observer_->prepare_renewal(*request.mutable_renew());
   if (activity_source_)
     request.mutable_renew()->set_activity(activity_source_());
+  // A timeout closes the connection, which a slow link needs several round
+  // trips to replace. Half a lease is the longest round trip that sustains the
+  // lease.
+  const Duration timeout =
+      timers_.membership_lease / (is_transport_error(last_error_) ? 1 : 2);
   const TimePoint send_time = runtime_.get_time();
   const Result<proto::MetadataResponse> response = co_await leader_.call_once(
-      request, send_time + timers_.membership_renewal,
-      LeaderChannel::Lane::kLeases);
+      request, send_time + timeout, LeaderChannel::Lane::kLeases);
   if (response.has_error()) {
     observe_error(generation, response.get_error());
     co_return response.get_error();
@@ -190,6 +194,7 @@ Task<Result<TimePoint>> Membership::renew() {
   const proto::Renewed& renewed = response.get_value().renewed();
   const Duration membership_lease(renewed.membership_lease_ns());
   lease_expiry_ = send_time + membership_lease;
+  last_error_ = {ErrorCode::kSuspended, "the membership lease has lapsed"};
   observer_->complete_renewal(request.renew(), renewed, send_time);
   state_changed_.notify_all();
 

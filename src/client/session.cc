@@ -253,8 +253,10 @@ Task<Result<void>> Session::poll(Operation operation) {
 
 Task<Result<proto::MetadataResponse>> Session::send(
     Operation operation, const proto::MetadataRequest& request) {
+  // Covers a long poll and the longest round trip that sustains the lease. A
+  // timeout would close the connection of the renewals too.
   Result<proto::MetadataResponse> response = co_await leader_.call_once(
-      request, runtime_.get_time() + 2 * kMaxServerWait,
+      request, runtime_.get_time() + 3 * kMaxServerWait,
       LeaderChannel::Lane::kLeases);
   if (response.has_error()) {
     membership_.observe_error(operation.generation, response.get_error());

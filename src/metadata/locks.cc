@@ -33,17 +33,31 @@ std::vector<LockConflict> list_lock_conflicts(const State& state,
   std::vector<LockConflict> conflicts;
   if (lock.type() == proto::FileLock::UNLOCKED) return conflicts;
   const bool is_exclusive = lock.type() == proto::FileLock::EXCLUSIVE;
-  for (const auto& [key, row] :
-       get_inode_locks(state, InodeId{lock.inode_id()})) {
+  const InodeId inode_id{lock.inode_id()};
+  const auto& rows = state.locks.get_rows();
+  for (auto next = rows.lower_bound({inode_id});
+       next != rows.end() && next->first.inode_id == inode_id &&
+       conflicts.size() < max_count;) {
+    LockKey owner_key = next->first;
     const bool is_same_owner =
-        key.generation == generation && key.owner == lock.owner();
-    const bool overlaps = key.first_offset <= lock.last_offset() &&
-                          lock.first_offset() <= row.last_offset;
-    if (key.is_flock == lock.is_flock() && !is_same_owner && overlaps &&
-        (is_exclusive || row.is_exclusive)) {
-      conflicts.push_back({key.generation, describe_lock(key, row)});
-      if (conflicts.size() == max_count) break;
+        owner_key.generation == generation && owner_key.owner == lock.owner();
+    if (owner_key.is_flock == lock.is_flock() && !is_same_owner) {
+      // The locks of one owner are disjoint, so only one can span an offset.
+      owner_key.first_offset = lock.first_offset();
+      auto entry = rows.upper_bound(owner_key);
+      if (entry != next) --entry;
+      owner_key.first_offset = lock.last_offset();
+      for (; entry != rows.end() && entry->first <= owner_key; ++entry) {
+        const auto& [key, row] = *entry;
+        if (row.last_offset >= lock.first_offset() &&
+            (is_exclusive || row.is_exclusive)) {
+          conflicts.push_back({key.generation, describe_lock(key, row)});
+          break;
+        }
+      }
     }
+    owner_key.first_offset = kMaxUint64;
+    next = rows.upper_bound(owner_key);
   }
   return conflicts;
 }

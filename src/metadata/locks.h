@@ -25,8 +25,8 @@ proto::FileLock describe_lock(const LockKey& key, const LockRow& row);
 // kInvalidArgument for an unknown type or an inverted range.
 Result<void> check_lock_request(const proto::FileLock& lock);
 
-// Returns the first `max_count` locks of other owners that conflict with
-// `lock`.
+// Returns the first lock that conflicts with `lock` of each other owner, up to
+// `max_count`. It skips the locks outside the range of `lock`.
 std::vector<LockConflict> list_lock_conflicts(const State& state,
                                               Generation generation,
                                               const proto::FileLock& lock,

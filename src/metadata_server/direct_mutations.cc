@@ -19,7 +19,11 @@ bool is_plain(const proto::Mutation& mutation) {
           !mutation.set_attributes().has_size());
 }
 
-void send_response(ServerCall call, const Response& response) {
+void send_response(const LeaderTerm& term, ServerCall call, Response response) {
+  if (!response.has_error()) {
+    response.get_value().set_group_version(
+        term.replica.get_configuration().version());
+  }
   EncodedFrame reply = encode_result(call.get_request_id(), response);
   std::move(call).send_reply(std::move(reply));
 }
@@ -31,7 +35,7 @@ Task<void> reply_after_barrier(std::shared_ptr<LeaderTerm> term,
   const Result<void> settled = co_await term->wait_for_barrier(applied.barrier);
   if (settled.has_error()) applied.result = settled.get_error();
   complete_cache_update(*term, update, applied.result);
-  send_response(std::move(call), applied.result);
+  send_response(*term, std::move(call), std::move(applied.result));
 }
 
 }  // namespace
@@ -44,7 +48,7 @@ void DirectMutations::complete_call(AppliedCommand applied) {
   PendingCall& pending = calls_.front();
   if (is_settled(applied.barrier)) {
     complete_cache_update(term_, pending.update, applied.result);
-    send_response(std::move(pending.call), applied.result);
+    send_response(term_, std::move(pending.call), std::move(applied.result));
   } else {
     term_.runtime.spawn(reply_after_barrier(
         term_.shared_from_this(), std::move(pending.call), pending.ticket,
@@ -55,7 +59,8 @@ void DirectMutations::complete_call(AppliedCommand applied) {
 
 void DirectMutations::abandon_calls() {
   for (; !calls_.empty(); calls_.pop_front()) {
-    send_response(std::move(calls_.front().call), make_not_leader_error());
+    send_response(term_, std::move(calls_.front().call),
+                  make_not_leader_error());
   }
 }
 

@@ -16,14 +16,21 @@ constexpr size_t kBrakeMemberPercent = 10;
 
 }  // namespace
 
-void FenceController::add_member(Generation generation, TimePoint now) {
-  members_.try_emplace(generation, Member{.renewal_time = now});
+void FenceController::add_member(Generation generation, TimePoint now,
+                                 Duration inherited_lease, bool is_mount) {
+  members_.try_emplace(
+      generation,
+      Member{.renewal_time = now,
+             .lease = std::max(inherited_lease, timers_.membership_lease),
+             .inherited_expiry = now + add_drift_margin(inherited_lease),
+             .is_mount = is_mount});
 }
 
 bool FenceController::renew_lease(Generation generation, TimePoint now) {
   Member& member = members_.at(generation);
   if (member.state != State::kLive) return false;
   member.renewal_time = now;
+  member.lease = timers_.membership_lease;
   member.brake_expiry.reset();
   return true;
 }
@@ -31,13 +38,16 @@ bool FenceController::renew_lease(Generation generation, TimePoint now) {
 bool FenceController::is_expired(Generation generation, TimePoint now) const {
   const Member& member = members_.at(generation);
   return member.state != State::kLive ||
-         now - member.renewal_time >=
-             add_drift_margin(timers_.membership_lease);
+         now - member.renewal_time >= add_drift_margin(member.lease);
 }
 
 void FenceController::record_lock_waiter(Generation holder, TimePoint now) {
   // A waiter repeats its request after kMaxServerWait.
   members_.at(holder).lock_waiter_expiry = now + 2 * kMaxServerWait;
+}
+
+void FenceController::record_space_waiter(Generation holder, TimePoint now) {
+  members_.at(holder).space_waiter_expiry = now + kBrakedFenceInterval;
 }
 
 void FenceController::record_fence_proposal(Generation generation) {
@@ -54,7 +64,7 @@ std::vector<FenceDecision> FenceController::collect_fences(TimePoint now) {
   for (const auto& [generation, member] : members_) {
     if (member.state == State::kLive &&
         health_.get_healthy_duration(member.renewal_time, now) >=
-            add_drift_margin(timers_.membership_lease)) {
+            add_drift_margin(member.lease)) {
       expired_generations.push_back(generation);
     }
   }
@@ -76,7 +86,8 @@ std::vector<Generation> FenceController::collect_releases(TimePoint now) {
   std::vector<Generation> generations;
   for (auto& [generation, member] : members_) {
     if (member.state == State::kFenced &&
-        now - member.renewal_time >= longest_lease) {
+        now - member.renewal_time >= longest_lease &&
+        now >= member.inherited_expiry) {
       member.state = State::kReleaseProposed;
       generations.push_back(generation);
     }
@@ -91,28 +102,32 @@ std::vector<Generation> FenceController::collect_releases(TimePoint now) {
 bool FenceController::is_silent(const Member& member, TimePoint now) const {
   return member.state == State::kLive &&
          health_.get_healthy_duration(member.renewal_time, now) >=
-             timers_.membership_lease / 2;
+             member.lease / 2;
 }
 
-size_t FenceController::count_silent_members(TimePoint now) const {
+size_t FenceController::count_live_mounts() const {
+  return std::count_if(members_.begin(), members_.end(), [](const auto& entry) {
+    return entry.second.is_mount && entry.second.state == State::kLive;
+  });
+}
+
+size_t FenceController::count_silent_mounts(TimePoint now) const {
   return std::count_if(
-      members_.begin(), members_.end(),
-      [&](const auto& entry) { return is_silent(entry.second, now); });
+      members_.begin(), members_.end(), [&](const auto& entry) {
+        return entry.second.is_mount && is_silent(entry.second, now);
+      });
 }
 
 void FenceController::engage_brake(TimePoint now) {
-  size_t live_count = 0;
-  const size_t silent_count = count_silent_members(now);
-  for (const auto& [generation, member] : members_) {
-    if (member.state == State::kLive) ++live_count;
-  }
+  const size_t live_count = count_live_mounts();
+  const size_t silent_count = count_silent_mounts(now);
   const bool was_mass_silence =
       std::exchange(is_mass_silence_,
                     silent_count >= kMinBrakeMemberCount &&
                         silent_count * 100 >= live_count * kBrakeMemberPercent);
   if (!is_mass_silence_) return;
   if (!was_mass_silence) {
-    spdlog::warn("holding back fences: {} of {} members are silent",
+    spdlog::warn("holding back fences: {} of {} mounts are silent",
                  silent_count, live_count);
   }
   for (auto& [generation, member] : members_) {
@@ -128,6 +143,11 @@ std::optional<std::string> FenceController::admit_fence(const Member& member,
   if (now < member.lock_waiter_expiry) {
     COUNT_EVENT("metadata_server.brake_overridden_by_lock");
     return "lease expired while another member waited for its file lock";
+  }
+  if (now < member.space_waiter_expiry && now >= next_braked_fence_time_) {
+    COUNT_EVENT("metadata_server.brake_overridden_by_shortage");
+    next_braked_fence_time_ = now + kBrakedFenceInterval;
+    return "lease expired while another member waited for its free space";
   }
   if (now < *member.brake_expiry || now < next_braked_fence_time_) {
     return std::nullopt;

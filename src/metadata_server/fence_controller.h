@@ -28,8 +28,10 @@ class FenceController {
   FenceController(const TimerConfig& timers, const LeaderHealth& health)
       : timers_(timers), health_(health) {}
 
-  // Assumes a renewal at `now`, which covers those of earlier leaders.
-  void add_member(Generation generation, TimePoint now);
+  // Assumes a renewal at `now`, which covers those of earlier leaders. They can
+  // have granted `inherited_lease`. Only mounts count towards the brake.
+  void add_member(Generation generation, TimePoint now,
+                  Duration inherited_lease = {}, bool is_mount = true);
   void remove_member(Generation generation) { members_.erase(generation); }
 
   // The following methods require a member that was added and not removed.
@@ -43,11 +45,15 @@ class FenceController {
   }
   // Exempts `holder` from the brake for a short time.
   void record_lock_waiter(Generation holder, TimePoint now);
+  // The same for a member whose grants another has long waited for, but at the
+  // rate of braked fences, since the first can end the shortage.
+  void record_space_waiter(Generation holder, TimePoint now);
   void record_fence_proposal(Generation generation);
   void record_committed_fence(Generation generation);
 
-  // The live members that have not renewed for half a lease.
-  size_t count_silent_members(TimePoint now) const;
+  size_t count_live_mounts() const;
+  // Those that have not renewed for half a lease.
+  size_t count_silent_mounts(TimePoint now) const;
 
   // Each returns a generation once. The caller must propose the command.
   std::vector<FenceDecision> collect_fences(TimePoint now);
@@ -59,9 +65,16 @@ class FenceController {
   struct Member {
     State state = State::kLive;
     TimePoint renewal_time;
+    // The longest lease that can have begun at `renewal_time`.
+    Duration lease{};
+    // The member keeps an earlier leader's lease if it misses the later
+    // replies.
+    TimePoint inherited_expiry;
+    bool is_mount = true;
     // Set from a mass silence until the member's next renewal.
     std::optional<TimePoint> brake_expiry;
     TimePoint lock_waiter_expiry = TimePoint::min();
+    TimePoint space_waiter_expiry = TimePoint::min();
   };
 
   bool is_silent(const Member& member, TimePoint now) const;

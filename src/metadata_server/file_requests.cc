@@ -1,6 +1,8 @@
+#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include "base/counter.h"
+#include "metadata/state.h"
 #include "metadata_server/cache_updates.h"
 #include "metadata_server/early_recall.h"
 #include "metadata_server/requests.h"
@@ -30,6 +32,10 @@ Task<Result<void>> wait_for_lock(LeaderTerm& term, Generation generation,
     }
     co_await term.lock_released.wait_for_key(InodeId{lock.inode_id()},
                                              deadline);
+    // An unlock wakes all waiters of its inode. Each takes a pass of the event
+    // loop, so that heartbeats and renewals run between them.
+    const Semaphore::Permit permit = co_await term.lock_wakeup_mutex.acquire();
+    co_await term.runtime.yield();
     CO_RETURN_IF_ERROR(check_lease(term, generation));
   }
   co_return {};
@@ -153,16 +159,35 @@ Task<Result<AppliedCommand>> execute_queued_mutation(
   co_return applied;
 }
 
+bool excludes_all_luns(const LeaderTerm& term,
+                       const proto::AcquireGrant& request) {
+  const auto& excluded_ids = request.excluded_lun_ids();
+  if (excluded_ids.empty()) return false;
+  const absl::flat_hash_set<uint32_t> lun_ids(excluded_ids.begin(),
+                                              excluded_ids.end());
+  for (const auto& [lun_id, lun] : term.state.get_state()->luns.get_rows()) {
+    if (!lun_ids.contains(to_integer(lun_id))) return false;
+  }
+  return true;
+}
+
 // Delays a kWouldBlock until a new attempt is worthwhile, or replaces it with
 // kNoSpace. The state machine has recorded the refusal of the sequence, so
 // neither answer can contradict a retry.
 Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
-                                 AppliedCommand& applied, TimePoint deadline) {
+                                 bool is_cut_off, AppliedCommand& applied,
+                                 TimePoint deadline) {
   if (!applied.result.has_error(ErrorCode::kWouldBlock)) {
     term.space.end_shortage(generation);
     co_return;
   }
   if (applied.is_retry) co_return;
+  // No recall helps it, and other members must not wait for its turn.
+  if (is_cut_off && !term.space.has_no_free_bytes()) {
+    term.space.end_shortage(generation);
+    co_await term.runtime.sleep_for(SpaceArbiter::kCutOffRetryInterval);
+    co_return;
+  }
   const bool is_full = co_await term.space.wait_until_full(
       generation, applied.log_index, deadline);
   if (is_full) {
@@ -249,6 +274,8 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
     co_await term.space.wait_for_turn(generation);
   const bool needs_space =
       request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
+  const bool is_cut_off = needs_space && term.is_active() &&
+                          excludes_all_luns(term, request.acquire_grant());
   const std::optional<InodeId> inode_id = find_contended_inode(term, request);
   Task<Result<AppliedCommand>> execution =
       inode_id.has_value()
@@ -256,7 +283,8 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
           : execute_mutation(term, ticket, request);
   CO_ASSIGN_OR_RETURN(AppliedCommand applied, co_await execution);
   if (needs_space) {
-    co_await resolve_grant_refusal(term, generation, applied, deadline);
+    co_await resolve_grant_refusal(term, generation, is_cut_off, applied,
+                                   deadline);
   }
   CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
   complete_cache_update(term, update, applied.result);

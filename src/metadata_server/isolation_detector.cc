@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "net/channel.h"
+#include "protocol/limits.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -13,38 +14,80 @@ constexpr Duration kMaxProbeInterval = 750ms;
 constexpr Duration kMinSearchDuration = 500ms;
 constexpr Duration kCheckInterval = 200ms;
 
-// Returns zero if the replica at `address` does not answer in time.
-Task<size_t> query_searching_mounts(Runtime& runtime,
-                                    const Credentials& credentials,
-                                    std::string address) {
+// A block server that reaches the leader repeats a long poll.
+constexpr Duration kBlockServerSilence = kMaxServerWait + 1s;
+
+// Returns an empty status if the replica at `address` does not answer in time.
+Task<proto::ReplicaStatus> query_status(Runtime& runtime,
+                                        const Credentials& credentials,
+                                        std::string address) {
   Channel channel(runtime, credentials, std::move(address));
   proto::MetadataRequest request;
   request.mutable_get_replica_status();
   const Result<Reply<proto::MetadataResponse>> reply =
       co_await channel.call<proto::MetadataResponse>(
           ServiceId::kMetadata, request, runtime.get_time() + kCheckInterval);
-  if (reply.has_error()) co_return 0;
-  co_return reply.get_value().message.replica_status().searching_mount_count();
+  if (reply.has_error()) co_return proto::ReplicaStatus();
+  co_return reply.get_value().message.replica_status();
 }
 
-// Returns the number of members that renew, unless they are at least half.
-std::optional<size_t> count_remaining_members(const LeaderTerm& term) {
+// Returns the number of mounts that renew, unless they are at least half.
+std::optional<size_t> count_remaining_mounts(const LeaderTerm& term) {
   const size_t silent_count =
-      term.fences.count_silent_members(term.runtime.get_time());
-  const size_t live_count = term.member_principals.size();
+      term.fences.count_silent_mounts(term.runtime.get_time());
+  const size_t live_count = term.fences.count_live_mounts();
   if (2 * silent_count <= live_count) return std::nullopt;
   return live_count - silent_count;
 }
 
+// Returns the number of block servers that send requests, unless all do.
+std::optional<size_t> count_remaining_block_servers(const LeaderTerm& term) {
+  const auto& witnesses = term.replica.get_configuration().witnesses();
+  const auto is_silent = [&](TimePoint request_time) {
+    return term.health.get_healthy_duration(
+               request_time, term.runtime.get_time()) >= kBlockServerSilence;
+  };
+  const auto& request_times = term.block_server_request_times;
+  const bool has_silent_witness =
+      std::any_of(witnesses.begin(), witnesses.end(), [&](const auto& witness) {
+        const auto entry = request_times.find(witness.name());
+        return is_silent(entry == request_times.end() ? TimePoint::min()
+                                                      : entry->second);
+      });
+  if (!has_silent_witness) return std::nullopt;
+  return std::count_if(
+      request_times.begin(), request_times.end(),
+      [&](const auto& entry) { return !is_silent(entry.second); });
+}
+
+// Returns why the replica with `status` is the better leader, or nothing.
+std::optional<std::string> find_handover_cause(
+    const LeaderTerm& term, const proto::ReplicaStatus& status) {
+  const auto compare_counts =
+      [](std::string_view kind, size_t searching_count,
+         std::optional<size_t> remaining_count) -> std::optional<std::string> {
+    if (!remaining_count || searching_count <= *remaining_count)
+      return std::nullopt;
+    return fmt::format("{} {} reach it, and {} reach this leader",
+                       searching_count, kind, *remaining_count);
+  };
+  const auto cause = compare_counts("mounts", status.searching_mount_count(),
+                                    count_remaining_mounts(term));
+  return cause ? cause
+               : compare_counts("block servers",
+                                status.searching_block_server_count(),
+                                count_remaining_block_servers(term));
+}
+
 }  // namespace
 
-void SearchTracker::record_probe(const std::string& mount_name, TimePoint now) {
-  Search& search = searches_[mount_name];
+void SearchTracker::record_probe(const std::string& name, TimePoint now) {
+  Search& search = searches_[name];
   if (search.last_probe_time + kMaxProbeInterval < now) search.start_time = now;
   search.last_probe_time = now;
 }
 
-size_t SearchTracker::count_searching_mounts(TimePoint now) const {
+size_t SearchTracker::count_searches(TimePoint now) const {
   return std::ranges::count_if(searches_, [now](const auto& entry) {
     const Search& search = entry.second;
     return now - search.last_probe_time <= kMaxProbeInterval &&
@@ -57,27 +100,25 @@ Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
   while (true) {
     co_await term->runtime.sleep_for(kCheckInterval);
     if (!term->is_active()) co_return;
-    if (!count_remaining_members(*term)) continue;
+    if (!count_remaining_mounts(*term) && !count_remaining_block_servers(*term))
+      continue;
     const raft::Configuration group = term->replica.get_configuration();
     for (int index = 0; index < group.replicas_size(); ++index) {
       const std::string& name = group.replicas(index).name();
       if (!raft::is_voter(group, index) || name == credentials.principal.name) {
         continue;
       }
-      const size_t searching_count = co_await query_searching_mounts(
+      const proto::ReplicaStatus status = co_await query_status(
           term->runtime, credentials, group.replicas(index).address());
       if (!term->is_active()) co_return;
-      const std::optional<size_t> remaining_count =
-          count_remaining_members(*term);
-      if (!remaining_count || searching_count <= *remaining_count ||
-          term->replica.transfer_leadership(name).has_error()) {
+      if (!term->replica.is_leader()) co_return;
+      const std::optional<std::string> cause =
+          find_handover_cause(*term, status);
+      if (!cause || term->replica.transfer_leadership(name).has_error()) {
         continue;
       }
       COUNT_EVENT("metadata_server.isolated_leader_handed_over");
-      spdlog::warn(
-          "handing over to {}: {} mounts reach it, and {} members "
-          "reach this leader",
-          name, searching_count, *remaining_count);
+      spdlog::warn("handing over to {}: {}", name, *cause);
       co_await term->runtime.sleep_for(term->timers.membership_renewal);
       break;
     }

@@ -1,5 +1,5 @@
-// Ends the term of a leader that reaches its followers but not the mounts,
-// which Raft alone would keep for ever.
+// Ends the term of a leader that reaches its followers but not the mounts or
+// the block servers, which Raft alone would keep for ever.
 #pragma once
 
 #include <map>
@@ -10,12 +10,12 @@
 
 namespace arenafs::metadata_server {
 
-// Counts the mounts that keep probing this replica. They do so only while the
-// leader does not answer them.
+// Counts the processes that keep probing this replica. They do so only while
+// the leader does not answer them at once.
 class SearchTracker {
  public:
-  void record_probe(const std::string& mount_name, TimePoint now);
-  size_t count_searching_mounts(TimePoint now) const;
+  void record_probe(const std::string& name, TimePoint now);
+  size_t count_searches(TimePoint now) const;
 
  private:
   struct Search {
@@ -26,8 +26,8 @@ class SearchTracker {
   std::map<std::string, Search> searches_;
 };
 
-// Runs until `term` ends. While most members are silent, it hands over to a
-// follower that more mounts reach than this leader.
+// Runs until `term` ends. While most mounts or any block server is silent, it
+// hands over to a follower that more of them reach than this leader.
 Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
                                   Credentials credentials);
 

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "metadata_server/clock_drift.h"
+#include "metadata_server/lease_durations.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -44,7 +46,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
       fences(timers, health),
       sessions(runtime, timers.cache_lease,
                {.max_keys_per_session = max_keys_per_session}),
-      coherence(runtime, sessions, timers.cache_lease,
+      coherence(runtime, sessions, get_longest_leases(state, timers).cache,
                 list_inherited_members(state)),
       lease_queue(timers.membership_lease, health),
       reclaim(sessions),
@@ -54,19 +56,20 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
       lock_released(runtime),
       fence_confirmed(runtime),
       timers_advanced_(runtime) {
+  for (const metadata::MemberIdentity& member : state.list_live_members()) {
+    member_principals[member.generation] = {Role{member.role}, member.name};
+  }
   for (const Generation generation : list_inherited_members(state)) {
     add_member(generation);
   }
   for (const Generation generation : state.list_unreleased_members()) {
     handle_fence(generation);
   }
-  for (const metadata::MemberIdentity& member : state.list_live_members()) {
-    member_principals[member.generation] = {Role{member.role}, member.name};
-  }
   add_unlinked_inodes();
 }
 
 void LeaderTerm::start_tasks() {
+  runtime.spawn(record_lease_durations(shared_from_this()));
   runtime.spawn(run_timers(shared_from_this()));
   runtime.spawn(run_health_probe(shared_from_this()));
   runtime.spawn(run_reclaim(shared_from_this()));
@@ -158,6 +161,8 @@ void LeaderTerm::advance_handover(InodeId inode_id) {
   // The holder cannot commit before the leader has found space for its data.
   if (space.is_waiting_for_reclaim(lease->generation)) {
     lease_queue.restart_handover(inode_id, runtime.get_time());
+  } else if (space.has_shortage(lease->generation)) {
+    lease_queue.extend_handover(inode_id, runtime.get_time());
   }
   const WriteLeaseQueue::Action action =
       lease_queue.get_next_action(inode_id, *lease, runtime.get_time());
@@ -198,8 +203,13 @@ Task<void> LeaderTerm::run_health_probe(Pointer term) {
 
 Task<void> LeaderTerm::run_reclaim(Pointer term) {
   while (term->is_active_) {
-    const std::vector<InodeId> inode_ids =
+    std::vector<InodeId> inode_ids =
         term->reclaim.list_reclaimable(metadata::kMaxReclaimInodeCount);
+    // Such an inode can lose its name again, and start a new grace period,
+    // before this command is applied.
+    std::erase_if(inode_ids, [&](InodeId inode_id) {
+      return term->proposer.has_pending_link(inode_id);
+    });
     if (inode_ids.empty()) {
       co_await term->timers_advanced_.wait();
       continue;
@@ -208,8 +218,29 @@ Task<void> LeaderTerm::run_reclaim(Pointer term) {
     for (const InodeId inode_id : inode_ids) {
       command.mutable_reclaim()->add_inode_ids(to_integer(inode_id));
     }
-    co_await commit_command(term, std::move(command));
+    // After an error, the list is obsolete.
+    const Result<AppliedCommand> applied =
+        co_await term->proposer.execute_command(std::move(command));
+    if (applied.has_error()) co_await term->runtime.sleep_for(kTimerInterval);
   }
+}
+
+Task<void> LeaderTerm::record_lease_durations(Pointer term) {
+  if (!term->is_active_) co_return;
+  const LeaseDurations recorded = get_recorded_leases(term->state);
+  const LeaseDurations longest = get_longest_leases(term->state, term->timers);
+  const LeaseDurations configured{term->timers.membership_lease,
+                                  term->timers.cache_lease};
+  if (longest != recorded)
+    co_await commit_command(term, make_lease_command(longest));
+  if (longest == configured) co_return;
+  // No cache lease is longer than its membership lease.
+  const TimePoint inherited_expiry =
+      term->runtime.get_time() + add_drift_margin(recorded.membership);
+  while (term->is_active_ && term->runtime.get_time() < inherited_expiry) {
+    co_await term->timers_advanced_.wait();
+  }
+  co_await commit_command(term, make_lease_command(configured));
 }
 
 Task<void> LeaderTerm::commit_command(Pointer term, proto::Command command) {
@@ -221,8 +252,23 @@ Task<void> LeaderTerm::commit_command(Pointer term, proto::Command command) {
   }
 }
 
+// The brake holds fences for longer than a writer waits for space.
+void LeaderTerm::claim_withheld_space(TimePoint now) {
+  if (space.get_longest_shortage() < timers.operation_timeout / 3) return;
+  for (const auto& [generation, principal] : member_principals) {
+    if (fences.is_expired(generation, now) &&
+        !state.list_open_grants(generation).empty()) {
+      fences.record_space_waiter(generation, now);
+    }
+  }
+}
+
 void LeaderTerm::add_member(Generation generation) {
-  fences.add_member(generation, runtime.get_time());
+  const auto owner = member_principals.find(generation);
+  fences.add_member(
+      generation, runtime.get_time(),
+      get_longest_leases(state, timers).membership,
+      owner != member_principals.end() && owner->second.role == Role::kMount);
   sessions.add_member(generation);
 }
 
@@ -253,9 +299,9 @@ void LeaderTerm::add_unlinked_inodes() {
 void LeaderTerm::apply_membership_effects(const proto::Command& command,
                                           const metadata::Effects& effects) {
   for (const Generation generation : effects.joined_generations) {
-    add_member(generation);
     member_principals[generation] = {Role{command.join().role()},
                                      command.join().name()};
+    add_member(generation);
   }
   for (const Generation generation : effects.fenced_generations) {
     handle_fence(generation);
@@ -301,6 +347,7 @@ void LeaderTerm::apply_inode_effects(const metadata::Effects& effects,
 void LeaderTerm::advance_timers() {
   const TimePoint now = runtime.get_time();
   coherence.expire_leases();
+  claim_withheld_space(now);
   for (FenceDecision& decision : fences.collect_fences(now)) {
     start_fence(decision.generation, std::move(decision.cause));
   }

@@ -52,7 +52,11 @@ proto::Topology describe_topology(const LeaderTerm& term) {
   topology.set_is_group_stable(term.replica.is_configuration_stable());
   for (int index = 0; index < group.replicas_size(); ++index) {
     if (!raft::is_member(group, index)) continue;
-    const std::string problem = term.replica.get_member_problem(index);
+    std::string problem = term.replica.get_member_problem(index);
+    if (problem.empty() && !raft::is_voter(group, index)) {
+      problem =
+          "it does not vote: repeat the command that added it, or remove it";
+    }
     if (!problem.empty())
       (*topology.mutable_replica_problems())[group.replicas(index).name()] =
           problem;

@@ -1,4 +1,5 @@
 #include "base/counter.h"
+#include "metadata_server/lease_durations.h"
 #include "metadata_server/requests.h"
 #include "protocol/limits.h"
 
@@ -131,10 +132,11 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   record_activity(term, request);
   proto::MetadataResponse response;
   proto::Renewed& renewed = *response.mutable_renewed();
-  renewed.set_membership_lease_ns(term.timers.membership_lease.count());
+  const LeaseDurations leases = get_grantable_leases(term.state, term.timers);
+  renewed.set_membership_lease_ns(leases.membership.count());
   if (term.sessions.is_current(generation, request.session_id())) {
     term.sessions.renew_cache_lease(generation);
-    renewed.set_cache_lease_ns(term.timers.cache_lease.count());
+    renewed.set_cache_lease_ns(leases.cache.count());
     term.sessions.get_notices(generation)
         .copy_notices(*renewed.mutable_notices());
   }

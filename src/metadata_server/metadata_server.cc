@@ -141,6 +141,8 @@ class MetadataServer::Implementation final : public raft::Application {
     metadata::CommandOutcome outcome =
         state_.apply_command(position.index, command);
     checkpoints_.record_command(command);
+    // Each scrub pass, fsck and backup opens one.
+    if (command.has_open_checkpoint()) replica_->request_file_verification();
     if (options_.on_command_applied) {
       options_.on_command_applied(position.index, command, outcome, state_);
     }
@@ -210,7 +212,10 @@ class MetadataServer::Implementation final : public raft::Application {
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
       if (principal.role == Role::kMount) {
-        searches_.record_probe(principal.name, runtime_.get_time());
+        mount_searches_.record_probe(principal.name, runtime_.get_time());
+      } else if (principal.role == Role::kBlockServer) {
+        block_server_searches_.record_probe(principal.name,
+                                            runtime_.get_time());
       }
       *reply.message.mutable_replica_status() = describe_replica(principal);
       co_return std::move(reply);
@@ -230,6 +235,9 @@ class MetadataServer::Implementation final : public raft::Application {
     const std::shared_ptr<LeaderTerm> term = term_;
     if (term == nullptr || !is_leader_for(principal)) {
       co_return metadata_server::make_not_leader_error();
+    }
+    if (principal.role == Role::kBlockServer) {
+      term->block_server_request_times[principal.name] = runtime_.get_time();
     }
     CO_ASSIGN_OR_RETURN(
         reply.message,
@@ -263,7 +271,9 @@ class MetadataServer::Implementation final : public raft::Application {
     *status.mutable_group() = replica_->get_configuration();
     if (principal.role == Role::kMetadataServer) {
       status.set_searching_mount_count(
-          searches_.count_searching_mounts(runtime_.get_time()));
+          mount_searches_.count_searches(runtime_.get_time()));
+      status.set_searching_block_server_count(
+          block_server_searches_.count_searches(runtime_.get_time()));
     }
     // Every search for the leader sends this request.
     if (principal.role != Role::kAdministrator) return status;
@@ -281,7 +291,8 @@ class MetadataServer::Implementation final : public raft::Application {
   const MetadataServerOptions options_;
   metadata::StateMachine state_;
   metadata_server::CheckpointTable checkpoints_{runtime_, state_};
-  metadata_server::SearchTracker searches_;
+  metadata_server::SearchTracker mount_searches_;
+  metadata_server::SearchTracker block_server_searches_;
   Server server_;
   metadata_server::QueryBatcher queries_{runtime_,
                                          options_.min_parallel_query_count};

@@ -1,5 +1,7 @@
 #include "metadata_server/proposer.h"
 
+#include <algorithm>
+
 #include "base/counter.h"
 
 namespace arenafs::metadata_server {
@@ -49,7 +51,20 @@ Result<uint64_t> Proposer::propose_command(proto::Command& command) {
   }
   if (position.has_error()) return position.get_error();
   last_index_ = position.get_value().index;
+  while (!links_.empty() && links_.front().first <= state_.get_applied_index())
+    links_.pop_front();
+  if (command.mutation().has_link()) {
+    links_.emplace_back(last_index_,
+                        InodeId{command.mutation().link().inode_id()});
+  }
   return last_index_;
+}
+
+bool Proposer::has_pending_link(InodeId inode_id) const {
+  const uint64_t applied_index = state_.get_applied_index();
+  return std::ranges::any_of(links_, [&](const auto& link) {
+    return link.second == inode_id && link.first > applied_index;
+  });
 }
 
 }  // namespace arenafs::metadata_server

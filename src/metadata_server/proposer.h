@@ -45,6 +45,9 @@ class Proposer {
     return last_index_ - std::min(last_index_, state_.get_applied_index());
   }
 
+  // Whether such a command gives the inode a name.
+  bool has_pending_link(InodeId inode_id) const;
+
   // Must receive every command of execute_command() that is applied.
   void complete_command(AppliedCommand applied);
   // Fails current and later calls with kNotLeader.
@@ -64,6 +67,8 @@ class Proposer {
   const metadata::StateMachine& state_;
   // In log order. Each lives in the frame of its execute_command().
   std::deque<Proposal*> proposals_;
+  // The log index and the inode of each recent link, in log order.
+  std::deque<std::pair<uint64_t, InodeId>> links_;
   uint64_t last_index_ = 0;
   bool is_abandoned_ = false;
 };

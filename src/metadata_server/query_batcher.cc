@@ -22,12 +22,16 @@ struct ExecutedQuery final : DeferredReply {
         digests(compute_digests(outcome.read_keys)) {}
 
   EncodedFrame encode_reply(uint64_t request_id) override {
-    return encode_result(request_id, make_query_response(std::move(outcome)));
+    Response response = make_query_response(std::move(outcome));
+    if (!response.has_error())
+      response.get_value().set_group_version(group_version);
+    return encode_result(request_id, response);
   }
 
   const proto::Query request;
   metadata::QueryOutcome outcome;
   const KeyDigestList digests;
+  uint64_t group_version = 0;
 };
 
 // Needs no lock while no command is applied. Returns null for a query that
@@ -72,6 +76,7 @@ bool record_result(LeaderTerm& term, const Principal& principal,
     return false;
   }
   record_query_outcome(term, request, query.outcome, query.digests);
+  query.group_version = term.replica.get_configuration().version();
   return true;
 }
 

@@ -75,10 +75,24 @@ TimePoint SpaceArbiter::continue_shortage(Generation generation,
   return shortage.start_time;
 }
 
-bool SpaceArbiter::is_waiting_for_reclaim(Generation generation) const {
+bool SpaceArbiter::has_shortage(Generation generation) const {
   const auto shortage = shortages_.find(generation);
   return shortage != shortages_.end() &&
-         shortage->second.expiry > scheduler_.get_time() && has_no_free_bytes();
+         shortage->second.expiry > scheduler_.get_time();
+}
+
+Duration SpaceArbiter::get_longest_shortage() const {
+  const TimePoint now = scheduler_.get_time();
+  Duration longest{};
+  for (const auto& [generation, shortage] : shortages_) {
+    if (shortage.expiry > now)
+      longest = std::max(longest, now - shortage.start_time);
+  }
+  return longest;
+}
+
+bool SpaceArbiter::is_waiting_for_reclaim(Generation generation) const {
+  return has_shortage(generation) && has_no_free_bytes();
 }
 
 bool SpaceArbiter::has_no_free_bytes() const {

@@ -20,6 +20,8 @@ class SpaceArbiter {
   // A request within this time of the previous one's deadline continues its
   // shortage.
   static constexpr Duration kRetryTimeout = 1s;
+  // Paces a member that reaches no LUN.
+  static constexpr Duration kCutOffRetryInterval = 200ms;
 
   // The references must outlive the arbiter.
   SpaceArbiter(Scheduler& scheduler, const metadata::StateMachine& state,
@@ -39,6 +41,10 @@ class SpaceArbiter {
   // of space for longer, so that no member loses every race for freed space.
   Task<void> wait_for_turn(Generation generation);
 
+  bool has_no_free_bytes() const;
+  bool has_shortage(Generation generation) const;
+  // Returns the duration of the oldest current shortage, or zero.
+  Duration get_longest_shortage() const;
   // Whether the member is short of space, and only a reclaim can bring some.
   bool is_waiting_for_reclaim(Generation generation) const;
 
@@ -59,7 +65,6 @@ class SpaceArbiter {
   // Returns the time at which the member's shortage started.
   TimePoint continue_shortage(Generation generation, TimePoint deadline);
   bool has_older_shortage(Generation generation) const;
-  bool has_no_free_bytes() const;
   bool is_full(TimePoint shortage_start_time) const;
   void recall_grants();
 

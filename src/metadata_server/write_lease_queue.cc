@@ -49,6 +49,10 @@ WriteLeaseQueue::Action WriteLeaseQueue::get_next_action(
     handover.reset();
     return Action::kNone;
   }
+  if (const auto node = suspended_handovers_.extract(inode_id)) {
+    handover = node.mapped().handover;
+    handover->start_time += now - node.mapped().suspension_time;
+  }
   if (!handover.has_value() || handover->epoch != lease.epoch) {
     handover = {.epoch = lease.epoch,
                 .first_notice_time = now,
@@ -89,11 +93,18 @@ std::vector<InodeId> WriteLeaseQueue::remove_expired(TimePoint now) {
   const auto is_expired = [now](const Position& position) {
     return position.request_count == 0 && position.expiry <= now;
   };
+  std::erase_if(suspended_handovers_, [now](const auto& entry) {
+    return now - entry.second.suspension_time >= kSuspensionTimeout;
+  });
   std::vector<InodeId> inode_ids;
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     std::vector<Position>& positions = entry->second.positions;
     if (std::erase_if(positions, is_expired) > 0) {
       inode_ids.push_back(entry->first);
+    }
+    const std::optional<Handover>& handover = entry->second.handover;
+    if (positions.empty() && handover.has_value()) {
+      suspended_handovers_[entry->first] = {*handover, now};
     }
     entry = positions.empty() ? queues_.erase(entry) : std::next(entry);
   }

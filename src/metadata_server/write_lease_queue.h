@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -19,6 +20,9 @@ class WriteLeaseQueue {
 
   // How long a position outlasts a request that timed out.
   static constexpr Duration kRetryTimeout = 250ms;
+  // How long a handover outlasts its last position, for a waiter on a slow
+  // link.
+  static constexpr Duration kSuspensionTimeout = 6s;
   static constexpr Duration kMinRepeatInterval = 20ms;
   static constexpr Duration kMaxRepeatInterval = 200ms;
 
@@ -71,9 +75,15 @@ class WriteLeaseQueue {
     std::optional<Handover> handover;
   };
 
+  struct SuspendedHandover {
+    Handover handover;
+    TimePoint suspension_time;
+  };
+
   Duration handover_timeout_;
   const LeaderHealth& health_;
   absl::btree_map<InodeId, Queue> queues_;
+  std::map<InodeId, SuspendedHandover> suspended_handovers_;
 };
 
 }  // namespace arenafs::metadata_server

@@ -19,7 +19,11 @@ namespace {
 
 // A call that is unanswered for this long starts probes of the other replicas.
 constexpr Duration kOverdueDelay = 150ms;
+// A lost connection needs a short timeout, and a slow link a long one. After
+// the short one has expired, a second probe runs beside it on another
+// connection.
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kSlowProbeTimeout = 10s;
 // Probe rounds are between a half and the whole of one of these apart.
 constexpr Duration kSearchInterval = 100ms;
 constexpr Duration kOverdueInterval = 250ms;
@@ -42,6 +46,12 @@ Duration get_overdue_delay(const proto::MetadataRequest& request) {
   return is_long_poll ? kMaxServerWait + kOverdueDelay : kOverdueDelay;
 }
 
+struct Probe {
+  Channel channel;
+  Duration timeout;
+  bool is_pending = false;
+};
+
 struct Replica {
   Replica(Runtime& runtime, const Credentials& credentials,
           const MetadataServerConfig& server)
@@ -49,7 +59,9 @@ struct Replica {
         address(server.address),
         lanes{Channel(runtime, credentials, server.address),
               Channel(runtime, credentials, server.address)},
-        probe_channel(runtime, credentials, server.address) {}
+        probe{Channel(runtime, credentials, server.address), kProbeTimeout},
+        slow_probe{Channel(runtime, credentials, server.address),
+                   kSlowProbeTimeout} {}
 
   void disconnect_lanes() {
     for (Channel& channel : lanes) channel.disconnect();
@@ -60,8 +72,10 @@ struct Replica {
   // A leader has reported a group without it.
   bool is_removed = false;
   std::array<Channel, kLaneCount> lanes;
-  Channel probe_channel;
-  bool is_probe_pending = false;
+  Probe probe;
+  Probe slow_probe;
+  // Whether the last `probe` has timed out.
+  bool is_slow = false;
   // Why the last probe did not find a leader.
   Error probe_error{ErrorCode::kTimeout, "no reply"};
 };
@@ -130,7 +144,10 @@ class LeaderChannel::Implementation
   void stop() {
     is_stopped_ = true;
     probe_due_.notify_one();
-    for (Replica& replica : replicas_) replica.probe_channel.disconnect();
+    for (Replica& replica : replicas_) {
+      replica.probe.channel.disconnect();
+      replica.slow_probe.channel.disconnect();
+    }
   }
 
   TimePoint get_time() const { return runtime_.get_time(); }
@@ -237,7 +254,8 @@ class LeaderChannel::Implementation
     }
   }
 
-  // A replica has at most one probe pending, so a dead one delays no round.
+  // A replica has a bounded number of probes pending, so a dead one delays no
+  // round.
   void start_probe_round() {
     for (Replica& replica : replicas_) {
       // A restored store can consist of replicas that were removed.
@@ -252,19 +270,29 @@ class LeaderChannel::Implementation
   }
 
   void start_probe(Replica& replica) {
-    if (std::exchange(replica.is_probe_pending, true)) return;
-    runtime_.spawn(probe_replica(shared_from_this(), replica));
+    start_probe(replica, replica.probe);
+    if (replica.is_slow) start_probe(replica, replica.slow_probe);
+  }
+
+  void start_probe(Replica& replica, Probe& probe) {
+    if (std::exchange(probe.is_pending, true)) return;
+    runtime_.spawn(probe_replica(shared_from_this(), replica, probe));
   }
 
   static Task<void> probe_replica(std::shared_ptr<Implementation> self,
-                                  Replica& replica) {
+                                  Replica& replica, Probe& probe) {
     COUNT_EVENT("net.leader_probe");
     proto::MetadataRequest request;
     request.mutable_get_replica_status();
     const Result<Reply<proto::MetadataResponse>> reply =
-        co_await replica.probe_channel.call<proto::MetadataResponse>(
-            ServiceId::kMetadata, request, self->get_time() + kProbeTimeout);
-    replica.is_probe_pending = false;
+        co_await probe.channel.call<proto::MetadataResponse>(
+            ServiceId::kMetadata, request, self->get_time() + probe.timeout);
+    probe.is_pending = false;
+    if (&probe == &replica.probe) {
+      replica.is_slow = reply.has_error(ErrorCode::kTimeout);
+    } else if (reply.has_error()) {
+      co_return;
+    }
     if (!reply.has_error()) {
       self->apply_status(replica, reply.get_value().message.replica_status());
       co_return;

@@ -8,6 +8,11 @@ namespace {
 // Other tasks run after this many entries. It must exceed the proposals of one
 // pass through the ready queue, or the backlog grows to its limit.
 constexpr uint64_t kApplyBatchCount = 1024;
+// One entry can take milliseconds, and heartbeats and renewals wait for a
+// batch. The rest of a batch from the disk has to be read again, so that one is
+// longer.
+constexpr Duration kMaxBatchDuration = 10ms;
+constexpr Duration kMaxStoredBatchDuration = 40ms;
 
 }  // namespace
 
@@ -73,6 +78,7 @@ Task<void> Applier::run_apply_loop() {
     }
     if (result.has_error()) context_.fail_storage(result.get_error());
     applied_.notify_all();
+    if (context_.core->is_apply_lagging()) context_.core_updated.notify_one();
     if (has_work()) co_await context_.runtime.yield();
   }
 }
@@ -102,9 +108,11 @@ Result<void> Applier::apply_cached_entries() {
   const uint64_t applied_index = context_.core->get_applied_index();
   const uint64_t last_index =
       std::min(state.commit_index, applied_index + kApplyBatchCount);
+  const TimePoint deadline = context_.runtime.get_time() + kMaxBatchDuration;
   for (uint64_t index = applied_index + 1; index <= last_index; ++index) {
     RETURN_IF_ERROR(apply_entry(state.log.get_terms().get_position(index),
                                 state.log.get_command(index)));
+    if (context_.runtime.get_time() >= deadline) break;
   }
   return {};
 }
@@ -120,8 +128,11 @@ Task<Result<void>> Applier::apply_stored_entries() {
       batch);
   // A snapshot can have replaced the state meanwhile.
   if (index != core.get_applied_index()) co_return {};
+  const TimePoint deadline =
+      context_.runtime.get_time() + kMaxStoredBatchDuration;
   for (const wire::Entry& entry : batch.entries()) {
     CO_RETURN_IF_ERROR(apply_entry({entry.term(), ++index}, entry.command()));
+    if (context_.runtime.get_time() >= deadline) break;
   }
   co_return result;
 }

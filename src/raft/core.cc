@@ -58,7 +58,11 @@ std::string Core::get_recovery_reason() const {
         "a restore has ended store epoch {}: waiting for a restored replica",
         get_store_epoch(state_.log.get_last().term));
   }
-  if (!state_.self.is_recovering && !state_.has_lost_entries()) return "";
+  if (!state_.self.is_recovering && !state_.has_lost_entries()) {
+    if (!is_replaying_ || !is_apply_lagging_) return "";
+    return fmt::format("applying the log: index={} of {}", applied_index_,
+                       state_.commit_index);
+  }
   if (!leader_name_.empty() && recovery_index_) {
     return fmt::format("catching up from the leader: index={} of {}",
                        get_match_index(), *recovery_index_);
@@ -89,7 +93,7 @@ void Core::set_time(TimePoint now) {
 }
 
 void Core::advance_state() {
-  if (!election_ && !leadership_ && state_.now >= election_time_) {
+  if (!election_ && !leadership_ && state_.now >= get_campaign_time()) {
     start_election(/*skip_pre_vote=*/false);
   }
   if (election_) advance_election();
@@ -107,8 +111,14 @@ void Core::advance_state() {
 Duration Core::get_next_timeout() const {
   const TimePoint deadline = leadership_ ? leadership_->get_next_deadline()
                              : election_ ? kNoDeadline
-                                         : election_time_;
+                                         : get_campaign_time();
   return std::min(deadline - state_.now, state_.timing.heartbeat_interval);
+}
+
+// A replica that could serve at once gets the first attempt.
+TimePoint Core::get_campaign_time() const {
+  return election_time_ +
+         (is_apply_lagging_ ? state_.timing.election_timeout : Duration(0));
 }
 
 void Core::reset_election_timer() {
@@ -255,6 +265,8 @@ void Core::refresh_response(const wire::Request& request,
   response.set_is_recovering(state_.self.is_recovering);
   response.set_is_incomplete(state_.self.is_incomplete);
   response.set_match_index(get_match_index());
+  response.set_is_disk_stalled(state_.is_disk_stalled());
+  response.set_is_apply_lagging(is_apply_lagging_);
 }
 
 bool Core::grant_pre_vote(const std::string& sender_name,
@@ -432,6 +444,27 @@ void Core::complete_write() {
 void Core::record_applied_index(uint64_t index) {
   CHECK(index >= applied_index_ && index <= state_.commit_index);
   applied_index_ = index;
+}
+
+void Core::update_apply_lag(bool is_restoring) {
+  const bool is_current =
+      !is_restoring && applied_index_ == state_.commit_index;
+  const bool is_overdue =
+      state_.now - checkpoint_time_ >= state_.timing.stall_timeout;
+  if (is_restoring || (is_replaying_ && state_.self.is_recovering)) {
+    is_replaying_ = true;
+    is_apply_lagging_ = !is_current;
+  } else if (applied_index_ < checkpoint_index_) {
+    is_apply_lagging_ |= is_overdue;
+    return;
+  } else if (is_current || (!is_overdue && is_checkpoint_timed_)) {
+    is_replaying_ = is_apply_lagging_ = false;
+  } else if (is_replaying_) {
+    is_apply_lagging_ = true;
+  }
+  is_checkpoint_timed_ = !is_restoring && !state_.self.is_recovering;
+  checkpoint_index_ = state_.commit_index;
+  checkpoint_time_ = state_.now;
 }
 
 bool Core::restore_snapshot(LogPosition position,

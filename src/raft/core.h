@@ -39,8 +39,10 @@ class Core {
   // Empty if unknown.
   const std::string& get_leader_name() const { return leader_name_; }
   uint64_t get_applied_index() const { return applied_index_; }
+  bool is_apply_lagging() const { return is_apply_lagging_; }
   uint64_t get_backlog_size() const;
-  // Empty once the replica has recovered, unless the watermark excludes it.
+  // Empty once the replica has recovered and replayed its log, unless the
+  // watermark excludes it.
   std::string get_recovery_reason() const;
 
   // A long gap between two calls is a pause of this process, which does not
@@ -73,6 +75,9 @@ class Core {
   void complete_write();
 
   void record_applied_index(uint64_t index);
+  // Call before advance_state(). With `is_restoring`, the application has not
+  // yet loaded the snapshot at the applied index.
+  void update_apply_lag(bool is_restoring);
   // Adopts a durable snapshot from a leader. Returns true if it replaces the
   // log, and the driver must then install its state.
   bool restore_snapshot(LogPosition position,
@@ -89,6 +94,7 @@ class Core {
   void add_base_configuration(
       uint64_t index, const std::optional<Configuration>& configuration);
   void reset_election_timer();
+  TimePoint get_campaign_time() const;
   void become_follower(uint64_t term);
   void record_contact(const std::string& name);
   bool has_recent_contact() const;
@@ -117,6 +123,16 @@ class Core {
   std::optional<Leadership> leadership_;
   TimePoint election_time_;
   bool is_stopped_ = false;
+
+  // The commit index at a recent time. The replica lags from its start, or from
+  // a checkpoint that stays unapplied for too long, until it applies one in
+  // time.
+  uint64_t checkpoint_index_ = 0;
+  TimePoint checkpoint_time_{};
+  // False for a checkpoint from before the replica knew the commit index.
+  bool is_checkpoint_timed_ = false;
+  bool is_apply_lagging_ = false;
+  bool is_replaying_ = true;
   std::string_view wait_reason_ = "waiting for a leader";
 
   // The leader or the candidate that this replica last supported.

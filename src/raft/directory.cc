@@ -1,11 +1,13 @@
 #include "raft/directory.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/checksum.h"
+#include "base/counter.h"
 #include "raft/record.h"
 
 namespace arenafs::raft {
@@ -45,6 +47,29 @@ Directory::Directory(Storage& storage, const ReplicaOptions& options)
   identity_.set_name(options.name);
 }
 
+void Directory::enable_retries(Scheduler& scheduler, Duration retry_interval) {
+  retry_scheduler_ = &scheduler;
+  retry_interval_ = retry_interval;
+}
+
+template <typename T>
+Task<bool> Directory::wait_for_retry(const Result<T>& result) {
+  if (retry_scheduler_ == nullptr || !result.has_error(ErrorCode::kNoSpace))
+    co_return false;
+  COUNT_EVENT("raft.file_access_retried");
+  spdlog::warn("retrying: {}", result.get_error().message);
+  co_await retry_scheduler_->sleep_for(retry_interval_);
+  co_return true;
+}
+
+Task<Result<void>> Directory::sync_directory() {
+  while (true) {
+    const Result<void> result = co_await storage_.sync_directory(path_);
+    const bool should_retry = co_await wait_for_retry(result);
+    if (!should_retry) co_return result;
+  }
+}
+
 std::string Directory::get_path(std::string_view name) const {
   return fmt::format("{}/{}", path_, name);
 }
@@ -61,7 +86,7 @@ Task<Result<void>> Directory::lock_directory() {
       lock_file_, co_await storage_.open_file(get_path(kLockName), options));
   // A killed predecessor can have left changes that are visible and volatile.
   CO_RETURN_IF_ERROR(co_await storage_.sync_directory(get_parent_path(path_)));
-  co_return co_await storage_.sync_directory(path_);
+  co_return co_await sync_directory();
 }
 
 Task<Result<void>> Directory::check_unlocked() {
@@ -100,7 +125,7 @@ Task<Result<void>> Directory::verify_identity() {
                          describe_identity(identity_));
   }
   CO_RETURN_IF_ERROR(co_await file->sync());
-  co_return co_await storage_.sync_directory(path_);
+  co_return co_await sync_directory();
 }
 
 Task<Result<std::vector<std::string>>> Directory::list_files() {
@@ -138,8 +163,12 @@ Task<Result<void>> Directory::mark_incomplete() {
 }
 
 Task<Result<std::unique_ptr<File>>> Directory::open_file(std::string name) {
-  return storage_.open_file(get_path(name),
-                            make_open_options(name, /*should_create=*/false));
+  const OpenOptions options = make_open_options(name, /*should_create=*/false);
+  while (true) {
+    auto file = co_await storage_.open_file(get_path(name), options);
+    const bool should_retry = co_await wait_for_retry(file);
+    if (!should_retry) co_return std::move(file);
+  }
 }
 
 Task<Result<std::unique_ptr<File>>> Directory::create_file(std::string name) {
@@ -147,7 +176,7 @@ Task<Result<std::unique_ptr<File>>> Directory::create_file(std::string name) {
   CO_ASSIGN_OR_RETURN(std::unique_ptr<File> file,
                       co_await storage_.open_file(get_path(name), options));
   CO_RETURN_IF_ERROR(co_await file->set_size(0));
-  CO_RETURN_IF_ERROR(co_await storage_.sync_directory(path_));
+  CO_RETURN_IF_ERROR(co_await sync_directory());
   co_return std::move(file);
 }
 
@@ -155,14 +184,14 @@ Task<Result<void>> Directory::rename_file(std::string source_name,
                                           std::string target_name) {
   CO_RETURN_IF_ERROR(co_await storage_.rename_file(get_path(source_name),
                                                    get_path(target_name)));
-  co_return co_await storage_.sync_directory(path_);
+  co_return co_await sync_directory();
 }
 
 Task<Result<void>> Directory::remove_file(std::string name) {
   const Result<void> removal = co_await storage_.remove_file(get_path(name));
   if (removal.has_error(ErrorCode::kNotFound)) co_return {};
   if (removal.has_error()) co_return removal.get_error();
-  co_return co_await storage_.sync_directory(path_);
+  co_return co_await sync_directory();
 }
 
 }  // namespace arenafs::raft

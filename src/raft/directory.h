@@ -7,6 +7,7 @@
 
 #include "raft/options.h"
 #include "raft/raft.pb.h"
+#include "runtime/scheduler.h"
 #include "runtime/storage.h"
 
 namespace arenafs::raft {
@@ -19,6 +20,10 @@ inline constexpr std::string_view kSnapshotName = "snapshot";
 class Directory {
  public:
   Directory(Storage& storage, const ReplicaOptions& options);
+
+  // From now on, opening a file and syncing the directory wait out a lack of
+  // descriptors. `scheduler` must outlive the directory.
+  void enable_retries(Scheduler& scheduler, Duration retry_interval);
 
   // Creates the directory if necessary, and locks it until destruction.
   Task<Result<void>> lock_directory();
@@ -51,7 +56,15 @@ class Directory {
   uint64_t get_salt(uint64_t segment_number, uint64_t offset) const;
 
  private:
+  // Returns false at once unless an operation that ended with `result` is to be
+  // repeated.
+  template <typename T>
+  Task<bool> wait_for_retry(const Result<T>& result);
+  Task<Result<void>> sync_directory();
+
   Storage& storage_;
+  Scheduler* retry_scheduler_ = nullptr;
+  Duration retry_interval_{};
   std::string path_;
   wire::IdentityRecord identity_;
   uint64_t volume_checksum_;

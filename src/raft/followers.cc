@@ -147,6 +147,8 @@ void Followers::handle_response(const PeerRequest& request,
     if (response != nullptr) {
       peer.progress.answered_round = request.sequence;
       peer.progress.contact_time = state_.now;
+      peer.progress.is_disk_stalled = response->is_disk_stalled();
+      peer.progress.is_apply_lagging = response->is_apply_lagging();
     }
     return;
   }

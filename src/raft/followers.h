@@ -29,6 +29,8 @@ class Followers {
     // Only heartbeats count, since reads and commits wait for their rounds.
     TimePoint contact_time{};
     bool is_reachable = true;
+    bool is_disk_stalled = false;
+    bool is_apply_lagging = false;
   };
 
   // The leader's first entry is the last of the log.

@@ -70,6 +70,7 @@ bool Leadership::is_transfer_candidate(size_t member_index) const {
   const Followers::Progress& progress = followers_.get_progress(member_index);
   return member_index != state_.self_index && state_.is_voter(member_index) &&
          !progress.is_recovering && progress.is_reachable &&
+         !progress.is_disk_stalled && !progress.is_apply_lagging &&
          state_.now - progress.contact_time <=
              state_.timing.election_timeout / 2;
 }
@@ -110,12 +111,13 @@ std::string Leadership::get_member_problem(size_t member_index) const {
       state_.now - progress.contact_time > state_.timing.election_timeout / 2) {
     return "it does not answer the leader";
   }
+  if (progress.is_disk_stalled) return "its log disk is full or stalled";
   if (progress.is_recovering || progress.match_index < first_index_ ||
       progress.match_index + kMaxLagEntryCount < state_.commit_index) {
     return fmt::format("it is catching up: index={} of {}",
                        progress.match_index, state_.commit_index);
   }
-  return "";
+  return progress.is_apply_lagging ? "it is still applying its log" : "";
 }
 
 Result<void> Leadership::check_successor(const Configuration& successor) const {

@@ -30,7 +30,7 @@ class Leadership {
   // Whether the latest configuration is committed and not transitional, and an
   // entry of this term is committed. Only then can it change.
   bool is_configuration_stable() const;
-  // Returns why the member is unreachable or has not caught up, or nothing.
+  // Returns why the member is unreachable, stalled or behind, or nothing.
   std::string get_member_problem(size_t member_index) const;
   // Appends `successor`, which must be the latest configuration with at most
   // one voter added or removed, and must keep this replica and an active

@@ -11,19 +11,25 @@
 namespace arenafs::raft {
 namespace {
 
+// The unit in which a disk can omit a part of a write. One with larger physical
+// sectors can also destroy all of such a sector, so records take kBlockSize.
 constexpr uint64_t kSectorSize = 512;
 constexpr uint64_t kMaxSegmentSize = kGiB;
 constexpr uint64_t kReadSize = kMiB;
 // A segment grows by zero-filled steps, so that most syncs change no metadata.
 constexpr uint64_t kMinGrowthSize = 16 * kKiB;
-constexpr uint64_t kMaxGrowthSize = kMiB;
+constexpr uint64_t kMaxGrowthSize = 4 * kMiB;
 
 std::string get_segment_name(uint64_t number) {
   return fmt::format("{}{:012}", kSegmentPrefix, number);
 }
 
+ByteSpan get_suffix(ByteSpan bytes, uint64_t offset) {
+  return bytes.subspan(std::min(offset, bytes.size()));
+}
+
 bool is_zero_sector(ByteSpan bytes, uint64_t offset) {
-  bytes = bytes.subspan(std::min(offset, bytes.size()));
+  bytes = get_suffix(bytes, offset);
   return std::ranges::all_of(
       bytes.first(std::min(kSectorSize, bytes.size())),
       [](std::byte value) { return value == std::byte{0}; });
@@ -33,7 +39,7 @@ bool is_zero_sector(ByteSpan bytes, uint64_t offset) {
 // record follows it.
 bool is_torn_tail(const Directory& directory, uint64_t segment_number,
                   ByteSpan bytes, uint64_t end_offset) {
-  const uint64_t size = get_declared_size(bytes.subspan(end_offset));
+  const uint64_t size = get_declared_size(get_suffix(bytes, end_offset));
   const uint64_t last_offset =
       end_offset + (size > 0 ? size - 1 : kRecordVersionOffset);
   bool is_partial =
@@ -50,6 +56,13 @@ bool is_torn_tail(const Directory& directory, uint64_t segment_number,
     }
   }
   return is_partial;
+}
+
+// Returns the size of the valid record at the start of `bytes`, with its
+// padding.
+uint64_t get_padded_size(ByteSpan bytes) {
+  return round_up(get_declared_size(bytes),
+                  get_record_version(bytes) == 1 ? kSectorSize : kBlockSize);
 }
 
 void replay_record(const wire::LogRecord& record, StoredState& state) {
@@ -95,7 +108,7 @@ Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
     } else {
       CO_ASSIGN_OR_RETURN(const bool is_intact,
                           co_await replay_segment(number, state));
-      state.is_incomplete = !is_intact;
+      state.is_incomplete = is_tail_corrupt_ = !is_intact;
     }
   }
   // Formatting writes a record, and compaction keeps one.
@@ -110,6 +123,7 @@ Task<Result<StoredState>> LogStore::open_log(LogPosition snapshot_position) {
     discarded_numbers_.insert(discarded_numbers_.begin(),
                               segment_numbers_.begin(), segment_numbers_.end());
     segment_numbers_.clear();
+    segment_ends_.clear();
     locations_.clear();
     tail_file_.reset();
   }
@@ -126,31 +140,26 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
                       co_await directory_.open_file(get_segment_name(number)));
   CO_ASSIGN_OR_RETURN(const uint64_t file_size,
                       co_await tail_file_->get_size());
+  // The last record can be readable and volatile, after a kill or a failed
+  // sync. Writing it again could tear it although it was acknowledged.
+  CO_RETURN_IF_ERROR(co_await resize_tail(file_size));
+  CO_RETURN_IF_ERROR(co_await tail_file_->drop_cached_pages());
   const Buffer contents = Buffer::allocate(
       round_down(std::min(file_size, kMaxSegmentSize), kSectorSize));
   const ByteSpan bytes = contents.get_span();
   CO_RETURN_IF_ERROR(co_await tail_file_->read(0, contents.get_span()));
   segment_numbers_.push_back(number);
   end_offset_ = 0;
-  uint64_t last_offset = 0;
   wire::LogRecord record;
   while (true) {
     const Result<uint64_t> size =
-        decode_record(bytes.subspan(end_offset_),
+        decode_record(get_suffix(bytes, end_offset_),
                       directory_.get_salt(number, end_offset_), record);
     if (size.has_error(ErrorCode::kChecksumMismatch)) break;
     if (size.has_error()) co_return size.get_error();
     if (!is_well_formed(record.batch(), record.term())) break;
     replay_record(record, state);
-    last_offset = end_offset_;
-    index_record(record.batch(), round_up(size.get_value(), kSectorSize));
-  }
-  // The last record can be readable and volatile, after a kill or a failed
-  // sync.
-  if (end_offset_ > 0) {
-    CO_RETURN_IF_ERROR(co_await tail_file_->write(
-        last_offset, bytes.subspan(last_offset, end_offset_ - last_offset)));
-    CO_RETURN_IF_ERROR(co_await tail_file_->sync());
+    index_record(record.batch(), bytes.subspan(end_offset_));
   }
   if (is_torn_tail(directory_, number, bytes, end_offset_)) co_return true;
   COUNT_EVENT("raft.log_corruption_found");
@@ -159,7 +168,8 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
   co_return false;
 }
 
-void LogStore::index_record(const wire::EntryBatch& batch, uint64_t size) {
+void LogStore::index_record(const wire::EntryBatch& batch, ByteSpan record) {
+  const uint64_t size = round_up(get_declared_size(record), kSectorSize);
   const uint64_t previous_index = batch.previous().index();
   while (!locations_.empty() &&
          locations_.back().previous_index >= previous_index) {
@@ -169,7 +179,8 @@ void LogStore::index_record(const wire::EntryBatch& batch, uint64_t size) {
     locations_.push_back({previous_index, segment_numbers_.back(), end_offset_,
                           size, log_offset_});
   }
-  end_offset_ += size;
+  end_offset_ += get_padded_size(record);
+  segment_ends_[segment_numbers_.back()] = end_offset_;
   log_offset_ += size;
 }
 
@@ -182,9 +193,21 @@ Task<Result<void>> LogStore::trim_tail() {
   }
   is_trimmed_ = true;
   if (tail_file_ == nullptr) co_return {};
-  tail_size_ = end_offset_;
-  CO_RETURN_IF_ERROR(co_await tail_file_->set_size(tail_size_));
-  co_return co_await tail_file_->sync();
+  // Records of version 1 can end inside a physical sector, which neither an
+  // append nor a needless truncation may write.
+  const bool is_aligned = end_offset_ % kBlockSize == 0;
+  if (is_aligned || is_tail_corrupt_) {
+    CO_RETURN_IF_ERROR(co_await resize_tail(end_offset_));
+  }
+  if (!is_aligned) tail_file_.reset();
+  co_return {};
+}
+
+Task<Result<void>> LogStore::resize_tail(uint64_t size) {
+  CO_RETURN_IF_ERROR(co_await tail_file_->set_size(size));
+  CO_RETURN_IF_ERROR(co_await tail_file_->sync());
+  tail_size_ = size;
+  co_return {};
 }
 
 Task<Result<void>> LogStore::create_segment() {
@@ -196,14 +219,21 @@ Task<Result<void>> LogStore::create_segment() {
 }
 
 Task<Result<void>> LogStore::write_tail(ByteSpan record) {
-  CO_RETURN_IF_ERROR(co_await tail_file_->write(end_offset_, record));
   const uint64_t record_end = end_offset_ + record.size();
-  if (record_end <= tail_size_ || record_end >= segment_size_) co_return {};
-  const uint64_t growth_size =
-      std::clamp(log_offset_, kMinGrowthSize, kMaxGrowthSize);
-  tail_size_ =
-      round_up(std::min(record_end + growth_size, segment_size_), kBlockSize);
-  const Buffer zeros = Buffer::allocate_zeroed(tail_size_ - record_end);
+  if (record_end <= tail_size_)
+    co_return co_await tail_file_->write(end_offset_, record);
+  // No write extends the file: before Linux 6.1.64, ext4 does not make the size
+  // durable with a synchronous direct write.
+  const uint64_t growth_size = std::clamp(
+      log_offset_ * (kBlockSize / kSectorSize), kMinGrowthSize, kMaxGrowthSize);
+  const uint64_t size = std::max(
+      record_end,
+      round_up(std::min(record_end + growth_size, segment_size_), kBlockSize));
+  CO_RETURN_IF_ERROR(co_await tail_file_->set_size(size));
+  CO_RETURN_IF_ERROR(co_await tail_file_->write(end_offset_, record));
+  tail_size_ = size;
+  if (size == record_end) co_return {};
+  const Buffer zeros = Buffer::allocate_zeroed(size - record_end);
   co_return co_await tail_file_->write(record_end, zeros.get_span());
 }
 
@@ -217,12 +247,12 @@ Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
   }
   const Buffer bytes = encode_record(
       record, directory_.get_salt(segment_numbers_.back(), end_offset_),
-      kSectorSize);
+      kBlockSize);
   const Result<void> write = co_await write_tail(bytes.get_span());
   can_retry_append_ = write.has_error();
   if (write.has_error()) co_return write.get_error();
   CO_RETURN_IF_ERROR(co_await tail_file_->sync());
-  index_record(record.batch(), bytes.size());
+  index_record(record.batch(), bytes.get_span());
   co_return {};
 }
 
@@ -283,6 +313,51 @@ Task<Result<void>> LogStore::read_entries(uint64_t last_index,
   co_return {};
 }
 
+Task<Result<uint64_t>> LogStore::verify_records(uint64_t segment_number,
+                                                uint64_t offset) {
+  const auto entry = segment_ends_.find(segment_number);
+  if (entry == segment_ends_.end()) co_return uint64_t{0};
+  const uint64_t end_offset = entry->second;
+  const Result<uint64_t> next_offset =
+      co_await decode_records(segment_number, offset, end_offset);
+  if (!segment_ends_.contains(segment_number)) co_return uint64_t{0};
+  if (next_offset.has_error()) co_return next_offset;
+  co_return next_offset.get_value() < end_offset ? next_offset.get_value() : 0;
+}
+
+Task<Result<uint64_t>> LogStore::decode_records(uint64_t segment_number,
+                                                uint64_t offset,
+                                                uint64_t end_offset) {
+  const std::string name = get_segment_name(segment_number);
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                      co_await directory_.open_file(name));
+  if (offset == 0) CO_RETURN_IF_ERROR(co_await file->drop_cached_pages());
+  Buffer contents = Buffer::allocate(std::min(end_offset - offset, kReadSize));
+  CO_RETURN_IF_ERROR(co_await file->read(offset, contents.get_span()));
+  const uint64_t first_size =
+      std::min(get_declared_size(contents.get_span()), end_offset - offset);
+  if (first_size > contents.size()) {
+    contents = Buffer::allocate(first_size);
+    CO_RETURN_IF_ERROR(co_await file->read(offset, contents.get_span()));
+  }
+  wire::LogRecord record;
+  uint64_t position = 0;
+  while (position < contents.size()) {
+    const ByteSpan bytes = contents.get_span().subspan(position);
+    if (position > 0 && get_declared_size(bytes) > bytes.size()) break;
+    if (decode_record(bytes,
+                      directory_.get_salt(segment_number, offset + position),
+                      record)
+            .has_error()) {
+      co_return make_error(ErrorCode::kChecksumMismatch,
+                           "{}: the record at offset={} is corrupt",
+                           directory_.get_path(name), offset + position);
+    }
+    position += get_padded_size(bytes);
+  }
+  co_return offset + position;
+}
+
 Task<Result<void>> LogStore::compact_through(uint64_t index) {
   const auto next = find_next_location(index);
   if (next == locations_.begin()) co_return {};
@@ -292,6 +367,7 @@ Task<Result<void>> LogStore::compact_through(uint64_t index) {
   }
   while (segment_numbers_.front() < kept_number) {
     const std::string name = get_segment_name(segment_numbers_.front());
+    segment_ends_.erase(segment_numbers_.front());
     segment_numbers_.pop_front();
     CO_RETURN_IF_ERROR(co_await directory_.remove_file(name));
   }

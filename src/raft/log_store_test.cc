@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <cstring>
+
 #include "base/checksum.h"
+#include "raft/record.h"
 #include "simulation/simulation.h"
 
 namespace arenafs::raft {
@@ -16,14 +19,19 @@ class LogStoreTest : public testing::Test {
  protected:
   LogStoreTest() { open_store(); }
 
-  // Restarts the machine after a power loss.
-  Result<StoredState> try_open_store(LogPosition snapshot_position = {}) {
-    simulation_.lose_power("meta");
+  void start_process() {
     process_ = &simulation_.start_process("meta");
     auto& directory =
         process_->create_object<Directory>(process_->get_storage(), options_);
     run_task(directory.lock_directory()).get_value();
-    store_ = &process_->create_object<LogStore>(directory, 4 * kKiB);
+    store_ = &process_->create_object<LogStore>(directory, 4 * kBlockSize);
+  }
+  void restart_machine() {
+    simulation_.lose_power("meta");
+    start_process();
+  }
+  Result<StoredState> try_open_store(LogPosition snapshot_position = {}) {
+    restart_machine();
     return run_task(store_->open_log(snapshot_position));
   }
   StoredState open_store(LogPosition snapshot_position = {}) {
@@ -52,7 +60,7 @@ class LogStoreTest : public testing::Test {
     const wire::LogRecord record = make_record(previous, term, commands);
     run_task(store_->append_record(record)).get_value();
   }
-  // Each record holds one entry of term 1 in two sectors, four to a segment.
+  // Each record holds one entry of term 1 in one block, four to a segment.
   void append_records(uint64_t record_count) {
     for (uint64_t index = 0; index < record_count; ++index) {
       append_commands({std::min<uint64_t>(index, 1), index}, 1,
@@ -76,6 +84,16 @@ class LogStoreTest : public testing::Test {
     SimulatedFile& file = *disk_.find_file(kFirstSegment);
     file.write(offset, std::move(bytes));
     file.sync(file.get_change_count());
+  }
+  void write_record_of_version(uint8_t version, uint64_t offset,
+                               const wire::LogRecord& record) {
+    const Buffer bytes = encode_record(record, /*salt=*/0);
+    bytes.get_span()[kRecordVersionOffset] = std::byte{version};
+    const uint64_t checksum = compute_checksum(
+        bytes.get_span().subspan(sizeof(checksum)),
+        Directory(process_->get_storage(), options_).get_salt(1, offset));
+    std::memcpy(bytes.data(), &checksum, sizeof(checksum));
+    overwrite_segment(offset, bytes);
   }
 
   ReplicaOptions options_{.volume_id = "volume", .directory = "/raft"};
@@ -127,6 +145,60 @@ TEST_F(LogStoreTest, PowerLossDuringAppendIsNeverCorruption) {
   EXPECT_EQ(read_commands(0, last.index).size(), last.index);
 }
 
+// A torn write can destroy all of a physical sector, and a synchronous write
+// that extends a file can be lost.
+TEST_F(LogStoreTest, WritesAvoidAcknowledgedSectorsAndExtendNoFile) {
+  append_records(1);
+  uint64_t acknowledged_size = kBlockSize;
+  disk_.get_observer().on_write = [&](const std::string& path, uint64_t offset,
+                                      auto...) {
+    EXPECT_GE(offset, acknowledged_size);
+    EXPECT_EQ(disk_.find_file(path)->get_size(), 4 * kBlockSize);
+  };
+  for (uint64_t index = 1; index < 4; ++index) {
+    if (index == 3) open_store();
+    append_commands({1, index}, 1, {"acknowledged"});
+    acknowledged_size += kBlockSize;
+  }
+  disk_.get_observer().on_write = nullptr;
+}
+
+TEST_F(LogStoreTest, RecordWhoseSyncFailedIsNotReplayed) {
+  append_records(1);
+  disk_.get_options().sync_error_probability = 1;
+  const wire::LogRecord record = make_record({1, 1}, 1, {"volatile"});
+  ASSERT_TRUE(run_task(store_->append_record(record)).has_error());
+  disk_.get_options().sync_error_probability = 0;
+  process_->crash();
+  start_process();
+  const LogPosition replayed_position =
+      run_task(store_->open_log({})).get_value().terms.get_last();
+  EXPECT_EQ(open_store().terms.get_last(), replayed_position);
+}
+
+TEST_F(LogStoreTest, SegmentOfVersion1IsReadAndNeverWritten) {
+  append_records(1);
+  overwrite_segment(0, Buffer::allocate_zeroed(kBlockSize));
+  for (uint64_t index = 0; index < 3; ++index) {
+    write_record_of_version(
+        1, index * 512,
+        make_record({std::min<uint64_t>(index, 1), index}, 1, {"old"}));
+  }
+  disk_.get_observer().on_write = [](const std::string& path, auto...) {
+    EXPECT_NE(path, kFirstSegment);
+  };
+  EXPECT_EQ(open_store().terms.get_last(), (LogPosition{1, 3}));
+  append_commands({1, 3}, 1, {"new"});
+  EXPECT_FALSE(open_store().is_incomplete);
+  EXPECT_THAT(read_commands(0, 4), ElementsAre("old", "old", "old", "new"));
+
+  disk_.find_file(kFirstSegment)->flip_bit(2 * 512);
+  EXPECT_TRUE(open_store().is_incomplete);
+  append_commands({1, 2}, 2, {"repaired"});
+  EXPECT_FALSE(open_store().is_incomplete);
+  EXPECT_THAT(read_commands(0, 3), ElementsAre("old", "old", "repaired"));
+}
+
 TEST_F(LogStoreTest, FlippedBitInAnyRecordIsCorruption) {
   append_records(3);
   const SimulatedDisk::Image image = disk_.copy_image();
@@ -135,7 +207,8 @@ TEST_F(LogStoreTest, FlippedBitInAnyRecordIsCorruption) {
     for (const uint64_t offset : {0, 12, 15, 100, 800}) {
       simulation_.lose_power("meta");
       disk_.restore_image(image);
-      disk_.find_file(kFirstSegment)->flip_bit(record_index * kKiB + offset);
+      disk_.find_file(kFirstSegment)
+          ->flip_bit(record_index * kBlockSize + offset);
       const StoredState state = open_store();
       EXPECT_TRUE(state.is_incomplete) << record_index << " " << offset;
       EXPECT_EQ(state.terms.get_last().index, record_index);
@@ -145,13 +218,13 @@ TEST_F(LogStoreTest, FlippedBitInAnyRecordIsCorruption) {
 
 TEST_F(LogStoreTest, ZeroedSectorBeforeIntactRecordIsCorruption) {
   append_records(3);
-  overwrite_segment(kKiB, Buffer::allocate_zeroed(512));
+  overwrite_segment(kBlockSize, Buffer::allocate_zeroed(512));
   EXPECT_TRUE(open_store().is_incomplete);
 }
 
 TEST_F(LogStoreTest, DamageIsKeptUntilTheFirstAppend) {
   append_records(10);
-  disk_.find_file(kFirstSegment)->flip_bit(kKiB + 100);
+  disk_.find_file(kFirstSegment)->flip_bit(kBlockSize + 100);
   const std::vector<std::string> paths = disk_.get_file_paths();
   EXPECT_TRUE(open_store().is_incomplete);
   EXPECT_TRUE(open_store().is_incomplete);
@@ -198,17 +271,7 @@ TEST_F(LogStoreTest, RecordsOfAnotherVolumeAreNotRead) {
 
 TEST_F(LogStoreTest, UnknownFormatVersionIsRefused) {
   append_records(1);
-  // A header with an empty payload.
-  struct {
-    uint64_t checksum = 0;
-    uint32_t payload_size = 0;
-    uint32_t version = 3;
-  } header;
-  const ByteSpan bytes = std::as_bytes(std::span(&header, 1));
-  header.checksum = compute_checksum(
-      bytes.subspan(8),
-      Directory(process_->get_storage(), options_).get_salt(1, 0));
-  overwrite_segment(0, Buffer::copy_from(bytes));
+  write_record_of_version(3, 0, {});
   EXPECT_TRUE(try_open_store().has_error(ErrorCode::kNotSupported));
 }
 

@@ -61,6 +61,10 @@ uint64_t get_declared_size(ByteSpan bytes) {
   return is_plausible ? sizeof(header) + header.payload_size : 0;
 }
 
+uint32_t get_record_version(ByteSpan bytes) {
+  return get_header(bytes).version;
+}
+
 Result<uint64_t> decode_record(ByteSpan bytes, uint64_t salt,
                                google::protobuf::MessageLite& message) {
   const RecordHeader header = get_header(bytes);

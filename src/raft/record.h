@@ -26,6 +26,9 @@ Buffer encode_record(const google::protobuf::MessageLite& message,
 // or zero if there is no plausible header.
 uint64_t get_declared_size(ByteSpan bytes);
 
+// Requires a plausible header.
+uint32_t get_record_version(ByteSpan bytes);
+
 // Parses the record at the start of `bytes` and returns its unpadded size.
 // kChecksumMismatch if it is incomplete or damaged, and kNotSupported if it is
 // intact and has another format version.

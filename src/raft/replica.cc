@@ -7,6 +7,7 @@
 #include "base/counter.h"
 #include "base/metrics.h"
 #include "raft/applier.h"
+#include "raft/file_verifier.h"
 #include "raft/snapshot_manager.h"
 #include "raft/transport.h"
 
@@ -85,10 +86,13 @@ class Replica::Implementation {
         .max_backlog_size = options.max_backlog_size};
     context.core.emplace(core_options, std::move(stored_state),
                          context.runtime.get_time());
+    context.directory.enable_retries(context.runtime,
+                                     options.timing.stall_timeout);
     context.runtime.spawn(run_core_loop());
     context.runtime.spawn(run_write_loop());
     context.runtime.spawn(applier.run_apply_loop());
     context.runtime.spawn(snapshot_manager.run_snapshot_loop());
+    context.runtime.spawn(verifier.run_verification_loop());
     co_return {};
   }
 
@@ -97,6 +101,7 @@ class Replica::Implementation {
   Applier applier;
   SnapshotManager snapshot_manager;
   Transport transport;
+  FileVerifier verifier{context};
 
  private:
   Task<Result<StoredState>> load_directory() {
@@ -108,12 +113,9 @@ class Replica::Implementation {
         StoredState state,
         co_await context.log_store.open_log(snapshot_manager.get_position()));
     state.snapshot_configuration = snapshot_manager.get_loaded_configuration();
-    if (state.is_incomplete) {
-      CO_RETURN_IF_ERROR(co_await directory.mark_incomplete());
-    }
-    CO_ASSIGN_OR_RETURN(is_marked_complete_,
+    CO_ASSIGN_OR_RETURN(context.is_marked_complete,
                         co_await directory.is_marked_complete());
-    state.is_incomplete = !is_marked_complete_;
+    state.is_incomplete |= !context.is_marked_complete;
     if (state.is_incomplete) {
       COUNT_EVENT("raft.started_incomplete");
       spdlog::warn("directory {} is empty or damaged and will be refilled",
@@ -127,6 +129,7 @@ class Replica::Implementation {
     Core& core = *context.core;
     while (true) {
       core.set_time(context.runtime.get_time());
+      core.update_apply_lag(context.is_restoring);
       core.advance_state();
       transport.send_requests(core.take_outbox());
       if (core.needs_write() || needs_marker()) write_needed_.notify_one();
@@ -137,7 +140,7 @@ class Replica::Implementation {
   }
 
   bool needs_marker() const {
-    return !is_marked_complete_ &&
+    return !context.is_marked_complete &&
            !context.core->get_state().self.is_incomplete;
   }
 
@@ -145,8 +148,7 @@ class Replica::Implementation {
     while (!context.storage_error) {
       Result<void> result;
       if (needs_marker()) {
-        is_marked_complete_ = true;
-        result = co_await context.directory.mark_complete();
+        result = co_await write_marker();
       } else if (context.core->needs_write()) {
         result = co_await write_record();
       } else {
@@ -158,8 +160,17 @@ class Replica::Implementation {
     }
   }
 
+  Task<Result<void>> write_marker() {
+    const Result<void> result = co_await context.directory.mark_complete();
+    context.is_marked_complete = !result.has_error();
+    if (!result.has_error(ErrorCode::kNoSpace)) co_return result;
+    co_await context.runtime.sleep_for(context.options.timing.stall_timeout);
+    co_return {};
+  }
+
   Task<Result<void>> write_record() {
     wire::LogRecord record = context.core->begin_write();
+    CO_RETURN_IF_ERROR(co_await context.record_damage());
     const TimePoint start_time = context.runtime.get_time();
     Result<void> result = co_await context.log_store.append_record(record);
     // To the core, a full disk is a stalled one.
@@ -237,7 +248,6 @@ class Replica::Implementation {
 
   Condition write_needed_;
   Condition write_completed_;
-  bool is_marked_complete_ = false;
 };
 
 Replica::Replica(Runtime& runtime, ReplicaOptions options,
@@ -365,6 +375,10 @@ Task<Result<void>> Replica::change_configuration(Configuration successor) {
       std::move(successor));
 }
 
+void Replica::request_file_verification() {
+  implementation_->verifier.request_verification();
+}
+
 ReplicaStatus Replica::get_status() const {
   const ReplicaContext& context = implementation_->context;
   if (!context.core) return {.recovery_reason = "reading the directory"};
@@ -381,6 +395,7 @@ ReplicaStatus Replica::get_status() const {
   if (context.is_restoring && status.recovery_reason.empty()) {
     status.recovery_reason = "loading the leader's snapshot";
   }
+  status.log_problem = implementation_->verifier.get_problem();
   if (state.is_disk_stalled()) {
     status.log_problem =
         "a log write does not complete: the disk is full or stalled";

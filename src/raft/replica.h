@@ -40,7 +40,8 @@ struct ReplicaStatus {
   uint64_t snapshot_index = 0;
   // What a recovering replica waits for, or why its storage has failed.
   std::string recovery_reason;
-  // Set while a log write is stalled or retried, as on a full disk.
+  // Set while a log write is stalled or retried, as on a full disk, while a
+  // file is damaged, and while the leader's log is unverified.
   std::string log_problem;
 };
 
@@ -128,6 +129,10 @@ class Replica {
   //   kBusy:       another change is in progress, or a new voter is behind.
   //   kWouldBlock: too few voters or witnesses are available to commit it.
   Task<Result<void>> change_configuration(Configuration successor);
+
+  // Reads the snapshot and the log back in the background. The status then
+  // reports any damage.
+  void request_file_verification();
 
   ReplicaStatus get_status() const;
 

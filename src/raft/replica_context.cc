@@ -32,4 +32,12 @@ void ReplicaContext::fail_storage(const Error& error) {
   update_core().stop_participating();
 }
 
+Task<Result<void>> ReplicaContext::record_damage() {
+  if (!is_marked_complete || !core->get_state().self.is_incomplete)
+    co_return {};
+  CO_RETURN_IF_ERROR(co_await directory.mark_incomplete());
+  is_marked_complete = false;
+  co_return {};
+}
+
 }  // namespace arenafs::raft

@@ -19,6 +19,9 @@ struct ReplicaContext {
   Core& update_core();
   // Takes the replica out of the group until its process restarts.
   void fail_storage(const Error& error);
+  // Must precede each change of the log or the snapshot, which can erase the
+  // traces of damage. Until then, an operator can still put a file back.
+  Task<Result<void>> record_damage();
 
   Runtime& runtime;
   const ReplicaOptions options;
@@ -30,6 +33,8 @@ struct ReplicaContext {
   std::optional<Error> storage_error;
   // The application has not yet loaded the snapshot at the applied index.
   bool is_restoring = false;
+  bool is_marked_complete = false;
+  bool has_snapshot = false;
   Condition core_updated;
 };
 

@@ -213,7 +213,7 @@ TEST_F(ReplicaTest, ConfigurationSurvivesSnapshotsAndRemovedReplicaIsRefused) {
 
 TEST_F(ReplicaTest, EmptyDirectoryIsFilledFromSnapshot) {
   Node& leader = start_group(
-      3, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 4 * kKiB});
+      3, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 32 * kKiB});
   commit_commands(1000);
   EXPECT_LT(group_->get_disk(leader).get_file_paths().size(), 50);
   const uint64_t install_count = get_counter("raft.snapshot_installed");
@@ -286,10 +286,33 @@ TEST_F(ReplicaTest, WatermarkRevealsRollbackOfMajority) {
 TEST_F(ReplicaTest, SoleReplicaWithCorruptLogWaitsAndSaysWhy) {
   Node& node = start_group(1);
   group_->cut_power(node);
-  group_->get_disk(node).find_file("/raft/log-000000000001")->flip_bit(530);
+  group_->get_disk(node)
+      .find_file("/raft/log-000000000001")
+      ->flip_bit(kBlockSize + 18);
   group_->start_node(node);
   EXPECT_FALSE(group_->commit_command(10s));
   EXPECT_THAT(node.replica->get_status().recovery_reason, HasSubstr("damaged"));
+}
+
+TEST_F(ReplicaTest, VerificationReportsDamageOfEachFile) {
+  Node& node = start_group(
+      1, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 4 * kKiB});
+  commit_commands(100);
+  group_->simulation.advance_clock(1s);
+  const auto get_problem = [&] {
+    node.replica->request_file_verification();
+    group_->simulation.advance_clock(5s);
+    return node.replica->get_status().log_problem;
+  };
+  SimulatedDisk& disk = group_->get_disk(node);
+  ASSERT_NE(disk.find_file("/raft/snapshot"), nullptr);
+  for (const std::string& path : disk.get_file_paths()) {
+    if (path != "/raft/snapshot" && !path.starts_with("/raft/log-")) continue;
+    ASSERT_EQ(get_problem(), "");
+    disk.find_file(path)->flip_bit(17);
+    EXPECT_THAT(get_problem(), HasSubstr(path));
+    disk.find_file(path)->flip_bit(17);
+  }
 }
 
 TEST_F(ReplicaTest, FailedSyncTakesReplicaOutUntilRestart) {

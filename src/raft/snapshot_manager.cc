@@ -52,6 +52,7 @@ Task<Result<void>> SnapshotManager::restore_from_file() {
   CO_RETURN_IF_ERROR(sink->install_state());
   position_ = decode_position(chunk.position());
   size_ = reader.get_offset();
+  context_.has_snapshot = true;
   if (chunk.has_configuration()) loaded_configuration_ = chunk.configuration();
   co_return {};
 }
@@ -219,7 +220,9 @@ Task<Result<void>> SnapshotManager::replace_snapshot(SnapshotFileWriter& writer,
   if (position.index <= position_.index) {
     co_return co_await writer.remove_file();
   }
+  CO_RETURN_IF_ERROR(co_await context_.record_damage());
   CO_RETURN_IF_ERROR(co_await writer.publish_file());
+  context_.has_snapshot = true;
   const uint64_t older_index = std::exchange(position_, position).index;
   size_ = writer.get_size();
   Core& core = context_.update_core();

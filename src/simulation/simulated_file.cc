@@ -165,6 +165,13 @@ void SimulatedFile::fail_sync() {
   unsynced_changes_.clear();
 }
 
+void SimulatedFile::drop_cached_pages() {
+  if (failed_ranges_.empty()) return;
+  current_ = durable_;
+  for (const Change& change : unsynced_changes_) current_.apply_change(change);
+  failed_ranges_ = {};
+}
+
 void SimulatedFile::lose_power(Random& random, double keep_probability) {
   for (const Change& change : unsynced_changes_) {
     if (change.is_synced || change.kind != Change::Kind::kWrite) {

@@ -50,6 +50,8 @@ class SimulatedFile {
   // Makes the unsynced changes volatile for good, as a failed writeback does:
   // they stay readable, but no later sync makes them durable.
   void fail_sync();
+  // Makes the ranges whose writeback failed read as they are on the medium.
+  void drop_cached_pages();
   // Keeps each unsynced sector and size change with `keep_probability`.
   void lose_power(Random& random, double keep_probability);
 

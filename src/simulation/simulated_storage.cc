@@ -64,6 +64,11 @@ class SimulatedDisk::OpenFile final : public File {
 
   void forget_sync_error() override { state_->has_sync_failed = false; }
 
+  Task<Result<void>> drop_cached_pages() override {
+    state_->file->drop_cached_pages();
+    co_return {};
+  }
+
   Task<Result<uint64_t>> get_size() override {
     CO_RETURN_IF_ERROR(co_await disk_.run_call(process_, nullptr));
     co_return state_->file->get_size();

@@ -7,7 +7,6 @@ import time
 import pytest
 
 from farm_load import FarmLoad
-from fault_cluster import MIB
 from harness import wait_until
 
 # Several election timeouts.
@@ -46,7 +45,7 @@ def corrupt_marker_entry(directory):
 def overwrite_all_files(directory):
     for path in filter(os.path.isfile, directory.rglob("*")):
         with open(path, "r+b") as file:
-            file.write(os.urandom(min(path.stat().st_size, MIB)))
+            file.write(os.urandom(path.stat().st_size))
 
 
 def contains_marker(directory):

@@ -283,7 +283,7 @@ TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
 // The leader encodes the replies to a batch of queries in parallel, so the
 // reply to a later commit overtakes some of them.
 TEST(LookupTest, LookupDuringCloseIncludesOwnWrite) {
-  constexpr uint64_t kWriteCount = 300;
+  constexpr uint64_t kWriteCount = 900;
   ClusterOptions options{.block_server_count = 1};
   options.simulation.process.max_scheduling_delay = 1ms;
   options.metadata_server.min_parallel_query_count = 1;
@@ -306,7 +306,7 @@ TEST(LookupTest, LookupDuringCloseIncludesOwnWrite) {
         *node.process, node.client->close_file(file));
     ASSERT_TRUE(scenario.cluster.wait_until(
         [&] { return get_counter("client.mutation") > mutation_count; }, 1s));
-    scenario.simulation.advance_clock(index * 4ms / kWriteCount);
+    scenario.simulation.advance_clock(index * 12ms / kWriteCount);
     ASSERT_EQ(scenario.look_up(node, node.name).get_value().size(),
               8 * (index + 1));
     ASSERT_TRUE(

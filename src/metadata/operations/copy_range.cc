@@ -24,6 +24,33 @@ uint64_t count_mapped_bytes(const std::vector<FileSlice>& slices,
   return byte_count;
 }
 
+// One commit erases all slices under its data, so sharing must not multiply
+// tiny ones. After kNotSupported, the caller copies the bytes.
+Result<void> check_slice_density(const State& state, InodeId target_id,
+                                 uint64_t offset, uint64_t length,
+                                 size_t added_count) {
+  constexpr uint64_t kMinMeanSliceLength = 256;
+  constexpr uint64_t kMarginLength = 64 * kKiB;
+  constexpr size_t kMaxMarginSliceCount = kMarginLength / kMinMeanSliceLength;
+  const uint64_t end = offset + length;
+  const size_t slice_count =
+      added_count +
+      (offset == 0 ? 0
+                   : list_slices(state, target_id,
+                                 offset - std::min(offset, kMarginLength),
+                                 offset, kMaxMarginSliceCount)
+                         .size()) +
+      list_slices(state, target_id, end, end + kMarginLength,
+                  kMaxMarginSliceCount)
+          .size();
+  if (slice_count <= kMaxMarginSliceCount + length / kMinMeanSliceLength)
+    return {};
+  return make_error(
+      ErrorCode::kNotSupported,
+      "sharing length={} at offset={} would leave slice_count={} around it",
+      length, offset, slice_count);
+}
+
 // Requires length > 0. Returns the length that was copied.
 Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
                               uint64_t length) {
@@ -41,6 +68,11 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
   if (slices.size() > kMaxCommitSliceCount) {
     length = slices.back().file_offset - source_offset;
     slices.pop_back();
+  }
+  if (context.rules_version >= 1) {
+    RETURN_IF_ERROR(check_slice_density(context.state,
+                                        InodeId{request.target_id()},
+                                        target_offset, length, slices.size()));
   }
   const std::optional<uint64_t> remaining_bytes =
       find_remaining_bytes(context.state, InodeId{request.target_id()});

@@ -191,7 +191,12 @@ TEST_F(FileDataTest, FragmentedFileIsReadCopiedAndReclaimedInBoundedSteps) {
           .extent_map();
   EXPECT_EQ(page.slices(0).file_offset(), 100);
   EXPECT_EQ(page.end_offset(), 100 + page.slices_size());
-  ASSERT_EQ(copy_range(0, create_leased_file("copy"), 0, kGiB), kSuccess);
+  const auto copy = create_leased_file("copy");
+  // Only the logs of release 0.1.0 share slices of one byte.
+  ASSERT_EQ(copy_range(0, copy, 0, kGiB), ErrorCode::kNotSupported);
+  rules_version = 0;
+  ASSERT_EQ(copy_range(0, copy, 0, kGiB), kSuccess);
+  rules_version = kRulesVersion;
   EXPECT_EQ(response.mutation_result().copied_length(), kMaxCommitSliceCount);
 
   remove_name(kRoot, "f");

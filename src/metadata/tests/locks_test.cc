@@ -1,3 +1,5 @@
+#include "metadata/locks.h"
+
 #include "metadata/tests/fixture.h"
 
 namespace arenafs::metadata {
@@ -15,12 +17,10 @@ class LocksTest : public StateTest {
   }
 
   // Returns each record lock as its type's initial and its range.
-  std::vector<std::string> list_locks() const {
+  std::vector<std::string> list_locks() {
     std::vector<std::string> locks;
-    for (const auto& [generation, lock] : machine.list_lock_conflicts(
-             Generation{}, parse_message<proto::FileLock>(
-                               "inode_id: $ type: EXCLUSIVE last_offset: $",
-                               file, kMaxUint64))) {
+    for (const auto& [key, row] : get_inode_locks(get_state(), InodeId{file})) {
+      const proto::FileLock lock = describe_lock(key, row);
       locks.push_back(fmt::format("{}{}-{}",
                                   proto::FileLock::Type_Name(lock.type())[0],
                                   lock.first_offset(), lock.last_offset()));

@@ -150,6 +150,13 @@ class ClusterFixture : public testing::Test {
                           });
   }
 
+  void restart_replicas(const TimerConfig& timers) {
+    config_.timers = timers;
+    for (SimulatedProcess* process : replicas_) process->crash();
+    for (size_t index = 0; index < kReplicaCount; ++index) start_replica(index);
+    get_status();
+  }
+
   Config config_;
   const Key key_{1, 2, 3};
   Simulation simulation_{{.seed = get_test_seeds(1).front()}};
@@ -160,10 +167,14 @@ class ClusterFixture : public testing::Test {
   void start_replica(size_t index) {
     const std::string& name = config_.metadata_servers[index].name;
     SimulatedProcess& process = simulation_.start_process(name);
-    replicas_[index] = &process;
-    simulation_
-        .run_task(process, format_metadata_server(process, config_, name))
-        .get_value();
+    if (std::exchange(replicas_[index], &process) == nullptr) {
+      simulation_
+          .run_task(process, format_metadata_server(process, config_, name))
+          .get_value();
+    } else {
+      // The lock of the crashed process lasts until its disk calls end.
+      simulation_.advance_clock(50ms);
+    }
     auto& server =
         process.create_object<MetadataServer>(process, config_, name, key_);
     simulation_.run_task(process, server.start()).get_value();

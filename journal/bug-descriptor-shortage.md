@@ -1,0 +1,14 @@
+# A short lack of descriptors removed a replica until its restart (N110)
+
+Found by an independent test of the store, by a model.
+
+**Symptom.** The leader reported that its storage had failed with "Too many open files".
+
+**Cause.** Only an append retried that error. Reads of the log and the snapshot, and syncs of the directory, treated it as
+fatal.
+
+**Fix.** The directory retries opens and its own syncs every second, and the replica retries the `complete` marker.
+
+**Test.** `store/descriptor_shortage_stops_leader`.
+
+**Cost.** None.

@@ -1,0 +1,19 @@
+# A saturated array prevented elections and degraded commits (N97)
+
+Found by an independent test of the store, by a model.
+
+**Symptom.** With 24 writers on a slow array, a killed leader was not replaced for 15 s, and a dead follower stopped all
+commits.
+
+**Cause.** A watermark write queued behind 32 data writes. Each raise timed out after 1 s, and its late success was discarded.
+
+**Fix.** A block server answers a slow raise as pending, and reports what is durable with each answer. An election stays open
+meanwhile. Each read or write that takes over 400 ms halves its LUN's concurrent calls, and each second without one doubles
+them, which keeps the device queue short.
+
+**Rejected.** Electing on a claim that is only in a block server's memory: a restart of that server and a rollback of one
+replica could then lose entries.
+
+**Test.** `store/no_election_on_saturated_array`, `CoreTest.PendingRaiseNeitherElectsNorCommitsForMajority`.
+
+**Cost.** A device that needs over 400 ms for a call at any queue depth gets one call per LUN at a time.

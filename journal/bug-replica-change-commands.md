@@ -1,0 +1,18 @@
+# Changes of the replicas failed or left two voters (N117, N141, N146)
+
+Found by an independent test of the store, by a model, and one of the operator's tools.
+
+**Symptom.** The documented replacement of an only replica found no leader. After any change, each request caused a probe.
+`replica remove` and `wait-healthy` took a learner for a voter. A replica could not move to a new address under its name.
+
+**Cause.** The command searched only the replicas of the edited file. The fast paths left the group's version out of their
+replies. The count included learners. Equal names were always refused.
+
+**Fix.** A command that finds no leader also searches the replicas that the block servers know. Every reply carries the version.
+Only voters count, and a learner is a problem for `wait-healthy`. `replica replace NAME NAME` removes and adds a replica whose
+address differs.
+
+**Test.** `store/replace_single_replica_finds_no_leader`, `store/probe_per_request_after_group_change`,
+`tools/replica_remove_counts_learner`, `tools/replica_address_cannot_change`.
+
+**Cost.** The replacement of an only replica starts after 4 s.

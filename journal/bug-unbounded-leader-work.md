@@ -1,0 +1,23 @@
+# One step of the leader could lapse every lease (N106)
+
+Found by an independent test of the store, by a model, and one of the limits.
+
+**Symptom.** A burst of copies, 1,000 waiters for a file with 9,000 locks, or one write over 16 million slices caused elections
+and EIO on every mount.
+
+**Cause.** An apply batch was bounded by its entry count. Each unlock woke all waiters in one pass, and each listed every
+conflicting lock twice. `copy_file_range` could multiply slices of one byte, which one commit then erased.
+
+**Fix.** A batch ends after 10 ms. Woken waiters take one pass of the event loop each, and the search for conflicts seeks by
+owner and offset. The store refuses to share a range that would leave more than one slice per 256 bytes, and the kernel then
+copies the bytes.
+
+**What remains.** A commit is atomic, so it still erases every slice under its data. Millions of separate tiny writes into one
+range can create as many.
+
+`store/copy_burst_lapses_all_leases` still failed in its one run after this change, with one election, at a load average of 130 on
+32 cores. The cause was not found.
+
+**Test.** `store/copy_burst_lapses_all_leases`, `store/lock_waiters_depose_leader`, `limits/overwrite_blocks_store`.
+
+**Cost.** A copy of a file with tiny slices moves its data.

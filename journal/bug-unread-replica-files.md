@@ -1,0 +1,16 @@
+# Damage to a running replica's files went unnoticed (N126)
+
+Found by an independent test of the core, by a model.
+
+**Symptom.** A bit flipped in each replica's snapshot. Scrubbing, `fsck` and `wait-healthy` passed, and after the next restart
+no leader was elected.
+
+**Cause.** A replica read its files only at its start.
+
+**Fix.** Each scrub pass, `fsck` and backup makes every replica read its snapshot and its log back, at a third of its full
+speed. Damage appears in its status, which `wait-healthy` refuses. The replica keeps running, because its state in memory may be
+the last intact copy.
+
+**Test.** `core/replica_damage_is_never_found`, `ReplicaTest.VerificationReportsDamageOfEachFile`.
+
+**Cost.** One read of each replica's files per pass. The repair is a restart with an empty directory, not automatic.

@@ -1,0 +1,48 @@
+#include "block_server/concurrency_limit.h"
+
+#include <algorithm>
+
+#include "base/counter.h"
+
+namespace arenafs::block {
+namespace {
+
+// Each slower call halves the limit, and each interval without one doubles it.
+constexpr Duration kMaxCallLatency = 400ms;
+constexpr Duration kRaiseInterval = 1s;
+
+}  // namespace
+
+Task<Semaphore::Permit> ConcurrencyLimit::acquire() {
+  raise_limit();
+  while (true) {
+    Semaphore::Permit permit = co_await permits_.acquire();
+    if (withheld_permits_.size() + limit_ >= max_count_)
+      co_return std::move(permit);
+    withheld_permits_.push_back(std::move(permit));
+  }
+}
+
+void ConcurrencyLimit::record_call(TimePoint start_time) {
+  const TimePoint now = scheduler_.get_time();
+  if (now - start_time <= kMaxCallLatency) {
+    raise_limit();
+    return;
+  }
+  COUNT_EVENT("block.concurrency_lowered");
+  limit_ = std::max<uint64_t>(limit_ / 2, 1);
+  change_time_ = now;
+}
+
+void ConcurrencyLimit::raise_limit() {
+  if (limit_ == max_count_) return;
+  const TimePoint now = scheduler_.get_time();
+  for (; limit_ < max_count_ && now - change_time_ >= kRaiseInterval;
+       change_time_ += kRaiseInterval) {
+    limit_ = std::min(2 * limit_, max_count_);
+  }
+  while (withheld_permits_.size() + limit_ > max_count_)
+    withheld_permits_.pop_back();
+}
+
+}  // namespace arenafs::block

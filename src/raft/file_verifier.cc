@@ -1,0 +1,76 @@
+#include "raft/file_verifier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "raft/snapshot_file.h"
+
+namespace arenafs::raft {
+namespace {
+
+// A later snapshot can replace the damaged file.
+constexpr Duration kRepeatInterval = 60s;
+constexpr Duration kMaxPause = 1s;
+constexpr int kPauseFactor = 2;
+
+}  // namespace
+
+void FileVerifier::request_verification() {
+  is_requested_ = true;
+  requested_.notify_one();
+}
+
+Task<void> FileVerifier::run_verification_loop() {
+  while (true) {
+    if (!is_requested_) {
+      co_await requested_.wait(problem_.empty() ? kNoDeadline
+                                                : context_.runtime.get_time() +
+                                                      kRepeatInterval);
+    }
+    is_requested_ = false;
+    Result<void> result = co_await verify_snapshot();
+    if (!result.has_error()) result = co_await verify_log();
+    COUNT_EVENT("raft.files_verified");
+    problem_.clear();
+    if (!result.has_error()) continue;
+    COUNT_EVENT("raft.file_damage_found");
+    problem_ = fmt::format(
+        "a file is damaged: take a backup, then restart this replica with an "
+        "empty directory while the others run: {}",
+        result.get_error().message);
+    spdlog::error("{}", problem_);
+  }
+}
+
+Task<Result<void>> FileVerifier::verify_snapshot() {
+  if (!context_.has_snapshot) co_return {};
+  SnapshotFileReader reader(context_.directory);
+  wire::SnapshotChunk chunk;
+  do {
+    const TimePoint start_time = context_.runtime.get_time();
+    CO_RETURN_IF_ERROR(co_await reader.read_chunk(chunk));
+    co_await pause_after_step(start_time);
+  } while (chunk.has_data());
+  co_return {};
+}
+
+Task<Result<void>> FileVerifier::verify_log() {
+  for (const uint64_t number : context_.log_store.list_segments()) {
+    uint64_t offset = 0;
+    do {
+      const TimePoint start_time = context_.runtime.get_time();
+      CO_ASSIGN_OR_RETURN(
+          offset, co_await context_.log_store.verify_records(number, offset));
+      co_await pause_after_step(start_time);
+    } while (offset != 0);
+  }
+  co_return {};
+}
+
+Task<void> FileVerifier::pause_after_step(TimePoint start_time) {
+  const Duration elapsed = context_.runtime.get_time() - start_time;
+  co_await context_.runtime.sleep_for(
+      std::min(kPauseFactor * elapsed, kMaxPause));
+}
+
+}  // namespace arenafs::raft

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+
+#include "raft/replica_context.h"
+
+namespace arenafs::raft {
+
+// Reads the snapshot and the log of a running replica back from its disk.
+// Otherwise damage would show only at a restart, which all replicas can share.
+class FileVerifier {
+ public:
+  explicit FileVerifier(ReplicaContext& context)
+      : context_(context), requested_(context.runtime) {}
+
+  // Calls during a verification share one further verification.
+  void request_verification();
+  // Empty unless the last verification found damage.
+  const std::string& get_problem() const { return problem_; }
+
+  // Never completes.
+  Task<void> run_verification_loop();
+
+ private:
+  Task<Result<void>> verify_snapshot();
+  Task<Result<void>> verify_log();
+  // Leaves most of the disk and the CPU to the log.
+  Task<void> pause_after_step(TimePoint start_time);
+
+  ReplicaContext& context_;
+  Condition requested_;
+  bool is_requested_ = false;
+  std::string problem_;
+};
+
+}  // namespace arenafs::raft
