@@ -39,6 +39,7 @@ void BufferedIo::OpenFile::update_size(SizeUpdate update, uint64_t size) {
 void BufferedIo::OpenFile::record_write(uint64_t end_offset, pid_t thread_id) {
   ++write_count;
   writer_id = thread_id;
+  if (end_offset > kernel_size.min_size) extender_id = thread_id;
   latest_size = std::max(latest_size, end_offset);
   update_size(&SizeRange::raise_size, end_offset);
 }
@@ -276,6 +277,13 @@ Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
   }
   file.update_size(&SizeRange::add_size, size);
   if (file.writer_id == thread_id) file.writer_id.reset();
+  // The kernel can discard this reply, and still return its size to the caller.
+  if (file.extender_id && !is_own_thread(thread_id)) {
+    if (file.extender_id != thread_id || thread_id == 0) {
+      inodes_.require_size_refresh(to_integer(inode_id));
+    }
+    file.extender_id.reset();
+  }
   const bool can_change_size =
       file.writer_id || file.kernel_size.min_size != file.kernel_size.max_size;
   // The next buffered write cannot wait for a caller that applies the size of

@@ -142,6 +142,8 @@ class BufferedIo {
     uint64_t write_count = 0;
     // The thread of the last write, until it has certainly applied the reply.
     std::optional<pid_t> writer_id;
+    // The same for the last write that extended the file, until a refresh.
+    std::optional<pid_t> extender_id;
     TimePoint buffered_write_deadline = TimePoint::min();
     // The READ requests since the last buffered write.
     PageReads page_reads;

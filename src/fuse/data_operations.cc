@@ -211,7 +211,7 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
     file_system.page_writer.record_change(inode_id);
     if (punched.has_error()) co_return punched;
     // The kernel would zero a part of a page, whose base then is wrong.
-    if (file_system.page_writer.can_be_mapped(inode_id)) {
+    if (file_system.page_writer.has_mappable_handle(inode_id)) {
       co_await file_system.pages.invalidate_pages(inode_id, offset, length);
     }
   }
@@ -240,7 +240,7 @@ Task<Result<void>> update_source_size(Request request, fuse_ino_t node,
 // the stores to their other bytes. After EOPNOTSUPP, it copies by itself.
 Task<Result<void>> check_copy_target(FileSystem& file_system, InodeId inode_id,
                                      uint64_t offset, uint64_t length) {
-  if (!file_system.page_writer.can_be_mapped(inode_id)) co_return {};
+  if (!file_system.page_writer.has_mappable_handle(inode_id)) co_return {};
   const uint64_t page_size = getpagesize();
   bool has_other_bytes = offset % page_size != 0;
   if (!has_other_bytes && length % page_size != 0) {

@@ -77,6 +77,8 @@ class KernelInodes {
   // after a short READ.
   void add_possible_size(fuse_ino_t node, uint64_t size);
   void extend_size(fuse_ino_t node, uint64_t min_size);
+  // Call it if a reply reveals a size that the kernel may not have applied yet.
+  void require_size_refresh(fuse_ino_t node) { ++inodes_[node].version; }
   // Call it when the inode gets its first handle.
   void record_first_open(fuse_ino_t node);
 

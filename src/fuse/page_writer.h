@@ -38,10 +38,6 @@ class PageWriter {
   std::optional<Error> take_last_failure() {
     return std::exchange(last_failure_, std::nullopt);
   }
-  // Whether the inode can get dirty pages, also by its first page fault.
-  bool can_be_mapped(InodeId inode_id) const {
-    return has_mappable_handle(inode_id);
-  }
   bool has_written_pages(InodeId inode_id) const;
   // Call it before an open adds its handle. Returns whether the kernel must
   // keep the inode's pages, which are then current.

@@ -1,0 +1,13 @@
+# N122: a mapped read below the size from `fstat` gets SIGBUS
+
+**Found by** an independent test of mounts, by a model: 17 to 25 readers were killed in 8 s beside an appender on the same mount.
+
+**Cause.** A GETATTR reported a size that included a write whose caller had not applied its reply yet. If the kernel discarded the
+attributes, `fstat` still returned that size, while page faults used the old one. The daemon took the size for known, so no
+refresh followed.
+
+**Fix.** After a write has extended a file, the first reply to another thread waits for a refresh of the kernel's inode.
+
+**Test.** The case `mapping_below_fstat_size_gets_sigbus`, in both kernel modes.
+
+**Cost.** A `stat` or an `open` beside a local writer starts a thread, and the writer waits for it. It needs `CAP_DAC_READ_SEARCH`.
