@@ -142,9 +142,6 @@ class Client {
   // never be written. The handles of the file stay usable.
   void record_dropped_pages(FileHandle* handle, uint64_t offset,
                             const Error& error);
-  // Fails while a handle that has lost its writes is still open on the same
-  // inode: dirty pages of its mappings must not be written through `handle`.
-  static Result<void> check_page_writeback(const FileHandle* handle);
   // Makes this client's writes to the file durable and visible to every member.
   // `is_closing`, or the handle's first call, also releases the write lease.
   Task<Result<void>> flush_file(FileHandle* handle, bool is_closing);

@@ -161,14 +161,6 @@ void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
   }
 }
 
-Result<void> Client::check_page_writeback(const FileHandle* handle) {
-  const auto& counts = handle->inode->writable_handle_counts;
-  if (handle->is_writable && counts.begin()->first != handle->failure_count) {
-    return handle->inode->writer->get_last_failure();
-  }
-  return {};
-}
-
 Task<Result<void>> Client::extend_file(FileHandle* handle, uint64_t size,
                                        bool clear_privileges) {
   proto::Commit commit;
