@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <deque>
 #include <filesystem>
 #include <fstream>
@@ -27,8 +28,10 @@ struct MountEntry {
 };
 
 // Maps each mount point to its top mount.
-std::map<fs::path, MountEntry> read_mount_table() {
-  std::map<fs::path, MountEntry> mounts;
+using MountTable = std::map<fs::path, MountEntry>;
+
+MountTable read_mount_table() {
+  MountTable mounts;
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
     std::istringstream fields(line);
@@ -45,40 +48,30 @@ std::map<fs::path, MountEntry> read_mount_table() {
   return mounts;
 }
 
-// A path, divided at the mount of arenafs that it enters.
+// A path, divided at the mount of arenafs that contains it.
 struct Location {
   MountEntry mount;
   std::string remainder;
 };
 
-// Follows `local_path` through the local file systems until it enters arenafs.
-std::optional<Location> find_location(const fs::path& local_path) {
-  const std::map<fs::path, MountEntry> mounts = read_mount_table();
-  std::error_code error;
-  const fs::path absolute_path = fs::absolute(local_path, error);
-  std::deque<fs::path> names(absolute_path.begin(), absolute_path.end());
-  fs::path current_path;
-  for (int link_count = 0; !names.empty() && link_count <= kMaxSymlinkCount;) {
-    const fs::path name = std::move(names.front());
-    names.pop_front();
-    if (name.empty() || name == ".") continue;
-    current_path =
-        name == ".." ? current_path.parent_path() : current_path / name;
-    const auto mount = mounts.find(current_path);
-    if (mount != mounts.end() && mount->second.type == "fuse.arenafs") {
-      Location location{mount->second};
-      for (const fs::path& rest : names)
-        location.remainder += "/" + rest.string();
-      return location;
-    }
-    const fs::path target = fs::read_symlink(current_path, error);
-    if (error == std::errc::no_such_file_or_directory) break;
-    if (error) continue;
-    ++link_count;
-    current_path = current_path.parent_path();
-    names.insert(names.begin(), target.begin(), target.end());
+// `path` must be absolute, and free of dots and of intermediate links.
+std::optional<Location> find_location(const MountTable& mounts,
+                                      const fs::path& path) {
+  Location location;
+  fs::path prefix = path;
+  for (; !mounts.contains(prefix); prefix = prefix.parent_path()) {
+    if (prefix == prefix.parent_path()) return std::nullopt;
+    location.remainder.insert(0, "/" + prefix.filename().string());
   }
-  return std::nullopt;
+  location.mount = mounts.at(prefix);
+  if (location.mount.type != "fuse.arenafs") return std::nullopt;
+  return location;
+}
+
+bool leads_to_mount_point(const MountTable& mounts, const fs::path& path) {
+  const auto mount = mounts.lower_bound(path);
+  return mount != mounts.end() &&
+         std::ranges::mismatch(path, mount->first).in1 == path.end();
 }
 
 Result<std::string> get_volume_path(const Config& config,
@@ -93,8 +86,92 @@ Result<std::string> get_volume_path(const Config& config,
   return location.mount.root + location.remainder;
 }
 
+Error make_loop_error() {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "Too many levels of symbolic links");
+}
+
+Error make_external_link_error(const proto::InodeInfo& link) {
+  return make_error(ErrorCode::kNotFound,
+                    "the symbolic link {} leads to {}, which is in no "
+                    "mount of arenafs on this machine",
+                    format_json(link.path()),
+                    format_json(link.symlink_target()));
+}
+
+// Resolves a local path as the kernel does, but asks the store about the names
+// in the volume, so that a mount need not answer. A link in the volume is not
+// followed if it is the last name.
+class LocalPathResolver {
+ public:
+  explicit LocalPathResolver(AdminClient& client) : client_(client) {}
+
+  // Returns the path in the volume, or nothing if `local_path` enters no mount
+  // of arenafs.
+  Result<std::optional<std::string>> resolve_path(const fs::path& local_path) {
+    std::error_code error;
+    const fs::path absolute_path = fs::absolute(local_path, error);
+    names_.assign(absolute_path.begin(), absolute_path.end());
+    while (!names_.empty()) RETURN_IF_ERROR(enter_next_name());
+    if (const auto location = find_location(mounts_, current_path_)) {
+      ASSIGN_OR_RETURN(std::string volume_path,
+                       get_volume_path(client_.get_config(), *location));
+      return std::optional(std::move(volume_path));
+    }
+    if (last_link_) return make_external_link_error(*last_link_);
+    if (!has_entered_mount_) return std::optional<std::string>();
+    return make_error(ErrorCode::kNotFound, "the path leaves its mount, to {}",
+                      format_json(current_path_.string()));
+  }
+
+ private:
+  Result<void> enter_next_name() {
+    const fs::path name = std::move(names_.front());
+    names_.pop_front();
+    if (name.empty() || name == ".") return {};
+    current_path_ =
+        name == ".." ? current_path_.parent_path() : current_path_ / name;
+    const std::optional<Location> location =
+        find_location(mounts_, current_path_);
+    has_entered_mount_ |= location.has_value();
+    if (leads_to_mount_point(mounts_, current_path_)) return {};
+    if (!location) return enter_local_name();
+    if (names_.empty()) return {};
+    ASSIGN_OR_RETURN(const std::string volume_path,
+                     get_volume_path(client_.get_config(), *location));
+    ASSIGN_OR_RETURN(proto::InodeInfo info,
+                     fetch_inode_info(client_, volume_path + "/.", 0));
+    if (info.remaining_path().empty()) return {};
+    last_link_ = std::move(info);
+    return follow_link(last_link_->symlink_target());
+  }
+
+  Result<void> enter_local_name() {
+    std::error_code error;
+    const fs::path target = fs::read_symlink(current_path_, error);
+    if (error == std::errc::no_such_file_or_directory) names_.clear();
+    return error ? Result<void>() : follow_link(target);
+  }
+
+  Result<void> follow_link(const fs::path& target) {
+    if (++link_count_ > kMaxSymlinkCount) return make_loop_error();
+    current_path_ = current_path_.parent_path();
+    names_.insert(names_.begin(), target.begin(), target.end());
+    return {};
+  }
+
+  AdminClient& client_;
+  const MountTable mounts_ = read_mount_table();
+  std::deque<fs::path> names_;
+  fs::path current_path_;
+  int link_count_ = 0;
+  bool has_entered_mount_ = false;
+  // The latest link in the volume that was followed.
+  std::optional<proto::InodeInfo> last_link_;
+};
+
 Result<proto::InodeInfo> follow_links(AdminClient& client,
-                                      std::string& volume_path) {
+                                      std::string volume_path) {
   for (int link_count = 0; link_count <= kMaxSymlinkCount; ++link_count) {
     ASSIGN_OR_RETURN(proto::InodeInfo info,
                      fetch_inode_info(client, volume_path, 0));
@@ -103,19 +180,14 @@ Result<proto::InodeInfo> follow_links(AdminClient& client,
         info.symlink_target() + "/" + info.remaining_path();
     if (!target.starts_with('/')) {
       volume_path = fs::path(info.path()).parent_path() / target;
-    } else if (const std::optional<Location> location = find_location(target)) {
-      ASSIGN_OR_RETURN(volume_path,
-                       get_volume_path(client.get_config(), *location));
-    } else {
-      return make_error(ErrorCode::kNotFound,
-                        "the symbolic link {} leads to {}, which is in no "
-                        "mount of arenafs on this machine",
-                        format_json(info.path()),
-                        format_json(info.symlink_target()));
+      continue;
     }
+    ASSIGN_OR_RETURN(const std::optional<std::string> resolved_path,
+                     LocalPathResolver(client).resolve_path(target));
+    if (!resolved_path) return make_external_link_error(info);
+    volume_path = *resolved_path;
   }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "Too many levels of symbolic links");
+  return make_loop_error();
 }
 
 }  // namespace
@@ -124,19 +196,19 @@ Result<proto::InodeInfo> inspect_path(AdminClient& client,
                                       const std::string& path) {
   if (path.empty())
     return make_error(ErrorCode::kInvalidArgument, "the path is empty");
-  const std::optional<Location> location = find_location(path);
-  std::string volume_path = path;
-  if (location) {
-    ASSIGN_OR_RETURN(volume_path,
-                     get_volume_path(client.get_config(), *location));
-  }
+  const Result<std::optional<std::string>> resolved =
+      LocalPathResolver(client).resolve_path(path);
+  const bool is_local = resolved.has_error() || resolved.get_value();
   // A final slash requires a directory, and follows a symbolic link.
-  if (path.ends_with('/')) volume_path += "/.";
-  Result<proto::InodeInfo> info = follow_links(client, volume_path);
+  const char* suffix = path.ends_with('/') ? "/." : "";
+  Result<proto::InodeInfo> info =
+      resolved.has_error()
+          ? resolved.get_error()
+          : follow_links(client, resolved.get_value().value_or(path) + suffix);
   if (!info.has_error() || is_transport_error(info.get_error())) return info;
   return make_error(info.get_error().code, "{}: {}{}", format_json(path),
                     info.get_error().message,
-                    location ? ""
+                    is_local ? ""
                              : " (it is in no mount of arenafs, so it was "
                                "resolved from the root of the file system)");
 }
