@@ -212,16 +212,22 @@ Json describe_activity(const proto::ClusterStatus& status) {
   return {{"totals", std::move(totals)}, {"members", std::move(members)}};
 }
 
-Result<Json> fetch_events(AdminClient& client) {
+Result<EventReport> fetch_events(AdminClient& client,
+                                 uint32_t max_count_per_class) {
   proto::MetadataRequest request;
-  request.mutable_list_events();
-  ASSIGN_OR_RETURN(const proto::MetadataResponse response,
-                   client.call_leader(request));
-  Json list = Json::array();
-  for (const proto::Event& event : response.events().events()) {
-    list.push_back(describe_event(event));
-  }
-  return list;
+  proto::ListEvents& listing = *request.mutable_list_events();
+  listing.set_max_count_per_class(max_count_per_class);
+  EventReport report;
+  do {
+    ASSIGN_OR_RETURN(const proto::MetadataResponse response,
+                     client.call_leader(request));
+    for (const proto::Event& event : response.events().events()) {
+      report.events.push_back(describe_event(event));
+    }
+    report.discarded_count = response.events().discarded_count();
+    listing.set_first_event_id(response.events().next_event_id());
+  } while (listing.first_event_id() != 0);
+  return report;
 }
 
 }  // namespace arenafs

@@ -17,7 +17,14 @@ Json describe_servers(AdminClient& client);
 // and its rates.
 Json describe_activity(const proto::ClusterStatus& status);
 
-// Returns the list of `events --json`.
-Result<Json> fetch_events(AdminClient& client);
+struct EventReport {
+  // Oldest first.
+  Json events = Json::array();
+  uint64_t discarded_count = 0;
+};
+
+// See proto::ListEvents.
+Result<EventReport> fetch_events(AdminClient& client,
+                                 uint32_t max_count_per_class = 0);
 
 }  // namespace arenafs

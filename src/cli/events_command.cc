@@ -18,7 +18,12 @@ void print_event(const Json& event) {
 }
 
 Result<void> run_events(AdminClient& client, bool is_json) {
-  ASSIGN_OR_RETURN(const Json events, fetch_events(client));
+  ASSIGN_OR_RETURN(const EventReport report, fetch_events(client));
+  if (report.discarded_count > 0) {
+    fmt::print(stderr, "arenafs: {} older events are no longer stored\n",
+               report.discarded_count);
+  }
+  const Json& events = report.events;
   if (is_json) {
     fmt::print("{}\n", format_json(events));
   } else {
@@ -31,7 +36,8 @@ Result<void> run_events(AdminClient& client, bool is_json) {
 
 void add_events_command(CLI::App& app) {
   set_report_action(
-      *app.add_subcommand("events", "List recent fences and failed closes"),
+      *app.add_subcommand("events",
+                          "List recent fences, failed closes and failed reads"),
       run_events);
 }
 

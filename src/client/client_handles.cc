@@ -146,7 +146,9 @@ Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
       (!is_closing || result.has_error(ErrorCode::kNoSpace))) {
     record_returned_error(*components_, *handle, result.get_error());
   }
+  // The writer reports the data that it drops, whichever handle wrote it.
   if (result.has_error() && is_closing &&
+      (handle->has_written || handle->write_error) &&
       !std::exchange(handle->is_failed_close_reported, true)) {
     COUNT_EVENT("client.close_failed");
     spdlog::error("close of inode_id={} failed: {}", handle->inode->id,

@@ -5,16 +5,27 @@
 namespace arenafs {
 
 void FailureReporter::report_failure(InodeId inode_id, const Error& cause) {
+  const bool is_refusal = cause.code == ErrorCode::kNoSpace ||
+                          cause.code == ErrorCode::kQuotaExceeded;
+  start_report(inode_id, cause,
+               is_refusal ? proto::ReportFailedClose::REFUSED_WRITE
+                          : proto::ReportFailedClose::LOST_WRITE);
+}
+
+void FailureReporter::start_report(InodeId inode_id, const Error& cause,
+                                   proto::ReportFailedClose::Kind kind) {
   proto::Mutation mutation;
   proto::ReportFailedClose& report = *mutation.mutable_report_failed_close();
   report.set_inode_id(to_integer(inode_id));
   report.set_cause(cause.message);
+  report.set_kind(kind);
   ++pending_report_count_;
   runtime_.spawn(send_report(std::move(mutation)));
 }
 
 void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
   constexpr Duration kReportPeriod = 10s;
+  constexpr uint64_t kMaxPendingCount = 256;
   if (cause.code == ErrorCode::kChecksumMismatch ||
       cause.code == ErrorCode::kInterrupted) {
     return;
@@ -25,6 +36,8 @@ void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
   }
   if (!unreadable_inode_ids_.insert(inode_id).second) return;
   spdlog::warn("read of inode_id={} failed: {}", inode_id, cause.message);
+  if (pending_report_count_ >= kMaxPendingCount) return;
+  start_report(inode_id, cause, proto::ReportFailedClose::FAILED_READ);
 }
 
 Task<Result<void>> FailureReporter::wait_for_reports(TimePoint deadline) {

@@ -6,7 +6,8 @@
 
 namespace arenafs {
 
-// Adds the files that may lack accepted writes to the store's events.
+// Adds the files that may lack accepted writes, or could not be read, to the
+// store's events.
 class FailureReporter {
  public:
   FailureReporter(Runtime& runtime, Membership& membership,
@@ -23,6 +24,8 @@ class FailureReporter {
   Task<Result<void>> wait_for_reports(TimePoint deadline);
 
  private:
+  void start_report(InodeId inode_id, const Error& cause,
+                    proto::ReportFailedClose::Kind kind);
   Task<void> send_report(proto::Mutation mutation);
 
   Runtime& runtime_;

@@ -227,6 +227,14 @@ std::optional<std::string> find_path(const State& state, InodeId inode_id) {
   return "/" + absl::StrJoin(names.rbegin(), names.rend(), "/");
 }
 
+std::string truncate_path(std::string path) {
+  constexpr size_t kMaxListedLength = 4096;
+  if (path.size() > kMaxListedLength) {
+    path.replace(0, path.size() - kMaxListedLength, "...");
+  }
+  return path;
+}
+
 Result<void> check_removed_directory(const State& state, uint64_t expected_id,
                                      InodeId removed_id) {
   if (expected_id == 0 || InodeId{expected_id} == removed_id) return {};

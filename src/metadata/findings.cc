@@ -56,7 +56,8 @@ proto::Finding describe_finding(const State& state, const FileDamage& damage) {
   const InodeId inode_id = damage.slice.inode_id;
   proto::Finding finding;
   finding.set_path(
-      find_path(state, inode_id).value_or(fmt::format("(inode {})", inode_id)));
+      truncate_path(find_path(state, inode_id)
+                        .value_or(fmt::format("(inode {})", inode_id))));
   finding.set_offset(damage.file_offset);
   finding.set_length(damage.length);
   finding.set_kind(static_cast<proto::DamageKind>(damage.finding.kind));

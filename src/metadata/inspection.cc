@@ -2,6 +2,7 @@
 #include <iterator>
 
 #include "metadata/directories.h"
+#include "metadata/events.h"
 #include "metadata/inodes.h"
 #include "metadata/locks.h"
 #include "metadata/members.h"
@@ -191,12 +192,9 @@ proto::ClusterStatus StateMachine::get_status() const {
   return status;
 }
 
-proto::EventList StateMachine::list_events() const {
-  proto::EventList list;
-  for (const auto& [event_id, serialized] : state_->events.get_rows()) {
-    CHECK(list.add_events()->ParseFromString(serialized));
-  }
-  return list;
+proto::EventList StateMachine::list_events(
+    const proto::ListEvents& request) const {
+  return metadata::list_events(*state_, request);
 }
 
 }  // namespace arenafs::metadata

@@ -48,7 +48,7 @@ size_t append_usage(const State& state, InodeId inode_id,
                     proto::QuotaList& list) {
   proto::DirectoryUsage& usage = *list.add_directories() =
       get_directory_usage(state, inode_id).get_value();
-  usage.set_path(find_path(state, inode_id).value_or(""));
+  usage.set_path(truncate_path(find_path(state, inode_id).value_or("")));
   return usage.ByteSizeLong();
 }
 

@@ -139,7 +139,7 @@ class StateMachine {
 
   // Leaves `leader` and `term` unset, and reports no member as SUSPENDED.
   proto::ClusterStatus get_status() const;
-  proto::EventList list_events() const;
+  proto::EventList list_events(const proto::ListEvents& request = {}) const;
 
   // Returns one message per violated invariant. Scans the whole state.
   std::vector<std::string> check_invariants() const;

@@ -34,10 +34,10 @@ Task<Response> serve_fence_member(LeaderTerm& term,
 }
 
 Task<Response> serve_list_events(LeaderTerm& term,
-                                 const proto::ListEvents& /*request*/) {
+                                 const proto::ListEvents& request) {
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
   proto::MetadataResponse response;
-  *response.mutable_events() = term.state.list_events();
+  *response.mutable_events() = term.state.list_events(request);
   co_return response;
 }
 

@@ -104,11 +104,14 @@ Result<void> ClusterPoller::poll_leader() {
 Result<void> ClusterPoller::poll_events(const proto::ClusterStatus& status) {
   const std::pair counts(status.event_count(), status.fence_count());
   if (event_counts_ == counts) return {};
-  ASSIGN_OR_RETURN(const Json events, fetch_events(client_));
+  ASSIGN_OR_RETURN(const EventReport report,
+                   fetch_events(client_, kMaxListLength));
+  const Json& events = report.events;
   event_counts_ = counts;
   status_["fences"] = Json::array();
   status_["failed_closes"] = Json::array();
   for (auto event = events.rbegin(); event != events.rend(); ++event) {
+    if (event->at("kind") == "failed_read") continue;
     Json& list =
         status_[event->at("kind") == "fence" ? "fences" : "failed_closes"];
     if (list.size() < kMaxListLength) list.push_back(*event);

@@ -25,7 +25,7 @@ def run_case():
             + new_log
         )
         print(f"failed reads: {failures}; events, findings and log: {records}")
-        return bool(failures) and "plate-0001" not in records and "inode" not in records
+        return bool(failures) and "plate-0001" not in records
 
 
 if __name__ == "__main__":

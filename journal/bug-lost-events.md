@@ -1,0 +1,25 @@
+# N43, N143, N144, N113: `events` lost or invented records
+
+Found by independent tests of limits, tools and suspected bugs, by a model.
+
+| Symptom | Cause | Fix | Script in `tests/cases` |
+|---|---|---|---|
+| Quota refusals displaced a fence and its files | One limit of 4,096 for all events | Four classes, each with its own limit | `quota_refusals_evict_lost_file_events` |
+| A restore listed only 4,096 truncated files | The same | 65,536 lost writes are kept, and no event displaces one of its own command. `events` prints how many were discarded | `restore_drops_events_of_open_files` |
+| A long list failed | One message | Pages of 1 MiB | `events_exceed_frame_limit` |
+| A deep path hid all findings | Only events truncated paths | Findings and quotas do too | `deep_path_hides_all_findings` |
+| An intact file was a failed close | Each failed close was reported | Only that of a handle that wrote or tried to | `unwritten_descriptor_is_failed_close` |
+| Nothing named the file of a failed read | No record existed | A `failed_read` event and a log line | `failed_read_names_no_file` |
+
+`EventsTest` covers the classes, the pages and the replay of an old log.
+
+## Cost
+
+The class is in the two highest bits of the row's key, and snapshot 4 has three counters. By calculation, 65,536 lost writes take about
+10 MB with ordinary paths and 300 MB with the longest.
+
+## Still open: N113
+
+A file that is open and synced at the time of a backup has no write lease, so a restore lists no event for it. No fix was built.
+Keeping the lease until the close would cost one mutation per frame, would list intact files after each crash, and would still miss a lease
+that was handed over. A complete fix needs a replicated table of open writers.
