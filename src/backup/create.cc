@@ -26,8 +26,9 @@ Task<Result<CreatedBackup>> write_backup(scrubber::ClusterAccess& access,
   proto::BackupHeader header;
   header.set_volume_id(access.config.volume_id);
   *header.mutable_time() = make_timestamp(access.runtime.get_wall_time_ns());
-  CO_ASSIGN_OR_RETURN(const uint64_t log_index,
-                      co_await scrubber::open_checkpoint(access));
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t log_index,
+      co_await scrubber::open_checkpoint(access, /*is_backup=*/true));
   header.set_log_index(log_index);
   CO_RETURN_IF_ERROR(co_await writer.write_header(header));
   const scrubber::ChunkConsumer write_chunk =

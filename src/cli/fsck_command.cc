@@ -13,9 +13,10 @@ constexpr Duration kRetryDelay = 500ms;
 Task<Result<scrubber::CheckReport>> check_with_retries(
     Runtime& runtime, const Config& config, const Credentials& credentials) {
   scrubber::AdminAccess access(runtime, config, credentials);
+  const scrubber::CheckOptions options{.should_verify_holes = true};
   for (int attempt_count = 1;; ++attempt_count) {
     Result<scrubber::CheckReport> report =
-        co_await scrubber::check_metadata(access, /*should_verify_holes=*/true);
+        co_await scrubber::check_metadata(access, options);
     if (!report.has_error() || attempt_count == kMaxAttemptCount) {
       co_return std::move(report);
     }

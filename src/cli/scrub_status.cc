@@ -97,7 +97,7 @@ std::string format_scrub_status(const proto::ScrubStatus& status) {
       status.completed_pass_count(),
       status.has_end_time() ? format_timestamp(status.end_time()) : "-",
       status.finding_count(),
-      status.is_finding_table_full() ? " (further damage is only logged)" : "",
+      status.is_finding_table_full() ? " (now one range per extent)" : "",
       format_byte_count(status.reclaimed_bytes()),
       rate == 0 ? "none" : format_byte_count(rate) + "/s",
       status.interval_seconds(),

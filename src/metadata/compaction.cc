@@ -25,6 +25,14 @@ constexpr uint64_t kMinPlanLimit = 128 * kKiB;
 // Below this fraction of the capacity, no rewrite may reduce the free space.
 constexpr uint64_t kReserveDivisor = 20;
 
+// A backup refers to the blocks of such a file, so a rewrite would let them be
+// reused, and a restore would damage a file that nobody has changed.
+bool is_unchanged_since_backup(const State& state, InodeId inode_id) {
+  const InodeRow* inode = state.inodes.find_row(inode_id);
+  return inode != nullptr &&
+         inode->data_version < state.globals.event_summary.last_backup_index;
+}
+
 // Whether a rewrite of one slice would duplicate data that has another owner.
 bool is_shared(const State& state, const FileSlice& slice) {
   const ExtentRow& extent = state.extents.get_row(slice.row.extent_address);
@@ -126,7 +134,9 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
   const uint64_t capacity = state.globals.capacity_bytes;
   const uint64_t free_bytes = capacity - state.globals.used_bytes;
   const uint64_t limit = std::min(kMaxExtentDataLength, free_bytes / 2);
-  if (limit < kMinPlanLimit) return;
+  if (limit < kMinPlanLimit || is_unchanged_since_backup(state, inode_id)) {
+    return;
+  }
 
   std::vector<FileSlice> slices = list_slices(
       state, inode_id, offset, kMaxFileSize, kMaxExaminedSliceCount);
@@ -165,6 +175,8 @@ Result<proto::Commit> resolve_compaction(const State& state,
                       "a compaction may only replace up to {} slices",
                       kMaxCommitSliceCount);
   }
+  const InodeId inode_id{request.inode_id()};
+  const bool is_movable = !is_unchanged_since_backup(state, inode_id);
   proto::Commit commit;
   commit.set_inode_id(request.inode_id());
   for (int index = 0; index < request.slices_size(); ++index) {
@@ -177,7 +189,7 @@ Result<proto::Commit> resolve_compaction(const State& state,
                         "slice file_offset={} length={} replaces no slice",
                         slice.file_offset(), slice.length());
     }
-    if (is_mapped(state, InodeId{request.inode_id()}, replaced)) {
+    if (is_movable && is_mapped(state, inode_id, replaced)) {
       append_slice(slice, commit);
     } else {
       result.add_skipped_slice_indexes(index);

@@ -15,6 +15,11 @@ namespace {
 
 // Bounds the work of one listing, which skips the extents newer than the pass.
 constexpr uint64_t kMaxScannedExtentCount = 16384;
+// On a busy array a pass ends within a week, although new extents take half of
+// the rate. See journal/scrubber.md.
+constexpr std::chrono::seconds kBusyPassDuration = std::chrono::days(3);
+constexpr uint64_t kMinBusyRate = 32 * kMiB;
+constexpr uint64_t kMinStallSeconds = 5;
 
 double get_seconds_since(const Time& time, int64_t wall_time_ns) {
   return static_cast<double>(wall_time_ns - time.nanoseconds) / 1e9 -
@@ -27,7 +32,7 @@ std::optional<double> estimate_remaining_seconds(const State& state,
   if (scrub.is_paused || scrub.pass_id == scrub.completed_pass_id) {
     return std::nullopt;
   }
-  if (state.scrub_cursors.get_rows().empty()) return 0;
+  if (list_pending_luns(state).empty()) return 0;
   const double seconds = get_seconds_since(scrub.rate_start_time, wall_time_ns);
   const uint64_t byte_count = scrub.verified_bytes - scrub.rate_start_bytes;
   const double rate = byte_count > 0 && seconds > 0
@@ -58,7 +63,7 @@ proto::ScrubStatus get_scrub_status(const State& state, int64_t wall_time_ns) {
   }
   status.set_total_bytes(scrub.total_bytes);
   status.set_verified_bytes(scrub.verified_bytes);
-  for (const auto& [lun_id, cursor] : state.scrub_cursors.get_rows()) {
+  for (const LunId lun_id : list_pending_luns(state)) {
     status.add_pending_lun_ids(to_integer(lun_id));
   }
   status.set_is_check_pending(scrub.is_check_pending);
@@ -83,6 +88,32 @@ bool is_pass_due(const State& state, int64_t wall_time_ns) {
              static_cast<double>(scrub.interval_seconds);
 }
 
+bool is_round_due(const State& state, int64_t wall_time_ns) {
+  const ScrubRow& scrub = state.globals.scrub;
+  const bool has_finished_part =
+      !scrub.is_check_pending ||
+      state.scrub_cursors.get_rows().size() < state.luns.get_rows().size();
+  return scrub.pass_id != scrub.completed_pass_id && has_finished_part &&
+         std::abs(get_seconds_since(scrub.progress_time, wall_time_ns)) >=
+             static_cast<double>(
+                 std::max(scrub.interval_seconds, kMinStallSeconds));
+}
+
+std::vector<LunId> list_pending_luns(const State& state) {
+  std::vector<LunId> lun_ids;
+  for (const auto& [lun_id, cursor] : state.scrub_cursors.get_rows()) {
+    if (!cursor.is_repetition) lun_ids.push_back(lun_id);
+  }
+  return lun_ids;
+}
+
+uint64_t get_busy_rate(const State& state) {
+  const uint64_t cap = state.globals.scrub.bytes_per_second;
+  const uint64_t rate = std::max<uint64_t>(
+      kMinBusyRate, state.globals.used_bytes / kBusyPassDuration.count());
+  return cap == 0 ? rate : std::min(cap, rate);
+}
+
 proto::ExtentBatch list_pass_extents(
     const State& state, const proto::ScrubRequest::ListPassExtents& request) {
   const LunId lun_id{request.lun_id()};
@@ -96,6 +127,8 @@ proto::ExtentBatch list_pass_extents(
       get_lun_offset(cursor->origin_offset + cursor->position);
   uint64_t length = kLunOffsetLimit - std::max(start_offset, cursor->position);
   const uint64_t start = make_address(lun_id, start_offset);
+  const uint64_t end_index =
+      cursor->is_repetition ? get_round_id(state.globals.scrub) : pass_id;
   uint64_t byte_count = 0;
   uint64_t scanned_count = 0;
   for (const auto& [address, extent] :
@@ -106,7 +139,7 @@ proto::ExtentBatch list_pass_extents(
       length = address - start;
       break;
     }
-    if (extent.commit_index < pass_id) {
+    if (extent.commit_index < end_index) {
       byte_count += append_extent(state, address, batch);
     }
   }

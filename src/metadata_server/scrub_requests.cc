@@ -4,16 +4,13 @@
 #include "metadata/findings.h"
 #include "metadata/scrub_queries.h"
 #include "metadata_server/requests.h"
+#include "metadata_server/scrub_assignment.h"
 
 namespace arenafs::metadata_server {
 namespace {
 
 using Request = proto::ScrubRequest;
 
-// On a busy array a pass ends within a week, although new extents take half of
-// the rate. See journal/scrubber.md.
-constexpr std::chrono::seconds kBusyPassDuration = std::chrono::days(3);
-constexpr uint64_t kMinBusyRate = 32 * kMiB;
 constexpr Duration kBusyDuration = 1s;
 
 // Returns the scrubbers that hold a membership lease, in ascending order.
@@ -38,44 +35,73 @@ proto::ScrubStatus get_status(const LeaderTerm& term) {
   return status;
 }
 
-// Divides the unfinished LUNs and the cap among the scrubbers. Nothing records
-// the division: if two scrubbers verify one batch, the cursor advances once.
-proto::ScrubPlan make_plan(const LeaderTerm& term, Generation generation) {
+// `scrubbers` must not be empty.
+ScrubAssignment assign_work(LeaderTerm& term,
+                            const std::vector<Generation>& scrubbers) {
+  std::erase_if(term.unreachable_luns, [&](const auto& entry) {
+    return !std::ranges::binary_search(scrubbers, entry.first);
+  });
+  std::vector<LunSet> unreachable_luns;
+  unreachable_luns.reserve(scrubbers.size());
+  for (const Generation generation : scrubbers) {
+    unreachable_luns.push_back(term.unreachable_luns[generation]);
+  }
+  std::vector<LunId> lun_ids;
+  for (const auto& [lun_id, cursor] :
+       term.state.get_state()->scrub_cursors.get_rows()) {
+    lun_ids.push_back(lun_id);
+  }
+  return assign_scrub_work(lun_ids, unreachable_luns);
+}
+
+proto::ScrubPlan make_plan(LeaderTerm& term, const Request::GetPlan& request) {
   const metadata::State& state = *term.state.get_state();
   const metadata::ScrubRow& scrub = state.globals.scrub;
-  const auto& cursors = state.scrub_cursors.get_rows();
+  proto::ScrubPlan plan;
+  plan.set_pass_id(scrub.pass_id);
+  plan.set_round_id(metadata::get_round_id(scrub));
+  plan.set_completed_pass_id(scrub.completed_pass_id);
+  plan.set_is_paused(scrub.is_paused);
+  plan.set_is_volume_busy(term.new_extents.get_last_commit_time() >
+                          term.runtime.get_time() - kBusyDuration);
+  const auto set_rates = [&](uint64_t share_count) {
+    if (scrub.bytes_per_second == 0) return;
+    const auto get_share = [&](uint64_t rate) {
+      return rate / share_count + (rate % share_count > 0 ? 1 : 0);
+    };
+    plan.set_bytes_per_second(get_share(scrub.bytes_per_second));
+    plan.set_busy_bytes_per_second(get_share(metadata::get_busy_rate(state)));
+  };
+  set_rates(1);
+
+  const Generation generation{request.generation()};
   const std::vector<Generation> scrubbers = list_scrubbers(term);
   const size_t index =
       std::ranges::find(scrubbers, generation) - scrubbers.begin();
-  const size_t active_count =
-      std::max<size_t>(std::min(cursors.size(), scrubbers.size()), 1);
-
-  proto::ScrubPlan plan;
-  plan.set_pass_id(scrub.pass_id);
-  plan.set_completed_pass_id(scrub.completed_pass_id);
-  plan.set_is_paused(scrub.is_paused);
-  const auto get_share = [&](uint64_t rate) {
-    return rate / active_count + (rate % active_count > 0 ? 1 : 0);
-  };
-  plan.set_bytes_per_second(get_share(scrub.bytes_per_second));
-  const uint64_t busy_rate = std::max<uint64_t>(
-      kMinBusyRate, state.globals.used_bytes / kBusyPassDuration.count());
-  plan.set_busy_bytes_per_second(
-      get_share(std::min(scrub.bytes_per_second, busy_rate)));
-  plan.set_is_volume_busy(term.new_extents.get_last_commit_time() >
-                          term.runtime.get_time() - kBusyDuration);
-  if (index == scrubbers.size() || index >= active_count) return plan;
-  size_t lun_index = 0;
-  for (const auto& [lun_id, cursor] : cursors) {
-    if (lun_index++ % active_count == index) {
-      plan.add_lun_ids(to_integer(lun_id));
+  if (index == scrubbers.size()) {
+    // A lapse of the lease must not discard a repair that is in progress.
+    plan.set_is_coordinator(true);
+    return plan;
+  }
+  LunSet& unreachable_luns = term.unreachable_luns[generation] = {};
+  for (const uint32_t lun_id : request.unreachable_lun_ids()) {
+    if (state.luns.find_row(LunId{lun_id}) != nullptr) {
+      unreachable_luns.insert(LunId{lun_id});
     }
   }
+  const ScrubAssignment assignment = assign_work(term, scrubbers);
+  set_rates(std::ranges::count(assignment.is_active, true));
+  if (!assignment.is_active[index]) return plan;
+  for (const LunId lun_id : assignment.lun_ids[index]) {
+    plan.add_lun_ids(to_integer(lun_id));
+  }
   plan.set_should_verify_new_extents(!term.new_extents.empty());
-  plan.set_should_check_metadata(index == 0 && scrub.is_check_pending);
-  plan.set_should_start_pass(
-      index == 0 &&
-      metadata::is_pass_due(state, term.runtime.get_wall_time_ns()));
+  if (index != assignment.coordinator_index) return plan;
+  const int64_t wall_time_ns = term.runtime.get_wall_time_ns();
+  plan.set_is_coordinator(true);
+  plan.set_should_check_metadata(scrub.is_check_pending);
+  plan.set_should_start_pass(metadata::is_pass_due(state, wall_time_ns));
+  plan.set_should_start_round(metadata::is_round_due(state, wall_time_ns));
   return plan;
 }
 
@@ -91,9 +117,8 @@ Result<proto::ScrubResponse> run_scrub_query(LeaderTerm& term,
       *response.mutable_findings() =
           metadata::list_findings(state, request.list_findings());
       return response;
-    case Request::kGetPlanOfGeneration:
-      *response.mutable_plan() =
-          make_plan(term, Generation{request.get_plan_of_generation()});
+    case Request::kGetPlan:
+      *response.mutable_plan() = make_plan(term, request.get_plan());
       return response;
     case Request::kListPassExtents:
       *response.mutable_batch() =
@@ -121,7 +146,7 @@ Task<Result<proto::ScrubResponse>> run_scrub_command(LeaderTerm& term,
   if (request.has_control()) {
     *command.mutable_control_scrub() = request.control();
   } else {
-    command.mutable_open_checkpoint();
+    *command.mutable_open_checkpoint() = request.open_checkpoint();
   }
   CO_ASSIGN_OR_RETURN(
       const AppliedCommand applied,

@@ -52,11 +52,7 @@ Task<Result<void>> BatchVerifier::verify_entry(
   const Result<proto::MutationResult> result =
       co_await member_.run_mutation(mutation);
   if (result.has_error(ErrorCode::kNotFound)) co_return {};
-  // With kNoSpace the table of findings is full, and the log is the only
-  // record.
-  if (result.has_error() && !result.has_error(ErrorCode::kNoSpace)) {
-    co_return result.get_error();
-  }
+  if (result.has_error()) co_return result.get_error();
   for (const proto::Damage& damage : damages) {
     COUNT_EVENT("scrubber.damage_found");
     spdlog::error("{} at address={:#x} length={}",

@@ -157,9 +157,9 @@ bool Checkpoint::has_majority(
   return balance > 0;
 }
 
-Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access) {
+Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access, bool is_backup) {
   proto::ScrubRequest request;
-  request.mutable_open_checkpoint();
+  request.mutable_open_checkpoint()->set_is_backup(is_backup);
   CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                       co_await access.call_leader(request));
   co_return response.checkpoint_index();

@@ -32,7 +32,7 @@ struct Checkpoint {
 using ChunkConsumer = std::function<Task<Result<void>>(std::string chunk)>;
 
 // Opens a checkpoint on every replica, and returns its log index.
-Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access);
+Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access, bool is_backup);
 
 // Reads and closes an open checkpoint while the replicas keep serving.
 // `consume_chunk` must outlive the task. After a source has failed, the next

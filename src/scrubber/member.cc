@@ -1,5 +1,7 @@
 #include "scrubber/member.h"
 
+#include "protocol/extent_format.h"
+
 namespace arenafs::scrubber {
 
 Member::Member(Runtime& process_runtime, const Config& cluster_config,
@@ -32,12 +34,17 @@ Task<Result<proto::LunScrubResponse>> Member::call_lun(
   const Operation operation{Generation{request.generation()}};
   const LunId lun_id{request.lun_id()};
   CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
+  // After a read error, each checksum block is read, and can fail, separately.
+  const auto block_count = static_cast<int64_t>(
+      request.checksum_extent().data_length() / kChecksumBlockSize);
+  const Duration timeout = request.has_checksum_extent()
+                               ? (block_count + 3) * kLunCallTimeout
+                               : kLunCallTimeout;
   proto::BlockRequest envelope;
   *envelope.mutable_scrub() = std::move(request);
   CO_ASSIGN_OR_RETURN(
       Reply<proto::BlockResponse> reply,
-      co_await array_.call(operation, lun_id, envelope,
-                           runtime.get_time() + kLunCallTimeout));
+      co_await luns_.call_lun(operation, lun_id, envelope, timeout));
   // Covers several extents at the lowest busy rate.
   constexpr Duration kBusyDuration = 3s;
   if (reply.message.scrub().is_lun_busy()) {

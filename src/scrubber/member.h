@@ -3,6 +3,7 @@
 #include "client/array_client.h"
 #include "client/session.h"
 #include "scrubber/cluster_access.h"
+#include "scrubber/lun_monitor.h"
 
 namespace arenafs::scrubber {
 
@@ -29,6 +30,7 @@ class Member final : public ClusterAccess, private Session::Delegate {
   Task<Result<void>> leave(TimePoint deadline);
 
   Membership& get_membership() { return membership_; }
+  const LunMonitor& get_luns() const { return luns_; }
   // Whether a LUN has recently reported that mounts keep it busy.
   bool is_array_busy() const { return runtime.get_time() < busy_end_time_; }
 
@@ -42,6 +44,7 @@ class Member final : public ClusterAccess, private Session::Delegate {
   MetadataClient metadata_;
   Session session_;
   ArrayClient array_;
+  LunMonitor luns_{runtime, membership_, array_};
   TimePoint busy_end_time_;
 };
 

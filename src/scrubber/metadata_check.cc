@@ -89,15 +89,16 @@ Task<Result<void>> verify_hole(ClusterAccess& access,
 
 Task<Result<void>> compare_luns(ClusterAccess& access,
                                 const metadata::State& state,
-                                bool should_verify_holes, CheckReport& report) {
+                                const CheckOptions& options,
+                                CheckReport& report) {
   RangeSet written_ranges;
   for (const auto& [lun_id, lun] : state.luns.get_rows()) {
-    CO_ASSIGN_OR_RETURN(
-        const bool is_supported,
-        co_await fetch_written_ranges(
-            access, make_address(lun_id, lun.first_arena_offset),
-            written_ranges));
-    if (!is_supported || !should_verify_holes) continue;
+    if (options.should_skip_lun && options.should_skip_lun(lun_id)) continue;
+    const Result<bool> is_supported = co_await fetch_written_ranges(
+        access, make_address(lun_id, lun.first_arena_offset), written_ranges);
+    if (!options.should_verify_holes) continue;
+    if (is_supported.has_error()) co_return is_supported.get_error();
+    if (!is_supported.get_value()) continue;
     const std::vector<proto::Extent> extents = find_unwritten_extents(
         state, lun_id, written_ranges, kMaxHoleCountPerLun);
     for (const proto::Extent& extent : extents) {
@@ -131,9 +132,9 @@ void inspect_state(const metadata::StateMachine& state_machine,
 }  // namespace
 
 Task<Result<CheckReport>> check_metadata(ClusterAccess& access,
-                                         bool should_verify_holes) {
+                                         CheckOptions options) {
   CO_ASSIGN_OR_RETURN(const uint64_t log_index,
-                      co_await open_checkpoint(access));
+                      co_await open_checkpoint(access, /*is_backup=*/false));
   metadata::SnapshotLoader loader;
   const ChunkConsumer consume_chunk = std::bind_front(load_chunk, &loader);
   CO_ASSIGN_OR_RETURN(
@@ -153,7 +154,7 @@ Task<Result<CheckReport>> check_metadata(ClusterAccess& access,
 
   const metadata::State& state = *loaded.get_value().get_state();
   const Result<void> result =
-      co_await compare_luns(access, state, should_verify_holes, report);
+      co_await compare_luns(access, state, options, report);
   const auto free_state = [&] { loaded = metadata::StateMachine(); };
   co_await access.runtime.run_unlocked(kLongComputationSize, free_state);
   if (result.has_error()) co_return result.get_error();

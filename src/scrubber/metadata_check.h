@@ -1,6 +1,7 @@
 // The read-only comparison that each pass and fsck run.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -25,11 +26,19 @@ struct CheckReport {
   std::vector<ArenaOrphans> orphans;
 };
 
+struct CheckOptions {
+  // Requires an answer of every LUN, and reads the extents that it reports as
+  // unwritten, which is redundant in a pass. Otherwise a LUN's written ranges
+  // only identify orphans, and the report omits those of a LUN that fails.
+  bool should_verify_holes = false;
+  // Optional. Avoids the timeout of a LUN that is known to fail.
+  std::function<bool(LunId)> should_skip_lun;
+};
+
 // Loads a checkpoint into this process, which needs as much memory as a
 // replica. Fails, without a partial report, unless a majority of the replicas
-// and every LUN answer. `should_verify_holes` also reads the extents that a LUN
-// reports as unwritten, which is redundant in a pass.
+// answers.
 Task<Result<CheckReport>> check_metadata(ClusterAccess& access,
-                                         bool should_verify_holes);
+                                         CheckOptions options);
 
 }  // namespace arenafs::scrubber

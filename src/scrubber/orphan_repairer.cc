@@ -20,10 +20,10 @@ constexpr Duration kIdlePollInterval = 50ms;
 
 }  // namespace
 
-Task<Result<uint64_t>> OrphanRepairer::repair_orphans(
-    const CheckReport& report, const RateLimiter::Predicate& is_needed) {
-  uint64_t reclaimed_bytes = 0;
-  if (!report.are_digests_equal) co_return reclaimed_bytes;
+Task<Result<void>> OrphanRepairer::repair_orphans(
+    const CheckReport& report, const RateLimiter::Predicate& is_needed,
+    uint64_t& reclaimed_bytes) {
+  if (!report.are_digests_equal) co_return {};
   // Inconsistent metadata may have lost references, so no data is destroyed.
   const bool should_discard = report.violations.empty();
   const TimePoint deadline = member_.runtime.get_time() + kIdleTimeout;
@@ -32,6 +32,8 @@ Task<Result<uint64_t>> OrphanRepairer::repair_orphans(
         should_discard ? arena.written_ranges : arena.leaked_ranges;
     if (ranges.empty()) continue;
     if (should_discard) {
+      const LunId lun_id = get_lun_id(ranges.get_ranges().begin()->first);
+      if (!member_.get_luns().is_reachable(lun_id)) continue;
       const bool is_worthwhile =
           co_await wait_until_worthwhile(arena.epoch, deadline);
       if (!is_worthwhile) break;
@@ -45,7 +47,7 @@ Task<Result<uint64_t>> OrphanRepairer::repair_orphans(
         co_await reclaim_ranges(arena.epoch, ranges, should_discard));
     reclaimed_bytes += byte_count;
   }
-  co_return reclaimed_bytes;
+  co_return {};
 }
 
 // A busy volume soon writes a recently granted arena again, and would then pay

@@ -17,9 +17,11 @@ class OrphanRepairer {
                  const proto::ScrubPlan& plan)
       : member_(member), limiter_(limiter), plan_(plan) {}
 
-  // Returns the reclaimed bytes. Stops early once `is_needed` returns false.
-  Task<Result<uint64_t>> repair_orphans(
-      const CheckReport& report, const RateLimiter::Predicate& is_needed);
+  // Adds to `reclaimed_bytes` after each arena. Stops early once `is_needed`
+  // returns false.
+  Task<Result<void>> repair_orphans(const CheckReport& report,
+                                    const RateLimiter::Predicate& is_needed,
+                                    uint64_t& reclaimed_bytes);
 
  private:
   Task<bool> wait_until_worthwhile(GrantEpoch epoch, TimePoint deadline);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/counter.h"
+#include "protocol/extent_format.h"
 #include "protocol/limits.h"
 #include "scrubber/batch_verifier.h"
 #include "scrubber/orphan_repairer.h"
@@ -22,6 +23,9 @@ constexpr Duration kRetryDelay = 500ms;
 // A crash repeats at most one batch per LUN.
 constexpr uint64_t kBatchesPerSecond = 2;
 constexpr uint64_t kMaxBatchSize = kGiB;
+// How long a check waits for the discards, which then continue after the pass.
+constexpr Duration kRepairTimeout = 10s;
+constexpr const char* kRepairJob = "reclaim orphans";
 
 }  // namespace
 
@@ -40,8 +44,11 @@ class Scrubber::Implementation {
     Membership& membership = member_.get_membership();
     while (true) {
       proto::ScrubRequest request;
-      request.set_get_plan_of_generation(
-          to_integer(membership.get_generation()));
+      auto& get_plan = *request.mutable_get_plan();
+      get_plan.set_generation(to_integer(membership.get_generation()));
+      for (const uint32_t lun_id : member_.get_luns().list_unreachable_luns()) {
+        get_plan.add_unreachable_lun_ids(lun_id);
+      }
       is_plan_outdated_ = false;
       const Result<proto::ScrubResponse> response =
           co_await member_.call_leader(request);
@@ -66,10 +73,11 @@ class Scrubber::Implementation {
     discard_limiter_.set_rate(rate, plan.is_paused());
     if (plan.is_paused()) return;
     if (plan.should_start_pass()) start_job("start a pass", start_pass());
+    if (plan.should_start_round()) start_job("start a round", start_round());
     for (const uint32_t lun_id : plan.lun_ids()) {
       start_job(fmt::format("verify LUN {}", lun_id), verify_lun(lun_id));
     }
-    if (plan.should_check_metadata() && plan.pass_id() != checked_pass_id_) {
+    if (plan.should_check_metadata() && plan.round_id() != checked_round_id_) {
       start_job("check the metadata", check_and_repair());
     }
     if (plan.should_verify_new_extents()) {
@@ -97,6 +105,21 @@ class Scrubber::Implementation {
       co_await runtime_.sleep_for(kRetryDelay);
     }
     running_jobs_.erase(description);
+    job_finished_.notify_all();
+  }
+
+  // Returns false if the job is still running at `deadline`.
+  Task<bool> wait_for_job(std::string description, TimePoint deadline) {
+    while (running_jobs_.contains(description)) {
+      if (runtime_.get_time() >= deadline) co_return false;
+      co_await job_finished_.wait(deadline);
+    }
+    co_return true;
+  }
+
+  bool is_lun_unusable(LunId lun_id) const {
+    const scrubber::LunMonitor& luns = member_.get_luns();
+    return !luns.is_reachable(lun_id) || luns.is_stalled(lun_id);
   }
 
   // Runs a mutation that changes the plan.
@@ -111,6 +134,13 @@ class Scrubber::Implementation {
     proto::ScrubMutation mutation;
     mutation.mutable_start_pass()->set_previous_pass_id(
         plan_.completed_pass_id());
+    return commit_progress(std::move(mutation));
+  }
+
+  Task<Result<void>> start_round() {
+    COUNT_EVENT("scrubber.round_started");
+    proto::ScrubMutation mutation;
+    mutation.mutable_start_round()->set_previous_round_id(plan_.round_id());
     return commit_progress(std::move(mutation));
   }
 
@@ -165,30 +195,78 @@ class Scrubber::Implementation {
     co_return true;
   }
 
+  // The queue is only a hint, so a failed batch is dropped.
+  Task<Result<void>> verify_new_batch(proto::ExtentBatch batch) {
+    BatchVerifier verifier(
+        member_, batch,
+        std::bind_front(&Implementation::throttle_new_extent, this));
+    CO_RETURN_IF_ERROR(co_await verifier.verify_batch());
+    co_return {};
+  }
+
+  // Each LUN has its own job, so that an unusable one delays no other.
+  Task<void> verify_new_batch_by_lun(const proto::ExtentBatch& batch) {
+    std::map<LunId, proto::ExtentBatch> batches;
+    for (const proto::ExtentBatch::Entry& entry : batch.entries()) {
+      const LunId lun_id = get_lun_id(entry.extent().address());
+      if (!is_lun_unusable(lun_id)) *batches[lun_id].add_entries() = entry;
+    }
+    const auto describe_job = [](LunId lun_id) {
+      return fmt::format("verify new extents of LUN {}", lun_id);
+    };
+    for (auto& [lun_id, lun_batch] : batches) {
+      lun_batch.set_log_index(batch.log_index());
+      start_job(describe_job(lun_id), verify_new_batch(std::move(lun_batch)));
+    }
+    for (const auto& entry : batches) {
+      bool is_finished = false;
+      while (!is_finished && !is_lun_unusable(entry.first)) {
+        is_finished = co_await wait_for_job(
+            describe_job(entry.first), runtime_.get_time() + kPlanInterval);
+      }
+    }
+  }
+
   Task<Result<void>> verify_new_extents() {
-    const BatchVerifier::Throttle throttle =
-        std::bind_front(&Implementation::throttle_new_extent, this);
     proto::ScrubRequest request;
-    uint64_t verified_bytes = 0;
+    uint64_t byte_count = 0;
     // A batch that is not full has emptied the queue.
     while (plan_.should_verify_new_extents() &&
-           verified_bytes >= request.take_new_extents().max_bytes()) {
+           byte_count >= request.take_new_extents().max_bytes()) {
       request.mutable_take_new_extents()->set_max_bytes(
           get_batch_size(/*share_count=*/2));
       CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                           co_await member_.call_leader(request));
-      BatchVerifier verifier(member_, response.batch(), throttle);
-      CO_ASSIGN_OR_RETURN(verified_bytes, co_await verifier.verify_batch());
+      byte_count = 0;
+      for (const auto& entry : response.batch().entries()) {
+        byte_count += get_footprint(entry.extent().data_length());
+      }
+      co_await verify_new_batch_by_lun(response.batch());
     }
     co_return {};
   }
 
+  // The report stays usable in later passes: the state machine validates each
+  // claim.
+  Task<Result<void>> repair_orphans(scrubber::CheckReport report) {
+    const RateLimiter::Predicate is_needed = [&] {
+      return plan_.is_coordinator() &&
+             is_metadata_consistent_ == report.violations.empty();
+    };
+    scrubber::OrphanRepairer repairer(member_, discard_limiter_, plan_);
+    co_return co_await repairer.repair_orphans(report, is_needed,
+                                               unreported_reclaimed_bytes_);
+  }
+
   Task<Result<void>> check_and_repair() {
     const uint64_t pass_id = plan_.pass_id();
+    const uint64_t round_id = plan_.round_id();
     const TimePoint start_time = runtime_.get_time();
-    const Result<scrubber::CheckReport> report =
-        co_await scrubber::check_metadata(member_,
-                                          /*should_verify_holes=*/false);
+    scrubber::CheckOptions options;
+    options.should_skip_lun =
+        std::bind_front(&Implementation::is_lun_unusable, this);
+    Result<scrubber::CheckReport> report =
+        co_await scrubber::check_metadata(member_, options);
     if (report.has_error()) {
       // Failing checks load the replicas for at most half of the time.
       co_await runtime_.sleep_for(runtime_.get_time() - start_time);
@@ -208,16 +286,17 @@ class Scrubber::Implementation {
       spdlog::warn("the check omitted the replica {}", replica);
     }
 
-    const RateLimiter::Predicate is_needed = [&] {
-      return plan_.pass_id() == pass_id;
-    };
-    scrubber::OrphanRepairer repairer(member_, discard_limiter_, plan_);
-    CO_ASSIGN_OR_RETURN(
-        const uint64_t reclaimed_bytes,
-        co_await repairer.repair_orphans(report.get_value(), is_needed));
-    finish.set_reclaimed_bytes(reclaimed_bytes);
+    is_metadata_consistent_ = report.get_value().violations.empty();
+    // An earlier repair keeps running, and with it the tokens that it has
+    // saved.
+    const TimePoint deadline = runtime_.get_time() + kRepairTimeout;
+    co_await wait_for_job(kRepairJob, deadline);
+    start_job(kRepairJob, repair_orphans(std::move(report.get_value())));
+    co_await wait_for_job(kRepairJob, deadline);
+    finish.set_reclaimed_bytes(unreported_reclaimed_bytes_);
     CO_RETURN_IF_ERROR(co_await commit_progress(mutation));
-    checked_pass_id_ = pass_id;
+    unreported_reclaimed_bytes_ -= finish.reclaimed_bytes();
+    checked_round_id_ = round_id;
     co_return {};
   }
 
@@ -230,7 +309,12 @@ class Scrubber::Implementation {
   RateLimiter new_extent_limiter_{runtime_};
   RateLimiter discard_limiter_{runtime_};
   // A plan can be older than the end of the check.
-  uint64_t checked_pass_id_ = 0;
+  uint64_t checked_round_id_ = 0;
+  // The latest check has found no violation.
+  bool is_metadata_consistent_ = true;
+  // The next FinishCheck reports them.
+  uint64_t unreported_reclaimed_bytes_ = 0;
+  Condition job_finished_{runtime_};
   // Both by the description of the job.
   std::set<std::string> running_jobs_;
   std::map<std::string, std::string> last_errors_;

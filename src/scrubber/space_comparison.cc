@@ -40,6 +40,26 @@ RangeSet find_unreferenced_ranges(const metadata::State& state,
   return ranges;
 }
 
+// A restore leaves the data of later files in arenas that it knows as
+// untouched.
+void add_untouched_arenas(const metadata::State& state,
+                          const RangeSet& written_ranges,
+                          std::vector<ArenaOrphans>& arenas) {
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    for (uint64_t index = lun.touched_arena_count; index < lun.arena_count;
+         ++index) {
+      RangeSet arena;
+      arena.insert(
+          make_address(lun_id, lun.first_arena_offset + index * lun.arena_size),
+          lun.arena_size);
+      RangeSet ranges = intersect_ranges(arena, written_ranges);
+      if (!ranges.empty()) {
+        arenas.push_back({.written_ranges = std::move(ranges)});
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<ArenaOrphans> find_orphans(const metadata::State& state,
@@ -60,6 +80,7 @@ std::vector<ArenaOrphans> find_orphans(const metadata::State& state,
       arenas.push_back(std::move(orphans));
     }
   }
+  add_untouched_arenas(state, written_ranges, arenas);
   std::ranges::stable_sort(arenas, {}, &ArenaOrphans::epoch);
   return arenas;
 }

@@ -116,7 +116,7 @@ def test_stale_repair_keeps_committed_data(small_cluster, is_scrubber_fenced):
     assert (small_cluster.get_mount_path(2) / "new").read_bytes() == data
     assert small_cluster.run_pass() == []
     # A fenced scrubber sends the stale repair under its old generation, or after it has rejoined.
-    is_refused_by_fence = re.search(r"cannot check the metadata: generation=\d+ is",
+    is_refused_by_fence = re.search(r"cannot reclaim orphans: generation=\d+ is",
                                     small_cluster.read_log("scrubber-0"))
     is_refused_by_validation = small_cluster.get_counter("metadata.stale_repair_refused") > 0
     assert is_refused_by_validation or (is_scrubber_fenced and is_refused_by_fence)

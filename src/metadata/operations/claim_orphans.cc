@@ -14,14 +14,18 @@ namespace {
 using Request = proto::ScrubMutation::ClaimOrphans;
 
 // Returns the arena of the ranges if they are well formed.
-Result<ArenaBounds> check_ranges(const State& state, const Request& request) {
+Result<ArenaBounds> check_ranges(const Context& context,
+                                 const Request& request) {
+  const State& state = context.state;
   const std::optional<ArenaBounds> arena =
       request.ranges().empty() ? std::nullopt
                                : find_arena(state, request.ranges(0).address());
-  if (!arena || state.arenas.find_row(arena->address) == nullptr ||
+  if (!arena ||
+      (context.rules_version == 0 &&
+       state.arenas.find_row(arena->address) == nullptr) ||
       request.ranges_size() > kMaxGrantRangeCount) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "expected 1 to {} ranges in an arena that has been used",
+                      "expected 1 to {} ranges in one arena",
                       kMaxGrantRangeCount);
   }
   const uint64_t arena_end = arena->address + arena->size;
@@ -56,9 +60,9 @@ bool is_referenced(const State& state, uint64_t address, uint64_t length) {
 
 Result<void> check_orphaned(const State& state, ArenaBounds arena,
                             const Request& request) {
-  if (state.grants.find_row(arena.address) != nullptr ||
-      state.arenas.get_row(arena.address).last_grant_epoch !=
-          GrantEpoch{request.arena_epoch()}) {
+  const ArenaRow* row = state.arenas.find_row(arena.address);
+  if (row == nullptr || state.grants.find_row(arena.address) != nullptr ||
+      row->last_grant_epoch != GrantEpoch{request.arena_epoch()}) {
     COUNT_EVENT("metadata.stale_repair_refused");
     return make_error(ErrorCode::kFailedPrecondition,
                       "the arena at address={:#x} has a grant, or has had one "
@@ -118,11 +122,28 @@ bool move_ranges(State& state, ArenaBounds arena, const Request& request) {
   return were_all_free;
 }
 
+// Gives a row to the LUN's untouched arenas up to `arena`. They can hold data
+// from after a restored backup.
+void touch_arenas(State& state, ArenaBounds arena) {
+  const LunId lun_id = get_lun_id(arena.address);
+  while (state.arenas.find_row(arena.address) == nullptr) {
+    LunRow& lun = state.luns.edit_row(lun_id);
+    const uint64_t address =
+        make_address(lun_id, lun.first_arena_offset +
+                                 lun.touched_arena_count++ * lun.arena_size);
+    state.arenas.put_row(address, {arena.size});
+    state.free_ranges.put_row(address, arena.size);
+    index_grantable_arena(state, state.indexes, address);
+  }
+}
+
 }  // namespace
 
 MutationOutcome apply_claim_orphans(Context& context, const Request& request) {
   State& state = context.state;
-  ASSIGN_OR_RETURN(const ArenaBounds arena, check_ranges(state, request));
+  ASSIGN_OR_RETURN(const ArenaBounds arena, check_ranges(context, request));
+  // An untouched arena has had no grant, and nothing references it.
+  if (request.arena_epoch() == 0) touch_arenas(state, arena);
   RETURN_IF_ERROR(check_orphaned(state, arena, request));
 
   state.indexes.grantable_arenas.erase(

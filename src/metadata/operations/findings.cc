@@ -50,6 +50,16 @@ Result<void> check_finding_count(uint64_t finding_count) {
                     kMaxFindingCount);
 }
 
+// A full table still takes one finding per extent, so that every damaged file
+// is listed. The number of extents bounds the excess.
+proto::Damage merge_damages(const Verification& request) {
+  proto::Damage merged = request.damages(0);
+  const proto::Damage& last = *request.damages().rbegin();
+  merged.set_length(last.extent_offset() + last.length() -
+                    merged.extent_offset());
+  return merged;
+}
+
 bool has_overlap(const FindingKey& key, const FindingRow& finding,
                  uint64_t offset, uint64_t length) {
   return key.extent_offset < offset + length &&
@@ -97,7 +107,10 @@ MutationOutcome apply_report_damage(Context& context,
     finding.length = std::max(finding.length, request.length());
     return proto::MutationResult();
   }
-  RETURN_IF_ERROR(check_finding_count(state.findings.get_rows().size() + 1));
+  if (context.rules_version == 0 ||
+      !get_extent_findings(state, new_key.extent_address).empty()) {
+    RETURN_IF_ERROR(check_finding_count(state.findings.get_rows().size() + 1));
+  }
   const proto::DamageKind kind =
       request.is_read_error() ? proto::READ_ERROR : proto::CHECKSUM_MISMATCH;
   state.findings.put_row(new_key, {.length = request.length(),
@@ -126,10 +139,17 @@ MutationOutcome apply_record_verification(Context& context,
     }
     --finding_count;
   }
-  RETURN_IF_ERROR(check_finding_count(finding_count));
+  std::vector<proto::Damage> damages(request.damages().begin(),
+                                     request.damages().end());
+  if (context.rules_version == 0) {
+    RETURN_IF_ERROR(check_finding_count(finding_count));
+  } else if (finding_count > kMaxFindingCount && !damages.empty()) {
+    damages = {merge_damages(request)};
+  }
 
   std::vector<std::pair<FindingKey, FindingRow>> rows;
-  for (const proto::Damage& damage : request.damages()) {
+  rows.reserve(damages.size());
+  for (const proto::Damage& damage : damages) {
     rows.emplace_back(FindingKey{address, damage.extent_offset()},
                       make_confirmed_finding(context, address, damage));
   }

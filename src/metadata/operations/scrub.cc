@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "metadata/operations/operations.h"
+#include "metadata/scrub_queries.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -13,6 +14,25 @@ void restart_rate_estimate(Context& context) {
   scrub.rate_start_bytes = scrub.verified_bytes;
 }
 
+void reset_stall_timer(Context& context) {
+  if (context.rules_version == 0) return;
+  ScrubRow& scrub = context.state.globals.scrub;
+  scrub.progress_time = context.time;
+  scrub.progress_bytes = 0;
+}
+
+// The timer runs while the scrubbers use under a quarter of the busy rate.
+void record_progress(Context& context, uint64_t verified_bytes) {
+  if (context.rules_version == 0) return;
+  ScrubRow& scrub = context.state.globals.scrub;
+  scrub.progress_bytes += verified_bytes;
+  const auto seconds = static_cast<uint64_t>(
+      std::max<int64_t>(context.time.seconds - scrub.progress_time.seconds, 1));
+  if (scrub.progress_bytes / seconds > get_busy_rate(context.state) / 4) {
+    reset_stall_timer(context);
+  }
+}
+
 void start_pass(Context& context) {
   State& state = context.state;
   ScrubRow& scrub = state.globals.scrub;
@@ -22,6 +42,7 @@ void start_pass(Context& context) {
   scrub.verified_bytes = 0;
   scrub.is_check_pending = true;
   restart_rate_estimate(context);
+  reset_stall_timer(context);
   for (const auto& [lun_id, lun] : state.luns.get_rows()) {
     const ScrubCursorRow* old = state.scrub_cursors.find_row(lun_id);
     const uint64_t origin_offset =
@@ -30,12 +51,24 @@ void start_pass(Context& context) {
   }
 }
 
-void end_pass_if_complete(Context& context) {
-  ScrubRow& scrub = context.state.globals.scrub;
-  if (scrub.is_check_pending ||
-      !context.state.scrub_cursors.get_rows().empty()) {
-    return;
+// The pass keeps its id and its cursors, so a slow batch is not abandoned.
+void start_round(Context& context) {
+  State& state = context.state;
+  ScrubRow& scrub = state.globals.scrub;
+  scrub.repetition_index = context.log_index;
+  scrub.is_check_pending = true;
+  reset_stall_timer(context);
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    if (state.scrub_cursors.find_row(lun_id) != nullptr) continue;
+    state.scrub_cursors.put_row(lun_id, {.is_repetition = true});
   }
+}
+
+void end_pass_if_complete(Context& context) {
+  State& state = context.state;
+  ScrubRow& scrub = state.globals.scrub;
+  if (scrub.is_check_pending || !list_pending_luns(state).empty()) return;
+  state.scrub_cursors.erase_range(LunId{0}, LunId{UINT32_MAX});
   scrub.completed_pass_id = scrub.pass_id;
   ++scrub.completed_pass_count;
   scrub.end_time = context.time;
@@ -51,7 +84,10 @@ void advance_cursor(Context& context,
       request.next_position() <= cursor->position) {
     return;
   }
-  state.globals.scrub.verified_bytes += request.verified_bytes();
+  if (!cursor->is_repetition) {
+    state.globals.scrub.verified_bytes += request.verified_bytes();
+  }
+  record_progress(context, request.verified_bytes());
   if (request.next_position() < kLunOffsetLimit) {
     state.scrub_cursors.edit_row(lun_id).position = request.next_position();
     return;
@@ -100,6 +136,12 @@ MutationOutcome apply_scrub_mutation(Context& context,
       if (request.start_pass().previous_pass_id() == scrub.pass_id &&
           scrub.pass_id == scrub.completed_pass_id) {
         start_pass(context);
+      }
+      break;
+    case proto::ScrubMutation::kStartRound:
+      if (request.start_round().previous_round_id() == get_round_id(scrub) &&
+          scrub.pass_id != scrub.completed_pass_id) {
+        start_round(context);
       }
       break;
     case proto::ScrubMutation::kAdvanceCursor:

@@ -1,3 +1,4 @@
+#include "metadata/compaction.h"
 #include "metadata/directory_totals.h"
 #include "metadata/findings.h"
 #include "metadata/scrub_queries.h"
@@ -161,6 +162,60 @@ TEST_F(ScrubStateTest, RestartedPassWrapsAroundAndSkipsNewerExtents) {
   EXPECT_EQ(scrub.completed_pass_id, 0U);
   run_mutation("scrub {finish_check {pass_id: $}}", pass_id);
   EXPECT_EQ(scrub.completed_pass_id, pass_id);
+}
+
+TEST_F(ScrubStateTest, RoundRepeatsFinishedLunAndDoesNotDelayPass) {
+  constexpr int64_t kLateTimeNs = int64_t{1} << 60;
+  ASSERT_EQ(run_command("control_scrub {start_pass: true}"), kSuccess);
+  const ScrubRow& scrub = get_state().globals.scrub;
+  const uint64_t pass_id = scrub.pass_id;
+  EXPECT_FALSE(is_round_due(get_state(), kLateTimeNs));
+  while (!list_pending_luns(get_state()).empty()) advance_cursor();
+  EXPECT_FALSE(is_round_due(get_state(), get_index() * 1'000'000'000));
+  EXPECT_TRUE(is_round_due(get_state(), kLateTimeNs));
+
+  ASSERT_EQ(write_extent(file, 2 * kLength, kLength, free_address), kSuccess);
+  run_mutation("scrub {start_round {previous_round_id: $}}", pass_id);
+  EXPECT_EQ(scrub.pass_id, pass_id);
+  EXPECT_EQ(advance_cursor(), address);
+  EXPECT_EQ(advance_cursor(), address + kFootprint);
+  EXPECT_EQ(advance_cursor(), free_address);
+
+  run_mutation("scrub {start_round {previous_round_id: $}}",
+               get_round_id(scrub));
+  EXPECT_EQ(advance_cursor(), address);
+  run_mutation("scrub {finish_check {pass_id: $}}", pass_id);
+  EXPECT_EQ(scrub.completed_pass_id, pass_id);
+  EXPECT_THAT(get_state().scrub_cursors.get_rows(), IsEmpty());
+}
+
+TEST_F(ScrubStateTest, ClaimTouchesArenaThatWasNeverGranted) {
+  const uint64_t untouched_address = address + kArenaSize;
+  EXPECT_EQ(claim_range(/*epoch=*/1, untouched_address, kBlockSize),
+            ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(get_state().arenas.get_rows().size(), 1U);
+  ASSERT_EQ(claim_range(/*epoch=*/0, untouched_address, kBlockSize), kSuccess);
+  close_grant(proto::Grant(response.mutation_result().grant()));
+  EXPECT_EQ(get_state().arenas.get_rows().size(), 2U);
+  EXPECT_THAT(machine.check_invariants(), IsEmpty());
+}
+
+TEST_F(ScrubStateTest, CompactionSkipsFileThatIsUnchangedSinceBackup) {
+  const auto count_skipped_slices = [&] {
+    proto::Commit request;
+    request.set_inode_id(file.inode_id);
+    *request.add_slices() = make_slice(0, kLength, free_address);
+    *request.add_replaced_slices() = slices[0];
+    proto::MutationResult result;
+    EXPECT_FALSE(resolve_compaction(get_state(), request, result).has_error());
+    return result.skipped_slice_indexes_size();
+  };
+  ASSERT_EQ(run_command("open_checkpoint {}"), kSuccess);
+  EXPECT_EQ(count_skipped_slices(), 0);
+  ASSERT_EQ(run_command("open_checkpoint {is_backup: true}"), kSuccess);
+  EXPECT_EQ(count_skipped_slices(), 1);
+  ASSERT_EQ(write_extent(file, 2 * kLength, kLength, free_address), kSuccess);
+  EXPECT_EQ(count_skipped_slices(), 0);
 }
 
 }  // namespace

@@ -10,7 +10,6 @@ import time
 from case_calls import list_unreadable_files
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from fault_cluster import MIB
-from harness import wait_until
 
 
 def get_locations(cluster, name):
@@ -34,9 +33,10 @@ def run_case():
             cluster.run_command("backup", "create", backup_path)
             if IS_CONTROL or get_locations(cluster, name)[:1] == old_locations:
                 break
-        wait_until(
-            lambda: get_locations(cluster, name)[:1] != old_locations, "the file was compacted", 20
-        )
+        # The compaction either moves the file in that time, or leaves it because of the backup.
+        deadline = time.monotonic() + 10
+        while get_locations(cluster, name)[:1] == old_locations and time.monotonic() < deadline:
+            time.sleep(0.2)
         # A remount returns the grants, so that the pass can discard the free space.
         cluster.restart_mounts([0])
         for _ in range(2):
