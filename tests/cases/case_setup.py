@@ -15,6 +15,8 @@ from fault_cluster import FaultCluster
 ARENAFS = str(harness.ARENAFS)
 KIB = 1 << 10
 MIB = 1 << 20
+# The exit code of a script whose trigger needs a faster machine. The test is then skipped.
+TRIGGER_NOT_REACHED = 77
 # Leaves the trigger out.
 IS_CONTROL = "--control" in sys.argv
 # The control of a script without a fault: the same calls on one local directory.

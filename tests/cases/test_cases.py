@@ -10,12 +10,16 @@ from pathlib import Path
 
 import pytest
 
+from case_setup import TRIGGER_NOT_REACHED
 from harness import REPOSITORY, wait_until
 
 DIRECTORY = Path(__file__).parent
 OPEN_BUGS = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
 NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py"))
-CPU_HEAVY_PREFIXES = ("limits/", "core/lock_waiters_exhaust_request_limit",
+CPU_HEAVY_PREFIXES = ("limits/deep_rename_aborts_replicas", "limits/many_open_files_lapse_lease",
+                      "limits/overwrite_blocks_store", "limits/retry_window_stalls_mount",
+                      "limits/sigterm_with_many_open_files", "limits/local_rename_record_evicted",
+                      "core/lock_waiters_exhaust_request_limit",
                       "core/nearly_full_array_drops_shared_appends",
                       "core/paused_block_server_fails_shared_appends",
                       "mounts/low_priority_reader_blocks_appends",
@@ -93,6 +97,8 @@ def run_script(scratch_directory):
     "name", [create_parameter(name, is_open=name in OPEN_BUGS) for name in NAMES])
 def test_case(run_script, name):
     exit_code = run_script(name)
+    if exit_code == TRIGGER_NOT_REACHED:
+        pytest.skip("this machine did not reach the trigger")
     assert exit_code == 0, "the bug showed" if exit_code == 1 else "the set-up failed"
 
 

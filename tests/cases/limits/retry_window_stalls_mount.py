@@ -7,7 +7,7 @@ import signal
 import threading
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import TRIGGER_NOT_REACHED, IS_CONTROL, run_and_exit, start_mounts
 
 
 WORKER_COUNT = 48
@@ -103,6 +103,7 @@ def run_scenario(directory):
         # No failure, because it depends on the machine's speed. sigterm_with_many_open_files
         # reaches the limit at any speed.
         print(f"mount A never completed {RETRY_RECORD_LIMIT} calls in {PAUSE_SECONDS} s")
+        return TRIGGER_NOT_REACHED
     return 0
 
 
