@@ -12,3 +12,6 @@ Found by an independent test of suspected bugs, by a model. The docs stated the 
 fail, one afterwards, and that the flush still fails.
 
 **Cost.** None.
+
+The simulation's 200 seeds had reached `block.confirmation_failed` only through this bug. They must now reach
+`block.sync_after_failure`, which takes its place, and `FailedSyncIsNeverRetriedIntoSuccess` asserts the old counter.

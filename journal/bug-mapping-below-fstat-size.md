@@ -11,3 +11,7 @@ refresh followed.
 **Test.** The case `mapping_below_fstat_size_gets_sigbus`, in both kernel modes.
 
 **Cost.** A `stat` or an `open` beside a local writer starts a thread, and the writer waits for it. It needs `CAP_DAC_READ_SEARCH`.
+
+**A regression, undone before Linux 6.6.** An independent test of the mount's fixes, by a model, saw `stat` take 12 s beside a process
+that extended the file. Buffered writes do not wait for a refresh, and the kernel discards each reply beside them. A mount with
+buffered handles therefore demands no refresh, and keeps this bug. The test is `regressions/stat_starves_beside_writer`.

@@ -1,3 +1,4 @@
+#include "base/counter.h"
 #include "block_server/test_cluster.h"
 
 namespace arenafs::block {
@@ -110,7 +111,9 @@ TEST(DataPathTest, FailedSyncIsNeverRetriedIntoSuccess) {
   // A confirmation needs a sync that succeeds, which makes no flush succeed.
   cluster.disk.get_options().sync_error_probability = 1;
   const uint64_t index = cluster.store.revoke_grant(grant);
+  const uint64_t failure_count = get_counter("block.confirmation_failed");
   EXPECT_FALSE(cluster.wait_for_confirmation(index));
+  EXPECT_GT(get_counter("block.confirmation_failed"), failure_count);
   cluster.disk.get_options().sync_error_probability = 0;
   EXPECT_TRUE(cluster.wait_for_confirmation(index));
   EXPECT_THAT(cluster.flush_lun(grant), fails_after_sync);

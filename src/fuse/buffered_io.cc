@@ -278,7 +278,8 @@ Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
   file.update_size(&SizeRange::add_size, size);
   if (file.writer_id == thread_id) file.writer_id.reset();
   // The kernel can discard this reply, and still return its size to the caller.
-  if (file.extender_id && !is_own_thread(thread_id)) {
+  // Buffered writes do not wait for a refresh, and would starve it.
+  if (file.extender_id && !is_buffering_ && !is_own_thread(thread_id)) {
     if (file.extender_id != thread_id || thread_id == 0) {
       inodes_.require_size_refresh(to_integer(inode_id));
     }

@@ -236,6 +236,20 @@ Task<Result<void>> update_source_size(Request request, fuse_ino_t node,
       node, attributes, KernelInodes::Usage::kDescriptor);
 }
 
+// After EOPNOTSUPP, the kernel copies from its pages of the source. This cannot
+// be a revalidation, whose refresh fails if the source is also a target.
+Task<Result<void>> drop_stale_source_pages(FileSystem& file_system,
+                                           InodeId inode_id) {
+  if (!file_system.pages.can_have_pages(inode_id)) co_return {};
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t data_version,
+      co_await file_system.client.get_remote_data_version(inode_id));
+  if (data_version > file_system.pages.get_data_version(inode_id)) {
+    co_await file_system.pages.invalidate_pages(inode_id);
+  }
+  co_return {};
+}
+
 // After a copy, the kernel drops the target's first and last page whole, with
 // the stores to their other bytes. After EOPNOTSUPP, it copies by itself.
 Task<Result<void>> check_copy_target(FileSystem& file_system, InodeId inode_id,
@@ -267,6 +281,8 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
   };
   CO_RETURN_IF_ERROR(co_await update_source_size(request, source_node,
                                                  source_offset + length));
+  CO_RETURN_IF_ERROR(co_await drop_stale_source_pages(
+      file_system, get_handle(source).inode_id));
   const InodeId target_id = get_handle(target).inode_id;
   PageWriter& page_writer = file_system.page_writer;
   file_system.truncations.record_change(target_id, request.get_context().pid,

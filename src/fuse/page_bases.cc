@@ -71,9 +71,10 @@ void PageBases::complete_update(uint64_t file_id, uint64_t offset,
   }
 }
 
-void PageBases::forget_page(uint64_t file_id, uint64_t offset) {
-  copies_.erase({file_id, offset / page_size_});
-  set_checksum(file_id, offset / page_size_, kUnknownChecksum);
+void PageBases::zero_page_end(uint64_t file_id, uint64_t offset) {
+  const Buffer zeros =
+      Buffer::allocate_zeroed(page_size_ - offset % page_size_);
+  complete_update(file_id, offset, zeros.get_span());
 }
 
 Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,

@@ -32,8 +32,8 @@ class PageBases {
   // copied into its pages.
   void begin_update(uint64_t file_id, uint64_t offset, uint64_t length);
   void complete_update(uint64_t file_id, uint64_t offset, ByteSpan data);
-  // Makes the page that contains `offset` count as stored to in every byte.
-  void forget_page(uint64_t file_id, uint64_t offset);
+  // Follows the kernel, which zeroes the rest of the page after a truncation.
+  void zero_page_end(uint64_t file_id, uint64_t offset);
 
   // Returns the bytes of `current` that `pages` covers, with the stores of
   // `pages`. `current` has the file's bytes from `offset` to the end of the

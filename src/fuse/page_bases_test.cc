@@ -54,7 +54,7 @@ TEST_F(PageBasesTest, ChecksumDetectsConflict) {
   evict_copies(100);
   EXPECT_EQ(merge_stores("SbcdeS", "abcdef"), "SbcdeS");
   EXPECT_EQ(merge_stores("SbcdeS", "abcdWf"), "error");
-  bases_.forget_page(kFileId, /*offset=*/5);
+  bases_.zero_page_end(kFileId, /*offset=*/5);
   EXPECT_EQ(merge_stores("Sbcde", "abcde"), "Sbcde");
 }
 

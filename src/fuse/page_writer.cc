@@ -143,7 +143,7 @@ void PageWriter::complete_buffered_write(InodeId inode_id, uint64_t offset,
 void PageWriter::record_truncation(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   record_change(inode_id);
-  if (file && size % page_size_ != 0) bases_.forget_page(file->file_id, size);
+  if (file && size % page_size_ != 0) bases_.zero_page_end(file->file_id, size);
 }
 
 Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,

@@ -13,9 +13,9 @@ constexpr uint64_t kDefaultSeedCount = 200;
 // The default seeds must reach each of these fault and recovery paths.
 constexpr std::array kRequiredCounters = {
     "block.catch_up_waited",
-    "block.confirmation_failed",
     "block.drain_waited",
     "block.read_failed",
+    "block.sync_after_failure",
     "block.sync_failed",
     "block.write_failed",
     "client.close_failed",

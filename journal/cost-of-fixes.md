@@ -1,0 +1,21 @@
+# What the fixes of 0.2.0 cost
+
+`bench/compare.py --repeats 1 --warmup 1 --duration 4` ran alternately on `fbe121d` and `780d6aa`, three times each, on an idle
+32-core EPYC virtual machine with Linux 6.18.44 and the array on a tmpfs. No run had an error, a wrong byte or a stale result.
+
+| Workload | `fbe121d` | `780d6aa` | Ratio of medians |
+|---|---|---|--:|
+| `farm`, frames/s | 142, 150, 151 | 147, 145, 147 | 0.98 |
+| `job-start`, jobs/s | 216, 211, 217 | 212, 211, 213 | 0.98 |
+| `hot-directory`, creates/s | 3,407, 3,437, 3,543 | 2,962, 3,000, 3,108 | 0.87 |
+| `stream`, GB/s written | 8.43, 8.76, 8.91 | 8.49, 8.75, 8.33 | 0.97 |
+| `stream`, GB/s read | 13.1, 13.5, 14.0 | 13.5, 12.9, 12.9 | 0.96 |
+| One stream, GB/s written | 2.02, 1.94, 2.05 | 1.80, 1.81, 1.87 | 0.90 |
+| One stream, GB/s read | 2.33, 2.29, 2.13 | 2.21, 2.15, 2.00 | 0.94 |
+
+The fixes were not timed one by one. `hot-directory` had already fallen to 0.91 at `385a169`, probably because each commit
+[waits for the watermark](bug-majority-rollback.md). The [keyed checksum](../docs/formats.md#extents) is the likely cost of one stream.
+
+On a block server that was limited to 50 MB/s and kept busy, an independent test by a model measured 31 to 34 sequential `mkdir` calls/s,
+against 170 to 238 for `fbe121d`. The machine's load average was near 150. To try: answer a raise as pending after about 5 ms if
+every replica holds its entries.
