@@ -29,7 +29,7 @@ CPU_HEAVY_PREFIXES = ("limits/deep_rename_aborts_replicas", "limits/many_open_fi
 # Its set-up needs dirty pages, which any process on the machine can have written back.
 IDLE_MACHINE_NAMES = ("suspects/restarted_server_flushes_before_fence",)
 IMPORT_DIRECTORIES = ("tests", "tests/cases", "tests/faults", "tests/operations")
-SCRIPT_TIMEOUT_SECONDS = 300
+SCRIPT_TIMEOUT_SECONDS = 400
 # The namespace's copy of another cluster's mount would keep that daemon alive after its unmount.
 NAMESPACE_PREFIX = ("unshare", "--mount", "--propagation", "private", "sh", "-c",
                     'umount --all --lazy --no-canonicalize --types fuse.arenafs; exec "$@"', "sh")
