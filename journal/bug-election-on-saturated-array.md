@@ -17,3 +17,9 @@ replica could then lose entries.
 **Test.** `store/no_election_on_saturated_array`, `CoreTest.PendingRaiseNeitherElectsNorCommitsForMajority`.
 
 **Cost.** A device that needs over 400 ms for a call at any queue depth gets one call per LUN at a time.
+
+**A regression.** An independent test of the store, by a model, found that one slow region then serialized its whole LUN. Beside
+reads of 0.5 s, those of another file took 1.19 s instead of 4 ms, and beside reads of 3 s they gave EIO. Fast calls did not
+count, although they show that the device has no queue. Now a slow call keeps the limit if a later call has completed fast, a fast
+call doubles it, and the seconds that pass during a slow call count. `concurrency_limit_test.cc` is the test. The limit does not
+distinguish reads from writes, so cache hits on a saturated array also raise it.

@@ -7,7 +7,8 @@
 namespace arenafs::block {
 namespace {
 
-// Each slower call halves the limit, and each interval without one doubles it.
+// Each slower call halves the limit. Each interval without one doubles it, and
+// so does each faster call that began after the last change.
 constexpr Duration kMaxCallLatency = 400ms;
 constexpr Duration kRaiseInterval = 1s;
 
@@ -26,16 +27,20 @@ Task<Semaphore::Permit> ConcurrencyLimit::acquire() {
 void ConcurrencyLimit::record_call(TimePoint start_time) {
   const TimePoint now = scheduler_.get_time();
   if (now - start_time <= kMaxCallLatency) {
+    fast_call_start_time_ = std::max(fast_call_start_time_, start_time);
+    if (start_time >= change_time_) limit_ = std::min(2 * limit_, max_count_);
     raise_limit();
     return;
   }
+  raise_limit();
+  // A later call has completed first, so this one did not wait in a queue.
+  if (fast_call_start_time_ > start_time) return;
   COUNT_EVENT("block.concurrency_lowered");
   limit_ = std::max<uint64_t>(limit_ / 2, 1);
   change_time_ = now;
 }
 
 void ConcurrencyLimit::raise_limit() {
-  if (limit_ == max_count_) return;
   const TimePoint now = scheduler_.get_time();
   for (; limit_ < max_count_ && now - change_time_ >= kRaiseInterval;
        change_time_ += kRaiseInterval) {

@@ -28,6 +28,8 @@ class ConcurrencyLimit {
   const uint64_t max_count_;
   uint64_t limit_;
   TimePoint change_time_{};
+  // The latest start of a call that has completed within kMaxCallLatency.
+  TimePoint fast_call_start_time_{};
   Semaphore permits_;
   std::list<Semaphore::Permit> withheld_permits_;
 };
