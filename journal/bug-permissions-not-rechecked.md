@@ -37,3 +37,11 @@ set-group-ID.
 
 The eight scripts of these ids, `tests/posix/test_permission_races.py` and `expected_access_test.cc`. A mutation's log entry grows by
 one record per directory. The first mutation after a remote change of permissions reads `/proc`.
+
+## A regression
+
+An independent test of mounts, by a model, found that the first `chmod`, `chown` or `touch` after another mount's `chown` failed
+for a caller outside the daemon's PID namespace that has capabilities and a uid other than 0. The daemon decided that mutation
+without the capabilities. If the refresh has completed, such a denial is now ESTALE, as for names, and the kernel repeats the call
+and decides. It repeats no call on a descriptor, so that first `fchmod`, `fchown` or `futimens` (`touch` without `-c`) still
+fails, with ESTALE instead of EPERM or EACCES. `regressions/capable_caller_gets_eperm` tests only the calls by path.

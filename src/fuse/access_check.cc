@@ -148,8 +148,14 @@ Task<Result<void>> AccessCheck::check_requirement(
       requirement.checked->SerializeAsString() == current.SerializeAsString()) {
     co_return {};
   }
-  if (!is_name_change) co_return permitted;
-  if (get_inode_id(requirement.node) == InodeId{inode.inode_id()}) {
+  if (!is_name_change) {
+    // Only the first mutation after a completed refresh gains from a retry.
+    KernelInodes& inodes = request_.get_file_system().kernel_inodes;
+    inodes.confirm_permissions(requirement.node);
+    if (requirement.checked || !inodes.is_access_certain(requirement.node)) {
+      co_return permitted;
+    }
+  } else if (get_inode_id(requirement.node) == InodeId{inode.inode_id()}) {
     CO_RETURN_IF_ERROR(co_await request_.update_kernel_inode(
         requirement.node, inode, KernelInodes::Usage::kPermissions));
   }

@@ -35,8 +35,11 @@ void drop_set_group_id(proto::SetExtendedAttribute& update) {
 }
 
 // Checks `update` against the current owner, and makes it expect that owner.
+// With `can_kernel_decide`, gives kStaleInode if only the kernel knows the
+// caller's capabilities. The kernel then repeats a call by path.
 template <typename Update>
-Task<Result<void>> repeat_check(Request request, Update& update) {
+Task<Result<void>> repeat_check(Request request, Update& update,
+                                bool can_kernel_decide) {
   COUNT_EVENT("fuse.owner_check_repeated");
   const InodeId inode_id{update.inode_id()};
   CO_ASSIGN_OR_RETURN(const proto::Attributes inode,
@@ -50,6 +53,10 @@ Task<Result<void>> repeat_check(Request request, Update& update) {
   owner.set_uid(inode.uid());
   owner.set_gid(inode.gid());
   if (is_permitted(caller, inode, update)) co_return {};
+  if (can_kernel_decide && !caller.is_complete) {
+    co_return make_error(ErrorCode::kStaleInode,
+                         "the owner of inode_id={} has changed", inode_id);
+  }
   co_return make_error(ErrorCode::kNotPermitted,
                        "uid={} may not change inode_id={}", caller.uid,
                        inode_id);
@@ -63,6 +70,11 @@ auto send_update(Client& client, const proto::SetExtendedAttribute& update) {
   return client.set_extended_attribute(update);
 }
 
+bool is_owner_trusted(KernelInodes& inodes, fuse_ino_t node) {
+  return inodes.is_owner_certain(node) &&
+         !inodes.are_permissions_unverified(node);
+}
+
 // The first attempt expects the owner that the kernel has checked, so that the
 // usual case needs neither a query nor /proc.
 template <typename Value, typename Update>
@@ -72,11 +84,14 @@ Task<Result<Value>> apply_update(Request request, fuse_ino_t node,
   const KernelInodes::Permissions permissions = inodes.get_permissions(node);
   update.mutable_expected_owner()->set_uid(permissions.uid);
   update.mutable_expected_owner()->set_gid(permissions.gid);
-  bool is_stale =
-      !inodes.is_owner_certain(node) || inodes.are_permissions_unverified(node);
+  bool is_stale = !is_owner_trusted(inodes, node);
   inodes.confirm_permissions(node);
+  const bool can_kernel_decide = is_stale && is_owner_trusted(inodes, node);
   for (;; is_stale = true) {
-    if (is_stale) CO_RETURN_IF_ERROR(co_await repeat_check(request, update));
+    if (is_stale) {
+      CO_RETURN_IF_ERROR(
+          co_await repeat_check(request, update, can_kernel_decide));
+    }
     Result<Value> result = co_await send_update(request.get_client(), update);
     if (!result.has_error(ErrorCode::kFailedPrecondition)) {
       co_return std::move(result);

@@ -1,0 +1,35 @@
+"""With the daemon in a container, a capable caller's first change after B's chown fails (D11)."""
+
+import os
+import subprocess
+
+from case_calls import write_file
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+CAPABILITIES = "+chown,+fowner,+dac_override"
+SERVICE_PREFIX = ("setpriv", "--reuid=1000", "--regid=1000", "--clear-groups",
+                  f"--inh-caps={CAPABILITIES}", f"--ambient-caps={CAPABILITIES}")
+# Without -c, touch uses a descriptor, for which the kernel does not repeat a call.
+COMMANDS = (("chmod", "600"), ("chown", "1002"), ("touch", "-c", "-d", "2020-01-01"),
+            ("touch", "-c"))
+
+
+def run_case():
+    failure_count = 0
+    with start_cluster(mounts=2) as cluster:
+        if not IS_CONTROL:
+            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        for index, command in enumerate(COMMANDS):
+            path_a, path_b = (mount / str(index) for mount in cluster.get_mount_paths())
+            write_file(path_a, b"frame")
+            os.chown(path_b, 1001, 1001)
+            results = [subprocess.run([*SERVICE_PREFIX, *command, path_a], capture_output=True,
+                                      text=True) for _ in range(2)]
+            print(command, [result.stderr.split(": ")[-1].strip() or "ok" for result in results])
+            failure_count += any(result.returncode != 0 for result in results)
+    return failure_count > 0
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
