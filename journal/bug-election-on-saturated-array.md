@@ -23,3 +23,6 @@ reads of 0.5 s, those of another file took 1.19 s instead of 4 ms, and beside re
 count, although they show that the device has no queue. Now a slow call keeps the limit if a later call has completed fast, a fast
 call doubles it, and the seconds that pass during a slow call count. `concurrency_limit_test.cc` is the test. The limit does not
 distinguish reads from writes, so cache hits on a saturated array also raise it.
+
+That still gave EIO in 1 of 20 runs of `regressions/slow_region_fails_reads`, in which one file's blocks take 3 s per read. Reads therefore no
+longer change the limit at all. An array that only reads saturate can again delay the watermark.

@@ -14,4 +14,7 @@ refresh followed.
 
 **A regression, undone before Linux 6.6.** An independent test of the mount's fixes, by a model, saw `stat` take 12 s beside a process
 that extended the file. Buffered writes do not wait for a refresh, and the kernel discards each reply beside them. A mount with
-buffered handles therefore demands no refresh, and keeps this bug. The test is `regressions/stat_starves_beside_writer`.
+buffered handles therefore demands no refresh, and keeps this bug.
+
+That removes only the added delay (N156 stays open). At a load average near 150, `regressions/stat_starves_beside_writer` saw 108 to 149
+sizes in 60 s with the demand, and from 199 sizes in 60 s to 400 in 16 s without it. Release 0.1.0 gave 227 in 60 s, and 400 in 4.5 s.

@@ -122,9 +122,8 @@ Task<Result<void>> Disk::check_bounds(uint64_t offset, uint64_t length) {
 
 Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
   CO_RETURN_IF_ERROR(co_await check_bounds(offset, destination.size()));
-  const TimePoint start_time = runtime_.get_time();
+  // A slow read does not lower the concurrency: it can be one marginal sector.
   Result<void> result = co_await file_->read(offset, destination);
-  permits_.record_call(start_time);
   // One bad sector fails its whole folio of the page cache, of up to 2 MiB.
   if (result.has_error() && direct_file_ && !config_.direct_io) {
     result = co_await direct_file_->read(offset, destination);

@@ -1,5 +1,5 @@
 """`lun move` back to an earlier block server accepts that server's outdated copy of the LUNs,
-and closed files give EIO (O4, P1). The control serves the same copy under a third name.
+and closed files give EIO (P1). The control serves the same copy under a third name.
 """
 
 import os

@@ -1,5 +1,5 @@
 """While one replica is down, the only block server stops cleanly and returns with another device
-for its LUNs. The store then commits nothing more (C1). The control keeps the devices.
+for its LUNs. The store then commits nothing more. The control keeps the devices.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""With the daemon in a container, a capable caller's first change after B's chown fails (D11)."""
+"""With the daemon in a container, a capable caller's first change after B's chown fails."""
 
 import os
 import subprocess
@@ -15,12 +15,12 @@ COMMANDS = (("chmod", "600"), ("chown", "1002"), ("touch", "-c", "-d", "2020-01-
             ("touch", "-c"))
 
 
-def run_case():
+def run_case(commands=COMMANDS):
     failure_count = 0
     with start_cluster(mounts=2) as cluster:
         if not IS_CONTROL:
             restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
-        for index, command in enumerate(COMMANDS):
+        for index, command in enumerate(commands):
             path_a, path_b = (mount / str(index) for mount in cluster.get_mount_paths())
             write_file(path_a, b"frame")
             os.chown(path_b, 1001, 1001)

@@ -1,4 +1,4 @@
-"""After an open beside another process's O_RDWR open, sendfile returns overwritten data (D6)."""
+"""After an open beside another process's O_RDWR open, sendfile returns overwritten data."""
 
 import os
 import threading

@@ -1,4 +1,4 @@
-"""ftruncate gives EPERM if another process opens the file with O_DIRECT meanwhile (D1)."""
+"""ftruncate gives EPERM if another process opens the file with O_DIRECT meanwhile."""
 
 import collections
 import multiprocessing

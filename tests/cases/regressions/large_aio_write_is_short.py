@@ -1,4 +1,4 @@
-"""A positional AIO write above 1 MiB is short after another mount has extended the file (D1)."""
+"""A positional AIO write above 1 MiB is short after another mount has extended the file."""
 
 import mmap
 import os

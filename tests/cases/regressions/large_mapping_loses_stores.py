@@ -1,4 +1,4 @@
-"""One process on one mount loses stores to a large mapping after a pwrite elsewhere (D1, D15)."""
+"""One process on one mount loses stores to a large mapping after a pwrite elsewhere."""
 
 import mmap
 import os

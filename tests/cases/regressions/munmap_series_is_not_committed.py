@@ -1,4 +1,4 @@
-"""From the ninth munmap of a series on, another mount does not see the stores (D5)."""
+"""From the ninth munmap of a series on, another mount does not see the stores."""
 
 import ctypes
 import mmap

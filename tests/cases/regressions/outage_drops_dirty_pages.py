@@ -1,4 +1,4 @@
-"""An 8 s store outage without a fence drops the stores of a mapping that is idle in it (R15)."""
+"""An 8 s store outage without a fence drops the stores of a mapping that is idle in it."""
 
 import ctypes
 import os

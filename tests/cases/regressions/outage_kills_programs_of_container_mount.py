@@ -1,4 +1,4 @@
-"""With the daemon in its own PID namespace, an 8 s store outage kills running programs (R15)."""
+"""With the daemon in its own PID namespace, an 8 s store outage kills running programs."""
 
 import shutil
 import subprocess

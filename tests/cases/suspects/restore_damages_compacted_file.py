@@ -37,6 +37,7 @@ def run_case():
         deadline = time.monotonic() + 10
         while get_locations(cluster, name)[:1] == old_locations and time.monotonic() < deadline:
             time.sleep(0.2)
+        assert not IS_CONTROL or get_locations(cluster, name)[:1] != old_locations, "no compaction"
         # A remount returns the grants, so that the pass can discard the free space.
         cluster.restart_mounts([0])
         for _ in range(2):
