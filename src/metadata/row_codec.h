@@ -13,12 +13,22 @@
 
 namespace arenafs::metadata {
 
-// A row's get_fields() are followed by those that version 4 of the snapshot
-// has added. A row of version 3 leaves them at their defaults.
+// A row's get_fields() are followed by those that versions 4 and 5 of the
+// snapshot have added. A row of an earlier version leaves them at their
+// defaults.
 template <typename Row>
 constexpr auto get_version_4_fields() {
   if constexpr (requires { Row::get_version_4_fields(); }) {
     return Row::get_version_4_fields();
+  } else {
+    return std::tuple();
+  }
+}
+
+template <typename Row>
+constexpr auto get_version_5_fields() {
+  if constexpr (requires { Row::get_version_5_fields(); }) {
+    return Row::get_version_5_fields();
   } else {
     return std::tuple();
   }
@@ -41,7 +51,8 @@ class RowEncoder {
     } else {
       std::apply(
           [&](auto... fields) { (encode_value(value.*fields), ...); },
-          std::tuple_cat(Value::get_fields(), get_version_4_fields<Value>()));
+          std::tuple_cat(Value::get_fields(), get_version_4_fields<Value>(),
+                         get_version_5_fields<Value>()));
     }
   }
 
@@ -82,7 +93,9 @@ class RowDecoder {
       };
       return std::apply(decode_fields, Value::get_fields()) &&
              (chunk_.version() < 4 ||
-              std::apply(decode_fields, get_version_4_fields<Value>()));
+              std::apply(decode_fields, get_version_4_fields<Value>())) &&
+             (chunk_.version() < 5 ||
+              std::apply(decode_fields, get_version_5_fields<Value>()));
     }
   }
 

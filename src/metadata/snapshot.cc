@@ -13,7 +13,7 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 4;
+constexpr uint32_t kSnapshotVersion = 5;
 constexpr uint32_t kMinSnapshotVersion = 3;
 // A chunk ends with the row that reaches this size. The digest depends on it.
 constexpr size_t kChunkSize = 512 * kKiB;
