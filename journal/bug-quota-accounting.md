@@ -11,11 +11,32 @@ now compares the totals both before and after the charges pass on.
 
 Tests: `limits/rename_over_hard_link_false_edquot` and `ReplacedHardLinkIsCreditedOnlyIfItsChargeLeaves`.
 
+## Unlinked files and hard links
+
+Found by an independent test of suspected bugs, by a model: `suspects/quota_is_bypassed`.
+
+A file that loses its last link, or is created with `O_TMPFILE`, is charged to the innermost directory with a quota until its
+reclaim, in `Totals::unlinked_bytes`. Writes and copies get the room that is left beside those bytes. Limiting only the unlinked
+files' own writes would not do: a program could fill the quota, unlink the file, keep it open and repeat.
+
+`rm` must still free room at once. So before a mount refuses, it polls the leader until every file that was unlinked earlier is
+reclaimed or known to be open (`wait_for_quota_reclaim`).
+
+A `link` or `rename` that brings a name into a quota without its charge is checked as if the charge followed. The charge itself
+moves as before. `test_nested_inode_limits_renames_and_copies` and `HardLinkedFileIsChargedOnce` had asserted the bypass.
+
+Tests: that script, `test_unlinked_files_take_room_only_while_they_are_open`, `NameEntersOnlyIfItsFileFits`,
+`UnlinkedFileTakesRoomUntilItsReclaim` and the model of `random_test.cc`.
+
+Cost: 16 bytes per directory, snapshot 5 and rules 2. A write at a full quota waits for the grace period of the deleted file,
+which is 100 ms, or 2 s after a replacement.
+
 ## Still open
 
-`suspects/quota_is_bypassed`: an unlinked open file has no limit, and a hard link carries a file into a full quota. Nothing was
-built for these. Options that were considered:
+Several hard links that each fit can exceed a limit once their outside names are removed, and so can a file that grows after its
+link (`suspects/hard_links_exceed_quota`). Those bytes were first written with the room of another directory, and the quota then
+refuses all growth. Every exact rule breaks a promise:
 
-- Charging an unlinked file until its reclaim would delay the room that `rm` frees, so the next write could get EDQUOT.
-- Checking a `link` against the target's quotas does not bound many links that each fit. A rule that links never cross a quota
-  needs a scan of the subtree at each rename of a directory.
+- Refusing the removal of the outside name lets one user's link stop another user's deletion.
+- Reserving the bytes for each link counts a file twice if both names are in one quota. Avoiding that needs a scan of the subtree
+  at each rename of a directory.

@@ -3,6 +3,7 @@
 
 #include "base/counter.h"
 #include "client/loss_checks.h"
+#include "client/quota_reclaim.h"
 #include "protocol/limits.h"
 #include "protocol/timestamp.h"
 
@@ -196,10 +197,16 @@ Task<Result<uint64_t>> Client::copy_range(
   request.set_target_offset(target_offset);
   request.set_length(length);
   request.set_clear_privileges(clear_privileges);
-  CO_ASSIGN_OR_RETURN(const proto::MutationResult result,
-                      co_await target->inode->writer->run_exclusive_mutation(
-                          operation, std::move(mutation)));
-  co_return result.copied_length();
+  FileWriter& writer = *target->inode->writer;
+  Result<proto::MutationResult> result =
+      co_await writer.run_exclusive_mutation(operation, mutation);
+  if (result.has_error(ErrorCode::kQuotaExceeded)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_quota_reclaim(
+        client.runtime, client.metadata, operation, target->inode->id));
+    result = co_await writer.run_exclusive_mutation(operation, mutation);
+  }
+  if (result.has_error()) co_return result.get_error();
+  co_return result.get_value().copied_length();
 }
 
 Task<Result<uint64_t>> Client::seek_file(FileHandle* handle, uint64_t offset,

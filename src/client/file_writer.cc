@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "client/quota_allowance.h"
+#include "client/quota_reclaim.h"
 #include "client/write_times.h"
 #include "protocol/limits.h"
 #include "protocol/timestamp.h"
@@ -491,6 +492,11 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
   }
   CO_RETURN_IF_ERROR(co_await wait_for_memory(operation, *lease));
   if (!lease->has_quota_for(file_offset, data.size())) {
+    CO_RETURN_IF_ERROR(co_await refresh_quota(operation, *lease));
+  }
+  if (!lease->has_quota_for(file_offset, data.size())) {
+    CO_RETURN_IF_ERROR(co_await wait_for_quota_reclaim(
+        context_.runtime, context_.metadata, operation, inode_id_));
     CO_RETURN_IF_ERROR(co_await refresh_quota(operation, *lease));
     if (!lease->has_quota_for(file_offset, data.size())) {
       COUNT_EVENT("client.quota_exceeded");

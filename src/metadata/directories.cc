@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "metadata/directory_totals.h"
 #include "metadata/inodes.h"
 #include "metadata/state_machine.h"
 #include "protocol/limits.h"
@@ -180,6 +181,9 @@ void unlink_entry(Context& context, const EntrySlot& slot, bool is_replaced) {
   inode.link_count = S_ISDIR(inode.mode) ? 0 : inode.link_count - 1;
   if (inode.link_count == 0) {
     context.state.indexes.unlinked_inode_ids.insert(slot.inode_id);
+    if (S_ISREG(inode.mode) && context.rules_version >= 2) {
+      charge_unlinked_file(context.state, slot.inode_id, slot.key.parent_id);
+    }
     context.effects.unlinked_inodes.push_back({slot.inode_id, is_replaced});
   }
 }

@@ -41,12 +41,29 @@ InodeId choose_directory(const State& state, const EntrySlot& slot,
   return kNoDirectory;
 }
 
+Totals get_unlinked_totals(const State& state, InodeId inode_id) {
+  return {.unlinked_bytes = state.inodes.get_row(inode_id).mapped_bytes,
+          .unlinked_file_count = 1};
+}
+
+// Passes the unlinked files of a removed directory to a quota above it. The
+// ancestors' totals no longer include them.
+void recharge_unlinked_files(State& state, const Transfer& removal) {
+  if (removal.totals.unlinked_file_count == 0) return;
+  for (const InodeId inode_id : state.indexes.unlinked_inode_ids) {
+    const InodeId* charged_id = state.charged_directories.find_row(inode_id);
+    if (charged_id == nullptr || *charged_id != removal.inode_id) continue;
+    state.charged_directories.erase_row(inode_id);
+    charge_unlinked_file(state, inode_id, removal.source_id);
+  }
+}
+
 }  // namespace
 
 Transfer plan_link(const State& state, InodeId inode_id, const InodeRow& inode,
                    InodeId parent_id) {
   Transfer transfer{inode_id, get_totals(state, inode_id, inode)};
-  if (inode_id != InodeId{}) {
+  if (inode_id != InodeId{} && inode.link_count > 0) {
     transfer.source_id = find_charged_directory(state, inode_id);
   }
   transfer.has_several_links = transfer.source_id != kNoDirectory;
@@ -85,9 +102,28 @@ void apply_transfer(State& state, const Transfer& transfer) {
   } else if (transfer.target_id == kNoDirectory) {
     state.directories.erase_row(inode_id);
     state.quotas.erase_row(inode_id);
+    recharge_unlinked_files(state, transfer);
   } else {
     state.directories.edit_row(inode_id).parent_id = transfer.target_id;
   }
+}
+
+void charge_unlinked_file(State& state, InodeId inode_id,
+                          InodeId directory_id) {
+  if (state.quotas.get_rows().empty()) return;
+  while (state.quotas.find_row(directory_id) == nullptr) {
+    directory_id = state.directories.get_row(directory_id).parent_id;
+    if (directory_id == kNoDirectory) return;
+  }
+  state.charged_directories.put_row(inode_id, directory_id);
+  add_to_ancestors(state, directory_id, get_unlinked_totals(state, inode_id));
+}
+
+void release_unlinked_file(State& state, InodeId inode_id) {
+  const InodeId* charged_id = state.charged_directories.find_row(inode_id);
+  if (charged_id == nullptr) return;
+  add_to_ancestors(state, *charged_id, -get_unlinked_totals(state, inode_id));
+  state.charged_directories.erase_row(inode_id);
 }
 
 InodeId find_charged_directory(const State& state, InodeId inode_id) {
@@ -100,8 +136,13 @@ InodeId find_charged_directory(const State& state, InodeId inode_id) {
 
 void add_file_bytes(State& state, InodeId inode_id, uint64_t byte_count) {
   if (byte_count == 0) return;
-  add_to_ancestors(state, find_charged_directory(state, inode_id),
-                   {.used_bytes = byte_count});
+  const InodeId charged_id = find_charged_directory(state, inode_id);
+  // A reclaim has already erased the inode.
+  if (charged_id == kNoDirectory) return;
+  add_to_ancestors(state, charged_id,
+                   state.inodes.get_row(inode_id).link_count > 0
+                       ? Totals{.used_bytes = byte_count}
+                       : Totals{.unlinked_bytes = byte_count});
 }
 
 }  // namespace arenafs::metadata

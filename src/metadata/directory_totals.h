@@ -20,6 +20,10 @@ struct Transfer {
   InodeId target_id{};
   // Afterwards.
   bool has_several_links = false;
+  // The directories that lose and gain the name, which the charge can follow
+  // later. Only check_transfers() reads them. Zero means none.
+  InodeId old_parent_id{};
+  InodeId new_parent_id{};
 };
 
 // The inode gets a further name in `parent_id`. A new inode may have no id yet.
@@ -30,8 +34,14 @@ Transfer plan_move(const State& state, const EntrySlot& slot,
                    InodeId parent_id);
 void apply_transfer(State& state, const Transfer& transfer);
 
+// Charges a file without links to the innermost directory with a quota among
+// `directory_id` and its ancestors, if there is one.
+void charge_unlinked_file(State& state, InodeId inode_id, InodeId directory_id);
+// Must precede the next link of a file without links, and its reclaim.
+void release_unlinked_file(State& state, InodeId inode_id);
+
 // Returns the directory to which an inode is charged: for a directory its
-// parent. Zero for the root and for an inode without links.
+// parent. Zero for the root and for an uncharged inode without links.
 InodeId find_charged_directory(const State& state, InodeId inode_id);
 
 // Adds `byte_count`, modulo 2^64, to the charge of a file.

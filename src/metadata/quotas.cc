@@ -1,6 +1,7 @@
 #include "metadata/quotas.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -25,6 +26,25 @@ void visit_quotas(const State& state, InodeId directory_id, Visitor visit) {
     }
     directory_id = directory.parent_id;
   }
+}
+
+// Returns the quotas that the name enters, and that do not count its inode.
+absl::btree_set<InodeId> list_uncharged_quotas(const State& state,
+                                               const Transfer& transfer) {
+  absl::btree_set<InodeId> quota_ids;
+  if (!transfer.has_several_links) return quota_ids;
+  visit_quotas(state, transfer.new_parent_id,
+               [&](InodeId quota_id, const Totals&, const QuotaRow&) {
+                 quota_ids.insert(quota_id);
+               });
+  for (const InodeId directory_id :
+       {transfer.old_parent_id, transfer.target_id}) {
+    visit_quotas(state, directory_id,
+                 [&](InodeId quota_id, const Totals&, const QuotaRow&) {
+                   quota_ids.erase(quota_id);
+                 });
+  }
+  return quota_ids;
 }
 
 // `change` is modulo 2^64.
@@ -71,6 +91,9 @@ Result<void> check_transfers(const State& state,
                  changes.erase(quota_id);
                });
   for (const Transfer& transfer : transfers) {
+    for (const InodeId quota_id : list_uncharged_quotas(state, transfer)) {
+      changes[quota_id] += transfer.totals;
+    }
     if (transfer.source_id == transfer.target_id) continue;
     add_change(transfer.source_id, -transfer.totals);
     add_change(transfer.target_id, transfer.totals);
@@ -99,8 +122,8 @@ std::optional<uint64_t> find_remaining_bytes(const State& state,
   std::optional<proto::QuotaLimit> tightest;
   visit_quotas(state, find_charged_directory(state, inode_id),
                [&](InodeId, const Totals& used, const QuotaRow& quota) {
-                 keep_tighter_limit(used.used_bytes, quota.byte_limit,
-                                    tightest);
+                 keep_tighter_limit(used.used_bytes + used.unlinked_bytes,
+                                    quota.byte_limit, tightest);
                });
   if (!tightest) return std::nullopt;
   return get_remaining(*tightest);
@@ -117,6 +140,8 @@ void store_tightest_limits(const State& state, InodeId inode_id,
       state, inode_id, [&](InodeId, const Totals& used, const QuotaRow& quota) {
         keep_tighter_limit(used.used_bytes, quota.byte_limit, bytes);
         keep_tighter_limit(used.get_inode_count(), quota.inode_limit, inodes);
+        if (used.unlinked_bytes > 0 && quota.byte_limit != kNoQuotaLimit)
+          usage.set_has_unlinked_bytes(true);
       });
   if (bytes) *usage.mutable_byte_quota() = *bytes;
   if (inodes) *usage.mutable_inode_quota() = *inodes;

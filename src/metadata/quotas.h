@@ -12,12 +12,14 @@
 namespace arenafs::metadata {
 
 // kQuotaExceeded if the transfers together raise a total, to above its limit.
-// `forced_transfer` counts only for the totals that it lowers.
+// A name that enters a quota without its charge counts as if the charge
+// followed. `forced_transfer` counts only for the totals that it lowers.
 Result<void> check_transfers(const State& state,
                              std::initializer_list<Transfer> transfers,
                              const Transfer& forced_transfer = {});
 
 // Returns the bytes by which a file can grow, if a byte limit covers it.
+// Unlinked files reduce them until their reclaim.
 std::optional<uint64_t> find_remaining_bytes(const State& state,
                                              InodeId inode_id);
 

@@ -80,20 +80,29 @@ struct Totals {
   // Every type of inode but directories.
   uint64_t file_count = 0;
   uint64_t directory_count = 0;
+  // Files without links that were under a quota. The fields above omit them.
+  uint64_t unlinked_bytes = 0;
+  uint64_t unlinked_file_count = 0;
 
   uint64_t get_inode_count() const { return file_count + directory_count; }
   Totals operator-() const {
-    return {-used_bytes, -file_count, -directory_count};
+    return {-used_bytes, -file_count, -directory_count, -unlinked_bytes,
+            -unlinked_file_count};
   }
   void operator+=(const Totals& other) {
     used_bytes += other.used_bytes;
     file_count += other.file_count;
     directory_count += other.directory_count;
+    unlinked_bytes += other.unlinked_bytes;
+    unlinked_file_count += other.unlinked_file_count;
   }
   bool operator==(const Totals&) const = default;
   static constexpr auto get_fields() {
     return std::tuple(&Totals::used_bytes, &Totals::file_count,
                       &Totals::directory_count);
+  }
+  static constexpr auto get_version_5_fields() {
+    return std::tuple(&Totals::unlinked_bytes, &Totals::unlinked_file_count);
   }
 };
 

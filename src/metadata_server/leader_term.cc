@@ -285,12 +285,11 @@ void LeaderTerm::handle_fence(Generation generation) {
 void LeaderTerm::add_unlinked_inodes() {
   constexpr size_t kPageSize = 4096;
   const BarrierPointer barrier = coherence.get_barrier({});
-  const TimePoint now = runtime.get_time();
   std::vector<InodeId> page = state.list_unlinked_inodes(InodeId{}, kPageSize);
   while (!page.empty()) {
     for (const InodeId inode_id : page) {
       reclaim.add_inode({.inode_id = inode_id, .is_replaced = true}, barrier,
-                        now);
+                        /*unlink_time=*/TimePoint::min());
     }
     page = state.list_unlinked_inodes(page.back(), kPageSize);
   }

@@ -12,9 +12,9 @@ constexpr size_t kPrefetchCount = 32;
 }  // namespace
 
 void ReclaimTracker::add_inode(const metadata::UnlinkedInode& inode,
-                               BarrierPointer barrier, TimePoint now) {
-  inodes_.try_emplace(inode.inode_id, Inode{.unlink_time = now});
-  pending_inodes_.emplace(now, inode.inode_id);
+                               BarrierPointer barrier, TimePoint unlink_time) {
+  inodes_.try_emplace(inode.inode_id, Inode{.unlink_time = unlink_time});
+  pending_inodes_.emplace(unlink_time, inode.inode_id);
   settling_inodes_.push_back({inode, std::move(barrier)});
 }
 

@@ -34,7 +34,7 @@ class ReclaimTracker {
   explicit ReclaimTracker(SessionTable& sessions) : sessions_(sessions) {}
 
   void add_inode(const metadata::UnlinkedInode& inode, BarrierPointer barrier,
-                 TimePoint now);
+                 TimePoint unlink_time);
   // Records that the inode was reclaimed.
   void remove_inode(InodeId inode_id);
   // Records that the inode has a link now.

@@ -73,6 +73,27 @@ def test_write_reports_edquot_at_the_limit_and_keeps_accepted_data(cluster):
     assert write_until_edquot(local / "again", block) == 512 * KIB
 
 
+def test_unlinked_files_take_room_only_while_they_are_open(cluster):
+    local, remote = create_directory(cluster, "show", "--bytes", "2MiB")
+    block = bytes(64 * KIB)
+    with open(os.open(local, os.O_TMPFILE | os.O_WRONLY), "wb") as unnamed:
+        unnamed.write(bytes(MIB))
+        os.fsync(unnamed.fileno())
+        assert write_until_edquot(remote / "frame", block) == MIB
+        with open(local / "frame", "rb"):
+            (remote / "frame").unlink()
+            assert write_until_edquot(remote / "frame", block) == 0
+    assert write_until_edquot(remote / "frame", block) == 2 * MIB
+
+    (local / "empty").touch()
+    (local / "empty").rename(local / "frame")
+    assert write_until_edquot(remote / "frame", block) == 2 * MIB
+    (local.parent / "outside").write_bytes(bytes(2 * MIB))
+    (local / "frame").unlink()
+    with open(local.parent / "outside", "rb") as source, open(local / "copy", "wb") as target:
+        assert os.copy_file_range(source.fileno(), target.fileno(), 2 * MIB) == 2 * MIB
+
+
 def test_concurrent_writers_stay_within_the_overshoot_bound(cluster):
     directories = create_directory(cluster, "show", "--bytes", "200MiB")
     paths = [directory / f"{mount_index}-{index}"
@@ -126,7 +147,10 @@ def test_nested_inode_limits_renames_and_copies(cluster):
         os.copy_file_range(source.fileno(), target.fileno(), MIB)
     with expect_edquot():
         (show / "fifth").touch()
-    os.link(outside, show / "link")
+    with expect_edquot():
+        os.link(outside, show / "link")
+    os.link(shot / "b", show / "link")
+    (show / "link").unlink()
     (shot / "b").rename(show / "b")
     os.truncate(show / "copy", 1 << 40)
     assert [(quota["path"], quota["inode_count"], quota["used_bytes"])

@@ -11,6 +11,9 @@ namespace {
 // Returns what the inode adds to the directory that it is charged to.
 Totals check_inode(const State& state, InodeId inode_id, const InodeRow& inode,
                    InodeId charged_id, Violations& violations) {
+  if (inode.link_count == 0) {
+    return {.unlinked_bytes = inode.mapped_bytes, .unlinked_file_count = 1};
+  }
   if (!S_ISDIR(inode.mode)) {
     violations.expect_true(
         inode.link_count == 1 ||
@@ -35,8 +38,11 @@ void check_side_tables(const State& state, Violations& violations) {
        state.charged_directories.get_rows()) {
     const InodeRow* inode = state.inodes.find_row(inode_id);
     violations.expect_true(
-        inode != nullptr && !S_ISDIR(inode->mode) && inode->link_count > 1 &&
-            !get_links(state, inode_id, charged_id).empty(),
+        inode != nullptr && !S_ISDIR(inode->mode) &&
+            (inode->link_count == 0
+                 ? state.directories.find_row(charged_id) != nullptr
+                 : inode->link_count > 1 &&
+                       !get_links(state, inode_id, charged_id).empty()),
         "inode_id={} is wrongly charged to directory inode_id={}", inode_id,
         charged_id);
   }
@@ -52,7 +58,6 @@ void check_side_tables(const State& state, Violations& violations) {
 void check_directory_totals(const State& state, Violations& violations) {
   absl::flat_hash_map<InodeId, Totals> expected_totals;
   for (const auto& [inode_id, inode] : state.inodes.get_rows()) {
-    if (inode.link_count == 0) continue;
     const InodeId charged_id = find_charged_directory(state, inode_id);
     expected_totals[charged_id] +=
         check_inode(state, inode_id, inode, charged_id, violations);
@@ -67,9 +72,12 @@ void check_directory_totals(const State& state, Violations& violations) {
     violations.expect_true(
         actual == expected,
         "directory inode_id={} has used_bytes={} file_count={} "
-        "directory_count={}, expected {}, {} and {}",
+        "directory_count={} unlinked_bytes={} unlinked_file_count={}, expected "
+        "{}, {}, {}, {} and {}",
         inode_id, actual.used_bytes, actual.file_count, actual.directory_count,
-        expected.used_bytes, expected.file_count, expected.directory_count);
+        actual.unlinked_bytes, actual.unlinked_file_count, expected.used_bytes,
+        expected.file_count, expected.directory_count, expected.unlinked_bytes,
+        expected.unlinked_file_count);
   }
   check_side_tables(state, violations);
 }

@@ -121,6 +121,8 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
   context.effects.changed_keys.push_back({inode_id});
   if (request.is_unnamed()) {
     state.indexes.unlinked_inode_ids.insert(inode_id);
+    if (context.rules_version >= 2)
+      charge_unlinked_file(state, inode_id, parent_id);
     context.effects.unlinked_inodes.push_back({inode_id});
   } else {
     insert_entry(context, slot, inode_id, request.mode() & S_IFMT);

@@ -29,10 +29,12 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
     return make_error(ErrorCode::kTooManyLinks, "inode_id={} has {} links",
                       inode_id, inode->link_count);
   }
-  const Transfer transfer =
+  Transfer transfer =
       plan_link(context.state, inode_id, *inode, slot.key.parent_id);
+  if (context.rules_version >= 2) transfer.new_parent_id = slot.key.parent_id;
   RETURN_IF_ERROR(check_transfers(context.state, {transfer}));
 
+  if (inode->link_count == 0) release_unlinked_file(context.state, inode_id);
   apply_transfer(context.state, transfer);
   if (context.state.indexes.unlinked_inode_ids.erase(inode_id) > 0) {
     context.effects.named_inode_id = inode_id;

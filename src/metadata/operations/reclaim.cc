@@ -1,5 +1,6 @@
 #include <vector>
 
+#include "metadata/directory_totals.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/locks.h"
@@ -35,6 +36,7 @@ size_t reclaim_inode(Context& context, InodeId inode_id,
   release_write_lease(context, inode_id);
   const std::vector<FileSlice> slices =
       list_slices(context.state, inode_id, 0, kMaxFileSize, max_slice_count);
+  release_unlinked_file(context.state, inode_id);
   FileEditor editor(context, inode_id);
   editor.get_inode().is_reclaiming = true;
   if (!slices.empty()) editor.erase_range(0, slices.back().get_end());

@@ -85,11 +85,19 @@ Result<void> transfer_charges(Context& context, const proto::Rename& request,
                               const EntrySlot& source,
                               const EntrySlot& target) {
   State& state = context.state;
-  const Transfer moved = plan_move(state, source, target.key.parent_id);
+  Transfer moved = plan_move(state, source, target.key.parent_id);
   Transfer displaced;
   if (target.is_present()) {
     displaced = plan_move(
         state, target, request.exchange() ? source.key.parent_id : InodeId{});
+  }
+  if (context.rules_version >= 2) {
+    moved.old_parent_id = source.key.parent_id;
+    moved.new_parent_id = target.key.parent_id;
+    if (request.exchange()) {
+      displaced.old_parent_id = target.key.parent_id;
+      displaced.new_parent_id = source.key.parent_id;
+    }
   }
   // The charge of a replaced file can pass to its other link, as in a removal,
   // which no quota refuses.

@@ -85,7 +85,8 @@ TEST_F(InvariantsTest, EachKindOfDamageIsReported) {
           {"free_bytes",
            [&](State& state) { ++state.arenas.edit_row(address).free_bytes; }},
           {"used_bytes", [](State& state) { ++state.globals.used_bytes; }},
-          {"file_count=1 directory_count=1, expected 100, 1 and 1",
+          {"file_count=1 directory_count=1 unlinked_bytes=0 "
+           "unlinked_file_count=0, expected 100, 1, 1, 0 and 0",
            [](State& state) {
              ++state.directories.edit_row(kRootInodeId).totals.used_bytes;
            }},

@@ -20,6 +20,8 @@ struct ModelInode {
   std::vector<ByteOrigin> bytes;
   // The directory whose totals count this inode.
   uint64_t charged_id = 0;
+  // Once set, `charged_id` is a directory that had a quota, or zero.
+  bool is_unlinked = false;
   uint64_t byte_limit = UINT64_MAX;
   uint64_t inode_limit = UINT64_MAX;
 
@@ -34,6 +36,12 @@ struct ModelTotals {
   uint64_t used_bytes = 0;
   uint64_t file_count = 0;
   uint64_t directory_count = 0;
+
+  void add_inode(const ModelInode& inode) {
+    ++(inode.is_directory ? directory_count : file_count);
+    used_bytes +=
+        inode.bytes.size() - std::ranges::count(inode.bytes, ByteOrigin());
+  }
 };
 
 // The operations return whether they succeed.
@@ -74,6 +82,7 @@ class Model {
       return false;
     }
     inodes_.at(parent_id).entries[name] = inode_id;
+    new_names_.push_back({inode_id, 0, parent_id});
     return true;
   }
 
@@ -102,7 +111,11 @@ class Model {
     if (is_exchange) inodes_.at(source_parent_id).entries[source_name] = target;
     inodes_.at(target_parent_id).entries[target_name] = source;
     move_charge(source, source_parent_id, target_parent_id);
-    if (is_exchange) move_charge(target, target_parent_id, source_parent_id);
+    new_names_.push_back({source, source_parent_id, target_parent_id});
+    if (is_exchange) {
+      move_charge(target, target_parent_id, source_parent_id);
+      new_names_.push_back({target, target_parent_id, source_parent_id});
+    }
     return true;
   }
 
@@ -115,6 +128,14 @@ class Model {
         }
       }
     }
+    new_names_.clear();
+    for (auto& [inode_id, inode] : inodes_) {
+      if (count_links(inode_id) > 0 || inode.charged_id == 0) continue;
+      if (!std::exchange(inode.is_unlinked, true) ||
+          count_links(inode.charged_id) == 0) {
+        inode.charged_id = find_quota_directory(inode.charged_id);
+      }
+    }
   }
 
   ModelTotals compute_totals(uint64_t directory_id) {
@@ -124,9 +145,7 @@ class Model {
           !contains_inode(directory_id, inode.charged_id)) {
         continue;
       }
-      ++(inode.is_directory ? totals.directory_count : totals.file_count);
-      totals.used_bytes +=
-          inode.bytes.size() - std::ranges::count(inode.bytes, ByteOrigin());
+      totals.add_inode(inode);
     }
     return totals;
   }
@@ -138,11 +157,12 @@ class Model {
       const auto& [inode_id, inode] = element;
       if ((inode.byte_limit & inode.inode_limit) == UINT64_MAX) return false;
       const ModelTotals old = before.compute_totals(inode_id);
-      const ModelTotals now =
+      ModelTotals now =
           std::min(compute_totals(inode_id), settled.compute_totals(inode_id),
                    [](const ModelTotals& left, const ModelTotals& right) {
                      return left.file_count < right.file_count;
                    });
+      add_uncharged_names(inode_id, now);
       return now.used_bytes > std::max(old.used_bytes, inode.byte_limit) ||
              now.file_count + now.directory_count >
                  std::max(old.file_count + old.directory_count,
@@ -150,7 +170,54 @@ class Model {
     });
   }
 
+  // Whether the data of a file has grown since `before`, to above a limit that
+  // also counts the unlinked files.
+  bool exceeds_byte_limit(Model& before) {
+    return std::ranges::any_of(inodes_, [&](const auto& element) {
+      const auto& [inode_id, inode] = element;
+      return inode.byte_limit != UINT64_MAX &&
+             count_all_bytes(inode_id) >
+                 std::max(before.count_all_bytes(inode_id), inode.byte_limit);
+    });
+  }
+
  private:
+  struct NewName {
+    uint64_t inode_id = 0;
+    uint64_t old_parent_id = 0;
+    uint64_t new_parent_id = 0;
+  };
+
+  uint64_t count_all_bytes(uint64_t directory_id) {
+    ModelTotals totals;
+    for (const auto& [inode_id, inode] : inodes_) {
+      if (contains_inode(directory_id, inode.charged_id))
+        totals.add_inode(inode);
+    }
+    return totals.used_bytes;
+  }
+
+  // Adds the files whose new name has entered the directory without its charge.
+  void add_uncharged_names(uint64_t directory_id, ModelTotals& totals) {
+    for (const NewName& name : new_names_) {
+      const ModelInode& inode = inodes_.at(name.inode_id);
+      if (contains_inode(directory_id, name.new_parent_id) &&
+          !contains_inode(directory_id, name.old_parent_id) &&
+          !contains_inode(directory_id, inode.charged_id)) {
+        totals.add_inode(inode);
+      }
+    }
+  }
+
+  uint64_t find_quota_directory(uint64_t directory_id) {
+    if (directory_id == 0) return 0;
+    const ModelInode& directory = inodes_.at(directory_id);
+    return count_links(directory_id) > 0 &&
+                   (directory.byte_limit & directory.inode_limit) != UINT64_MAX
+               ? directory_id
+               : find_quota_directory(directory.charged_id);
+  }
+
   bool has_name(uint64_t parent_id, uint64_t inode_id) {
     return std::ranges::any_of(
         inodes_.at(parent_id).entries,
@@ -189,6 +256,8 @@ class Model {
 
   std::map<uint64_t, ModelInode> inodes_{{1, {.is_directory = true}}};
   uint64_t last_inode_id_ = 1;
+  // Of the change that has not been settled.
+  std::vector<NewName> new_names_;
 };
 
 }  // namespace arenafs::metadata

@@ -74,13 +74,40 @@ TEST_F(QuotaTest, OverQuotaRefusesOnlyGrowth) {
 
 TEST_F(QuotaTest, HardLinkedFileIsChargedOnce) {
   const LeasedFile file = write_file(other, "a", 100);
-  ASSERT_EQ(set_quota(show, "byte_limit: 10"), kSuccess);
   ASSERT_EQ(link_inode(file.inode_id, shot, "a"), kSuccess);
+  ASSERT_EQ(set_quota(show, "byte_limit: 10"), kSuccess);
   EXPECT_EQ(get_bytes(show), 0);
   EXPECT_EQ(get_bytes(kRoot), 100);
   ASSERT_EQ(remove_name(other, "a"), kSuccess);
   EXPECT_EQ(get_bytes(show), 100);
   EXPECT_EQ(get_bytes(other), 0);
+}
+
+TEST_F(QuotaTest, NameEntersOnlyIfItsFileFits) {
+  const uint64_t inode_id = write_file(other, "a", 100).inode_id;
+  ASSERT_EQ(set_quota(show, "byte_limit: 99"), kSuccess);
+  EXPECT_EQ(link_inode(inode_id, shot, "a"), kExceeded);
+  ASSERT_EQ(link_inode(inode_id, other, "b"), kSuccess);
+  EXPECT_EQ(rename_entry(other, "b", shot, "a"), kExceeded);
+  rules_version = 1;
+  ASSERT_EQ(link_inode(inode_id, shot, "a"), kSuccess);
+  rules_version = kRulesVersion;
+  EXPECT_EQ(rename_entry(shot, "a", show, "a"), kSuccess);
+}
+
+TEST_F(QuotaTest, UnlinkedFileTakesRoomUntilItsReclaim) {
+  ASSERT_EQ(set_quota(show, "byte_limit: 1000"), kSuccess);
+  ASSERT_EQ(set_quota(shot, "byte_limit: 900"), kSuccess);
+  const LeasedFile file = write_file(shot, "a", 100);
+  ASSERT_EQ(remove_name(shot, "a"), kSuccess);
+  ASSERT_EQ(write_extent(file, 100, 200, next_address += kMiB), kSuccess);
+  EXPECT_EQ(response.mutation_result().quota_remaining_bytes(), 600);
+  EXPECT_EQ(get_bytes(show), 0);
+  ASSERT_EQ(remove_name(show, "shot", /*is_directory=*/true), kSuccess);
+  const InodeId inode_id{write_file(show, "b", 50).inode_id};
+  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id), 650);
+  ASSERT_EQ(reclaim_inode(file.inode_id), kSuccess);
+  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id), 950);
 }
 
 TEST_F(QuotaTest, ReplacedHardLinkIsCreditedOnlyIfItsChargeLeaves) {

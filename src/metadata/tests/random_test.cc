@@ -120,7 +120,7 @@ class RandomTest : public SeededStateTest {
             std::min(source_offset, target_offset) + data.size();
     const auto write_copy = [&](Model& changed) {
       changed.get_inodes().at(file.inode_id).write_bytes(target_offset, data);
-      return true;
+      return !changed.exceeds_byte_limit(model);
     };
     const bool is_valid =
         !source.is_directory && !overlaps && change_model(write_copy);

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "client/metadata_client.h"
+
+namespace arenafs {
+
+// Waits until the files that were unlinked before the call take no room in the
+// quotas that cover `inode_id`, except for those that are still open.
+Task<Result<void>> wait_for_quota_reclaim(Runtime& runtime,
+                                          MetadataClient& metadata,
+                                          Operation operation,
+                                          InodeId inode_id);
+
+}  // namespace arenafs
