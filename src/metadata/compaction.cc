@@ -65,7 +65,7 @@ bool is_mapped(const State& state, InodeId inode_id,
   const uint64_t start = expected.file_offset();
   const uint64_t end = start + expected.length();
   const std::vector<FileSlice> slices =
-      list_slices(state, inode_id, start, end, /*max_count=*/1);
+      list_visible_slices(state, inode_id, start, end, /*max_count=*/1);
   if (slices.empty()) return false;
   const FileSlice actual = slices.front().clip_to(start, end);
   return actual.row.length == expected.length() &&
@@ -138,7 +138,7 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
     return;
   }
 
-  std::vector<FileSlice> slices = list_slices(
+  std::vector<FileSlice> slices = list_visible_slices(
       state, inode_id, offset, kMaxFileSize, kMaxExaminedSliceCount);
   if (slices.size() == kMaxExaminedSliceCount) {
     plan.set_end_offset(slices.back().get_end());

@@ -6,6 +6,7 @@
 
 #include "metadata/directory_totals.h"
 #include "metadata/inodes.h"
+#include "metadata/pending_holes.h"
 #include "metadata/space.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
@@ -26,6 +27,19 @@ Result<void> check_file_range(uint64_t offset, uint64_t length) {
   return make_error(ErrorCode::kFileTooLarge,
                     "offset={} length={} exceeds the maximum file size {}",
                     offset, length, kMaxFileSize);
+}
+
+std::vector<FileSlice> list_visible_slices(const State& state, InodeId inode_id,
+                                           uint64_t start, uint64_t end,
+                                           size_t max_count) {
+  const std::optional<PendingHole> hole = find_pending_hole(state, inode_id);
+  if (!hole) return list_slices(state, inode_id, start, end, max_count);
+  std::vector<FileSlice> slices = list_slices(
+      state, inode_id, start, std::min(end, hole->start), max_count);
+  std::ranges::copy(list_slices(state, inode_id, std::max(start, hole->end),
+                                end, max_count - slices.size()),
+                    std::back_inserter(slices));
+  return slices;
 }
 
 std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
@@ -129,6 +143,11 @@ FileEditor::FileEditor(Context& context, InodeId inode_id)
 
 FileEditor::~FileEditor() {
   add_file_bytes(context_.state, inode_id_, added_bytes_);
+  // Also precedes the end of a reclaim.
+  if (inode_.mapped_bytes == 0) {
+    context_.state.pending_holes.erase_range({inode_id_, 0},
+                                             {inode_id_, kMaxUint64});
+  }
 }
 
 void FileEditor::erase_range(uint64_t start, uint64_t end) {

@@ -28,6 +28,11 @@ std::vector<FileSlice> list_slices(const State& state, InodeId inode_id,
                                    uint64_t start, uint64_t end,
                                    size_t max_count);
 
+// The same, without those that a pending hole hides. Use it for file contents.
+std::vector<FileSlice> list_visible_slices(const State& state, InodeId inode_id,
+                                           uint64_t start, uint64_t end,
+                                           size_t max_count);
+
 // Returns `start`, or a later offset if more than kMaxErasedSliceCount slices
 // start in [start, end).
 uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,

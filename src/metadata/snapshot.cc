@@ -15,6 +15,8 @@ namespace {
 
 constexpr uint32_t kSnapshotVersion = 5;
 constexpr uint32_t kMinSnapshotVersion = 3;
+// Versions 3 and 4 have only these first tables of for_each_table().
+constexpr size_t kVersion4TableCount = 24;
 // A chunk ends with the row that reaches this size. The digest depends on it.
 constexpr size_t kChunkSize = 512 * kKiB;
 
@@ -137,6 +139,7 @@ struct SnapshotLoader::Progress {
   std::vector<TableLoader> loaders;
   // The number of tables of which a chunk has been added.
   size_t table_count = 0;
+  uint32_t version = 0;
   uint64_t checksum = 0;
 };
 
@@ -168,7 +171,12 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
         ErrorCode::kNotSupported, "snapshot has version={}, expected {} to {}",
         parsed.version(), kMinSnapshotVersion, kSnapshotVersion));
   }
-  const size_t table_index = parsed.table_index();
+  // The globals and the checksum follow the tables.
+  const size_t skipped_count =
+      parsed.version() < 5 && parsed.table_index() >= kVersion4TableCount
+          ? progress.loaders.size() - 2 - kVersion4TableCount
+          : 0;
+  const size_t table_index = parsed.table_index() + skipped_count;
   RowDecoder decoder(parsed);
   RowInstaller install_rows;
   if (table_index < progress.loaders.size()) {
@@ -177,11 +185,16 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
   if (!decoder.is_finished()) install_rows = nullptr;
   const uint64_t prefix_checksum = parsed.prefix_checksum();
   const uint64_t checksum = compute_checksum(to_bytes(chunk), prefix_checksum);
+  const uint32_t version = parsed.version();
   return [=, &progress]() -> Result<void> {
-    const bool is_expected_table = table_index == progress.table_count ||
-                                   table_index + 1 == progress.table_count;
+    if (progress.table_count == 0) progress.version = version;
+    const bool is_expected_table =
+        table_index == progress.table_count ||
+        table_index + 1 == progress.table_count ||
+        (table_index - skipped_count == progress.table_count &&
+         progress.table_count == kVersion4TableCount);
     if (prefix_checksum != progress.checksum || !is_expected_table ||
-        !install_rows || !install_rows()) {
+        version != progress.version || !install_rows || !install_rows()) {
       return make_error(ErrorCode::kChecksumMismatch,
                         "snapshot is damaged at or before a chunk of "
                         "table_index={}",

@@ -64,6 +64,8 @@ struct State {
   Table<InodeId, std::string> symlink_targets;
   Table<AttributeKey, std::string> extended_attributes;
   Table<SliceKey, SliceRow> slices;
+  // Maps the start of a hole to its end. See pending_holes.h.
+  Table<SliceKey, uint64_t> pending_holes;
   // By address, which is disk order.
   Table<uint64_t, ExtentRow> extents;
   Table<FindingKey, FindingRow> findings;
@@ -130,6 +132,8 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.events);
   visit(state.scrub_cursors);
   visit(state.scrub_violations);
+  // Since version 5.
+  visit(state.pending_holes);
 }
 
 // Adds one row to the indexes. It reads only tables that precede the row's own

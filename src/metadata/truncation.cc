@@ -1,15 +1,14 @@
 #include "metadata/truncation.h"
 
-#include <sys/stat.h>
-
 #include "metadata/extent_map.h"
+#include "metadata/file_flags.h"
+#include "metadata/pending_holes.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
 
-// A regular file has no device number, so that field holds the mark.
 bool has_truncated_slices(const InodeRow& inode) {
-  return S_ISREG(inode.mode) && inode.device_number != 0;
+  return has_file_flag(inode, FileFlag::kTruncatedSlices);
 }
 
 bool erase_truncated_slices(Context& context, InodeId inode_id) {
@@ -21,11 +20,12 @@ bool erase_truncated_slices(Context& context, InodeId inode_id) {
   const bool is_complete = start == inode.size;
   // Splits the slice that spans the size.
   if (!is_complete) editor.erase_range(inode.size, inode.size + 1);
-  inode.device_number = is_complete ? 0 : 1;
+  set_file_flag(inode, FileFlag::kTruncatedSlices, !is_complete);
   return is_complete;
 }
 
 bool resize_file(Context& context, InodeId inode_id, uint64_t size) {
+  if (!erase_hidden_slices(context, inode_id)) return false;
   InodeRow& inode = context.state.inodes.edit_row(inode_id);
   if (size >= inode.size && has_truncated_slices(inode) &&
       !erase_truncated_slices(context, inode_id)) {

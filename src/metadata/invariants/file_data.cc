@@ -68,6 +68,11 @@ void check_file_data(const State& state, Violations& violations) {
         "extent at address={} has reference_count={} and {} slices", address,
         extent.reference_count, slice_count);
   }
+  for (const auto& [key, end] : state.pending_holes.get_rows()) {
+    violations.expect_true(
+        state.inodes.find_row(key.inode_id) != nullptr && key.file_offset < end,
+        "pending hole of inode_id={} has no inode or is empty", key.inode_id);
+  }
   for (const auto& [key, finding] : state.findings.get_rows()) {
     violations.expect_true(
         state.extents.find_row(key.extent_address) != nullptr,

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "metadata/compaction.h"
+#include "metadata/data_loss.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/pending_holes.h"
 #include "metadata/space.h"
 #include "metadata/write_leases.h"
 #include "protocol/extent_format.h"
@@ -79,6 +81,10 @@ Result<ExtentList> collect_extents(const Context& context,
 
 void write_slices(Context& context, const proto::Commit& request,
                   const ExtentList& extents, uint64_t file_size) {
+  // A compaction replaces only visible slices.
+  if (!extents.empty() && request.lease_epoch() != 0) {
+    finish_pending_hole(context, InodeId{request.inode_id()});
+  }
   for (const proto::Extent* extent : extents) insert_extent(context, *extent);
   FileEditor editor(context, InodeId{request.inode_id()});
   editor.get_inode().size = file_size;
@@ -113,6 +119,7 @@ Result<void> change_file(Context& context, const InodeRow* inode,
   if (request.has_modification_time()) {
     InodeRow& row = touch_inode(context, inode_id);
     row.modification_time = modification_time;
+    clear_data_loss(row);
     if (request.clear_privileges()) row.mode = clear_privilege_bits(row.mode);
     erase_file_capabilities(context.state, inode_id, row);
   }
@@ -127,14 +134,15 @@ MutationOutcome punch_hole(Context& context, const InodeRow* inode,
   proto::Slice& hole = *request.mutable_slices(0);
   RETURN_IF_ERROR(check_file_range(hole.file_offset(), hole.length()));
   const uint64_t end = hole.file_offset() + hole.length();
-  const uint64_t start =
-      find_erase_start(context.state, inode_id, hole.file_offset(), end);
-  const bool is_partial = start != hole.file_offset();
+  const uint64_t offset = hole.file_offset();
+  const uint64_t start = find_erase_start(context.state, inode_id, offset, end);
   hole.set_file_offset(start);
   hole.set_length(end - start);
   RETURN_IF_ERROR(change_file(context, inode, request));
+  if (context.rules_version >= 2)
+    record_hole(context, inode_id, offset, start, end);
   proto::MutationResult result = make_inode_result(context.state, inode_id);
-  result.set_is_partial(is_partial);
+  result.set_is_partial(start != offset);
   return result;
 }
 

@@ -1,10 +1,12 @@
 #include <algorithm>
 #include <vector>
 
+#include "metadata/data_loss.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/pending_holes.h"
 #include "metadata/quotas.h"
 #include "metadata/write_leases.h"
 #include "protocol/file_mode.h"
@@ -62,9 +64,9 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
   if (old_slices.size() > kMaxErasedSliceCount) {
     length = old_slices.back().file_offset - target_offset;
   }
-  std::vector<FileSlice> slices =
-      list_slices(context.state, InodeId{request.source_id()}, source_offset,
-                  source_offset + length, kMaxCommitSliceCount + 1);
+  std::vector<FileSlice> slices = list_visible_slices(
+      context.state, InodeId{request.source_id()}, source_offset,
+      source_offset + length, kMaxCommitSliceCount + 1);
   if (slices.size() > kMaxCommitSliceCount) {
     length = slices.back().file_offset - source_offset;
     slices.pop_back();
@@ -87,6 +89,7 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
                       length, *remaining_bytes);
   }
 
+  finish_pending_hole(context, InodeId{request.target_id()});
   // The source range is disjoint from the target range, so it keeps its extents
   // referenced.
   FileEditor editor(context, InodeId{request.target_id()});
@@ -100,6 +103,7 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
   target.size = std::max(target.size, target_offset + length);
   target.modification_time = context.time;
   target.change_time = context.time;
+  clear_data_loss(target);
   if (request.clear_privileges()) {
     target.mode = clear_privilege_bits(target.mode);
   }

@@ -43,6 +43,8 @@ MutationOutcome apply_operation(Context& context,
       return apply_set_lock(context, mutation.set_lock());
     case proto::Mutation::kReportFailedClose:
       return apply_report_failed_close(context, mutation.report_failed_close());
+    case proto::Mutation::kReportDataLoss:
+      return apply_report_data_loss(context, mutation.report_data_loss());
     case proto::Mutation::kReportDamage:
       return apply_report_damage(context, mutation.report_damage());
     case proto::Mutation::kScrub:

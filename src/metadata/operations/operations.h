@@ -48,6 +48,8 @@ MutationOutcome apply_set_lock(Context& context,
                                const proto::FileLock& request);
 MutationOutcome apply_report_failed_close(
     Context& context, const proto::ReportFailedClose& request);
+MutationOutcome apply_report_data_loss(Context& context,
+                                       const proto::ReportDataLoss& request);
 MutationOutcome apply_report_damage(Context& context,
                                     const proto::ReportDamage& request);
 MutationOutcome apply_scrub_mutation(Context& context,

@@ -1,5 +1,9 @@
 #include "metadata/events.h"
+#include "metadata/file_flags.h"
+#include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/write_leases.h"
+#include "protocol/data_loss.h"
 
 namespace arenafs::metadata {
 
@@ -13,6 +17,28 @@ MutationOutcome apply_report_failed_close(
   }
   record_failed_close(context, context.sender, InodeId{request.inode_id()},
                       request.cause(), event_class);
+  return proto::MutationResult();
+}
+
+MutationOutcome apply_report_data_loss(Context& context,
+                                       const proto::ReportDataLoss& request) {
+  const InodeId inode_id{request.inode_id()};
+  RETURN_IF_ERROR(read_regular_file(context, inode_id));
+  if (!check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()})
+           .has_error()) {
+    release_write_lease(context, inode_id);
+  }
+  if (is_rewritten(request,
+                   make_inode_result(context.state, inode_id).attributes())) {
+    return proto::MutationResult();
+  }
+  // No cached result shows the flags.
+  InodeRow& inode = context.state.inodes.edit_row(inode_id);
+  // A later notification must not restore a mark that a truncation has cleared.
+  if (!request.is_writer_notified())
+    set_file_flag(inode, FileFlag::kDataLoss, true);
+  set_file_flag(inode, FileFlag::kWriterNotified, request.is_writer_notified());
+  set_file_flag(inode, FileFlag::kLackedSpace, request.lacked_space());
   return proto::MutationResult();
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <tuple>
 
+#include "metadata/data_loss.h"
 #include "metadata/directories.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
@@ -92,7 +93,10 @@ MutationOutcome apply_set_attributes(Context& context,
   }
   if (request.clear_privileges()) clear_privileges(state, inode_id, inode);
   if (request.clear_set_group_id()) inode.mode &= ~S_ISGID;
-  if (request.has_size()) erase_file_capabilities(state, inode_id, inode);
+  if (request.has_size()) {
+    erase_file_capabilities(state, inode_id, inode);
+    clear_data_loss(inode);
+  }
   if (request.has_uid()) inode.uid = request.uid();
   if (request.has_gid()) inode.gid = request.gid();
   if (request.has_access_time()) inode.access_time = access_time;

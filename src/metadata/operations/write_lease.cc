@@ -3,6 +3,7 @@
 #include "metadata/inodes.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
+#include "metadata/pending_holes.h"
 #include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 
@@ -13,8 +14,9 @@ MutationOutcome apply_acquire_write_lease(
   const InodeId inode_id{request.inode_id()};
   ASSIGN_OR_RETURN(const InodeRow* inode, read_regular_file(context, inode_id));
   RETURN_IF_ERROR(check_lease_available(context, inode_id));
-  const bool is_partial = has_truncated_slices(*inode) &&
-                          !erase_truncated_slices(context, inode_id);
+  const bool is_partial = !erase_hidden_slices(context, inode_id) ||
+                          (has_truncated_slices(*inode) &&
+                           !erase_truncated_slices(context, inode_id));
   proto::MutationResult result = make_inode_result(context.state, inode_id);
   result.set_is_partial(is_partial);
   if (!is_partial) {

@@ -1,5 +1,6 @@
 #include "metadata/truncation.h"
 
+#include "metadata/extent_map.h"
 #include "metadata/tests/fixture.h"
 #include "protocol/limits.h"
 
@@ -40,6 +41,29 @@ class TruncationTest : public StateTest {
     sender = second_member;
   }
 
+  // Spares the first and the last byte of data.
+  proto::MutationResult punch_hole() {
+    return get_result(
+        "commit {inode_id: $ lease_epoch: $ slices {file_offset: 1 length: $}}",
+        file.inode_id, file.lease_epoch, kFileSize - 3);
+  }
+
+  void start_hole() {
+    file.lease_epoch =
+        get_result("acquire_write_lease {inode_id: $}", file.inode_id)
+            .lease_epoch();
+    ASSERT_TRUE(punch_hole().is_partial());
+  }
+
+  void expect_complete_hole(uint64_t inode_id) {
+    const std::vector<FileSlice> slices = list_visible_slices(
+        *machine.get_state(), InodeId{inode_id}, 0, kMaxFileSize, 3);
+    ASSERT_EQ(slices.size(), 2);
+    EXPECT_EQ(slices[0].row.length, 1);
+    EXPECT_EQ(slices[1].file_offset, kFileSize - 2);
+    EXPECT_THAT(machine.check_invariants(), IsEmpty());
+  }
+
   LeasedFile file = create_leased_file("f");
 };
 
@@ -77,6 +101,46 @@ TEST_F(TruncationTest, WriteLeaseFollowsTheLastTruncatedSlice) {
   } while (result.is_partial());
   EXPECT_EQ(result.attributes().size(), 1);
   EXPECT_EQ(result.attributes().mapped_bytes(), 1);
+}
+
+TEST_F(TruncationTest, HoleTakesEffectInTheFirstCommand) {
+  start_hole();
+  expect_complete_hole(file.inode_id);
+  const LeasedFile copy = create_leased_file("copy");
+  get_result("copy_range {source_id: $ target_id: $ length: $ lease_epoch: $}",
+             file.inode_id, copy.inode_id, kFileSize, copy.lease_epoch);
+  expect_complete_hole(copy.inode_id);
+  while (punch_hole().is_partial()) expect_complete_hole(file.inode_id);
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 2);
+  EXPECT_THAT(machine.get_state()->pending_holes.get_rows(), IsEmpty());
+}
+
+TEST_F(TruncationTest, WriteLeaseFollowsTheLastHiddenSlice) {
+  start_hole();
+  while (get_result("acquire_write_lease {inode_id: $}", file.inode_id)
+             .is_partial()) {
+    expect_complete_hole(file.inode_id);
+  }
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 2);
+}
+
+TEST_F(TruncationTest, AbandonedHoleHidesNoLaterWrite) {
+  start_hole();
+  ASSERT_EQ(commit_slices(file, kFileSize,
+                          {make_slice(10, 5, acquire_grant().arena_address())}),
+            kSuccess);
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 7);
+  EXPECT_THAT(machine.get_state()->pending_holes.get_rows(), IsEmpty());
+}
+
+TEST_F(TruncationTest, ReclaimErasesThePendingHole) {
+  start_hole();
+  get_result("remove {parent_id: 1 name: 'f'}");
+  while (machine.get_state()->inodes.find_row(InodeId{file.inode_id}) !=
+         nullptr) {
+    ASSERT_EQ(run_command("reclaim {inode_ids: $}", file.inode_id), kSuccess);
+  }
+  EXPECT_THAT(machine.check_invariants(), IsEmpty());
 }
 
 TEST_F(TruncationTest, OldLogLowersTheSizeInSteps) {
