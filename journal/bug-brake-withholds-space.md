@@ -13,3 +13,11 @@ it ends. Only mounts count towards the brake.
 **Test.** `history/held_fences_fail_other_writers`, `store/brake_threshold_counts_scrubber`.
 
 **Cost.** On a nearly full array, a silent mount can lose its hold after 20 s.
+
+## Mounts that had only read
+
+Found by an independent history test, by a model. Three dead mounts that had only called `stat` on a file kept it from its reclaim,
+and a write after its deletion gave EIO after 60.9 s. After a leader change, a member without a session stops every reclaim.
+
+The hold now also ends for the expired members that a reclaim waits for, and a write that waits for room in a quota counts as a
+shortage. Test: `test_dead_readers_release_a_deleted_file`.

@@ -6,6 +6,7 @@
 #include "metadata_server/cache_updates.h"
 #include "metadata_server/early_recall.h"
 #include "metadata_server/requests.h"
+#include "metadata_server/withheld_space.h"
 #include "protocol/limits.h"
 #include "protocol/permission_key.h"
 
@@ -227,6 +228,7 @@ void record_query_outcome(LeaderTerm& term, const proto::Query& request,
     result.mutable_usage()->set_is_reclaim_pending(
         wait < SpaceArbiter::kCloseReportDelay ||
         term.reclaim.has_pending_inode(term.runtime.get_time() - wait));
+    end_fence_holds(term, Shortage::kQuota, wait, term.runtime.get_time());
   }
   if (is_session_current) {
     lease_result(term, request, outcome.read_keys, digests, result);

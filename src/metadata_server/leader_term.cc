@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "metadata_server/clock_drift.h"
 #include "metadata_server/lease_durations.h"
+#include "metadata_server/withheld_space.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -254,13 +255,7 @@ Task<void> LeaderTerm::commit_command(Pointer term, proto::Command command) {
 
 // The brake holds fences for longer than a writer waits for space.
 void LeaderTerm::claim_withheld_space(TimePoint now) {
-  if (space.get_longest_shortage() < timers.operation_timeout / 3) return;
-  for (const auto& [generation, principal] : member_principals) {
-    if (fences.is_expired(generation, now) &&
-        !state.list_open_grants(generation).empty()) {
-      fences.record_space_waiter(generation, now);
-    }
-  }
+  end_fence_holds(*this, Shortage::kArray, space.get_longest_shortage(), now);
 }
 
 void LeaderTerm::add_member(Generation generation) {

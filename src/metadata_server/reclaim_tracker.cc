@@ -116,6 +116,11 @@ bool ReclaimTracker::has_pending_inode(TimePoint time) const {
   return false;
 }
 
+bool ReclaimTracker::is_waiting_for(Generation generation) const {
+  return holders_.contains(generation) ||
+         (!grace_inodes_.empty() && !sessions_.has_active_session(generation));
+}
+
 void ReclaimTracker::start_grace_periods(TimePoint now) {
   std::erase_if(settling_inodes_, [&](const SettlingInode& settling) {
     if (!is_settled(settling.barrier)) return false;

@@ -60,6 +60,8 @@ class ReclaimTracker {
   // Whether an inode that lost its last link at or before `time` can still be
   // reclaimed without a close by an application.
   bool has_pending_inode(TimePoint time) const;
+  // Whether an inode waits for the member's report, or for its session.
+  bool is_waiting_for(Generation generation) const;
 
  private:
   using TimedInodeSet = absl::btree_set<std::pair<TimePoint, InodeId>>;
