@@ -174,9 +174,18 @@ TEST_F(CheckerTest, RejectsEffectOfStaleOrInterruptedCall) {
   Record& creation = add_record("x", Record::MKDIR, "d0", EIO);
   add_listing("y", {"d0"});
   EXPECT_EQ(get_verdict(), "ok");
-  for (const int error : {ESTALE, EINTR}) {
+  for (const int error : {ESTALE, EINTR, ENOMEM}) {
     creation.mutable_call()->set_error(error);
     EXPECT_THAT(get_verdict(), testing::StartsWith("P2"));
+  }
+}
+
+TEST_F(CheckerTest, RejectsLookupErrorFromDescriptor) {
+  Record& append = add_append("x", "a", EIO);
+  EXPECT_EQ(get_verdict(), "ok");
+  for (const int error : {EINTR, ENOMEM}) {
+    append.mutable_close()->set_error(error);
+    EXPECT_EQ(get_verdict(), "P1 1");
   }
 }
 

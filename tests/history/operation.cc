@@ -57,6 +57,11 @@ struct NodeActivity {
   std::map<int64_t, int64_t> mutation_ends;
 };
 
+// Only the lookup of a path gives these to a caller that blocks all signals.
+bool has_lookup_error(const Call& call) {
+  return call.error() == EINTR || call.error() == ENOMEM;
+}
+
 class Preparation {
  public:
   Preparation(const GroupHistory& history, std::vector<Violation>& violations)
@@ -131,6 +136,11 @@ class Preparation {
     if (record.is_final() && has_unknown_outcome(record)) {
       report("P1", "a read failed after the last fault", {&record});
     }
+    for (const Call* call :
+         {&record.transfer(), &record.fsync(), &record.close()}) {
+      if (has_lookup_error(*call))
+        report("P1", "a call on a descriptor gave EINTR or ENOMEM", {&record});
+    }
     // An fsync or close with nothing left to commit does no I/O.
     for (const Call* call : {&record.call(), &record.transfer()}) {
       if (call->start_ns() == 0 || has_unknown_outcome(*call)) continue;
@@ -148,7 +158,7 @@ class Preparation {
       return !has_unknown_outcome(record.call());
     }
     // A call with a path that fails with these has no effect.
-    if (record.call().error() == ESTALE || record.call().error() == EINTR) {
+    if (record.call().error() == ESTALE || has_lookup_error(record.call())) {
       return false;
     }
     const bool adds_entry_to_subdirectory =

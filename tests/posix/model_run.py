@@ -185,7 +185,8 @@ class ModelRun:
         self._compare_results(expected, actual)
         self.outcome_counts[operation.__name__][expected[0]] += 1
         # Other mounts need not see this data before fsync or close.
-        if operation in (operations.write_data, operations.copy_range):
+        if operation is operations.write_data or (
+                operation is operations.copy_range and self._is_mappable(arguments[0])):
             self._unsynced_slots.add(arguments[0])
 
     def compare_trees(self):
@@ -193,6 +194,13 @@ class ModelRun:
         expected, actual = map(operations.describe_tree, [self._reference, self._mount])
         for path in sorted(expected | actual):
             self._compare_results((path, expected.get(path)), (path, actual.get(path)))
+
+    def _is_mappable(self, slot):
+        """Returns whether the file is open with O_RDWR, so that a copy into it can be a write."""
+        descriptors = self._reference.descriptors
+        return any(os.path.sameopenfile(descriptors[slot], descriptors[other_slot])
+                   and fcntl.fcntl(descriptors[other_slot], fcntl.F_GETFL) & os.O_RDWR
+                   for other_slot in self._mount.descriptors)
 
     def _draw_operation(self):
         if self._random.random() < 0.5:

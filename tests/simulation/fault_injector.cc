@@ -260,7 +260,11 @@ Repair FaultInjector::fail_disk_calls(Node& target) {
       probability == &options.read_error_probability) {
     cluster_.get_checkers().are_read_errors_expected = true;
   }
-  *probability = 0.2;
+  // A fence's confirmation fails only if the repeated syncs fail too.
+  const bool is_persistent = server.role == Role::kBlockServer &&
+                             probability == &options.sync_error_probability &&
+                             random_.get_bool(0.5);
+  *probability = is_persistent ? 1 : 0.2;
   ++failing_disk_count_;
   // The operator restarts a server after its disk has failed.
   return [this, probability, &server] {

@@ -15,6 +15,7 @@ constexpr std::array kRequiredCounters = {
     "block.catch_up_waited",
     "block.drain_waited",
     "block.read_failed",
+    "block.confirmation_failed",
     "block.sync_after_failure",
     "block.sync_failed",
     "block.write_failed",
