@@ -11,3 +11,11 @@ if one answers. That also covers replicas that the block servers reach and the r
 **Tests.** `operator/restore_ignores_running_store`.
 
 **Cost.** One request kind, and up to 2 s before and after the backup is loaded.
+
+## Replicas of another version (N159)
+
+Found by an independent test of the operator's tools, by a model. In a half-finished upgrade, `backup restore` took the running
+replicas of the earlier release for stopped ones, because their handshake failed, and ended their store.
+
+An intact frame header of another wire version now counts as an answer. Counting every failed handshake would let an unrelated
+server that has taken an old replica's port block the restore. Test: `test_replica_of_another_version_counts_as_running`.

@@ -21,12 +21,19 @@ bool is_generated_name(std::string name) {
   return absl::ParseTime(kNameFormat, name, &time, nullptr);
 }
 
+// A concurrent command can have removed it.
+Task<Result<void>> remove_present_file(Storage& storage, std::string path) {
+  const Result<void> result = co_await storage.remove_file(path);
+  if (result.has_error(ErrorCode::kNotFound)) co_return {};
+  co_return result;
+}
+
 // A running `backup create` holds the lock of its file.
 Task<Result<void>> remove_abandoned_file(Storage& storage, std::string path) {
   const OpenOptions options{.lock = true};
   const auto file = co_await storage.open_file(path, options);
   if (file.has_error()) co_return {};
-  co_return co_await storage.remove_file(path);
+  co_return co_await remove_present_file(storage, path);
 }
 
 Task<Result<std::vector<std::string>>> list_names(Storage& storage,
@@ -51,7 +58,8 @@ Task<Result<void>> remove_old_backups(Storage& storage,
   std::ranges::reverse(names);
   uint32_t kept_count = 1;
   for (const std::string& name : names) {
-    if (!is_generated_name(name) || name == new_path.filename()) continue;
+    if (!is_generated_name(name) || name >= new_path.filename().string())
+      continue;
     const std::string path = directory / name;
     const DestinationWatchdog watchdog(path);
     if (name.ends_with(kPartialSuffix)) {
@@ -63,7 +71,7 @@ Task<Result<void>> remove_old_backups(Storage& storage,
     if (header.has_error() || header.get_value().volume_id() != volume_id)
       continue;
     if (++kept_count > keep_count) {
-      CO_RETURN_IF_ERROR(co_await storage.remove_file(path));
+      CO_RETURN_IF_ERROR(co_await remove_present_file(storage, path));
     }
   }
   co_return {};

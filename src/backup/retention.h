@@ -12,10 +12,10 @@ namespace arenafs::backup {
 // Returns the file name of a backup that is created now. Names sort by time.
 std::string generate_backup_name();
 
-// Removes all but the newest `keep_count` backups of `volume_id` beside
-// `new_path`, which stays even if the clock has gone back, and the abandoned
-// partial files before them. A file whose header names another volume, or is
-// unreadable, neither counts nor is removed.
+// Removes all but the newest `keep_count` backups of `volume_id` up to
+// `new_path`, and the abandoned partial files before them. A file with a later
+// name, which a concurrent command can have written, neither counts nor is
+// removed. Nor is one whose header names another volume or is unreadable.
 Task<Result<void>> remove_old_backups(Storage& storage,
                                       std::filesystem::path new_path,
                                       std::string volume_id,

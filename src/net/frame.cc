@@ -24,12 +24,20 @@ void store_header(FrameHeader header, EncodedFrame& frame) {
 
 Result<void> check_header_fields(const FrameHeader& header,
                                  FrameLimits limits) {
+  const bool is_intact =
+      compute_header_checksum(header) == header.header_checksum;
   if (header.version != kWireVersion) {
+    if (!is_intact) {
+      return make_error(ErrorCode::kUnauthenticated,
+                        "the peer sent no arenafs frame: wire version={} and a "
+                        "wrong checksum",
+                        header.version);
+    }
     return make_error(ErrorCode::kUnauthenticated,
                       "wire version mismatch: expected={} actual={}",
                       kWireVersion, header.version);
   }
-  if (compute_header_checksum(header) != header.header_checksum) {
+  if (!is_intact) {
     return make_error(ErrorCode::kChecksumMismatch,
                       "frame header checksum mismatch");
   }

@@ -1,5 +1,7 @@
 #include "net/replica_probe.h"
 
+#include <absl/strings/match.h>
+
 #include "net/channel.h"
 #include "protocol/limits.h"
 #include "protocol/metadata.pb.h"
@@ -15,7 +17,9 @@ Task<bool> is_replica_running(Runtime& runtime, const Credentials& credentials,
   request.mutable_get_replica_status();
   const auto reply = co_await channel.call<proto::MetadataResponse>(
       ServiceId::kMetadata, request, runtime.get_time() + kMaxServerWait);
-  co_return !reply.has_error();
+  // A server of another volume or protocol can have taken the address.
+  co_return !reply.has_error() ||
+      absl::StrContains(reply.get_error().message, "wire version mismatch");
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 namespace arenafs {
 
 // Returns kBusy if one of `servers` answers within kMaxServerWait, in any
-// state.
+// state or wire version.
 Task<Result<void>> check_replicas_stopped(
     Runtime& runtime, const Credentials& credentials,
     std::vector<MetadataServerConfig> servers);

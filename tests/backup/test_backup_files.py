@@ -113,6 +113,15 @@ def test_directory_keeps_the_newest_backups(cluster):
         *map(os.path.basename, paths[2:]), "metadata-notes.backup"]
 
 
+def test_backup_of_a_concurrent_command_is_kept(cluster):
+    directory = cluster.directory / "backups"
+    directory.mkdir()
+    later_path = directory / "metadata-2999-01-01T000000.000Z.backup"
+    cluster.run_command("backup", "create", later_path)
+    path = cluster.run_json_command("backup", "create", directory, "--keep", 1)["path"]
+    assert sorted(os.listdir(directory)) == [os.path.basename(path), later_path.name]
+
+
 def test_only_readable_backups_of_the_volume_count_or_are_replaced(cluster, create_cluster):
     other_cluster = create_cluster("other")
     other_cluster.start(mounts=0, size="64M")
