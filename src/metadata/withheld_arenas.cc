@@ -23,10 +23,10 @@ std::vector<uint64_t> list_withheld_arenas(
 void withhold_granted_arenas(State& state, LunId lun_id, uint64_t incarnation) {
   for (const auto& [address, grant] : state.grants.get_rows()) {
     if (get_lun_id(address) != lun_id) continue;
-    const bool is_first =
-        state.indexes.withheld_arena_addresses.insert(address).second;
-    state.arenas.edit_row(address).undrained_incarnation =
-        is_first ? incarnation : kMaxUint64;
+    uint64_t& undrained = state.arenas.edit_row(address).undrained_incarnation;
+    undrained = undrained == 0 ? incarnation : kMaxUint64;
+    // After a restore, `incarnation` is zero until a server has registered.
+    if (undrained != 0) state.indexes.withheld_arena_addresses.insert(address);
   }
 }
 

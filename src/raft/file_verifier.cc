@@ -36,7 +36,8 @@ Task<void> FileVerifier::run_verification_loop() {
     COUNT_EVENT("raft.file_damage_found");
     problem_ = fmt::format(
         "a file is damaged: take a backup, then restart this replica with an "
-        "empty directory while the others run: {}",
+        "empty directory while the others run, or restore the backup if it is "
+        "the only one: {}",
         result.get_error().message);
     spdlog::error("{}", problem_);
   }

@@ -43,6 +43,15 @@ TEST_F(StoreEpochTest, FencesEveryMemberAndReusesNoIdentifier) {
   EXPECT_GT(acquire_grant().epoch(), kBase);
 }
 
+TEST_F(StoreEpochTest, MoveBeforeAdoptionKeepsTheIndexesConsistent) {
+  acquire_grant();
+  begin_epoch(1);
+  ASSERT_EQ(
+      run_command("move_lun {server_name: 'new' server_address: 'new:1'}"),
+      kSuccess);
+  EXPECT_TRUE(get_state().indexes == build_indexes(get_state()));
+}
+
 TEST_F(StoreEpochTest, NextEpochSkipsTheInodeIdsOfALongLog) {
   constexpr uint64_t kIdCount = uint64_t{1} << kInodeEpochShift;
   EXPECT_EQ(get_next_store_epoch(1'000'000), 1);
