@@ -18,7 +18,7 @@ Task<Semaphore::Permit> ConcurrencyLimit::acquire() {
   raise_limit();
   while (true) {
     Semaphore::Permit permit = co_await permits_.acquire();
-    if (withheld_permits_.size() + limit_ >= max_count_)
+    if (withheld_permits_.size() + get_limit() >= max_count_)
       co_return std::move(permit);
     withheld_permits_.push_back(std::move(permit));
   }
@@ -40,13 +40,25 @@ void ConcurrencyLimit::record_call(TimePoint start_time) {
   change_time_ = now;
 }
 
+void ConcurrencyLimit::record_probe(Duration latency) {
+  if (latency > kMaxCallLatency) {
+    COUNT_EVENT("block.slow_probe");
+    // The time in the queue is proportional to its depth.
+    probe_limit_ = std::max<uint64_t>(
+        static_cast<int64_t>(probe_limit_) * kMaxCallLatency / latency, 1);
+  } else if (2 * latency <= kMaxCallLatency) {
+    probe_limit_ = std::min(2 * probe_limit_, max_count_);
+  }
+  raise_limit();
+}
+
 void ConcurrencyLimit::raise_limit() {
   const TimePoint now = scheduler_.get_time();
   for (; limit_ < max_count_ && now - change_time_ >= kRaiseInterval;
        change_time_ += kRaiseInterval) {
     limit_ = std::min(2 * limit_, max_count_);
   }
-  while (withheld_permits_.size() + limit_ > max_count_)
+  while (withheld_permits_.size() + get_limit() > max_count_)
     withheld_permits_.pop_back();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 
 #include "runtime/synchronization.h"
@@ -15,18 +16,25 @@ class ConcurrencyLimit {
       : scheduler_(scheduler),
         max_count_(max_count),
         limit_(max_count),
+        probe_limit_(max_count),
         permits_(scheduler, max_count) {}
 
   Task<Semaphore::Permit> acquire();
   // Call when a disk call that began at `start_time` has completed.
   void record_call(TimePoint start_time);
+  // Call periodically with the latency of a small read that needed no permit.
+  // Unlike a slow read of data, a slow probe shows a queue in the device.
+  void record_probe(Duration latency);
 
  private:
+  uint64_t get_limit() const { return std::min(limit_, probe_limit_); }
   void raise_limit();
 
   Scheduler& scheduler_;
   const uint64_t max_count_;
+  // The limits that record_call() and record_probe() set. The lower applies.
   uint64_t limit_;
+  uint64_t probe_limit_;
   TimePoint change_time_{};
   // The latest start of a call that has completed within kMaxCallLatency.
   TimePoint fast_call_start_time_{};

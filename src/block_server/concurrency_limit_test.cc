@@ -76,5 +76,19 @@ TEST_F(ConcurrencyLimitTest, IntervalsDuringSlowCallRaiseLimit) {
   EXPECT_EQ(count_permits(), kMaxCount / 2);
 }
 
+TEST_F(ConcurrencyLimitTest, SlowProbeLowersLimitUntilNextProbe) {
+  limit_.record_probe(1600ms);
+  simulation_.advance_clock(5s);
+  record_calls(3, scheduler_.get_time());
+  EXPECT_EQ(count_permits(), kMaxCount / 4);
+}
+
+TEST_F(ConcurrencyLimitTest, FastProbeDoublesLimit) {
+  for (const Duration latency : {10000ms, 300ms, 1ms, 1ms}) {
+    limit_.record_probe(latency);
+  }
+  EXPECT_EQ(count_permits(), 4);
+}
+
 }  // namespace
 }  // namespace arenafs::block

@@ -13,7 +13,6 @@ Task<Result<void>> CopyVerifier::verify_extents() {
 
 Task<Result<void>> CopyVerifier::verify_before(
     proto::RegisterLun registration) {
-  if (!reserved_area_.get_ownership().has_other_owner()) co_return {};
   if (finding_) co_return *finding_;
   proto::MetadataRequest request;
   *request.mutable_list_recent_extents()->mutable_registration() =
@@ -40,7 +39,7 @@ Task<Result<void>> CopyVerifier::verify_pages(proto::MetadataRequest request) {
   const uint32_t lun_id = reserved_area_.get_label().lun_id();
   proto::ListRecentExtents& listing = *request.mutable_list_recent_extents();
   listing.set_lun_id(lun_id);
-  listing.set_after_index(reserved_area_.get_highest_seen_index());
+  listing.set_after_index(reserved_area_.get_complete_index());
   do {
     CO_ASSIGN_OR_RETURN(const proto::MetadataResponse response,
                         co_await leader_.call(
@@ -49,6 +48,11 @@ Task<Result<void>> CopyVerifier::verify_pages(proto::MetadataRequest request) {
       const Result<void> result = co_await read_table(extent);
       if (result.has_error(ErrorCode::kUnavailable)) co_return result;
       if (!result.has_error()) continue;
+      // A server keeps serving the readable part of its own LUN.
+      if (result.has_error(ErrorCode::kIoError) &&
+          !reserved_area_.get_ownership().has_other_owner()) {
+        continue;
+      }
       COUNT_EVENT("block.outdated_copy_refused");
       finding_ = make_error(
           ErrorCode::kFailedPrecondition,

@@ -8,10 +8,10 @@
 
 namespace arenafs::block {
 
-// Tells a LUN that another server has written from an outdated copy of it, such
-// as a snapshot of the array, which has the same label. The storage holds every
-// extent up to the log index that it has seen, and a sample of the later ones
-// is read. The references must outlive it.
+// Tells a LUN from an outdated copy of it, such as a snapshot of the array,
+// which has the same label. The storage has received every extent up to its
+// complete index, and a sample of the later ones is read. The references must
+// outlive it.
 class CopyVerifier {
  public:
   CopyVerifier(Runtime& runtime, LeaderChannel& leader,
@@ -25,8 +25,8 @@ class CopyVerifier {
   // proves nothing, because a copy has it too. Succeeds at once after
   // accept_missing_extents().
   Task<Result<void>> verify_extents();
-  // The same, but only for another's LUN. It repeats the last finding without
-  // I/O, and reads nothing while the store would refuse `registration`.
+  // The same, but it repeats the last finding without I/O, and reads nothing
+  // while the store would refuse `registration`.
   Task<Result<void>> verify_before(proto::RegisterLun registration);
 
   void accept_missing_extents() {

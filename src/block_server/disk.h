@@ -38,6 +38,8 @@ class Disk {
   // Waits for the right to call read() or write(). Returns kUnavailable instead
   // of joining a queue whose calls have not advanced for kMaxServerWait.
   Task<Result<Permit>> acquire_permit();
+  // As ConcurrencyLimit::record_probe().
+  void record_probe(Duration latency) { permits_.record_probe(latency); }
 
   // Both fail with kIoError beyond the end of the file, which never grows.
   // `destination` must be aligned to kBlockSize.

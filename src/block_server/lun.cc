@@ -55,7 +55,18 @@ void Lun::spawn_tasks() {
   context_.runtime.spawn(reserved_area_.run_verifier());
   context_.runtime.spawn(reserved_area_.run_foreign_reader());
   context_.runtime.spawn(reserved_area_.get_ownership().run_monitor());
+  context_.runtime.spawn(run_latency_reporter());
   follower_.spawn_tasks();
+}
+
+Task<void> Lun::run_latency_reporter() {
+  Ownership& ownership = reserved_area_.get_ownership();
+  while (true) {
+    co_await ownership.wait_for_read();
+    if (const auto latency = ownership.take_read_latency()) {
+      disk_.record_probe(*latency);
+    }
+  }
 }
 
 std::string Lun::get_problem() const {

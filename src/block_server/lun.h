@@ -47,11 +47,14 @@ class Lun {
       std::string_view member_name, const proto::ReadBlocks& request);
   Task<Result<void>> flush_writes(std::string_view member_name,
                                   const proto::FlushLun& request);
-  // Defined in lun_scrub.cc, with the three private methods that it calls.
+  // Defined in lun_scrub.cc, with the three methods that it calls.
   Task<Result<proto::LunScrubResponse>> serve_scrub_request(
       const Principal& principal, const proto::LunScrubRequest& request);
 
  private:
+  // The reads of the owner record bypass the queue for permits, as the writes
+  // of the watermark do, so they measure the queue of the device.
+  Task<void> run_latency_reporter();
   Task<Result<proto::LunScrubResponse>> checksum_extent(
       const proto::Extent& extent);
   Task<Result<proto::LunScrubResponse>> list_written_ranges(uint64_t address);

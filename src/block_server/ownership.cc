@@ -49,6 +49,7 @@ void Ownership::compare_record(const proto::LunOwner& owner) {
                                       own_record_.SerializeAsString());
   const Succession succession = get_succession(owner.host(), get_host());
   has_other_host_ = succession == Succession::kOtherHost;
+  is_released_ = owner.is_released();
   // The store accepts any host after a release, but can need the watermark on
   // this LUN to commit that.
   const bool is_predecessor =
@@ -66,6 +67,9 @@ Task<void> Ownership::read_record() {
   const uint64_t write_count = write_count_;
   proto::LunOwner owner;
   const Result<void> read = co_await file_.read_record(kOwnerOffset, owner);
+  // A bad sector is slow without any queue.
+  read_latency_ =
+      read.has_error() ? Duration() : runtime_.get_time() - start_time;
   if (write_count == write_count_ && running_write_count_ == 0) {
     is_record_invalid_ = read.has_error() || owner.uuid() != own_record_.uuid();
     if (!is_record_invalid_) {

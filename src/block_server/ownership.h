@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "block_server/record_file.h"
@@ -32,6 +33,8 @@ class Ownership {
   bool has_other_owner() const { return is_foreign_ || has_other_host_; }
   // Whether it has named this server, in this boot of its machine.
   bool is_recorded() const { return is_recorded_; }
+  // Whether it stated a release when it was last read.
+  bool is_released() const { return is_released_ && !is_recorded_; }
   // kUnavailable if it is foreign, if no read has completed since a pause of
   // this process, or after abandon(). That suffices to write the other records,
   // which an election can need before the store can confirm anything.
@@ -45,6 +48,10 @@ class Ownership {
 
   // Completes with the next read of the record.
   Task<void> wait_for_read() { co_await changed_.wait(); }
+  // Returns the duration of the last read, once. A failed read counts as zero.
+  std::optional<Duration> take_read_latency() {
+    return std::exchange(read_latency_, std::nullopt);
+  }
   bool is_record_invalid() const { return is_record_invalid_; }
   // States that the store assigned the LUN to this process at some time after
   // `start_time`, and writes the record again.
@@ -75,11 +82,13 @@ class Ownership {
   bool is_recorded_ = false;
   bool is_foreign_ = false;
   bool has_other_host_ = false;
+  bool is_released_ = false;
   // The LUN may have had an owner that the lock does not exclude.
   bool needs_takeover_delay_ = false;
   bool is_record_invalid_ = false;
   std::string abandonment_reason_;
   bool is_reading_ = false;
+  std::optional<Duration> read_latency_;
   // Makes a read obsolete that began before the record was written.
   uint64_t write_count_ = 0;
   uint64_t running_write_count_ = 0;

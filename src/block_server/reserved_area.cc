@@ -138,6 +138,7 @@ Task<void> ReservedArea::run_writer() {
     progress.set_watermark_term(watermark_.position.term);
     progress.set_watermark_index(watermark_.position.index);
     progress.set_highest_seen_index(highest_seen_index_);
+    if (is_serving_) progress.set_served_index(watermark_.position.index);
     const Result<void> result = co_await write_progress(progress);
     has_write_error_ = result.has_error();
     if (!has_write_error_) durable_progress_ = progress;
@@ -192,6 +193,10 @@ Watermark ReservedArea::get_durable_watermark() const {
 
 void ReservedArea::raise_seen_index(uint64_t index) {
   highest_seen_index_ = std::max(highest_seen_index_, index);
+}
+
+uint64_t ReservedArea::get_complete_index() const {
+  return std::max(highest_seen_index_, durable_progress_.served_index());
 }
 
 uint64_t ReservedArea::get_reserved_epoch() const {

@@ -50,6 +50,11 @@ class ReservedArea {
   void raise_seen_index(uint64_t index);
   uint64_t get_highest_seen_index() const { return highest_seen_index_; }
 
+  // While it is set, the watermark also raises the served index.
+  void set_serving(bool is_serving) { is_serving_ = is_serving; }
+  // The storage has received every extent that was committed up to this index.
+  uint64_t get_complete_index() const;
+
   // Returns the highest store epoch of the watermark and the seen index.
   uint64_t get_reserved_epoch() const;
   // Raises the seen index, and waits until it is durable.
@@ -76,6 +81,7 @@ class ReservedArea {
   // The progress is written up to this sequence even if it has not changed.
   uint64_t required_sequence_ = 0;
   bool has_write_error_ = false;
+  bool is_serving_ = false;
   // The progress in memory can be older than another owner's.
   bool needs_reload_ = false;
 };

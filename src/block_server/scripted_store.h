@@ -77,6 +77,7 @@ class ScriptedStore {
   std::map<uint32_t, uint64_t> confirmed_indexes;
   // From the latest registration.
   uint64_t reported_index = 0;
+  // Those of LUN 0.
   proto::RecentExtents recent_extents;
   bool is_leader = true;
   bool sends_complete_states = false;
@@ -157,7 +158,8 @@ class ScriptedStore {
       CO_ASSIGN_OR_RETURN(*reply.message.mutable_lun_changes(),
                           co_await watch_lun(request.watch_lun()));
     } else if (request.has_list_recent_extents()) {
-      *reply.message.mutable_recent_extents() = recent_extents;
+      if (request.list_recent_extents().lun_id() == 0)
+        *reply.message.mutable_recent_extents() = recent_extents;
     } else if (request.has_release_lun()) {
       luns[request.release_lun().lun_id()].set_is_released(true);
     } else {

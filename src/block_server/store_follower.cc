@@ -214,6 +214,7 @@ Task<void> StoreFollower::yield_lun() {
 void StoreFollower::close_lun() {
   is_open_ = false;
   is_registered_ = false;
+  reserved_area_.set_serving(false);
   table_changed_.notify_all();
 }
 
@@ -242,6 +243,7 @@ proto::RegisterLun StoreFollower::make_registration() const {
   lun.set_server_name(server_.name);
   lun.set_server_address(server_.address);
   *lun.mutable_host() = reserved_area_.get_ownership().get_host();
+  lun.set_is_released(reserved_area_.get_ownership().is_released());
   return registration;
 }
 
@@ -310,6 +312,7 @@ Task<Result<void>> StoreFollower::watch_changes() {
   }
   table_.apply_changes(changes);
   reserved_area_.raise_seen_index(changes.log_index());
+  reserved_area_.set_serving(true);
   if (changes.needs_confirmation()) unconfirmed_index_ = changes.log_index();
   if (!std::exchange(is_open_, true)) {
     spdlog::info("LUN {} is open: incarnation={} log_index={}", lun_id,

@@ -167,6 +167,36 @@ Result<void> check_attestation(MaintenanceClient& client, const Target& target,
   return {};
 }
 
+// An earlier server that still runs disproves the statement of --reuse-space.
+Result<void> check_former_servers(MaintenanceClient& client,
+                                  const proto::Lun& lun,
+                                  const proto::MoveLun& move,
+                                  std::set<std::string>& absent_addresses) {
+  std::set<std::string> addresses(lun.former_addresses().begin(),
+                                  lun.former_addresses().end());
+  addresses.insert(lun.server_address());
+  for (const std::string& address : addresses) {
+    if (address == move.server_address() || absent_addresses.contains(address))
+      continue;
+    const Result<proto::LunAttachment> attachment =
+        client.inspect_lun(address, address, lun.lun_id());
+    const bool is_running = attachment.has_error()
+                                ? client.is_server_stalled(address)
+                                : attachment.get_value().is_attached() &&
+                                      attachment.get_value().server_address() !=
+                                          move.server_address();
+    if (is_running) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the former server of LUN {} at {} still runs or is "
+                        "only paused, and can have a pending write. Power its "
+                        "host off before --reuse-space, or let it drain",
+                        lun.lun_id(), address);
+    }
+    if (attachment.has_error()) absent_addresses.insert(address);
+  }
+  return {};
+}
+
 Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
                                                const Target& target,
                                                const LunArguments& arguments) {
@@ -198,10 +228,15 @@ Result<void> move_luns(MaintenanceClient& client,
     RETURN_IF_ERROR(
         check_attestation(client, target, arguments, silent_addresses));
   }
+  std::set<std::string> absent_addresses;
   std::vector<proto::MaintenanceRequest> requests;
   for (const Target& target : targets) {
     ASSIGN_OR_RETURN(proto::MaintenanceRequest request,
                      prepare_move(client, target, arguments));
+    if (arguments.reuses_space) {
+      RETURN_IF_ERROR(check_former_servers(
+          client, *target.registration, request.move_lun(), absent_addresses));
+    }
     requests.push_back(std::move(request));
   }
   for (const proto::MaintenanceRequest& request : requests)

@@ -39,6 +39,7 @@ def boot_server():
             ["unshare", "--mount", "--propagation", "private", "sh", "-c", script, "sh",
              boot_id_path, machine_id_path, ARENAFS, "block-server", "--config",
              cluster.config_path, "--name", "block-0"]))
+        return processes[-1]
 
     yield boot
     stop_servers()
@@ -48,15 +49,20 @@ def list_problems(cluster):
     return str(cluster.get_status()["block_servers"][0].get("lun_problems"))
 
 
-def test_reboot_needs_no_attestation_but_another_machine_does(start_cluster, boot_server):
-    cluster = start_cluster(block_servers=1, size="64M")
-    data = os.urandom(1 << 20)
-    (cluster.get_mount_path(0) / "frame").write_bytes(data)
+def name_server_by_host(cluster):
+    """Stops block-0, replaces its loopback literal with a host name, and returns its LUN ids."""
     cluster.kill("block-0", signal_number=signal.SIGTERM)
     with edit_config(cluster) as config:
         server = config["block_servers"][0]
         server["address"] = server["address"].replace("127.0.0.1", "localhost")
-    lun_ids = [lun["id"] for lun in server["luns"]]
+    return [lun["id"] for lun in server["luns"]]
+
+
+def test_reboot_needs_no_attestation_but_another_machine_does(start_cluster, boot_server):
+    cluster = start_cluster(block_servers=1, size="64M")
+    data = os.urandom(1 << 20)
+    (cluster.get_mount_path(0) / "frame").write_bytes(data)
+    lun_ids = name_server_by_host(cluster)
     for _ in range(2):
         boot_server(cluster, "first")
         cluster.run_command("wait-healthy")
@@ -66,3 +72,28 @@ def test_reboot_needs_no_attestation_but_another_machine_does(start_cluster, boo
     expect_refusal(cluster, "lun", "move", *lun_ids, message="pass --attest-off block-0")
     cluster.run_command("lun", "move", *lun_ids, "--attest-off", "block-0")
     assert (cluster.get_mount_path(1) / "frame").read_bytes() == data
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_reboot_without_release_withholds_granted_arenas(start_cluster, boot_server, is_released):
+    """The earlier boot can be a paused clone of the machine, with a pending write."""
+    cluster = start_cluster(block_servers=1, size="256M")
+    lun_ids = name_server_by_host(cluster)
+    process = boot_server(cluster, "first")
+    cluster.run_command("wait-healthy")
+    (cluster.get_mount_path(0) / "frame").write_bytes(b"data")
+    free_bytes = cluster.get_status()["free_bytes"]
+    if is_released:
+        # Without replicas, as in a shutdown of all machines, only the LUNs record the release.
+        replica_names = cluster.get_names("metadata-")
+        cluster.kill(*replica_names)
+        process.terminate()
+        process.wait()
+        for name in replica_names:
+            cluster.start_process(name)
+    boot_server(cluster, "first")
+    cluster.run_command("wait-healthy")
+    cluster.run_command("fence", "mount-0")
+    assert (cluster.get_status()["free_bytes"] == free_bytes) == is_released
+    cluster.run_command("lun", "move", *lun_ids, "--reuse-space")
+    assert cluster.get_status()["free_bytes"] == free_bytes

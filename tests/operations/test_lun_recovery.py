@@ -7,7 +7,7 @@ import signal
 
 import pytest
 from administration import choose_address, edit_config, expect_refusal
-from harness import TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, wait_until
 
 MIB = 1 << 20
 
@@ -83,6 +83,52 @@ def test_move_of_a_dead_server_refuses_an_outdated_copy(start_cluster, accepts_l
     cluster.run_command(*arguments)
     for name, data in contents.items():
         assert (cluster.get_mount_path(1) / name).read_bytes() == data
+
+
+@pytest.mark.parametrize("accepts_loss", [False, True])
+def test_restart_on_an_outdated_copy_keeps_the_lun_closed(start_cluster, accepts_loss):
+    cluster = start_cluster(size="64M", block_servers=1)
+    lun_path = cluster.get_lun_paths()[0]
+    copy_path, original_path = lun_path.with_suffix(".copy"), lun_path.with_suffix(".original")
+    shutil.copyfile(lun_path, copy_path)
+    contents = write_frames(cluster)
+    cluster.kill("block-0")
+    lun_path.rename(original_path)
+    copy_path.rename(lun_path)
+
+    def is_copy_refused():
+        server = cluster.get_status()["block_servers"][0]
+        return server.get("open_lun_ids") == [1, 2, 3] and "outdated copy" in server["lun_problems"]
+
+    # The watermark that the copy stores during the first run must not make it look current.
+    for _ in range(2):
+        if cluster.is_running("block-0"):
+            cluster.kill("block-0", signal_number=signal.SIGTERM)
+        cluster.start_process("block-0")
+        wait_until(is_copy_refused, "block-0 refused the copy", timeout=30)
+
+    if accepts_loss:
+        cluster.run_command("lun", "move", 0, "--accept-data-loss")
+        contents = write_frames(cluster)
+    cluster.kill("block-0")
+    if not accepts_loss:
+        original_path.rename(lun_path)
+    cluster.start_process("block-0")
+    cluster.run_command("wait-healthy")
+    for name, data in contents.items():
+        assert (cluster.get_mount_path(1) / name).read_bytes() == data
+
+
+def test_space_of_a_paused_server_is_not_reused(start_cluster):
+    cluster = start_cluster(size="64M", block_servers=1)
+    cluster.pause("block-0")
+    # The paused server keeps the locks of the originals.
+    shutil.copytree(cluster.directory / "luns", cluster.directory / "copies")
+    arguments = ("lun", "move", *replace_block_server(cluster, "copies"), "--attest-off", "block-0")
+    cluster.run_command(*arguments)
+    expect_refusal(cluster, *arguments, "--reuse-space", message="only paused")
+    cluster.kill("block-0")
+    cluster.run_command(*arguments, "--reuse-space")
 
 
 def test_space_of_a_dead_server_returns_on_request(start_cluster):

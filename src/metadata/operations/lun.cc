@@ -68,6 +68,15 @@ Result<void> check_same_host(const LunRow& known,
                         : "");
 }
 
+// An earlier boot of the machine looks the same as a paused clone of it, which
+// can still perform the writes that it has admitted. `lun.is_released` reports
+// a release that only the LUN's owner record holds.
+bool is_undrained_reboot(const LunRow& known, const proto::Lun& lun) {
+  return !known.is_released && !lun.is_released() && !known.awaits_adoption &&
+         get_succession(describe_lun(LunId{lun.lun_id()}, known).host(),
+                        lun.host()) == Succession::kReboot;
+}
+
 void record_former_address(LunRow& row) {
   std::string& addresses = row.former_addresses;
   addresses += row.server_address + '\n';
@@ -196,6 +205,10 @@ Result<proto::Lun> apply_register_lun(Context& context,
                                 .server_name = lun.server_name(),
                                 .confirmed_index = context.log_index});
     state.globals.capacity_bytes += lun.arena_size() * lun.arena_count();
+  }
+  const LunRow& known = state.luns.get_row(lun_id);
+  if (context.rules_version >= 2 && is_undrained_reboot(known, lun)) {
+    withhold_granted_arenas(state, lun_id, known.incarnation);
   }
   LunRow& row = state.luns.edit_row(lun_id);
   assign_server(context, lun, row);
