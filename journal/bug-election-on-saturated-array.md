@@ -26,3 +26,7 @@ distinguish reads from writes, so cache hits on a saturated array also raise it.
 
 That still gave EIO in 1 of 20 runs of `regressions/slow_region_fails_reads`, in which one file's blocks take 3 s per read. Reads therefore no
 longer change the limit at all. An array that only reads saturate can again delay the watermark.
+
+**Reads alone.** `store/reads_delay_election` reproduced that: behind 32 reads of 125 ms, a leader answered 6.4 s after the kill, and leases lapsed. The watermark already bypasses the server's own queue, and
+waited in the device's. The read of the owner record, twice a second, now serves as a probe of that queue and sets a second limit. A slow region of data does not affect it. A leader then answered after 1.5 s.
+The limit follows one probe late, so an election in the first seconds of a sudden saturation still waits for the queue that has formed.

@@ -39,3 +39,8 @@ boot, device number needs `lun move --attest-off`.
 **Regression.** An independent review, by a model, found that the only block server could not return on another device after a clean stop while a replica was down. Its LUNs
 counted as foreign, so it stored no watermark, and its registration could not commit. The owner record now states the release
 (`operator/new_device_with_replica_down`).
+
+**A paused clone.** A clone with equal ids that is paused with an admitted write looks like a reboot, and no id can tell them apart. So a registration from another boot without a release now
+withholds the granted arenas, as a move does (rules version 2). The late write then lands only in its own range. A release that only the owner record holds counts too, because the
+replicas are often gone first when all machines shut down. The test is `test_reboot_without_release_withholds_granted_arenas`. It checks the withholding, and
+`suspects/paused_server_writes_after_lun_move` that withholding protects files. After a crash of a block server's host, up to one arena per grant is unavailable until `lun move --reuse-space`.

@@ -21,3 +21,12 @@ its missing data gives EIO and findings.
 **Follow-up.** The first fix skipped the verification if the owner record named the target, which a copy has too. An independent review, by a model, showed that with a
 move back to an earlier server. Every move now verifies a closed LUN (`operator/move_back_accepts_outdated_copy`). A copy with the server's own record that replaces
 a released LUN, without a move, still looks like a rollback.
+
+**Under its own server.** That last case was reproduced with a restart on a copy. Every registration now verifies the extents. The seen index lags by up to 3 s, so
+ordinary damage to a recent table would have closed a LUN after a plain restart. The watermark lags by 100 ms only, but a refused copy stores it too, and would pass at its
+second start. The progress record therefore has a *served index*: the last watermark that was written while the LUN was open. A read error does not close a server's own LUN.
+A rollback while the server runs is a lost write of the array: reads give EIO, and the scrubber reports it.
+
+The test is `test_restart_on_an_outdated_copy_keeps_the_lun_closed`. `ScenarioTest.RolledBackLunServesNoWrongByte` now expects the refusal, accepts the loss, and then makes its
+earlier checks. Each start of a LUN costs one scan of its extent rows on the leader. A LUN that has lost the table of an extent from the last 100 ms before a crash stays closed
+until `--accept-data-loss`.

@@ -18,3 +18,7 @@ also lower one of its copies until the next raise.
 `YieldingServerReportsOnlyAfterItsLastWrite` and `test_space_of_a_dead_server_returns_on_request`.
 
 **Cost.** Up to one arena per grant is unavailable until then, and an arena's row has 8 more bytes.
+
+**A false `--reuse-space`.** The command now probes the LUN's former addresses. It refuses if a server there has the LUN attached, or if the kernel accepts a connection for a process that does
+not answer (`test_space_of_a_paused_server_is_not_reused`). That costs up to 6 s per silent address. A paused or cut-off *host* gives no evidence on the network or on the LUN. Only a
+reservation at the array could exclude it, so that case stays open (`operator/reuse_space_beside_unreachable_host`).

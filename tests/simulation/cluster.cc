@@ -19,6 +19,17 @@ Task<void> run_start(Node& node, Task<Result<void>> start,
   if (result.has_error()) on_failure(result.get_error());
 }
 
+Task<void> accept_missing_extents(Runtime& runtime, Channel& channel,
+                                  BlockServerConfig server) {
+  for (const LunConfig& lun : server.luns) {
+    proto::BlockRequest request;
+    request.mutable_inspect_lun()->set_lun_id(to_integer(lun.id));
+    request.mutable_inspect_lun()->set_accepts_missing_extents(true);
+    std::ignore = co_await channel.call<proto::BlockResponse>(
+        ServiceId::kBlock, request, runtime.get_time() + 1s);
+  }
+}
+
 Task<void> send_request(Runtime& runtime, Channel& channel,
                         proto::MetadataRequest request,
                         std::function<void()> on_completion) {
@@ -243,6 +254,15 @@ void Cluster::send_admin_request(proto::MetadataRequest request) {
   process.spawn(send_request(process, channel, std::move(request), [&] {
     simulation_.schedule_after(0s, [&process] { process.crash(); });
   }));
+}
+
+void Cluster::accept_data_loss(const Node& node) {
+  const BlockServerConfig& server = *std::ranges::find(
+      config_.block_servers, node.name, &BlockServerConfig::name);
+  SimulatedProcess& process = simulation_.start_process("admin");
+  auto& channel = process.create_object<Channel>(
+      process, get_credentials(Role::kAdministrator, "admin"), server.address);
+  process.spawn(accept_missing_extents(process, channel, server));
 }
 
 bool Cluster::wait_until(absl::FunctionRef<bool()> predicate,

@@ -80,6 +80,9 @@ class Cluster {
 
   // Sends `request` to the leader, if there is one, and ignores the reply.
   void send_admin_request(proto::MetadataRequest request);
+  // Acts as `arenafs lun move --accept-data-loss` for the LUNs of the block
+  // server `node`, without waiting for the result.
+  void accept_data_loss(const Node& node);
   // Acts as SIGTERM to a server that has started, and then starts it again.
   void restart_server(Node& node);
 

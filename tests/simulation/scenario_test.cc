@@ -148,6 +148,18 @@ TEST_P(ScenarioTest, RolledBackLunServesNoWrongByte) {
   disk.restore_image(old_image);
   scenario.checkers.array.allow_damage();
   scenario.cluster.start_node(server);
+  ASSERT_TRUE(scenario.cluster.wait_until(
+      [&] {
+        return server.has_started &&
+               std::ranges::any_of(
+                   server.block_server->get_status().lun_healths(),
+                   [](const auto& lun) {
+                     return lun.problem().find("outdated copy") !=
+                            std::string::npos;
+                   });
+      },
+      10s));
+  scenario.cluster.accept_data_loss(server);
   Node& reader = *scenario.clients[1];
   EXPECT_TRUE(
       scenario.cluster.run_task(reader, read_file(*reader.client, "lost"))
