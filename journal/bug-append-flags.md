@@ -24,6 +24,21 @@ shared file. The design follows an earlier attempt that never landed.
 **Cost.** One read of `/proc/TID/syscall` for each append from 256 bytes on. A caller that the daemon cannot inspect can get EINTR
 or ESTALE for a positional write at the old end of a file that another mount has just resized.
 
-**What remains.** Appends of such callers are atomic only within one request, and their `RWF_NOAPPEND` is ignored. On the kernels
-where an inspection takes a clock tick, only requests from 512 KiB on are inspected. The offset after an append (N23) has no fix:
-the kernel computes it before the request, and the reply has only a length.
+**What remains.** Appends of such callers are atomic only within one request, and their `RWF_NOAPPEND` is ignored.
+
+## N80 on Linux 6.12.0 to 6.12.53 and 6.13 to 6.17
+
+An inspection takes a clock tick there, so only requests from 512 KiB on were inspected, and an append of over 64 buffers could interleave. Every kernel now has
+the same threshold of 256 bytes, which `small_vectored_append_is_split` covers. The cost on those kernels, up to a tick for each such append, was not measured.
+
+## N23 (open): the offset after an append
+
+No reply can correct it. In Linux 6.12, `fuse_direct_write_iter` (fs/fuse/file.c) calls `generic_write_checks`, which sets `ki_pos` from the cached `i_size`, before it
+sends any request. `fuse_direct_io` then adds only the length in the reply, and `fuse_send_write` turns a length above the request's into EIO. `fuse_file_llseek` answers
+`SEEK_CUR` without a request.
+
+| Alternative, compared by reasoning | Why not |
+|---|---|
+| Refresh the size during the append | `ki_pos` is already set |
+| Push each new size to every mount that has the file open | Another append can still come between the kernel's read of the size and the request |
+| Fail an append at a stale size with EINTR | The kernel does not restart it, so `echo >> log` would fail on a shared log, for the sake of an offset that it never reads |

@@ -13,11 +13,14 @@ inspects the caller of each attribute change:
 | Call | Refused |
 |---|---|
 | By path | Never |
-| By descriptor | If the caller's process opened a fenced handle of the inode, or the inode has no live handle |
-| Unknown | If the caller's process opened a fenced handle of the inode |
+| By descriptor | If the inode has no live handle. Otherwise the daemon copies the descriptor with `pidfd_getfd`, and refuses if a GETLK through the copy fails |
+| Unknown, or the copy fails | If the caller's process opened a fenced handle of the inode |
 
-**Limits.** A process that has both kinds of handle gets EIO through either. A call passes through an inherited fenced descriptor if it
-cannot be inspected, or if the inode also has a live handle. So does every call from outside the daemon's PID namespace.
+The copy came second. Before it, an inherited fenced descriptor passed, and a process with both kinds of handle got EIO through either.
+
+**Still open.** A call from outside the daemon's PID namespace passes, as does one through an inherited descriptor if the daemon lacks `CAP_SYS_PTRACE`. In Linux 6.12,
+`fuse_do_setattr` (fs/fuse/dir.c) names a handle only with `ATTR_FILE`, which `fchmod`, `fchown` and `futimens` do not set, and such a caller has the ID 0. Its request equals that of a
+`chmod` by path. `fenced_descriptor_of_hidden_caller` shows it.
 
 **Failed attempt.** The first version also refused callers that had opened no live handle, and all callers with the ID 0. An independent
 test, by a model, showed that this failed `tool > frame` and, with the daemon in a container, every `chmod` by path.

@@ -12,8 +12,16 @@ Found by an independent test of the mounts, by a model.
 
 **Cost.** 16 bytes per 64 KiB of uncommitted data.
 
-## N150 (open)
+## N150
 
-A `touch` on one mount is undone by the commit of an earlier write on another, because a change of the time ignores the write lease. To
-try: the leader sends the holder a handover notice, and waits up to 1 s for the release. It should not join the queue for the lease, as a
-truncation does: that queue revokes a slow holder's lease, so a `touch` could drop accepted data. `earlier_write_undoes_remote_utime` shows it.
+**Symptom.** A `touch` on one mount was undone by the commit of an earlier write on another.
+
+**Cause.** A change of the time ignored the write lease.
+
+**Fix.** The leader sends the holder a handover notice, and waits up to 1 s for the release. If the lease remains, the command stores its own time in the
+lease's row. Commits of writes up to that time keep the modification time, and the holder's `stat` does the same. Only this second step compares the clocks of two
+nodes. Joining the queue for the lease, as a truncation does, was rejected: that revokes the lease of a holder that is cut off, so a `touch` could drop accepted data.
+
+**Tests.** `earlier_write_undoes_remote_utime` and `test_touch_outlasts_a_delayed_commit`.
+
+**Cost.** A `touch` of a file that another mount is writing costs that mount a commit, and waits up to 1 s.

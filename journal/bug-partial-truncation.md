@@ -10,7 +10,8 @@ Found by an independent test of suspected bugs, by a model.
 size, which no read reaches. If the sender dies, the next resize or acquisition of the lease erases them before it takes effect, so a growth
 never reveals them. Commands of 0.1.0 replay as before.
 
-**Still open.** Hole punching proceeds in steps, from the end. Hiding its slices would need a persistent list of pending holes in every read.
+**Holes** proceeded in such steps too, from the end. Now the first command enters the rest of the hole in the table `pending_holes`, and reads, copies and
+compactions omit its slices. The same commands as above erase them. The table is new in snapshot version 5.
 
 **Tests.** `truncate_is_not_atomic` and `src/metadata/tests/truncation_test.cc`.
 

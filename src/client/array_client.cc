@@ -18,6 +18,7 @@ constexpr Duration kBacklogTimeout = 3s;
 // A connection without a reply for this long is dead, even if its server
 // answers on another one.
 constexpr Duration kConnectionTimeout = 15s;
+constexpr Duration kSlowServerPeriod = 300s;
 constexpr Duration kReloadInterval = 1s;
 
 bool is_server_error(const Error& error) {
@@ -66,15 +67,15 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
 Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
                                                  proto::WriteBlocks request,
                                                  BufferList payload,
-                                                 Duration timeout) {
+                                                 WriteAttempt attempt) {
   CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
   const LunId lun_id = get_lun_id(request.address());
   request.set_generation(to_integer(operation.generation));
   proto::BlockRequest envelope;
   *envelope.mutable_write() = std::move(request);
-  const Result<Reply<proto::BlockResponse>> reply =
-      co_await call(operation, lun_id, envelope, runtime_.get_time() + timeout,
-                    std::move(payload));
+  const Result<Reply<proto::BlockResponse>> reply = co_await call(
+      operation, lun_id, envelope, runtime_.get_time() + attempt.timeout,
+      std::move(payload), attempt);
   if (!reply.has_error()) co_return reply.get_value().message.incarnation();
   suspend_lun(lun_id, reply.get_error());
   co_return reply.get_error();
@@ -82,13 +83,14 @@ Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
 
 Task<Result<void>> ArrayClient::flush_lun(Operation operation, LunId lun_id,
                                           uint64_t incarnation,
-                                          Duration timeout) {
+                                          WriteAttempt attempt) {
   proto::BlockRequest request;
   request.mutable_flush()->set_generation(to_integer(operation.generation));
   request.mutable_flush()->set_lun_id(to_integer(lun_id));
   request.mutable_flush()->set_incarnation(incarnation);
   const Result<Reply<proto::BlockResponse>> reply =
-      co_await call(operation, lun_id, request, runtime_.get_time() + timeout);
+      co_await call(operation, lun_id, request,
+                    runtime_.get_time() + attempt.timeout, {}, attempt);
   if (!reply.has_error()) co_return {};
   suspend_lun(lun_id, reply.get_error());
   co_return reply.get_error();
@@ -96,7 +98,7 @@ Task<Result<void>> ArrayClient::flush_lun(Operation operation, LunId lun_id,
 
 Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     Operation operation, LunId lun_id, const proto::BlockRequest& request,
-    TimePoint deadline, BufferList payload) {
+    TimePoint deadline, BufferList payload, WriteAttempt attempt) {
   CO_RETURN_IF_ERROR(membership_.check_operation(operation));
   if (!luns_.contains(lun_id))
     CO_RETURN_IF_ERROR(co_await load_luns(operation));
@@ -121,18 +123,15 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
   DeadlineExtension extension;
   if (request.has_read() || request.has_write() || request.has_flush()) {
     tracking.emplace(monitor.track_request());
-    const TimePoint limit =
-        std::min(operation.deadline, start_time + max_backlog_wait_);
-    extension = [&, limit] {
-      TimePoint later_deadline = monitor.get_progress_time() + kBacklogTimeout;
-      if (request.has_write()) {
-        const TimePoint link_deadline =
-            std::min(monitor.get_no_backlog_time() + kBacklogTimeout,
-                     std::max(start_time, connection.last_reply_time) +
-                         kConnectionTimeout);
-        later_deadline = std::max(later_deadline, link_deadline);
-      }
-      return std::min(limit, later_deadline);
+    extension = [&] {
+      return std::min(
+          operation.deadline,
+          request.has_read()
+              ? std::min(start_time + max_backlog_wait_,
+                         monitor.get_progress_time() + kBacklogTimeout)
+              : extend_write(lun_id,
+                             request.has_write() ? &connection : nullptr,
+                             start_time, attempt));
     };
   }
   Result<Reply<proto::BlockResponse>> reply =
@@ -146,10 +145,46 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     }
   } else {
     connection.last_reply_time = runtime_.get_time();
-    if (request.has_write()) last_write_time_ = connection.last_reply_time;
+    if (request.has_write()) {
+      last_write_time_ = connection.last_reply_time;
+      if (!attempt.is_failing()) upload_progress_time_ = last_write_time_;
+    }
     record_request(request, transfer_size, runtime_.get_time() - start_time);
   }
   co_return std::move(reply);
+}
+
+TimePoint ArrayClient::extend_write(LunId lun_id, const Connection* connection,
+                                    TimePoint start_time,
+                                    WriteAttempt attempt) {
+  const TimePoint now = runtime_.get_time();
+  const ProgressMonitor& monitor = get_monitor(lun_id);
+  TimePoint deadline = monitor.get_progress_time() + kBacklogTimeout;
+  if (connection != nullptr) {
+    const TimePoint link_deadline =
+        std::min(monitor.get_no_backlog_time() + kBacklogTimeout,
+                 std::max(start_time, connection->last_reply_time) +
+                     std::max(kConnectionTimeout, attempt.timeout));
+    deadline = std::max(deadline, link_deadline);
+  }
+  if (deadline <= now) return deadline;
+  if (!attempt.is_failing()) upload_progress_time_ = now;
+  if (now - start_time >= max_backlog_wait_ / 3) {
+    slow_server_expiries_[luns_.at(lun_id).server_name()] =
+        now + kSlowServerPeriod;
+  }
+  // A resend to a server that is as slow would only lengthen the queues.
+  if (attempt.failure_count > 1 || !has_fast_server()) return deadline;
+  return std::min(deadline, start_time + max_backlog_wait_);
+}
+
+bool ArrayClient::has_fast_server() const {
+  return std::ranges::any_of(luns_, [this](const auto& entry) {
+    const auto expiry = slow_server_expiries_.find(entry.second.server_name());
+    return !suspended_luns_.contains(entry.first) &&
+           (expiry == slow_server_expiries_.end() ||
+            expiry->second <= runtime_.get_time());
+  });
 }
 
 Task<Result<void>> ArrayClient::load_luns(Operation operation) {

@@ -12,6 +12,16 @@
 
 namespace arenafs {
 
+// The state of an uploader when it starts an extent.
+struct WriteAttempt {
+  Duration timeout{};
+  // The failed uploads since the uploader's last commit.
+  uint64_t failure_count = 0;
+
+  // The writes of such an uploader are no evidence of progress.
+  bool is_failing() const { return failure_count > 3; }
+};
+
 // This member's connections to the block servers, and their reachability.
 class ArrayClient {
  public:
@@ -27,16 +37,17 @@ class ArrayClient {
   // write_blocks() returns the incarnation that flush_lun() must name.
   Task<Result<uint64_t>> write_blocks(Operation operation,
                                       proto::WriteBlocks request,
-                                      BufferList payload, Duration timeout);
+                                      BufferList payload, WriteAttempt attempt);
   Task<Result<void>> flush_lun(Operation operation, LunId lun_id,
-                               uint64_t incarnation, Duration timeout);
+                               uint64_t incarnation, WriteAttempt attempt);
 
   // Sends any request to the server of `lun_id`, once. A read, write or flush
   // outlasts `deadline` while the LUN has a backlog that advances. So does a
-  // write that waits for a slow link to a server without a backlog.
+  // write that waits for a slow link to a server without a backlog. A write
+  // leaves a slow server only for one that can be faster.
   Task<Result<Reply<proto::BlockResponse>>> call(
       Operation operation, LunId lun_id, const proto::BlockRequest& request,
-      TimePoint deadline, BufferList payload = {});
+      TimePoint deadline, BufferList payload = {}, WriteAttempt attempt = {});
 
   // Suspends the LUN and returns false if it is unreachable or stalled.
   Task<bool> verify_lun(LunId lun_id);
@@ -44,6 +55,9 @@ class ArrayClient {
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
   // Returns when a write was last acknowledged, or a backlog advanced.
   TimePoint get_write_progress_time() const;
+  // Returns when a write of an uploader that is not failing was last
+  // acknowledged, or was found in a queue that advances.
+  TimePoint get_upload_progress_time() const { return upload_progress_time_; }
   // Whether a LUN has recently lacked backing storage, as a sparse file on a
   // full file system does.
   bool lacks_backing_storage() const {
@@ -65,6 +79,12 @@ class ArrayClient {
     size_t bulk_count = 0;
   };
 
+  // Returns until when a write or a flush that has passed its deadline may
+  // wait. `connection` is null for a flush, which has no payload to wait for.
+  TimePoint extend_write(LunId lun_id, const Connection* connection,
+                         TimePoint start_time, WriteAttempt attempt);
+  // Whether any server is reachable, and has not been slow recently.
+  bool has_fast_server() const;
   Task<Result<void>> load_luns(Operation operation);
   // Finds the new server or address of a LUN that has moved.
   Task<void> reload_luns();
@@ -91,6 +111,9 @@ class ArrayClient {
   std::map<std::string, Connections> connections_;
   std::map<std::string, Connections> write_connections_;
   TimePoint last_write_time_ = TimePoint::min();
+  TimePoint upload_progress_time_ = TimePoint::min();
+  // By name: until when a server counts as slow.
+  std::map<std::string, TimePoint> slow_server_expiries_;
   std::map<LunId, ProgressMonitor> monitors_;
   std::set<LunId> suspended_luns_;
   TimePoint no_space_expiry_ = TimePoint::min();

@@ -45,8 +45,7 @@ Task<Result<SharedQueryResult>> read_metadata(ClientComponents& client,
 Task<Result<proto::Attributes>> apply_mutation(ClientComponents& client,
                                                proto::Mutation mutation,
                                                InodeId inode_id = {}) {
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      client.membership.begin_operation());
+  CO_ASSIGN_OR_RETURN(Operation operation, client.membership.begin_operation());
   // tar and cp set the time after their last write. If this commit releases the
   // write lease, their close needs no mutation.
   if (const auto inode = client.inodes.find(inode_id);
@@ -64,7 +63,7 @@ Task<Result<proto::Attributes>> apply_mutation(ClientComponents& client,
 
 // Calls prepare_publication() for the inode of an entry.
 Task<Result<std::optional<Error>>> prepare_entry_publication(
-    ClientComponents& client, Operation operation, uint64_t parent_id,
+    ClientComponents& client, Operation& operation, uint64_t parent_id,
     std::string name) {
   CO_ASSIGN_OR_RETURN(
       const InodeId inode_id,
@@ -86,7 +85,7 @@ Task<Result<std::optional<Error>>> release_write_leases(
     FileWriter& writer = *inode->writer;
     while (writer.has_lease()) {
       CO_RETURN_IF_ERROR(co_await client.membership.wait_until_live(deadline));
-      const Operation operation{client.membership.get_generation(), deadline};
+      Operation operation{client.membership.get_generation(), deadline};
       const Result<void> flushed =
           co_await writer.flush(operation, /*release=*/true);
       if (flushed.has_error(ErrorCode::kTimeout)) co_return flushed.get_error();
@@ -212,8 +211,7 @@ Task<Result<proto::Attributes>> Client::create_node(proto::Create request) {
 
 Task<Result<proto::Attributes>> Client::create_link(proto::Link request) {
   ClientComponents& client = *components_;
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      client.membership.begin_operation());
+  CO_ASSIGN_OR_RETURN(Operation operation, client.membership.begin_operation());
   CO_RETURN_IF_ERROR(co_await prepare_publication(client, operation,
                                                   InodeId{request.inode_id()}));
   proto::Mutation mutation;
@@ -227,7 +225,7 @@ Task<Result<proto::Attributes>> Client::create_link(proto::Link request) {
 Task<Result<proto::Attributes>> Client::link_unnamed_file(FileHandle* handle,
                                                           proto::Link request) {
   ClientComponents& client = *components_;
-  CO_ASSIGN_OR_RETURN(const Operation operation,
+  CO_ASSIGN_OR_RETURN(Operation operation,
                       handle->is_writable ? client.begin_write(*handle)
                                           : client.begin_operation(*handle));
   // Prevents the reclaim until the link is applied.
@@ -257,8 +255,7 @@ Task<Result<void>> Client::remove_entry(proto::Remove request) {
 
 Task<Result<void>> Client::rename_entry(proto::Rename request) {
   ClientComponents& client = *components_;
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      client.membership.begin_operation());
+  CO_ASSIGN_OR_RETURN(Operation operation, client.membership.begin_operation());
   std::optional<Error> loss;
   if (client.inodes.has_writers() || !client.losses.empty()) {
     CO_ASSIGN_OR_RETURN(loss, co_await prepare_entry_publication(

@@ -72,8 +72,7 @@ Task<Result<void>> commit_change(ClientComponents& client, FileHandle& handle,
 Task<Result<BufferList>> read_current_data(ClientComponents& client,
                                            FileHandle* handle, uint64_t offset,
                                            uint64_t length) {
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      client.begin_operation(*handle));
+  CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(*handle));
   // Taken first: a commit can complete while the read is in flight.
   FileWriter* writer = handle->inode->writer.get();
   const std::optional<PendingAttributes> pending =
@@ -94,8 +93,8 @@ Task<Result<BufferList>> read_current_data(ClientComponents& client,
                                              offset, length);
     }
     if (committed.has_error()) co_return committed.get_error();
-    const uint64_t data_version = handle->reader.get_max_data_version();
-    if (!writer->is_superseded(*pending, data_version)) {
+    const uint64_t write_version = handle->reader.get_max_write_version();
+    if (!writer->is_superseded(*pending, write_version)) {
       if (writes.empty() &&
           get_total_size(committed.get_value()) == visible_length) {
         co_return std::move(committed);
@@ -156,7 +155,9 @@ Result<void> Client::check_lost_writes(const FileHandle* handle) {
 
 void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
                                   const Error& error) {
-  handle->inode->writer->record_damage(error, offset);
+  handle->inode->writer->record_damage(
+      error, offset,
+      std::max(handle->write_version, handle->reader.get_max_write_version()));
   if (!std::exchange(handle->is_failed_close_reported, true)) {
     components_->failures.report_failure(handle->inode->id, error);
   }
@@ -186,7 +187,7 @@ Task<Result<uint64_t>> Client::copy_range(
     uint64_t target_offset, uint64_t length, bool clear_privileges) {
   ClientComponents& client = *components_;
   CO_RETURN_IF_ERROR(client.begin_operation(*source));
-  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(*target));
+  CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(*target));
   CO_RETURN_IF_ERROR(
       co_await client.commit_pending_writes(operation, source->inode->id));
   proto::Mutation mutation;
@@ -211,7 +212,7 @@ Task<Result<uint64_t>> Client::copy_range(
 
 Task<Result<uint64_t>> Client::seek_file(FileHandle* handle, uint64_t offset,
                                          bool is_hole) {
-  CO_ASSIGN_OR_RETURN(const Operation operation,
+  CO_ASSIGN_OR_RETURN(Operation operation,
                       components_->begin_operation(*handle));
   CO_RETURN_IF_ERROR(co_await components_->commit_pending_writes(
       operation, handle->inode->id));

@@ -9,6 +9,8 @@
 namespace arenafs {
 namespace {
 
+constexpr Duration kLossReportTimeout = 1s;
+
 // Makes sure that the leader asks this member before it reclaims `inode`. A
 // query in an unchanged session does that, and every later session starts with
 // the inode in its list.
@@ -33,6 +35,7 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
                       proto::Attributes attributes) {
   auto handle = std::make_unique<FileHandle>(client.reader_context, inode);
   if (inode->writer) handle->loss_count = inode->writer->get_loss_count();
+  handle->write_version = attributes.write_version();
   if (mode.is_writable) {
     handle->is_writable = true;
     handle->generation = operation.generation;
@@ -48,8 +51,7 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
                                 bool is_closing) {
   if (!handle.is_writable) {
     if (is_closing) co_return {};
-    CO_ASSIGN_OR_RETURN(const Operation operation,
-                        client.begin_operation(handle));
+    CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(handle));
     CO_RETURN_IF_ERROR(
         co_await client.commit_pending_writes(operation, handle.inode->id));
     co_return co_await check_synced_file(client, operation, handle);
@@ -61,7 +63,7 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   const bool release = is_closing || (!writer.is_release_deferred() &&
                                       !std::exchange(handle.was_synced, true));
   writer.request_commit(release);
-  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(handle));
+  CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(handle));
   const TimePoint start_time = client.runtime.get_time();
   Result<void> result = co_await writer.flush(operation, release);
   process_metrics.file_flushes.record_duration(client.runtime.get_time() -
@@ -154,6 +156,13 @@ Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
     spdlog::error("close of inode_id={} failed: {}", handle->inode->id,
                   result.get_error().message);
     components_->failures.report_failure(handle->inode->id, result.get_error());
+  }
+  // Another member can rename the file as soon as this call has returned.
+  if (result.has_error() && !result.has_error(ErrorCode::kSuspended) &&
+      !result.has_error(ErrorCode::kTimeout)) {
+    co_await components_->failures.wait_for_loss_reports(
+        handle->inode->id,
+        components_->runtime.get_time() + kLossReportTimeout);
   }
   co_return std::move(result);
 }

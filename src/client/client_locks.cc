@@ -89,8 +89,7 @@ class LockWait {
 
 Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
                             const proto::FileLock& lock) {
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      client.begin_operation(handle));
+  CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(handle));
   OpenInode& inode = *handle.inode;
   // A downgrade lets other members read what the exclusive lock protected.
   CO_RETURN_IF_ERROR(
@@ -180,6 +179,7 @@ Task<Result<void>> Client::set_lock(FileHandle* handle, proto::FileLock lock,
     client.start_unlock(handle->inode, make_full_unlock(lock.owner(), true));
   }
   while (result.has_error(ErrorCode::kWouldBlock) && is_interrupted) {
+    const Semaphore::Permit permit = co_await client.lock_waits.acquire();
     // A lock wait has no timeout, so each round is an operation of its own.
     CO_ASSIGN_OR_RETURN(const Operation operation,
                         client.begin_operation(*handle));

@@ -46,7 +46,7 @@ Result<void> check_usage(const proto::Usage& usage, uint64_t byte_count) {
 Task<Result<void>> Client::check_space(FileHandle* handle, uint64_t offset,
                                        uint64_t length) {
   ClientComponents& client = *components_;
-  CO_ASSIGN_OR_RETURN(const Operation operation, client.begin_write(*handle));
+  CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(*handle));
   if (offset > kMaxFileSize || length > kMaxFileSize - offset) {
     co_return make_error(ErrorCode::kFileTooLarge,
                          "offset={} length={} exceeds the file size limit",

@@ -19,6 +19,8 @@ class Compactor {
   // Schedules an examination of what the applied `mutation` has changed.
   void record_mutation(InodeId inode_id, const proto::Mutation& mutation,
                        const proto::MutationResult& result);
+  // The same for a range of a file.
+  void record_change(InodeId inode_id, uint64_t offset, uint64_t length);
 
  private:
   struct ChangedRange {
@@ -27,7 +29,6 @@ class Compactor {
   };
   struct Rewrite;
 
-  void record_change(InodeId inode_id, uint64_t offset, uint64_t length);
   Task<void> run();
   Task<Result<void>> compact_range(InodeId inode_id, ChangedRange range);
   // Appends the verified bytes of `plan` to the log. Omits damaged ones.

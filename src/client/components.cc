@@ -22,7 +22,7 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
       failures(runtime, membership, metadata),
       session(runtime, leader, membership, metadata,
               config.mount.memory_limit / 8),
-      losses(session, config.mount.memory_limit / 64),
+      losses(session, failures, config.mount.memory_limit / 64),
       array(runtime, config, credentials, membership, metadata),
       allocator(runtime, membership, metadata, array),
       chunks(runtime, config.mount.memory_limit / 16 * 7),
@@ -103,7 +103,7 @@ Result<Operation> ClientComponents::begin_deallocation(
   return lacks_space ? begin_operation(handle) : operation;
 }
 
-Task<Result<void>> ClientComponents::commit_pending_writes(Operation operation,
+Task<Result<void>> ClientComponents::commit_pending_writes(Operation& operation,
                                                            InodeId inode_id) {
   const std::shared_ptr<OpenInode> inode = inodes.find(inode_id);
   if (!inode || !inode->writer) co_return {};
@@ -119,8 +119,8 @@ Task<Result<proto::Attributes>> ClientComponents::read_attributes(
   const proto::Query query = make_inode_query(inode_id);
   CO_ASSIGN_OR_RETURN(SharedQueryResult result,
                       co_await session.read(operation, query));
-  const uint64_t data_version = result->attributes().data_version();
-  if (pending && inode->writer->is_superseded(*pending, data_version)) {
+  const uint64_t write_version = result->attributes().write_version();
+  if (pending && inode->writer->is_superseded(*pending, write_version)) {
     // The lease may be released or revoked, so another member may be writing.
     CO_RETURN_IF_ERROR(co_await inode->writer->settle_writes(operation));
     pending.reset();
@@ -136,9 +136,11 @@ Task<Result<proto::Attributes>> ClientComponents::read_attributes(
     if (pending->clear_privileges) {
       attributes.set_mode(clear_privilege_bits(attributes.mode()));
     }
-    *attributes.mutable_modification_time() =
-        *attributes.mutable_change_time() =
-            make_timestamp(pending->modification_time_ns);
+    if (pending->modification_time_ns > attributes.time_update_ns()) {
+      *attributes.mutable_modification_time() =
+          *attributes.mutable_change_time() =
+              make_timestamp(pending->modification_time_ns);
+    }
   }
   co_return std::move(attributes);
 }

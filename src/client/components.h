@@ -23,8 +23,9 @@ struct ClientComponents {
   // lack of space or quota does not prevent.
   Result<Operation> begin_deallocation(const FileHandle& handle) const;
 
-  // Commits this client's pending writes to `inode_id`, if any.
-  Task<Result<void>> commit_pending_writes(Operation operation,
+  // Commits this client's pending writes to `inode_id`, if any. Can extend
+  // `operation`, as FileWriter::flush() does.
+  Task<Result<void>> commit_pending_writes(Operation& operation,
                                            InodeId inode_id);
   // Returns current attributes that include this client's uncommitted writes.
   Task<Result<proto::Attributes>> read_attributes(Operation operation,
@@ -56,6 +57,10 @@ struct ClientComponents {
   ReaderContext reader_context;
   OpenInodeTable inodes;
   Condition unlock_completed;
+  // Lock waits take at most 7/8 of the requests that the leader admits from one
+  // member. Each lasts at most kMaxServerWait, so they take turns.
+  static constexpr uint64_t kMaxLockWaitCount = 3584;
+  Semaphore lock_waits{runtime, kMaxLockWaitCount};
   absl::flat_hash_map<FileHandle*, std::unique_ptr<FileHandle>> handles;
 };
 

@@ -7,13 +7,14 @@ namespace arenafs {
 
 ExtentUpload::ExtentUpload(Runtime& runtime, ArrayClient& array,
                            Operation operation,
-                           Allocator::Reservation reservation, Duration timeout,
+                           Allocator::Reservation reservation,
+                           WriteAttempt attempt,
                            std::shared_ptr<Condition> settled)
     : runtime_(runtime),
       array_(array),
       operation_(operation),
       reservation_(std::move(reservation)),
-      timeout_(timeout),
+      attempt_(attempt),
       settled_(std::move(settled)) {
   extent_.set_address(reservation_.get_address());
   extent_.set_nonce(runtime_.get_random());
@@ -85,13 +86,13 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
   CO_ASSIGN_OR_RETURN(
       const uint64_t incarnation,
       co_await array_.write_blocks(operation_, std::move(request),
-                                   std::move(payload), timeout_));
+                                   std::move(payload), attempt_));
   incarnation_ = std::min(incarnation_, incarnation);
   // A failed write never decrements the count, so no flush follows it.
   if (--pending_write_count_ > 0 || !is_sealed_) co_return {};
   if (!should_flush || incarnation != incarnation_) {
     CO_RETURN_IF_ERROR(co_await array_.flush_lun(
-        operation_, get_lun_id(extent_.address()), incarnation_, timeout_));
+        operation_, get_lun_id(extent_.address()), incarnation_, attempt_));
   }
   reservation_.set_queued_size(0);
   outcome_.emplace();

@@ -16,7 +16,7 @@ class ExtentUpload : public std::enable_shared_from_this<ExtentUpload> {
   // `settled` is notified when get_outcome() gets a value. It is shared because
   // requests can outlive the owner of the upload.
   ExtentUpload(Runtime& runtime, ArrayClient& array, Operation operation,
-               Allocator::Reservation reservation, Duration timeout,
+               Allocator::Reservation reservation, WriteAttempt attempt,
                std::shared_ptr<Condition> settled);
 
   // Returns how much more data fits.
@@ -43,7 +43,7 @@ class ExtentUpload : public std::enable_shared_from_this<ExtentUpload> {
   ArrayClient& array_;
   Operation operation_;
   Allocator::Reservation reservation_;
-  Duration timeout_;
+  WriteAttempt attempt_;
   std::shared_ptr<Condition> settled_;
 
   proto::Extent extent_;

@@ -40,6 +40,35 @@ void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
   start_report(inode_id, cause, proto::ReportFailedClose::FAILED_READ);
 }
 
+void FailureReporter::report_data_loss(const proto::ReportDataLoss& report) {
+  const InodeId inode_id{report.inode_id()};
+  std::deque<proto::Mutation>& queue = loss_reports_[inode_id];
+  // Each dropped page of a mapping repeats the report.
+  if (!queue.empty() && queue.back().report_data_loss().SerializeAsString() ==
+                            report.SerializeAsString()) {
+    return;
+  }
+  *queue.emplace_back().mutable_report_data_loss() = report;
+  ++pending_report_count_;
+  if (queue.size() == 1) runtime_.spawn(send_loss_reports(inode_id));
+}
+
+Task<void> FailureReporter::wait_for_loss_reports(InodeId inode_id,
+                                                  TimePoint deadline) {
+  while (loss_reports_.contains(inode_id) && runtime_.get_time() < deadline) {
+    co_await report_completed_.wait(deadline);
+  }
+}
+
+Task<void> FailureReporter::send_loss_reports(InodeId inode_id) {
+  for (auto& queue = loss_reports_.at(inode_id); !queue.empty();
+       queue.pop_front()) {
+    co_await send_report(queue.front());
+  }
+  loss_reports_.erase(inode_id);
+  report_completed_.notify_all();
+}
+
 Task<Result<void>> FailureReporter::wait_for_reports(TimePoint deadline) {
   while (pending_report_count_ > 0) {
     if (runtime_.get_time() >= deadline) {

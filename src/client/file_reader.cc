@@ -55,8 +55,8 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
     CO_ASSIGN_OR_RETURN(const SharedQueryResult mapping,
                         co_await get_mapping(operation, offset, requested_end,
                                              suspect_nonce.has_value()));
-    max_data_version_ =
-        std::max(max_data_version_, mapping->attributes().data_version());
+    max_write_version_ =
+        std::max(max_write_version_, mapping->attributes().write_version());
     const uint64_t size = mapping->attributes().size();
     if (offset >= size) break;
     const uint64_t end =

@@ -41,8 +41,8 @@ class FileReader {
   Task<Result<uint64_t>> seek(Operation operation, uint64_t start,
                               bool is_hole);
 
-  // Returns the highest data version that read() has used.
-  uint64_t get_max_data_version() const { return max_data_version_; }
+  // Returns the highest write version that read() has used.
+  uint64_t get_max_write_version() const { return max_write_version_; }
 
  private:
   // Returns current attributes with an extent map that covers [offset, end), so
@@ -59,7 +59,7 @@ class FileReader {
   ReaderContext& context_;
   InodeId inode_id_;
   ReadWindow window_;
-  uint64_t max_data_version_ = 0;
+  uint64_t max_write_version_ = 0;
 };
 
 }  // namespace arenafs

@@ -21,6 +21,11 @@ constexpr uint64_t kMaxPendingSize = 3 * kMaxExtentDataLength;
 constexpr size_t kMaxPendingSegmentCount = kMaxCommitSliceCount / 2;
 constexpr Duration kLeaseRetryDelay = 1ms;
 constexpr Duration kStallPollInterval = 50ms;
+// Allows an upload to leave a full LUN and a silent one.
+constexpr Duration kBlockedUploadTimeout = 5s;
+// In membership leases: how long a handover waits for uploads that fail or lack
+// space.
+constexpr int kMaxRecoveryLeaseCount = 6;
 
 // Returns a commit that only proves that the sender holds the lease.
 proto::Mutation make_empty_commit(InodeId inode_id, LeaseEpoch epoch) {
@@ -78,6 +83,7 @@ struct FileWriter::Lease {
   TimePoint progress_time;
   // When the leader last extended its handover, as far as this member knows.
   std::optional<TimePoint> handover_report_time;
+  TimePoint handover_start_time;
   std::optional<Error> failure;
 };
 
@@ -99,6 +105,7 @@ void FileWriter::adopt_lease(const proto::MutationResult& result) {
   base_data_version_ =
       get_remote_data_version(result.attributes().data_version());
   last_data_version_ = result.attributes().data_version();
+  write_version_ = result.lease_epoch();
   lease_ = std::make_shared<Lease>(context_, result, changed_);
   context_.runtime.spawn(run_uploads(owner_.lock(), lease_));
   context_.runtime.spawn(run_commits(owner_.lock(), lease_));
@@ -132,7 +139,7 @@ Task<Result<uint64_t>> FileWriter::write(Operation operation,
   }
 }
 
-Task<Result<void>> FileWriter::flush(Operation operation, bool release) {
+Task<Result<void>> FileWriter::flush(Operation& operation, bool release) {
   const std::shared_ptr<Lease> lease = lease_;
   if (!lease) co_return {};
   const uint64_t end = lease->log.get_end();
@@ -160,7 +167,7 @@ Task<Result<void>> FileWriter::flush_or_drop(Operation operation) {
   co_return {};
 }
 
-Task<Result<void>> FileWriter::settle_writes(Operation operation) {
+Task<Result<void>> FileWriter::settle_writes(Operation& operation) {
   const uint64_t initial_failure_count = failure_count_;
   Result<void> result = co_await flush(operation, /*release=*/false);
   if (failure_count_ != initial_failure_count) co_return {};
@@ -186,14 +193,14 @@ void FileWriter::request_commit(bool release) {
 Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     Operation operation, proto::Mutation mutation) {
   const uint64_t initial_loss_count = loss_count_;
-  // Those writes would wait for the space that the truncation frees.
-  if (context_.array.lacks_backing_storage() &&
-      erases_pending_writes(mutation)) {
-    fail({ErrorCode::kNoSpace, "the storage that backs a LUN is full"});
-  }
+  CO_RETURN_IF_ERROR(co_await drop_blocked_writes(operation, mutation));
   CO_RETURN_IF_ERROR(co_await lock(operation));
   const absl::Cleanup unlocker = [this] { unlock(); };
   CO_RETURN_IF_ERROR(co_await settle_writes(operation));
+  // A truncation clears the store's mark of a loss, so it must follow that
+  // mark.
+  co_await context_.failures.wait_for_loss_reports(
+      inode_id_, context_.membership.get_wait_deadline(operation));
   if (loss_count_ != initial_loss_count && !erases_lost_writes(mutation)) {
     co_return last_failure_;
   }
@@ -226,6 +233,8 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   }
   if (!result.has_error()) {
     context_.compactor.record_mutation(inode_id_, mutation, result.get_value());
+    write_version_ = std::max(write_version_,
+                              result.get_value().attributes().write_version());
     // The caller has erased the damaged part, or has accepted the contents.
     if (mutation.has_set_attributes() && loss_count_ == settled_loss_count) {
       context_.losses.erase_loss(inode_id_);
@@ -262,15 +271,18 @@ void FileWriter::hand_over(LeaseEpoch epoch) {
 void FileWriter::report_handover_progress() {
   const TimePoint now = context_.runtime.get_time();
   std::optional<TimePoint>& report_time = lease_->handover_report_time;
-  if (!report_time) report_time = now;
+  if (!report_time) report_time = lease_->handover_start_time = now;
   if (now - *report_time < context_.timers.membership_lease / 6) return;
   // On a nearly full array, the members take turns with one grant.
   const bool is_queued_for_space = context_.allocator.is_waiting_for_grant() &&
                                    context_.array.get_suspended_luns().empty();
-  if (!is_queued_for_space &&
-      context_.array.get_write_progress_time() <= *report_time) {
-    return;
-  }
+  // Unlike uploads that advance, these two can continue for ever.
+  const bool is_recovering =
+      now - lease_->handover_start_time <
+          kMaxRecoveryLeaseCount * context_.timers.membership_lease &&
+      (is_queued_for_space ||
+       context_.array.get_write_progress_time() > *report_time);
+  if (!is_recovering && get_upload_progress_time() <= *report_time) return;
   COUNT_EVENT("client.handover_extended");
   report_time = now;
   context_.metadata.spawn_mutation(make_empty_commit(inode_id_, lease_->epoch));
@@ -285,7 +297,9 @@ void FileWriter::fail(const Error& error) {
                lease_->log.get_end() - lease_->log.get_start(), inode_id_,
                error.message);
   if (!lease_->log.empty()) {
-    record_loss(error, lease_->log.get_first_file_offset());
+    ++loss_count_;
+    record_damage(error, lease_->log.get_first_file_offset(), write_version_,
+                  lease_->epoch);
   }
   if (lease_->operation.generation == context_.membership.get_generation()) {
     // The handle may never be closed, and a fence lists only leased files.
@@ -300,18 +314,13 @@ void FileWriter::fail(const Error& error) {
   end_lease();
 }
 
-void FileWriter::record_loss(const Error& error, uint64_t first_offset) {
-  ++loss_count_;
-  last_failure_ = error;
-  record_damage(error, first_offset);
-}
-
-void FileWriter::record_damage(const Error& error, uint64_t first_offset) {
+void FileWriter::record_damage(const Error& error, uint64_t first_offset,
+                               uint64_t seen_version, LeaseEpoch ended_epoch) {
   context_.losses.record_loss(
       inode_id_, {.cause = error,
                   .first_offset = first_offset,
-                  .data_version = last_data_version_,
-                  .modification_time_ns = sent_modification_time_ns_});
+                  .write_version = std::max(write_version_, seen_version),
+                  .lease_epoch = ended_epoch});
 }
 
 bool FileWriter::is_release_deferred() const {
@@ -326,6 +335,8 @@ bool FileWriter::is_stalled() const {
       std::max(lease_->progress_time, membership.get_live_start_time());
   return context_.runtime.get_time() - start_time >=
              context_.timers.operation_timeout &&
+         get_upload_progress_time() + context_.timers.operation_timeout / 2 <=
+             context_.runtime.get_time() &&
          !context_.array.get_suspended_luns().empty();
 }
 
@@ -345,10 +356,9 @@ std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
 }
 
 bool FileWriter::is_superseded(const PendingAttributes& pending,
-                               uint64_t data_version) const {
-  // The lease can be revoked without notice, so a `data_version` that no reply
-  // to this writer has reported can be another member's change.
-  if (data_version > last_data_version_) return true;
+                               uint64_t write_version) const {
+  // The lease can be revoked without notice, and then another member writes.
+  if (write_version > write_version_) return true;
   return !lease_ || lease_->epoch != pending.epoch ||
          lease_->sent_position > pending.log_end;
 }
@@ -359,11 +369,10 @@ std::vector<PendingBytes> FileWriter::find_pending_writes(
   return lease_->log.find_writes(offset, length);
 }
 
-Task<Result<void>> FileWriter::lock(Operation operation) {
+Task<Result<void>> FileWriter::lock(Operation& operation) {
   while (is_locked_ ||
          (lease_ ? lease_->is_release_requested : is_committing_)) {
-    CO_RETURN_IF_ERROR(
-        co_await context_.membership.wait_for_change(*changed_, operation));
+    CO_RETURN_IF_ERROR(co_await wait_for_change(*changed_, operation));
   }
   is_locked_ = true;
   co_return {};
@@ -372,6 +381,29 @@ Task<Result<void>> FileWriter::lock(Operation operation) {
 void FileWriter::unlock() {
   is_locked_ = false;
   changed_->notify_all();
+}
+
+Task<Result<void>> FileWriter::drop_blocked_writes(
+    Operation operation, const proto::Mutation& mutation) {
+  const Duration timeout =
+      std::min(kBlockedUploadTimeout, context_.timers.operation_timeout / 2);
+  const std::shared_ptr<Lease> lease = lease_;
+  const uint64_t end = lease ? lease->log.get_end() : 0;
+  while (context_.array.lacks_backing_storage() &&
+         erases_pending_writes(mutation) && lease_ == lease &&
+         lease->log.get_start() < end) {
+    request_commit(/*release=*/false);
+    const TimePoint now = context_.runtime.get_time();
+    if (!is_committing_ &&
+        now >= std::max(lease->progress_time, get_upload_progress_time()) +
+                   timeout) {
+      fail({ErrorCode::kNoSpace, "the storage that backs a LUN is full"});
+      break;
+    }
+    co_await changed_->wait(now + kStallPollInterval);
+    CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+  }
+  co_return {};
 }
 
 bool FileWriter::erases_pending_writes(const proto::Mutation& mutation) const {
@@ -386,7 +418,7 @@ bool FileWriter::erases_lost_writes(const proto::Mutation& mutation) {
          mutation.set_attributes().size() <= loss->first_offset;
 }
 
-Task<Result<void>> FileWriter::acquire_lease(Operation operation) {
+Task<Result<void>> FileWriter::acquire_lease(Operation& operation) {
   while (!lease_) {
     Result<void> result = co_await request_lease(operation);
     if (!result.has_error(ErrorCode::kWouldBlock)) co_return std::move(result);
@@ -395,7 +427,7 @@ Task<Result<void>> FileWriter::acquire_lease(Operation operation) {
   co_return {};
 }
 
-Task<Result<void>> FileWriter::acquire_lease_for_write(Operation operation) {
+Task<Result<void>> FileWriter::acquire_lease_for_write(Operation& operation) {
   TimePoint probe_time = context_.runtime.get_time() + kMaxServerWait / 2;
   while (true) {
     Result<void> result = co_await request_lease(operation);
@@ -408,12 +440,17 @@ Task<Result<void>> FileWriter::acquire_lease_for_write(Operation operation) {
   }
 }
 
-Task<Result<void>> FileWriter::request_lease(Operation operation) {
+Task<Result<void>> FileWriter::request_lease(Operation& operation) {
   proto::Mutation mutation;
   mutation.mutable_acquire_write_lease()->set_inode_id(to_integer(inode_id_));
-  CO_ASSIGN_OR_RETURN(
-      const proto::MutationResult result,
-      co_await context_.metadata.run_mutation(operation, mutation));
+  const Result<proto::MutationResult> reply =
+      co_await context_.metadata.run_mutation(operation, mutation);
+  if (reply.has_error(ErrorCode::kWouldBlock)) {
+    context_.membership.extend_lease_wait(operation);
+    lease_wait_deadline_ = operation.deadline;
+  }
+  if (reply.has_error()) co_return reply.get_error();
+  const proto::MutationResult& result = reply.get_value();
   CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
   if (result.is_partial()) {
     co_return make_error(ErrorCode::kWouldBlock,
@@ -430,7 +467,7 @@ bool FileWriter::can_append() const {
          !context_.budget.is_exhausted() && context_.allocator.has_space();
 }
 
-Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
+Task<Result<void>> FileWriter::wait_for_memory(Operation& operation,
                                                Lease& lease) {
   while (true) {
     if (lease.failure) co_return *lease.failure;
@@ -440,8 +477,8 @@ Task<Result<void>> FileWriter::wait_for_memory(Operation operation,
       if (!context_.budget.is_exhausted()) co_return {};
       COUNT_EVENT("client.write_memory_exhausted");
       context_.free_memory();
-      CO_RETURN_IF_ERROR(co_await context_.membership.wait_for_change(
-          context_.budget.get_condition(), operation));
+      CO_RETURN_IF_ERROR(
+          co_await wait_for_change(context_.budget.get_condition(), operation));
       continue;
     }
     CO_RETURN_IF_ERROR(co_await wait_for_progress(operation, lease));
@@ -452,7 +489,7 @@ void FileWriter::lower_quota(uint64_t remaining_bytes) {
   if (lease_) lease_->quota.lower_limit(remaining_bytes);
 }
 
-Task<Result<void>> FileWriter::refresh_quota(Operation operation,
+Task<Result<void>> FileWriter::refresh_quota(Operation& operation,
                                              Lease& lease) {
   CO_RETURN_IF_ERROR(co_await flush(operation, /*release=*/false));
   const proto::Mutation mutation = make_empty_commit(inode_id_, lease.epoch);
@@ -465,7 +502,7 @@ Task<Result<void>> FileWriter::refresh_quota(Operation operation,
   co_return {};
 }
 
-Task<Result<uint64_t>> FileWriter::append_to_log(Operation operation,
+Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
                                                  std::optional<uint64_t> offset,
                                                  Buffer data,
                                                  WriteOptions options) {
@@ -541,10 +578,25 @@ void FileWriter::set_next_part(bool has_next_part) {
   if (must_release) request_commit(/*release=*/true);
 }
 
-Task<Result<void>> FileWriter::wait_for_progress(Operation operation,
+TimePoint FileWriter::get_upload_progress_time() const {
+  if (lease_ && lease_->uploader.is_failing()) return TimePoint::min();
+  return context_.array.get_upload_progress_time();
+}
+
+Task<Result<void>> FileWriter::wait_for_change(Condition& condition,
+                                               Operation& operation) {
+  const Membership& membership = context_.membership;
+  CO_RETURN_IF_ERROR(membership.check_operation(operation));
+  co_await condition.wait(membership.get_wait_deadline(operation));
+  operation.extend_deadline(get_upload_progress_time() +
+                            context_.timers.operation_timeout / 2);
+  operation.extend_deadline(lease_wait_deadline_);
+  co_return membership.check_operation(operation);
+}
+
+Task<Result<void>> FileWriter::wait_for_progress(Operation& operation,
                                                  const Lease& lease) {
-  Result<void> result =
-      co_await context_.membership.wait_for_change(*changed_, operation);
+  Result<void> result = co_await wait_for_change(*changed_, operation);
   if (lease.failure) co_return *lease.failure;
   if (!result.has_error()) co_return {};
   co_return context_.array.explain_write_error(result.get_error());
@@ -578,9 +630,8 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     commit.set_lease_epoch(to_integer(lease->epoch));
     commit.set_release_write_lease(release);
     if (!commit.slices().empty()) {
-      sent_modification_time_ns_ = lease->write_times.take_commit_time_ns(end);
       *commit.mutable_modification_time() =
-          make_timestamp(sent_modification_time_ns_);
+          make_timestamp(lease->write_times.take_commit_time_ns(end));
       commit.set_clear_privileges(lease->must_clear_privileges());
     }
     proto::Mutation mutation;

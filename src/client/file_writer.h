@@ -58,15 +58,16 @@ class FileWriter {
   Task<Result<uint64_t>> write(Operation operation,
                                std::optional<uint64_t> offset, Buffer data,
                                WriteOptions options);
-  // Commits every accepted write, then releases the lease if `release`.
-  Task<Result<void>> flush(Operation operation, bool release);
+  // Commits every accepted write, then releases the lease if `release`. Like
+  // every wait for uploads, it extends `operation` while they advance.
+  Task<Result<void>> flush(Operation& operation, bool release);
   // As flush() with `release`, for a background `operation`. Drops the writes
   // once is_stalled() holds, so that their lock does not outlive its process.
   Task<Result<void>> flush_or_drop(Operation operation);
   // Starts a flush without waiting.
   void request_commit(bool release);
   // Waits until every accepted write is either committed or dropped.
-  Task<Result<void>> settle_writes(Operation operation);
+  Task<Result<void>> settle_writes(Operation& operation);
   // Commits every accepted write, then applies `mutation` before any later one.
   // A Commit or a CopyRange gets the write lease and its epoch first. Fails if
   // such a write is dropped, unless `mutation` is a truncation that erases it.
@@ -77,14 +78,16 @@ class FileWriter {
   void hand_over(LeaseEpoch epoch);
   // Drops the lease and the uncommitted data.
   void fail(const Error& error);
-  // Records that accepted data at or above `first_offset` was dropped.
-  void record_loss(const Error& error, uint64_t first_offset);
-  // The same for the file alone: get_loss_count() does not change.
-  void record_damage(const Error& error, uint64_t first_offset);
+  // Records that the file lacks accepted data at or above `first_offset`.
+  // get_loss_count() does not change.
+  // It had at most `seen_version` when that data was produced, unless this
+  // writer changed it.
+  void record_damage(const Error& error, uint64_t first_offset,
+                     uint64_t seen_version, LeaseEpoch ended_epoch = {});
 
   // Increases whenever accepted data may have been lost.
   uint64_t get_failure_count() const { return failure_count_; }
-  // Increases with record_loss(), which a failure without pending data omits.
+  // Increases with each failure that drops pending data.
   uint64_t get_loss_count() const { return loss_count_; }
   const Error& get_last_failure() const { return last_failure_; }
   // Returns the memory that only request_commit() or more writes would free.
@@ -103,10 +106,10 @@ class FileWriter {
   }
   // Empty if every write is committed.
   std::optional<PendingAttributes> get_pending_attributes() const;
-  // Whether the committed file, which was read at `data_version` or earlier,
+  // Whether the committed file, which was read at `write_version` or earlier,
   // can hold a change that follows `pending`.
   bool is_superseded(const PendingAttributes& pending,
-                     uint64_t data_version) const;
+                     uint64_t write_version) const;
   std::vector<PendingBytes> find_pending_writes(uint64_t offset,
                                                 uint64_t length) const;
 
@@ -115,33 +118,44 @@ class FileWriter {
 
   // One write or mutation runs at a time. None runs while a release is pending,
   // or a commit of a failed lease, which could be applied after it.
-  Task<Result<void>> lock(Operation operation);
+  Task<Result<void>> lock(Operation& operation);
   void unlock();
+  // Drops the writes that the truncation `mutation` erases, if no LUN takes
+  // them for lack of backing storage. They would wait for the space that it
+  // frees.
+  Task<Result<void>> drop_blocked_writes(Operation operation,
+                                         const proto::Mutation& mutation);
   // Whether `mutation` is a truncation that erases every pending write.
   bool erases_pending_writes(const proto::Mutation& mutation) const;
   // Makes the leader extend a handover while the uploads advance.
   void report_handover_progress();
   // Whether `mutation` has the same result with and without the dropped writes.
   bool erases_lost_writes(const proto::Mutation& mutation);
-  Task<Result<void>> acquire_lease(Operation operation);
+  Task<Result<void>> acquire_lease(Operation& operation);
   // The same for a write. A holder that cannot upload would delay every other
   // writer, so a long wait continues only while the array is reachable.
-  Task<Result<void>> acquire_lease_for_write(Operation operation);
+  Task<Result<void>> acquire_lease_for_write(Operation& operation);
   // kWouldBlock if another member still holds the lease after one request.
-  Task<Result<void>> request_lease(Operation operation);
+  Task<Result<void>> request_lease(Operation& operation);
   // Whether a write would be accepted without waiting.
   bool can_append() const;
-  Task<Result<void>> wait_for_memory(Operation operation, Lease& lease);
+  Task<Result<void>> wait_for_memory(Operation& operation, Lease& lease);
   // Commits every accepted write, and then nothing, to get the latest
   // allowance.
-  Task<Result<void>> refresh_quota(Operation operation, Lease& lease);
-  Task<Result<uint64_t>> append_to_log(Operation operation,
+  Task<Result<void>> refresh_quota(Operation& operation, Lease& lease);
+  Task<Result<uint64_t>> append_to_log(Operation& operation,
                                        std::optional<uint64_t> offset,
                                        Buffer data, WriteOptions options);
   // Defers or resumes a release. See WriteOptions::has_next_part.
   void set_next_part(bool has_next_part);
+  // Returns when the uploads that this file can wait for have last advanced.
+  TimePoint get_upload_progress_time() const;
+  // As Membership::wait_for_change(), for a change that needs uploads.
+  Task<Result<void>> wait_for_change(Condition& condition,
+                                     Operation& operation);
   // Waits once for the uploads and commits of `lease`. Fails if the lease did.
-  Task<Result<void>> wait_for_progress(Operation operation, const Lease& lease);
+  Task<Result<void>> wait_for_progress(Operation& operation,
+                                       const Lease& lease);
   Task<void> run_uploads(std::shared_ptr<void> owner,
                          std::shared_ptr<Lease> lease);
   Task<void> run_commits(std::shared_ptr<void> owner,
@@ -157,14 +171,16 @@ class FileWriter {
   std::shared_ptr<Lease> lease_;
   bool is_locked_ = false;
   bool is_committing_ = false;
+  // Of the last call that waited for the lease. Other calls queue behind it.
+  TimePoint lease_wait_deadline_ = TimePoint::min();
   uint64_t failure_count_ = 0;
   uint64_t loss_count_ = 0;
   Error last_failure_{};
   // Only this writer changed the data between these versions.
   uint64_t base_data_version_ = 0;
   uint64_t last_data_version_ = 0;
-  // Of the last commit that was sent with data.
-  int64_t sent_modification_time_ns_ = 0;
+  // The highest Attributes.write_version that this writer can have caused.
+  uint64_t write_version_ = 0;
 };
 
 // Returns the mutation that only releases a write lease.

@@ -28,7 +28,7 @@ LogUploader::LogUploader(Runtime& runtime, Membership& membership,
       log_(log),
       changed_(std::move(changed)),
       position_(log.get_start()),
-      timeout_(kInitialTimeout) {}
+      attempt_{kInitialTimeout} {}
 
 Task<Result<void>> LogUploader::run(Operation operation) {
   while (!is_cancelled_) {
@@ -77,8 +77,9 @@ uint64_t LogUploader::add_durable_extents(proto::Commit& commit) const {
 void LogUploader::pop_extents(uint64_t position) {
   while (!uploads_.empty() && uploads_.front().position < position) {
     if (runtime_.get_time() - uploads_.front().send_time < kInitialTimeout) {
-      timeout_ = kInitialTimeout;
+      attempt_.timeout = kInitialTimeout;
     }
+    attempt_.failure_count = 0;
     uploads_.pop_front();
   }
 }
@@ -104,8 +105,9 @@ bool LogUploader::rewind() {
   if (failed == uploads_.end()) return false;
   COUNT_EVENT("client.extent_resent");
   if (failed->extent->get_outcome()->has_error(ErrorCode::kTimeout)) {
-    timeout_ = std::min(2 * timeout_, kMaxTimeout);
+    attempt_.timeout = std::min(2 * attempt_.timeout, kMaxTimeout);
   }
+  ++attempt_.failure_count;
   position_ = failed->position;
   seal_position_ = log_.get_end();
   uploads_.erase(failed, uploads_.end());
@@ -141,7 +143,7 @@ Task<Result<void>> LogUploader::start_extent(Operation operation) {
     reservation.set_queued_size(reservation.get_length());
   }
   open_extent_ = std::make_shared<ExtentUpload>(
-      runtime_, array_, operation, std::move(reservation), timeout_, changed_);
+      runtime_, array_, operation, std::move(reservation), attempt_, changed_);
   uploads_.push_back({position_, open_extent_});
   co_return {};
 }

@@ -28,6 +28,7 @@ class LogUploader {
   // Returns the position up to which the log becomes durable without a further
   // seal.
   uint64_t get_sealed_position() const;
+  bool is_failing() const { return attempt_.is_failing(); }
   // Makes run() return without reading the log again.
   void cancel();
 
@@ -67,7 +68,7 @@ class LogUploader {
   std::deque<Upload> uploads_;
   // The last of `uploads_`, while it takes more data.
   std::shared_ptr<ExtentUpload> open_extent_;
-  Duration timeout_;
+  WriteAttempt attempt_;
   // The allocator's count when this uploader began to wait for space.
   std::optional<uint64_t> initial_shortage_count_;
   bool is_cancelled_ = false;

@@ -67,10 +67,13 @@ Task<Result<void>> check_synced_file(ClientComponents& client,
 }
 
 Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
-                                                       Operation operation,
+                                                       Operation& operation,
                                                        InodeId inode_id) {
   CO_RETURN_IF_ERROR(
       co_await client.commit_pending_writes(operation, inode_id));
+  // The store repeats the check, and must know that the writer was told.
+  co_await client.failures.wait_for_loss_reports(
+      inode_id, client.membership.get_wait_deadline(operation));
   CO_ASSIGN_OR_RETURN(const std::optional<WriteLoss> loss,
                       co_await read_loss(client, operation, inode_id));
   if (!loss) co_return std::optional<Error>();

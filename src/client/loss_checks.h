@@ -22,7 +22,7 @@ Task<Result<void>> check_synced_file(ClientComponents& client,
 // if its writer does not know of a loss. Otherwise returns the cause of a known
 // loss, after which the file must not replace another one.
 Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
-                                                       Operation operation,
+                                                       Operation& operation,
                                                        InodeId inode_id);
 
 // Fails if a truncation to `size` would keep a part of the file that lacks

@@ -3,17 +3,18 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "protocol/timestamp.h"
 
 namespace arenafs {
 namespace {
 
-// A compaction changes only the data version, and utimensat(2) only the time.
-bool is_rewritten(const WriteLoss& loss, const proto::Attributes& attributes) {
-  const proto::Timestamp time = make_timestamp(loss.modification_time_ns);
-  return attributes.data_version() > loss.data_version &&
-         (attributes.modification_time().seconds() != time.seconds() ||
-          attributes.modification_time().nanoseconds() != time.nanoseconds());
+proto::ReportDataLoss make_report(InodeId inode_id, const WriteLoss& loss) {
+  proto::ReportDataLoss report;
+  report.set_inode_id(to_integer(inode_id));
+  report.set_write_version(loss.write_version);
+  report.set_is_writer_notified(loss.is_reported);
+  report.set_lease_epoch(to_integer(loss.lease_epoch));
+  report.set_lacked_space(loss.cause.code == ErrorCode::kNoSpace);
+  return report;
 }
 
 }  // namespace
@@ -22,6 +23,7 @@ void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss) {
   COUNT_EVENT("client.writes_lost");
   if (const WriteLoss* earlier = losses_.find(inode_id)) {
     loss.first_offset = std::min(loss.first_offset, earlier->first_offset);
+    loss.write_version = std::max(loss.write_version, earlier->write_version);
   }
   loss.loss_id = ++last_loss_id_;
   store_loss(inode_id, std::move(loss));
@@ -50,13 +52,14 @@ Task<Result<std::optional<WriteLoss>>> LostWriteTable::revalidate_loss(
   // The result does not cover a loss that was recorded during the query.
   const WriteLoss* loss = losses_.find(inode_id);
   if (loss != nullptr && loss->loss_id == initial_loss->loss_id &&
-      is_rewritten(*loss, result->attributes())) {
+      result->attributes().write_version() > loss->write_version) {
     erase_loss(inode_id);
   }
   co_return find_loss(inode_id);
 }
 
 void LostWriteTable::store_loss(InodeId inode_id, WriteLoss loss) {
+  failures_.report_data_loss(make_report(inode_id, loss));
   const uint64_t heap_size = loss.cause.message.size();
   losses_.insert(inode_id, std::move(loss), heap_size);
 }

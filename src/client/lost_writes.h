@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "client/failure_reporter.h"
 #include "client/lru_cache.h"
 #include "client/session.h"
 
@@ -13,24 +14,25 @@ struct WriteLoss {
   Error cause;
   // The file holds every accepted write below this offset.
   uint64_t first_offset = 0;
-  // Identify the damaged contents: the data version after the last acknowledged
-  // commit, and the time in the last sent one, whose outcome can be unknown.
-  uint64_t data_version = 0;
-  int64_t modification_time_ns = 0;
+  // A higher Attributes.write_version means that the file was written again.
+  uint64_t write_version = 0;
   // A call has returned `cause` to the program that wrote the data.
   bool is_reported = false;
+  // Of the write lease that ended with the loss, or zero.
+  LeaseEpoch lease_epoch{};
   // Assigned by the table. Increases with each loss.
   uint64_t loss_id = 0;
 };
 
 // The files that lack data which this member had accepted. An entry outlasts
 // the file's handles, because programs publish a file after they close it.
+// The store gets a copy of each entry, for the other members.
 // See journal/bug-fsync-hides-dropped-data.md.
 class LostWriteTable {
  public:
   // Above `capacity` bytes, the least recently used entries are evicted.
-  LostWriteTable(Session& session, uint64_t capacity)
-      : session_(session), losses_(capacity) {}
+  LostWriteTable(Session& session, FailureReporter& failures, uint64_t capacity)
+      : session_(session), failures_(failures), losses_(capacity) {}
 
   bool empty() const { return losses_.get_total_size() == 0; }
   void record_loss(InodeId inode_id, WriteLoss loss);
@@ -46,6 +48,7 @@ class LostWriteTable {
   void store_loss(InodeId inode_id, WriteLoss loss);
 
   Session& session_;
+  FailureReporter& failures_;
   LruCache<InodeId, WriteLoss> losses_;
   uint64_t last_loss_id_ = 0;
 };

@@ -38,7 +38,8 @@ Task<Result<void>> Membership::wait_until_live(TimePoint deadline) {
 
 Result<Operation> Membership::begin_operation() const {
   const Operation operation{generation_,
-                            runtime_.get_time() + timers_.operation_timeout};
+                            runtime_.get_time() + timers_.operation_timeout,
+                            /*is_extensible=*/true};
   RETURN_IF_ERROR(check_operation(operation));
   return operation;
 }

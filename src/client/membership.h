@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "base/identifiers.h"
@@ -15,8 +16,14 @@ namespace arenafs {
 struct Operation {
   Generation generation{};
   TimePoint deadline = kNoDeadline;
+  // False if the deadline is not that of operation_timeout.
+  bool is_extensible = false;
 
   bool is_background() const { return deadline == kNoDeadline; }
+  // For a wait behind writes that advance.
+  void extend_deadline(TimePoint time) {
+    if (is_extensible) deadline = std::max(deadline, time);
+  }
 };
 
 // Joins the cluster, renews the lease, and rejoins after a fence.
@@ -65,6 +72,11 @@ class Membership {
   // Returns the deadline of one request to the leader, which may hold it for
   // longer than the rest of the lease. A lapse cancels the request.
   TimePoint get_request_deadline(const Operation& operation) const;
+  // Extends `operation` for one more request, after the leader has refused a
+  // write lease. It revokes that of a holder whose writes do not advance.
+  void extend_lease_wait(Operation& operation) const {
+    operation.extend_deadline(runtime_.get_time() + timers_.membership_lease);
+  }
   // Waits on `condition` once, then checks `operation`. Call it in a loop.
   Task<Result<void>> wait_for_change(Condition& condition, Operation operation);
   // Sleeps before a retry, then checks `operation`.

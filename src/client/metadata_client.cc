@@ -60,11 +60,12 @@ Task<Result<proto::MutationResult>> MetadataClient::run_mutation(
 }
 
 Task<Result<proto::MutationResult>> MetadataClient::run_blocking_mutation(
-    Operation operation, proto::Mutation mutation) {
+    Operation& operation, proto::Mutation mutation) {
   while (true) {
     Result<proto::MutationResult> result =
         co_await run_mutation(operation, mutation);
     if (!result.has_error(ErrorCode::kWouldBlock)) co_return std::move(result);
+    membership_.extend_lease_wait(operation);
     co_await runtime_.sleep_for(1ms);
   }
 }

@@ -43,9 +43,9 @@ class MetadataClient {
                                                    proto::Mutation mutation);
 
   // Repeats run_mutation() while another member's write lease or pending
-  // reclaim refuses it with kWouldBlock.
+  // reclaim refuses it with kWouldBlock. Each refusal extends `operation`.
   Task<Result<proto::MutationResult>> run_blocking_mutation(
-      Operation operation, proto::Mutation mutation);
+      Operation& operation, proto::Mutation mutation);
 
   // Runs `mutation` in the background of the current generation, and ignores
   // its result.

@@ -80,6 +80,10 @@ void OpenInodeTable::handle_notice(const proto::Notice& notice) {
   if (notice.has_release_grants()) {
     request_commits();
     context_.runtime.spawn(retire_grants(context_.allocator));
+  } else if (notice.has_compact()) {
+    const proto::Notice::FileRange& range = notice.compact();
+    context_.compactor.record_change(InodeId{range.inode_id()}, range.offset(),
+                                     range.length());
   } else {
     context_.runtime.spawn(
         process_notice(notice, session_.get_id(), last_create_id_));

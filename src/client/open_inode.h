@@ -61,6 +61,8 @@ struct FileHandle {
   uint64_t failure_count = 0;
   // The writer's loss count when any handle was opened.
   uint64_t loss_count = 0;
+  // The file's Attributes.write_version at the open.
+  uint64_t write_version = 0;
   bool has_written = false;
   // The first failure of a write.
   std::optional<Error> write_error;

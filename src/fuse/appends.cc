@@ -1,7 +1,5 @@
 #include "fuse/appends.h"
 
-#include <sys/utsname.h>
-
 #include "base/counter.h"
 #include "fuse/request_reader.h"
 #include "fuse/write_call.h"
@@ -13,17 +11,7 @@ namespace {
 constexpr Duration kInspectionTimeout = 3s;
 
 // A request that another follows has 256 pages, each with at least one byte.
-// Where an inspection takes a clock tick, the bound covers only 64 buffers,
-// each of which can leave two pages partly unused.
-uint64_t get_min_split_length() {
-  static const uint64_t length = [] {
-    utsname system{};
-    uname(&system);
-    return supports_call_inspection(system.release) ? 256
-                                                    : kMaxTransferSize / 2;
-  }();
-  return length;
-}
+constexpr uint64_t kMinSplitLength = 256;
 
 // Returns nothing if the call can have flags that the daemon cannot read.
 Task<std::optional<WriteCall>> inspect_call(FileSystem& file_system,
@@ -65,7 +53,7 @@ Task<Result<bool>> is_append_call(FileSystem& file_system, OpenHandle& handle,
 Task<bool> has_next_part(FileSystem& file_system, OpenHandle& handle,
                          WriteRequest request) {
   WriteCall call;
-  if (request.length >= get_min_split_length()) {
+  if (request.length >= kMinSplitLength) {
     const std::optional<WriteCall> inspected =
         co_await inspect_call(file_system, request);
     call = inspected.value_or(WriteCall());

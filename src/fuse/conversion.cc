@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/units.h"
+#include "system/host_identity.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -15,6 +16,11 @@ constexpr uint64_t kLastLockOffset = INT64_MAX;
 
 timespec convert_to_timespec(const proto::Timestamp& timestamp) {
   return {timestamp.seconds(), timestamp.nanoseconds()};
+}
+
+uint64_t get_pid_namespace_id() {
+  static const uint64_t namespace_id = read_pid_namespace_id();
+  return namespace_id;
 }
 
 }  // namespace
@@ -106,6 +112,7 @@ proto::FileLock convert_to_file_lock(const struct flock& lock, uint64_t owner) {
   converted.set_last_offset(lock.l_len == 0 ? kLastLockOffset
                                             : lock.l_start + (lock.l_len - 1));
   converted.set_pid(lock.l_pid);
+  converted.set_pid_namespace_id(get_pid_namespace_id());
   return converted;
 }
 
@@ -118,7 +125,11 @@ struct flock convert_to_flock(const proto::FileLock& lock) {
   if (lock.last_offset() < kLastLockOffset) {
     converted.l_len = lock.last_offset() - lock.first_offset() + 1;
   }
-  converted.l_pid = lock.pid();
+  // The kernel would report whichever local process has the holder's ID.
+  if (lock.pid_namespace_id() != 0 &&
+      lock.pid_namespace_id() == get_pid_namespace_id()) {
+    converted.l_pid = lock.pid();
+  }
   return converted;
 }
 

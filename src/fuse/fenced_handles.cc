@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/counter.h"
+#include "fuse/descriptor_probe.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -44,6 +45,16 @@ std::optional<bool> names_descriptor(const SystemCall& call) {
   }
 }
 
+// Whether the first argument of `call` is a descriptor, which can be its
+// target.
+bool has_descriptor_argument(const SystemCall& call) {
+  // fchmodat2, setxattrat and removexattrat, on every architecture.
+  constexpr auto kNewerCalls = std::to_array<int64_t>({452, 463, 466});
+  return names_descriptor(call) == true || call.number == SYS_utimensat ||
+         call.number == SYS_fchownat ||
+         std::ranges::count(kNewerCalls, call.number) > 0;
+}
+
 // Whether one of `thread_ids` belongs to the process of `caller_id`.
 bool contains_caller(const std::set<pid_t>& thread_ids, pid_t caller_id) {
   return std::ranges::any_of(thread_ids, [caller_id](pid_t thread_id) {
@@ -76,14 +87,22 @@ Task<Result<void>> reject_fenced_descriptor(Request request, InodeId inode_id) {
     co_return {};
   }
 
-  const std::optional<bool> is_descriptor_call =
-      names_descriptor(co_await file_system.inspector.try_wait_for_call(
-          caller_id, kInspectionTimeout));
+  const SystemCall call = co_await file_system.inspector.try_wait_for_call(
+      caller_id, kInspectionTimeout);
+  const std::optional<bool> is_descriptor_call = names_descriptor(call);
   if (is_descriptor_call == false) co_return {};
   bool is_refused = is_descriptor_call == true && !has_live_handle;
   if (!is_refused) {
     const auto identify_caller = [&] {
-      is_refused = contains_caller(fenced_opener_ids, caller_id);
+      std::optional<bool> is_fenced;
+      if (has_descriptor_argument(call)) {
+        is_fenced =
+            start_descriptor_probe(
+                caller_id, static_cast<int>(call.arguments[0]), inode_id)
+                .get();
+      }
+      is_refused = is_fenced ? *is_fenced
+                             : contains_caller(fenced_opener_ids, caller_id);
     };
     co_await file_system.runtime.run_blocking(identify_caller);
   }

@@ -1,5 +1,6 @@
 // Requests for record locks and flock(2) locks.
 #include <sys/file.h>
+#include <sys/syscall.h>
 
 #include "fuse/conversion.h"
 #include "fuse/operations.h"
@@ -11,6 +12,18 @@ namespace {
 // with LOCK_NB waits this long for it, so that it succeeds after that close.
 constexpr Duration kReleaseTimeout = 50ms;
 constexpr Duration kReleasePollInterval = 5ms;
+constexpr Duration kInspectionTimeout = 1s;
+
+// The request for an open file description lock equals that for a record lock.
+Task<bool> is_description_lock(Request request) {
+  const pid_t thread_id = request.get_context().pid;
+  if (thread_id == 0) co_return false;
+  const SystemCall call =
+      co_await request.get_file_system().inspector.try_wait_for_call(
+          thread_id, kInspectionTimeout);
+  co_return call.number == SYS_fcntl&& static_cast<int>(call.arguments[1]) ==
+      F_OFD_SETLKW;
+}
 
 Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
                              fuse_file_info info, struct flock lock) {
@@ -48,6 +61,14 @@ Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
     return fuse_req_interrupted(request.get()) != 0 ||
            file_system.is_draining();
   };
+  if (!lock.is_flock()) {
+    Result<void> attempt =
+        co_await file_system.client.set_lock(file, lock, nullptr);
+    if (!attempt.has_error(ErrorCode::kWouldBlock))
+      co_return std::move(attempt);
+    const bool is_description = co_await is_description_lock(request);
+    lock.set_is_description_lock(is_description);
+  }
   Result<void> result =
       co_await file_system.client.set_lock(file, lock, is_interrupted);
   // The kernel turns EINTR into a restart, which requires a pending signal.

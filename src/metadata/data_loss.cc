@@ -4,10 +4,14 @@
 
 namespace arenafs::metadata {
 
-void clear_data_loss(InodeRow& inode) {
-  set_file_flag(inode, FileFlag::kDataLoss, false);
-  set_file_flag(inode, FileFlag::kWriterNotified, false);
-  set_file_flag(inode, FileFlag::kLackedSpace, false);
+void record_write(const Context& context, InodeId inode_id, InodeRow& inode) {
+  if (context.rules_version < 2) return;
+  const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
+  const uint64_t version =
+      lease == nullptr ? context.log_index : to_integer(lease->epoch);
+  const bool is_truncated = has_file_flag(inode, FileFlag::kTruncatedSlices);
+  inode.device_number = version << kFileFlagCount;
+  set_file_flag(inode, FileFlag::kTruncatedSlices, is_truncated);
 }
 
 Result<void> check_publication(Context& context, InodeId inode_id,

@@ -8,8 +8,9 @@
 
 namespace arenafs::metadata {
 
-// Requires a regular file.
-void clear_data_loss(InodeRow& inode);
+// Follows a write or a truncation of the regular file `inode`. Clears the mark,
+// and sets the write version.
+void record_write(const Context& context, InodeId inode_id, InodeRow& inode);
 
 // Fails with the cause of the loss, kNoSpace or else kStaleWriteLease, if the
 // inode must not get a new name. Once its writer is notified, that applies only

@@ -1,5 +1,5 @@
 // The flags of a regular file. It has no device number, so that field holds
-// them.
+// them, and above them its Attributes.write_version.
 #pragma once
 
 #include <sys/stat.h>
@@ -16,6 +16,12 @@ enum class FileFlag : uint64_t {
   kWriterNotified = 4,
   kLackedSpace = 8,
 };
+
+inline constexpr int kFileFlagCount = 4;
+
+inline uint64_t get_write_version(const InodeRow& inode) {
+  return inode.device_number >> kFileFlagCount;
+}
 
 inline bool has_file_flag(const InodeRow& inode, FileFlag flag) {
   return S_ISREG(inode.mode) && (inode.device_number & to_integer(flag)) != 0;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/units.h"
+#include "metadata/file_flags.h"
 #include "protocol/file_mode.h"
 #include "protocol/permission_key.h"
 
@@ -89,7 +90,9 @@ void store_attributes(InodeId inode_id, const InodeRow& inode,
   attributes.set_mapped_bytes(inode.mapped_bytes);
   if (S_ISDIR(inode.mode)) {
     attributes.set_acl_version(inode.device_number);
-  } else if (!S_ISREG(inode.mode)) {
+  } else if (S_ISREG(inode.mode)) {
+    attributes.set_write_version(get_write_version(inode));
+  } else {
     attributes.set_device_number(inode.device_number);
   }
   store_time(inode.access_time, *attributes.mutable_access_time());

@@ -12,6 +12,7 @@ proto::FileLock describe_lock(const LockKey& key, const LockRow& row) {
   lock.set_first_offset(key.first_offset);
   lock.set_last_offset(row.last_offset);
   lock.set_pid(row.pid);
+  lock.set_pid_namespace_id(row.pid_namespace_id);
   return lock;
 }
 

@@ -12,6 +12,7 @@
 #include "metadata/quotas.h"
 #include "metadata/space.h"
 #include "metadata/state_machine.h"
+#include "metadata/write_leases.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -24,7 +25,7 @@ constexpr int kEntriesPerPage = 1024;
 void store_extent_map(const State& state, InodeId inode_id, uint64_t offset,
                       size_t max_count, proto::ExtentMap& extent_map) {
   std::vector<FileSlice> slices =
-      list_slices(state, inode_id, offset, kMaxFileSize, max_count + 1);
+      list_visible_slices(state, inode_id, offset, kMaxFileSize, max_count + 1);
   extent_map.set_start_offset(offset);
   extent_map.set_end_offset(kMaxFileSize);
   if (slices.size() > max_count) {
@@ -46,6 +47,8 @@ Result<proto::QueryResult> query_inode(const State& state,
   proto::QueryResult result;
   store_attributes(inode_id, *inode, *result.mutable_attributes());
   if (S_ISREG(inode->mode)) {
+    result.mutable_attributes()->set_time_update_ns(
+        find_time_update_ns(state, inode_id));
     store_extent_map(
         state, inode_id, request.extent_map_offset(),
         request.has_extent_map_offset() ? kSlicesPerPage : kFirstSliceCount,

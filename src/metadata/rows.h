@@ -431,9 +431,14 @@ struct RetryKey {
 struct WriteLeaseRow {
   Generation generation{};
   LeaseEpoch epoch{};
+  // See Attributes.time_update_ns.
+  int64_t time_update_ns = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&WriteLeaseRow::generation, &WriteLeaseRow::epoch);
+  }
+  static constexpr auto get_version_5_fields() {
+    return std::tuple(&WriteLeaseRow::time_update_ns);
   }
 };
 
@@ -455,10 +460,14 @@ struct LockRow {
   uint64_t last_offset = 0;
   uint32_t pid = 0;
   bool is_exclusive = false;
+  uint64_t pid_namespace_id = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&LockRow::last_offset, &LockRow::pid,
                       &LockRow::is_exclusive);
+  }
+  static constexpr auto get_version_5_fields() {
+    return std::tuple(&LockRow::pid_namespace_id);
   }
 };
 

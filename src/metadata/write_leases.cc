@@ -1,5 +1,9 @@
 #include "metadata/write_leases.h"
 
+#include <tuple>
+
+#include "metadata/inodes.h"
+
 namespace arenafs::metadata {
 
 Result<void> check_lease_available(Context& context, InodeId inode_id) {
@@ -28,6 +32,29 @@ LeaseEpoch assign_write_lease(Context& context, InodeId inode_id) {
   context.state.write_leases.put_row(inode_id, {context.sender, epoch});
   context.state.indexes.leased_inodes.emplace(context.sender, inode_id);
   return epoch;
+}
+
+void record_time_update(Context& context, InodeId inode_id) {
+  const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
+  if (lease == nullptr || context.rules_version < 2) return;
+  // The holder commits its writes before it sets the time.
+  if (lease->generation == context.sender) return;
+  context.state.write_leases.edit_row(inode_id).time_update_ns =
+      context.time.seconds * kNanosecondsPerSecond + context.time.nanoseconds;
+}
+
+int64_t find_time_update_ns(const State& state, InodeId inode_id) {
+  const WriteLeaseRow* lease = state.write_leases.find_row(inode_id);
+  return lease == nullptr ? 0 : lease->time_update_ns;
+}
+
+bool precedes_time_update(const State& state, InodeId inode_id,
+                          Time write_time) {
+  const int64_t update_ns = find_time_update_ns(state, inode_id);
+  const auto scale = static_cast<int64_t>(kNanosecondsPerSecond);
+  return update_ns != 0 &&
+         std::tuple(write_time.seconds, int64_t{write_time.nanoseconds}) <=
+             std::tuple(update_ns / scale, update_ns % scale);
 }
 
 void release_write_lease(Context& context, InodeId inode_id) {

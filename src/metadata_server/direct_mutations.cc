@@ -6,6 +6,7 @@
 
 #include "metadata_server/early_recall.h"
 #include "metadata_server/requests.h"
+#include "metadata_server/time_updates.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -73,6 +74,7 @@ bool DirectMutations::try_propose(ServerCall& call) {
   if (parse_message(call.get_message(), request).has_error()) return false;
   const Generation generation{request.mutation().generation()};
   if (!is_plain(request.mutation()) ||
+      updates_time_of_leased_file(term_, request.mutation()) ||
       !is_admissible(term_, call.get_principal(), generation)) {
     return false;
   }

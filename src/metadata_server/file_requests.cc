@@ -6,6 +6,7 @@
 #include "metadata_server/cache_updates.h"
 #include "metadata_server/early_recall.h"
 #include "metadata_server/requests.h"
+#include "metadata_server/time_updates.h"
 #include "metadata_server/withheld_space.h"
 #include "protocol/limits.h"
 #include "protocol/permission_key.h"
@@ -284,6 +285,7 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
       request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
   const bool is_cut_off = needs_space && term.is_active() &&
                           excludes_all_luns(term, request.acquire_grant());
+  co_await wait_for_earlier_writes(term, request);
   const std::optional<InodeId> inode_id = find_contended_inode(term, request);
   Task<Result<AppliedCommand>> execution =
       inode_id.has_value()

@@ -226,17 +226,18 @@ TEST_F(FileRequestTest, UnansweredHandoverIsRevokedAfterOneMembershipLease) {
               HasErrorCode(ErrorCode::kStaleWriteLease));
 }
 
-TEST_F(FileRequestTest, CommitsExtendAHandoverForABoundedTime) {
+TEST_F(FileRequestTest, HandoverLastsWhileTheHolderCommits) {
   const proto::MutationResult file = create_file(first_, "a");
   const uint64_t inode_id = file.attributes().inode_id();
   const Duration start_time = simulation_.get_time();
   while (run_mutation(second_, "acquire_write_lease <inode_id: {}>", inode_id)
              .has_error(ErrorCode::kWouldBlock)) {
-    ASSERT_LT(simulation_.get_time() - start_time, 45s);
+    ASSERT_LT(simulation_.get_time() - start_time, 129s);
+    if (simulation_.get_time() - start_time > 120s) continue;
     start_mutation(first_, "commit <inode_id: {} lease_epoch: {}>", inode_id,
                    file.lease_epoch());
   }
-  EXPECT_GT(simulation_.get_time() - start_time, 36s);
+  EXPECT_GT(simulation_.get_time() - start_time, 120s);
 }
 
 TEST_F(FileRequestTest, StalledDisksRenewLeasesAndRevokeNothing) {

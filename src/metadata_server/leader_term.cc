@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "metadata_server/clock_drift.h"
+#include "metadata_server/compaction_scan.h"
 #include "metadata_server/lease_durations.h"
 #include "metadata_server/withheld_space.h"
 
@@ -74,6 +75,7 @@ void LeaderTerm::start_tasks() {
   runtime.spawn(run_timers(shared_from_this()));
   runtime.spawn(run_health_probe(shared_from_this()));
   runtime.spawn(run_reclaim(shared_from_this()));
+  runtime.spawn(run_compaction_scan(shared_from_this()));
 }
 
 void LeaderTerm::abandon_term() {
@@ -101,7 +103,7 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
     const TimePoint now = runtime.get_time();
     new_extents.record_mutation(command.mutation(), now);
     if (command.mutation().has_commit() && !effects.is_retry) {
-      lease_queue.extend_handover(
+      lease_queue.restart_handover(
           InodeId{command.mutation().commit().inode_id()}, now);
     }
   }

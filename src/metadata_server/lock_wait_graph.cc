@@ -15,7 +15,7 @@ bool LockWaitGraph::has_cycle(const metadata::StateMachine& state,
   while (!requests.empty()) {
     const auto [sender, request] = requests.back();
     requests.pop_back();
-    if (request->is_flock()) continue;
+    if (request->is_flock() || request->is_description_lock()) continue;
     for (const auto& conflict : state.list_lock_conflicts(sender, *request)) {
       const Owner holder{conflict.generation, conflict.lock.owner()};
       if (holder == requester) return true;

@@ -26,8 +26,8 @@ class WriteLeaseQueue {
   static constexpr Duration kMinRepeatInterval = 20ms;
   static constexpr Duration kMaxRepeatInterval = 200ms;
 
-  // Commits extend a handover only during this multiple of its timeout, so that
-  // the waiter gets the lease within the default operation timeout.
+  // A shortage of space extends a handover only during this multiple of its
+  // timeout.
   static constexpr int kMaxExtensionFactor = 6;
 
   // `health` must outlive the queue.
@@ -45,9 +45,10 @@ class WriteLeaseQueue {
   Action get_next_action(InodeId inode_id, const metadata::WriteLease& lease,
                          TimePoint now);
 
-  // Counts the timeout of the inode's handover, if it has one, from `now`.
+  // Counts the timeout of the inode's handover, if it has one, from `now`, as
+  // after a commit of the holder, who may have more data to commit.
   void restart_handover(InodeId inode_id, TimePoint now);
-  // The same after a commit of the holder, who may have more data to commit.
+  // The same while the holder waits for space.
   void extend_handover(InodeId inode_id, TimePoint now);
 
   // Drops the positions whose retry is overdue, and returns their inodes.

@@ -89,4 +89,11 @@ Result<HostIdentity> read_host_identity(const std::string& address,
                       compute_id(boot_id), compute_id(locked_object)};
 }
 
+uint64_t read_pid_namespace_id() {
+  const std::string boot_id = read_first_line(kBootIdPath);
+  struct stat status {};
+  if (boot_id.empty() || stat("/proc/self/ns/pid", &status) != 0) return 0;
+  return compute_id(fmt::format("{} {}", boot_id, status.st_ino));
+}
+
 }  // namespace arenafs

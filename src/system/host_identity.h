@@ -11,4 +11,8 @@ namespace arenafs {
 Result<HostIdentity> read_host_identity(const std::string& address,
                                         const std::string& path);
 
+// Identifies the running kernel and the PID namespace of this process. Returns
+// zero if /proc shows neither.
+uint64_t read_pid_namespace_id();
+
 }  // namespace arenafs

@@ -66,7 +66,7 @@ Task<Result<proto::MutationResult>> UnwrittenFiles::run_mutation(
     proto::Mutation mutation) {
   CO_RETURN_IF_ERROR(
       co_await membership_.wait_until_live(runtime_.get_time() + 60s));
-  CO_ASSIGN_OR_RETURN(const Operation operation, membership_.begin_operation());
+  CO_ASSIGN_OR_RETURN(Operation operation, membership_.begin_operation());
   co_return co_await metadata_.run_blocking_mutation(operation,
                                                      std::move(mutation));
 }

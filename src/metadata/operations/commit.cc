@@ -118,8 +118,10 @@ Result<void> change_file(Context& context, const InodeRow* inode,
   }
   if (request.has_modification_time()) {
     InodeRow& row = touch_inode(context, inode_id);
-    row.modification_time = modification_time;
-    clear_data_loss(row);
+    if (!precedes_time_update(context.state, inode_id, modification_time)) {
+      row.modification_time = modification_time;
+    }
+    record_write(context, inode_id, row);
     if (request.clear_privileges()) row.mode = clear_privilege_bits(row.mode);
     erase_file_capabilities(context.state, inode_id, row);
   }

@@ -103,7 +103,7 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
   target.size = std::max(target.size, target_offset + length);
   target.modification_time = context.time;
   target.change_time = context.time;
-  clear_data_loss(target);
+  record_write(context, InodeId{request.target_id()}, target);
   if (request.clear_privileges()) {
     target.mode = clear_privilege_bits(target.mode);
   }

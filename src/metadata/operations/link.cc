@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "metadata/data_loss.h"
 #include "metadata/directories.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
@@ -29,6 +30,8 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
     return make_error(ErrorCode::kTooManyLinks, "inode_id={} has {} links",
                       inode_id, inode->link_count);
   }
+  RETURN_IF_ERROR(
+      check_publication(context, inode_id, /*replaces_file=*/false));
   Transfer transfer =
       plan_link(context.state, inode_id, *inode, slot.key.parent_id);
   if (context.rules_version >= 2) transfer.new_parent_id = slot.key.parent_id;

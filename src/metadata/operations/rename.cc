@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/data_loss.h"
 #include "metadata/directories.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
@@ -141,6 +142,12 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
   if (is_same_inode) {
     context.effects.read_keys.push_back({source.inode_id});
     return make_inode_result(context.state, source.inode_id);
+  }
+  RETURN_IF_ERROR(
+      check_publication(context, source.inode_id, target.is_present()));
+  if (request.exchange()) {
+    RETURN_IF_ERROR(
+        check_publication(context, target.inode_id, /*replaces_file=*/true));
   }
   RETURN_IF_ERROR(transfer_charges(context, request, source, target));
 

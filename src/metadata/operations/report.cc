@@ -3,7 +3,6 @@
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/write_leases.h"
-#include "protocol/data_loss.h"
 
 namespace arenafs::metadata {
 
@@ -28,12 +27,10 @@ MutationOutcome apply_report_data_loss(Context& context,
            .has_error()) {
     release_write_lease(context, inode_id);
   }
-  if (is_rewritten(request,
-                   make_inode_result(context.state, inode_id).attributes())) {
-    return proto::MutationResult();
-  }
   // No cached result shows the flags.
   InodeRow& inode = context.state.inodes.edit_row(inode_id);
+  if (get_write_version(inode) > request.write_version())
+    return proto::MutationResult();
   // A later notification must not restore a mark that a truncation has cleared.
   if (!request.is_writer_notified())
     set_file_flag(inode, FileFlag::kDataLoss, true);

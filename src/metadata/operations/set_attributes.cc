@@ -95,7 +95,7 @@ MutationOutcome apply_set_attributes(Context& context,
   if (request.clear_set_group_id()) inode.mode &= ~S_ISGID;
   if (request.has_size()) {
     erase_file_capabilities(state, inode_id, inode);
-    clear_data_loss(inode);
+    record_write(context, inode_id, inode);
   }
   if (request.has_uid()) inode.uid = request.uid();
   if (request.has_gid()) inode.gid = request.gid();
@@ -103,6 +103,7 @@ MutationOutcome apply_set_attributes(Context& context,
   if (request.has_modification_time() || request.has_size()) {
     inode.modification_time = modification_time;
   }
+  if (request.has_modification_time()) record_time_update(context, inode_id);
   bool is_partial = false;
   bool needs_lease = request.acquire_write_lease();
   if (request.has_size() && context.rules_version >= 1) {

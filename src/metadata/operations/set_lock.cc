@@ -35,7 +35,8 @@ LockChange plan_change(const Context& context, const proto::FileLock& request) {
   const uint64_t last = request.last_offset();
   LockKey new_key = make_key(first);
   LockRow new_row{last, request.pid(),
-                  request.type() == proto::FileLock::EXCLUSIVE};
+                  request.type() == proto::FileLock::EXCLUSIVE,
+                  request.pid_namespace_id()};
 
   LockChange change;
   for (const auto& [key, row] :
@@ -52,7 +53,8 @@ LockChange plan_change(const Context& context, const proto::FileLock& request) {
       change.releases_bytes = true;
       if (key.first_offset < first) {
         change.inserted_rows.emplace_back(
-            key, LockRow{first - 1, row.pid, row.is_exclusive});
+            key, LockRow{first - 1, row.pid, row.is_exclusive,
+                         row.pid_namespace_id});
       }
       if (row.last_offset > last) {
         change.inserted_rows.emplace_back(make_key(last + 1), row);

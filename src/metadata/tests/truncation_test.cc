@@ -1,6 +1,5 @@
 #include "metadata/truncation.h"
 
-#include "metadata/extent_map.h"
 #include "metadata/tests/fixture.h"
 #include "protocol/limits.h"
 
@@ -56,11 +55,13 @@ class TruncationTest : public StateTest {
   }
 
   void expect_complete_hole(uint64_t inode_id) {
-    const std::vector<FileSlice> slices = list_visible_slices(
-        *machine.get_state(), InodeId{inode_id}, 0, kMaxFileSize, 3);
-    ASSERT_EQ(slices.size(), 2);
-    EXPECT_EQ(slices[0].row.length, 1);
-    EXPECT_EQ(slices[1].file_offset, kFileSize - 2);
+    proto::Query query;
+    query.mutable_get_inode()->set_inode_id(inode_id);
+    const proto::ExtentMap map =
+        machine.run_query(query).result.get_value().extent_map();
+    ASSERT_EQ(map.slices_size(), 2);
+    EXPECT_EQ(map.slices(0).length(), 1);
+    EXPECT_EQ(map.slices(1).file_offset(), kFileSize - 2);
     EXPECT_THAT(machine.check_invariants(), IsEmpty());
   }
 

@@ -1,0 +1,14 @@
+# N49: mostly unused extents stay for ever
+
+From a reading of the code, by a model.
+
+**Symptom.** Space stayed in use if a mount exited before its compaction, if space was short then, or if a deletion left a shared extent mostly unused.
+
+**Cause.** Only a mount's own change of a file started a compaction.
+
+**Fix.** The leader scans all extents, 4,096 every 25 ms, with 5 s between passes. For a mostly unused one whose only file has not changed since the previous pass, it
+sends a random mount a notice with the range. It skips damaged extents, and files for which a plan would be empty.
+
+**Test.** `test_space_is_freed_without_a_later_change`.
+
+**Cost.** An idle mount can read and write in the background. The scan was not measured. An extent that two files still share is not rewritten, by design.
