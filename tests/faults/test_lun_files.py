@@ -8,7 +8,7 @@ import pytest
 from farm_load import FarmLoad, assert_safe_report
 from fault_cluster import MIB, RESERVED_AREA_SIZE
 from file_agent import generate_data
-from harness import TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, wait_until
 
 CLUSTER_FLAGS = {"size": "64M", "arena_size": "1M"}
 FILE_NAMES = [f"plate-{index}" for index in range(36)]
@@ -63,6 +63,11 @@ def test_foreign_blocks_are_read_as_errors(start_cluster, damage_luns):
     write_files(cluster.get_mount_path(1), version=2)
     cluster.kill("block-0", "block-1")
     damage_luns(cluster)
+    for name in ["block-0", "block-1"]:
+        cluster.start_process(name)
+        wait_until(lambda: cluster.get_server(name)["state"] != "unreachable", f"{name} started")
+    # A LUN that lacks its latest extents stays closed otherwise.
+    cluster.run_command("lun", "move", *range(len(cluster.get_lun_paths())), "--accept-data-loss")
     cluster.start()
 
     assert count_unreadable_files(cluster.get_mount_path(0), version=2) > 0
