@@ -1,5 +1,6 @@
 """File system calls that several scripts make."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
@@ -76,6 +77,17 @@ def fill_volume(directory, file_size):
             assert error.errno == errno.ENOSPC, error
             return contents
         contents[name] = data
+
+
+def fill_array(path):
+    """Appends to `path` until not even one block is free."""
+    for block_size in (1 << 20, 4000):
+        descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+        with contextlib.suppress(OSError):
+            while True:
+                os.write(descriptor, bytes(block_size))
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
 
 
 def map_shared(descriptor, length):

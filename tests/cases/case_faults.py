@@ -5,6 +5,7 @@ import ctypes
 import errno
 import os
 import re
+import shutil
 import signal
 import socket
 import struct
@@ -13,6 +14,7 @@ import threading
 import time
 
 import harness
+import tcp_proxy
 from case_calls import read_file
 from case_setup import ARENAFS, KIB, MIB
 from harness import wait_until
@@ -219,22 +221,43 @@ def signal_block_servers(directory, signal_number):
         os.kill(int(read_file(f"{directory}/run/{name}.pid")), signal_number)
 
 
-def stall_log_disk(cluster, name):
-    """Blocks the disk writes of replica `name`, and returns the file whose removal resumes them."""
+def create_proxies(cluster, name_prefix):
+    """Returns a proxy for each server with `name_prefix`, by address, and a file that uses them."""
+    loop = tcp_proxy.ProxyLoop()
+    proxies = {address: tcp_proxy.Proxy(loop, address)
+               for address in map(cluster.get_address, cluster.get_names(name_prefix))}
+    return proxies, cluster.write_config_variant(
+        "proxy.toml", {f'"{address}"': f'"{proxy.address}"' for address, proxy in proxies.items()})
+
+
+def restore_backup(cluster, backup_path):
+    """Loses the store, and follows the restore procedure of docs/backup.md."""
+    names = cluster.get_names("metadata-")
+    cluster.kill(*names)
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+    cluster.run_command("backup", "restore", backup_path, "--name", names[0])
+    cluster.run_command("backup", "adopt", "--all")
+    cluster.start()
+
+
+def enable_log_stalls(cluster, *names):
+    """Restarts the replicas in turn. Returns the directory in which a file PID stalls its disk."""
     library_path = harness.BUILD_DIRECTORY / "libdisk_stall.so"
     assert library_path.exists(), f"{library_path} is missing"
     stall_directory = cluster.directory / "stalled-disks"
     stall_directory.mkdir(exist_ok=True)
-    cluster.kill(name, signal_number=signal.SIGTERM)
-    process = cluster.start_process(
-        name,
-        environment={
-            "LD_PRELOAD": str(library_path),
-            "ARENAFS_STALL_DIRECTORY": str(stall_directory),
-        },
-    )
-    cluster.run_command("wait-healthy")
-    flag_path = stall_directory / str(process.pid)
+    for name in names:
+        cluster.kill(name, signal_number=signal.SIGTERM)
+        cluster.start_process(name, environment={
+            "LD_PRELOAD": str(library_path), "ARENAFS_STALL_DIRECTORY": str(stall_directory)})
+        cluster.run_command("wait-healthy")
+    return stall_directory
+
+
+def stall_log_disk(cluster, name):
+    """Blocks the disk writes of replica `name`, and returns the file whose removal resumes them."""
+    flag_path = enable_log_stalls(cluster, name) / str(cluster.get_pid(name))
     flag_path.write_text("0\n")
     os.utime(cluster.get_mount_path(0))
     harness.wait_until(

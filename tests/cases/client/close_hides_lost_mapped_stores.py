@@ -4,10 +4,10 @@
 
 import ctypes
 import os
-import subprocess
 
 from case_calls import libc, map_shared, read_file
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from harness import run_arenafs
 
 
 FILE_SIZE = 4 << 20
@@ -17,20 +17,8 @@ def run_case():
     """The control leaves out the second mapping, so the writer's own close reports the refusal."""
     with start_mounts("--size", "256M") as (directory, mount_a, mount_b):
         os.mkdir(mount_a + "/shot")
-        subprocess.run(
-            [
-                ARENAFS,
-                "quota",
-                "set",
-                mount_a + "/shot",
-                "--bytes",
-                "64K",
-                "--config",
-                directory + "/arenafs.toml",
-            ],
-            check=True,
-            stdout=subprocess.DEVNULL,
-        )
+        run_arenafs("quota", "set", mount_a + "/shot", "--bytes", "64K",
+                    "--config", directory + "/arenafs.toml")
         writer = os.open(mount_a + "/shot/frame", os.O_RDWR | os.O_CREAT)
         os.ftruncate(writer, FILE_SIZE)
         writer_address = map_shared(writer, FILE_SIZE)

@@ -5,9 +5,9 @@ too.
 import ctypes
 import errno
 import os
-import subprocess
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from harness import run_arenafs
 
 
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
@@ -22,20 +22,8 @@ def run_case():
     """The control frees the space through a new descriptor."""
     with start_mounts("--size", "256M") as (directory, mount_a, _):
         os.mkdir(mount_a + "/shot")
-        subprocess.run(
-            [
-                ARENAFS,
-                "quota",
-                "set",
-                mount_a + "/shot",
-                "--bytes",
-                "64K",
-                "--config",
-                directory + "/arenafs.toml",
-            ],
-            check=True,
-            stdout=subprocess.DEVNULL,
-        )
+        run_arenafs("quota", "set", mount_a + "/shot", "--bytes", "64K",
+                    "--config", directory + "/arenafs.toml")
         writer = os.open(mount_a + "/shot/log", os.O_WRONLY | os.O_CREAT)
         try:
             for _ in range(1000):

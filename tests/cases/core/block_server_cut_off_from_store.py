@@ -7,21 +7,14 @@ import threading
 import time
 
 import tcp_proxy
+from case_faults import create_proxies
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 
 def run_case():
     """--control kills the block server instead of partitioning it."""
     with start_cluster(mounts=3, size="2G") as cluster:
-        loop = tcp_proxy.ProxyLoop()
-        proxies = {
-            address: tcp_proxy.Proxy(loop, address)
-            for address in map(cluster.get_address, cluster.get_names("metadata-"))
-        }
-        config_path = cluster.write_config_variant(
-            "proxy.toml",
-            {f'"{address}"': f'"{proxy.address}"' for address, proxy in proxies.items()},
-        )
+        proxies, config_path = create_proxies(cluster, "metadata-")
         cluster.kill("block-0", signal_number=signal.SIGTERM)
         cluster.start_process("block-0", config_path)
         cluster.run_command("wait-healthy")

@@ -6,6 +6,7 @@ import statistics
 import time
 
 import tcp_proxy
+from case_faults import create_proxies
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 
@@ -23,15 +24,7 @@ def measure_latency(directory):
 def run_case():
     """--control has the same partition, but the partitioned mount writes nothing."""
     with start_cluster(mounts=2, size="2G") as cluster:
-        loop = tcp_proxy.ProxyLoop()
-        proxies = {
-            address: tcp_proxy.Proxy(loop, address)
-            for address in map(cluster.get_address, cluster.get_names("block-"))
-        }
-        config_path = cluster.write_config_variant(
-            "proxy.toml",
-            {f'"{address}"': f'"{proxy.address}"' for address, proxy in proxies.items()},
-        )
+        proxies, config_path = create_proxies(cluster, "block-")
         cluster.kill("mount-0", signal_number=signal.SIGTERM)
         cluster.start_process("mount-0", config_path)
         cluster.start()

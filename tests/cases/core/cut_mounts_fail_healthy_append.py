@@ -6,6 +6,7 @@ import subprocess
 import time
 
 import tcp_proxy
+from case_faults import create_proxies
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 
@@ -15,15 +16,7 @@ CUT_MOUNT_COUNT = 11
 def run_case():
     """--control lets only one of the partitioned mounts append."""
     with start_cluster(mounts=CUT_MOUNT_COUNT + 1, size="2G") as cluster:
-        loop = tcp_proxy.ProxyLoop()
-        proxies = {
-            address: tcp_proxy.Proxy(loop, address)
-            for address in map(cluster.get_address, cluster.get_names("block-"))
-        }
-        config_path = cluster.write_config_variant(
-            "proxy.toml",
-            {f'"{address}"': f'"{proxy.address}"' for address, proxy in proxies.items()},
-        )
+        proxies, config_path = create_proxies(cluster, "block-")
         for index in range(CUT_MOUNT_COUNT):
             cluster.kill(f"mount-{index}", signal_number=signal.SIGTERM)
             cluster.start_process(f"mount-{index}", config_path)

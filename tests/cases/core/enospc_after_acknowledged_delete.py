@@ -1,25 +1,15 @@
 """After a delete on a full array, a write gives ENOSPC if another process is retrying one."""
 
-import contextlib
 import errno
 import os
 import subprocess
 import time
 
+from case_calls import fill_array
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 
 ROUND_COUNT = 6
-
-
-def fill_array(path):
-    for block_size in (1 << 20, 4000):
-        descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
-        with contextlib.suppress(OSError):
-            while True:
-                os.write(descriptor, bytes(block_size))
-        with contextlib.suppress(OSError):
-            os.close(descriptor)
 
 
 def run_case():

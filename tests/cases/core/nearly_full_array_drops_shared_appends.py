@@ -1,26 +1,16 @@
 """With free space in one arena, a writer loses its write lease while it awaits a grant."""
 
-import contextlib
 import errno
 import os
 import statistics
 import threading
 import time
 
+from case_calls import fill_array
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 
 MOUNT_COUNT, SHARING_MOUNT_COUNT, SECONDS = 60, 6, 20
-
-
-def fill_array(path):
-    for block_size in (1 << 20, 4000):
-        descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
-        with contextlib.suppress(OSError):
-            while True:
-                os.write(descriptor, bytes(block_size))
-        with contextlib.suppress(OSError):
-            os.close(descriptor)
 
 
 def run_case():

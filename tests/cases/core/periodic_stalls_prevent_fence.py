@@ -3,11 +3,10 @@
 import contextlib
 import fcntl
 import os
-import signal
 import threading
 import time
 
-import harness
+from case_faults import enable_log_stalls
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 
@@ -17,21 +16,8 @@ STALL_SECONDS, RUNNING_SECONDS, TIMEOUT_SECONDS = 2.5, 3.5, 40
 def run_case():
     """--control stalls the disks once."""
     with start_cluster(mounts=2, size="256M") as cluster:
-        library_path = harness.BUILD_DIRECTORY / "libdisk_stall.so"
-        assert library_path.exists(), f"{library_path} is missing"
-        stall_directory = cluster.directory / "stalled-disks"
-        stall_directory.mkdir()
         names = cluster.get_names("metadata-")
-        for name in names:
-            cluster.kill(name, signal_number=signal.SIGTERM)
-            cluster.start_process(
-                name,
-                environment={
-                    "LD_PRELOAD": str(library_path),
-                    "ARENAFS_STALL_DIRECTORY": str(stall_directory),
-                },
-            )
-            cluster.run_command("wait-healthy")
+        stall_directory = enable_log_stalls(cluster, *names)
         path_a, path_b = cluster.get_mount_paths()
         holder = os.open(path_a / "log", os.O_CREAT | os.O_RDWR)
         fcntl.lockf(holder, fcntl.LOCK_EX)

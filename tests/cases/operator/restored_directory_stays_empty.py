@@ -7,6 +7,7 @@ import shutil
 import time
 
 import harness
+from case_faults import restore_backup
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 
@@ -23,13 +24,7 @@ def run_case():
         cluster.start_child("sleep", 300, cwd="/" if IS_CONTROL else first_mount / "shot")
         shutil.rmtree(first_mount / "shot")
 
-        names = cluster.get_names("metadata-")
-        cluster.kill(*names)
-        for name in names:
-            shutil.rmtree(cluster.directory / name)
-        cluster.run_command("backup", "restore", backup_path, "--name", names[0])
-        cluster.run_command("backup", "adopt", "--all")
-        cluster.start()
+        restore_backup(cluster, backup_path)
         for mount in (first_mount, second_mount):
             harness.wait_until(
                 lambda: os.path.isdir(mount / "shot"), f"{mount} rejoined", timeout=40

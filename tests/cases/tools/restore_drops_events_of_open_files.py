@@ -1,23 +1,12 @@
 """After a restore, `events` omits truncated files if over 4,096 were being written."""
 
 import os
-import shutil
 import subprocess
 import sys
 
 import harness
+from case_faults import restore_backup
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
-
-
-def restore_backup(cluster, backup_path):
-    """Loses the store, and follows the restore procedure of docs/backup.md."""
-    names = cluster.get_names("metadata-")
-    cluster.kill(*names)
-    for name in names:
-        shutil.rmtree(cluster.directory / name)
-    cluster.run_command("backup", "restore", backup_path, "--name", names[0])
-    cluster.run_command("backup", "adopt", "--all")
-    cluster.start()
 
 
 # A separate process, because a fork for a command would flush the descriptors.

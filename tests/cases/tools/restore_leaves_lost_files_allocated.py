@@ -1,20 +1,9 @@
 """After a restore, no pass discards the lost files from sparse LUN files."""
 
-import shutil
 import time
 
+from case_faults import restore_backup
 from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
-
-
-def restore_backup(cluster, backup_path):
-    """Loses the store, and follows the restore procedure of docs/backup.md."""
-    names = cluster.get_names("metadata-")
-    cluster.kill(*names)
-    for name in names:
-        shutil.rmtree(cluster.directory / name)
-    cluster.run_command("backup", "restore", backup_path, "--name", names[0])
-    cluster.run_command("backup", "adopt", "--all")
-    cluster.start()
 
 
 def get_allocated_mib(cluster):
