@@ -15,6 +15,18 @@ is_mounted() {
   findmnt --nocanonicalize --types fuse.arenafs --mountpoint "$mount_point" >/dev/null
 }
 
+# Whether the mount point is, or is an entry of, a directory that an automounter manages.
+is_automounted() {
+  findmnt --nocanonicalize --types autofs --mountpoint "$mount_point" >/dev/null ||
+    findmnt --nocanonicalize --types autofs --mountpoint "${mount_point%/*}" >/dev/null
+}
+
+# Whether this process is in a unit of systemd other than a mount unit, such as a login session,
+# whose end kills its processes.
+is_in_foreign_unit() {
+  [[ -d /run/systemd/system ]] && ! grep -q '\.mount$' /proc/self/cgroup
+}
+
 # `mount -a` recognizes a mounted entry by its source, which must be the one that the kernel lists.
 [[ $# -ge 2 && $1 == arenafs:?* ]] ||
   exit_with_error 1 "usage: mount -t arenafs arenafs:VOLUME_ID MOUNTPOINT [-o config=FILE,name=NAME]"
@@ -50,6 +62,16 @@ done
 config_path=$(realpath --canonicalize-missing -- "$config_path")
 log_path=$(realpath --canonicalize-missing -- "${log_path:-/var/log/arenafs/$name.log}")
 $is_dry_run && exit 0
+if ! is_mounted && is_automounted; then
+  # This has an effect only for a caller other than the automounter, which it makes mount first.
+  stat "$mount_point/." &>/dev/null
+  is_mounted && exit 0
+  # The kernel blocks each access to a pending mount point from outside the automounter's process
+  # group, so the process must stay in it.
+  launcher=()
+else
+  launcher=(setsid)
+fi
 is_mounted && exit_with_error 32 "$mount_point is already mounted"
 
 # The process keeps the lock. A second one with the same name would fence it.
@@ -61,7 +83,13 @@ flock --timeout 5 9 ||
 executable=$(dirname "$(realpath "$0")")/../bin/arenafs
 log_size=$(stat --format %s "$log_path")
 cd / || exit 32
-setsid "$executable" mount --config "$config_path" --name "$name" "${flags[@]}" -- \
+# At shutdown, systemd stops the scope before the network and the local servers.
+scope=(systemd-run --scope --quiet --collect --slice=system.slice
+  "--description=arenafs mount $name" "--property=After=network-online.target remote-fs-pre.target")
+if is_in_foreign_unit && "${scope[@]}" true &>/dev/null; then
+  launcher+=("${scope[@]}")
+fi
+"${launcher[@]}" "$executable" mount --config "$config_path" --name "$name" "${flags[@]}" -- \
   "$mount_point" </dev/null >>"$log_path" 2>&1 &
 process_id=$!
 trap 'kill "$process_id"; exit 32' INT TERM

@@ -56,7 +56,7 @@ class Lun {
   // of the watermark do, so they measure the queue of the device.
   Task<void> run_latency_reporter();
   Task<Result<proto::LunScrubResponse>> checksum_extent(
-      const proto::Extent& extent);
+      const proto::Extent& extent, bool stops_at_slow_error);
   Task<Result<proto::LunScrubResponse>> list_written_ranges(uint64_t address);
   Task<Result<proto::LunScrubResponse>> discard_blocks(
       Claim claim, const proto::LunScrubRequest::DiscardBlocks& request);

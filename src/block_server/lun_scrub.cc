@@ -12,16 +12,19 @@ using Response = Result<proto::LunScrubResponse>;
 
 // Bounds the time for which one read occupies a permit of the disk.
 constexpr uint64_t kReadSize = kMiB;
+// The total duration of failed reads after which a scan can stop.
+constexpr Duration kMaxFailureDuration = 2s;
 constexpr size_t kWrittenRangesPerPage = 1024;
 
 // Reads and checksums data through one buffer.
 class DataScanner {
  public:
   DataScanner(Runtime& runtime, Disk& disk, const proto::Extent& extent,
-              proto::LunScrubResponse& response)
+              bool stops_at_slow_error, proto::LunScrubResponse& response)
       : runtime_(runtime),
         disk_(disk),
         extent_(extent),
+        stops_at_slow_error_(stops_at_slow_error),
         response_(response),
         buffer_(Buffer::allocate(round_up(
             std::min<uint64_t>(extent.data_length(), kReadSize), kBlockSize))) {
@@ -33,7 +36,8 @@ class DataScanner {
     response_.clear_checksums();
     response_.clear_unreadable_block_indexes();
     const uint64_t length = extent_.data_length();
-    for (uint64_t start = 0; start < length; start += kReadSize) {
+    for (uint64_t start = 0; start < length && !response_.is_incomplete();
+         start += kReadSize) {
       CO_RETURN_IF_ERROR(
           co_await scan_range(get_lun_offset(extent_.address()) + start,
                               std::min(kReadSize, length - start)));
@@ -54,6 +58,10 @@ class DataScanner {
       if (result.has_error(ErrorCode::kIoError)) {
         response_.add_unreadable_block_indexes(response_.checksums_size());
         response_.add_checksums(0);
+        if (stops_at_slow_error_ && failure_duration_ >= kMaxFailureDuration) {
+          response_.set_is_incomplete(true);
+          break;
+        }
       } else if (result.has_error()) {
         co_return result;
       }
@@ -64,7 +72,12 @@ class DataScanner {
   Task<Result<void>> append_checksums(uint64_t offset, uint64_t length) {
     const MutableByteSpan blocks =
         buffer_.get_span().first(round_up(length, kBlockSize));
-    CO_RETURN_IF_ERROR(co_await disk_.read_uncached(offset, blocks));
+    const TimePoint start_time = runtime_.get_time();
+    const Result<void> result = co_await disk_.read_uncached(offset, blocks);
+    if (result.has_error()) {
+      failure_duration_ += runtime_.get_time() - start_time;
+      co_return result;
+    }
     ChecksumTable checksums;
     const auto compute = [&] {
       checksums =
@@ -78,6 +91,8 @@ class DataScanner {
   Runtime& runtime_;
   Disk& disk_;
   const proto::Extent& extent_;
+  const bool stops_at_slow_error_;
+  Duration failure_duration_{};
   ExtentFormat format_ = ExtentFormat::kKeyed;
   proto::LunScrubResponse& response_;
   Buffer buffer_;
@@ -105,12 +120,14 @@ Task<Response> Lun::serve_scrub_request(const Principal& principal,
                          config_.id);
   }
   if (request.has_checksum_extent()) {
-    co_return co_await checksum_extent(request.checksum_extent());
+    co_return co_await checksum_extent(request.checksum_extent(),
+                                       request.stops_at_slow_error());
   }
   co_return co_await list_written_ranges(request.list_written_from_address());
 }
 
-Task<Response> Lun::checksum_extent(const proto::Extent& extent) {
+Task<Response> Lun::checksum_extent(const proto::Extent& extent,
+                                    bool stops_at_slow_error) {
   const uint64_t length = extent.data_length();
   if (length > kMaxExtentDataLength) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -131,7 +148,8 @@ Task<Response> Lun::checksum_extent(const proto::Extent& extent) {
   const Result<ExtentTable> table =
       result.has_error() ? result.get_error()
                          : parse_checksum_table(extent, contents.get_span());
-  DataScanner scanner(context_.runtime, disk_, extent, response);
+  DataScanner scanner(context_.runtime, disk_, extent, stops_at_slow_error,
+                      response);
   CO_RETURN_IF_ERROR(co_await scanner.scan_extent(
       table.has_error() ? ExtentFormat::kKeyed : table.get_value().format));
   // Beside a damaged table, only intact data shows the format.

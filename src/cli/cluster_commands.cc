@@ -4,6 +4,7 @@
 
 #include "cli/cluster/create.h"
 #include "cli/cluster/plan.h"
+#include "cli/cluster/root_directory.h"
 #include "cli/cluster/start.h"
 #include "cli/cluster/stop.h"
 #include "cli/command.h"
@@ -39,7 +40,12 @@ Result<void> run_cluster_up(const fs::path& directory,
   RETURN_IF_ERROR(check_options_match(options, config, stored_mount_count));
   const uint32_t mount_count = options.mount_count.value_or(stored_mount_count);
 
-  Result<void> result = start_cluster(layout, config, mount_count);
+  Result<void> result;
+  if (is_new && geteuid() != 0) {
+    result = start_cluster(layout, config, /*mount_count=*/0);
+    if (!result.has_error()) result = take_root_directory(config);
+  }
+  if (!result.has_error()) result = start_cluster(layout, config, mount_count);
   if (result.has_error()) {
     // The error of the start is the one to report.
     if (is_new) std::ignore = stop_cluster(layout);

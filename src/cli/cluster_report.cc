@@ -151,6 +151,7 @@ Json describe_store(const proto::ClusterStatus& status) {
                {"term", status.term()},
                {"capacity_bytes", status.usage().capacity_bytes()},
                {"free_bytes", status.usage().free_bytes()},
+               {"withheld_bytes", status.usage().withheld_bytes()},
                {"inode_count", status.usage().inode_count()},
                {"fence_count", status.fence_count()},
                {"failed_close_count", status.failed_close_count()},

@@ -12,6 +12,11 @@ void print_report(const Json& report) {
   fmt::print("Leader:           {}\n", report.at("leader").get<std::string>());
   fmt::print("Free:             {:.2f} of {:.2f} GiB\n",
              get_gibibytes("free_bytes"), get_gibibytes("capacity_bytes"));
+  if (report.at("withheld_bytes") != 0) {
+    fmt::print(
+        "Withheld:         {:.2f} GiB, see `arenafs lun move --reuse-space`\n",
+        get_gibibytes("withheld_bytes"));
+  }
   fmt::print("Inodes:           {}\n", report.at("inode_count").dump());
   fmt::print("Fences:           {}\n", report.at("fence_count").dump());
   fmt::print("Failed closes:    {}\n", report.at("failed_close_count").dump());

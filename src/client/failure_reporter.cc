@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/counter.h"
+
 namespace arenafs {
 
 void FailureReporter::report_failure(InodeId inode_id, const Error& cause) {
@@ -26,10 +28,12 @@ void FailureReporter::start_report(InodeId inode_id, const Error& cause,
 void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
   constexpr Duration kReportPeriod = 10s;
   constexpr uint64_t kMaxPendingCount = 256;
-  if (cause.code == ErrorCode::kChecksumMismatch ||
-      cause.code == ErrorCode::kInterrupted) {
-    return;
+  if (cause.code == ErrorCode::kInterrupted) return;
+  // The health of a mount includes the state of its lease separately.
+  if (cause.code != ErrorCode::kSuspended && cause.code != ErrorCode::kFenced) {
+    COUNT_EVENT("client.read_failed");
   }
+  if (cause.code == ErrorCode::kChecksumMismatch) return;
   if (runtime_.get_time() >= period_end_time_) {
     unreadable_inode_ids_.clear();
     period_end_time_ = runtime_.get_time() + kReportPeriod;

@@ -254,8 +254,9 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
 proto::Usage get_usage(const State& state) {
   proto::Usage usage;
   usage.set_capacity_bytes(state.globals.capacity_bytes);
+  usage.set_withheld_bytes(count_withheld_bytes(state));
   usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes -
-                       count_withheld_bytes(state));
+                       usage.withheld_bytes());
   usage.set_inode_count(state.inodes.get_rows().size());
   return usage;
 }

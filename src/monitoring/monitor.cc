@@ -7,6 +7,7 @@
 #include "monitoring/activity.h"
 #include "monitoring/http_server.h"
 #include "monitoring/process_metrics.h"
+#include "monitoring/read_failure_tracker.h"
 #include "monitoring/state_mailbox.h"
 
 namespace arenafs {
@@ -20,6 +21,16 @@ std::string get_reachable_host(const std::string& host) {
   return name.data();
 }
 
+std::function<RoleState()> add_read_failures(
+    Runtime& runtime, Role role, std::function<RoleState()> describe_state) {
+  return [tracker = ReadFailureTracker(runtime, role),
+          describe_state = std::move(describe_state)] {
+    RoleState state = describe_state();
+    if (state.problem.empty()) state.problem = tracker.get_problem();
+    return state;
+  };
+}
+
 class HttpMonitor final : public Monitor {
  public:
   HttpMonitor(SystemRuntime& runtime, const Config& config,
@@ -30,7 +41,8 @@ class HttpMonitor final : public Monitor {
                 {"role", get_role_name(principal.role)},
                 {"name", principal.name}},
         start_time_ns_(runtime.get_wall_time_ns()),
-        mailbox_(runtime, std::move(describe_state)),
+        mailbox_(runtime, add_read_failures(runtime, principal.role,
+                                            std::move(describe_state))),
         server_(std::bind_front(&HttpMonitor::serve_request, this)) {}
   ~HttpMonitor() override { mailbox_.close_mailbox(); }
 

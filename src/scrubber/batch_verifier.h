@@ -22,11 +22,18 @@ class BatchVerifier {
  private:
   Task<void> run_worker();
   Task<Result<void>> verify_entry(const proto::ExtentBatch::Entry& entry);
+  // Reads all of an extent whose first verdict was incomplete.
+  Task<Result<void>> complete_verification(proto::Extent extent);
+  Task<Result<void>> record_damages(const proto::ExtentBatch::Entry& entry,
+                                    uint64_t log_index,
+                                    const std::vector<proto::Damage>& damages);
 
   Member& member_;
   const proto::ExtentBatch& batch_;
   Throttle throttle_;
   int next_index_ = 0;
+  // Completed last, so that they delay the finding of no other extent.
+  std::vector<proto::Extent> incomplete_extents_;
   uint64_t verified_bytes_ = 0;
   std::optional<Error> error_;
 };

@@ -52,23 +52,27 @@ DamagedBlocks find_damaged_blocks(const proto::Extent& extent,
   return blocks;
 }
 
-Task<Result<DamagedBlocks>> read_extent(ClusterAccess& access,
-                                        const proto::Extent& extent) {
+Task<Result<proto::LunScrubResponse>> read_extent(ClusterAccess& access,
+                                                  const proto::Extent& extent,
+                                                  bool stops_at_slow_error) {
   proto::LunScrubRequest request;
+  request.set_stops_at_slow_error(stops_at_slow_error);
   request.set_lun_id(to_integer(get_lun_id(extent.address())));
   *request.mutable_checksum_extent() = extent;
-  CO_ASSIGN_OR_RETURN(const proto::LunScrubResponse response,
+  CO_ASSIGN_OR_RETURN(proto::LunScrubResponse response,
                       co_await access.call_lun(request));
   const uint64_t table_range_size = response.table_range_contents().size();
-  if (response.checksums_size() * sizeof(uint64_t) !=
-          get_table_size(extent.data_length()) ||
+  const uint64_t table_size = get_table_size(extent.data_length());
+  const uint64_t received_size = response.checksums_size() * sizeof(uint64_t);
+  if ((response.is_incomplete() ? received_size > table_size
+                                : received_size != table_size) ||
       (table_range_size != 0 &&
        table_range_size != get_table_range(extent).length())) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "malformed checksums for the extent at address={:#x}",
                          extent.address());
   }
-  co_return find_damaged_blocks(extent, response);
+  co_return std::move(response);
 }
 
 std::vector<proto::Damage> merge_blocks(const DamagedBlocks& blocks,
@@ -89,21 +93,33 @@ std::vector<proto::Damage> merge_blocks(const DamagedBlocks& blocks,
 
 }  // namespace
 
-Task<Result<std::vector<proto::Damage>>> verify_extent(ClusterAccess& access,
-                                                       proto::Extent extent) {
-  CO_ASSIGN_OR_RETURN(DamagedBlocks blocks,
-                      co_await read_extent(access, extent));
+Task<Result<ExtentVerdict>> verify_extent(ClusterAccess& access,
+                                          proto::Extent extent,
+                                          bool stops_at_slow_error) {
+  CO_ASSIGN_OR_RETURN(
+      proto::LunScrubResponse response,
+      co_await read_extent(access, extent, stops_at_slow_error));
+  DamagedBlocks blocks = find_damaged_blocks(extent, response);
+  if (response.is_incomplete()) {
+    // The block server has read these twice, and the others only once.
+    std::erase_if(blocks, [](const auto& block) {
+      return block.second != proto::READ_ERROR;
+    });
+    co_return ExtentVerdict{merge_blocks(blocks, extent.data_length()), true};
+  }
   for (int count = 0; count < kMaxRereadCount && !blocks.empty(); ++count) {
     COUNT_EVENT("scrubber.extent_reread");
     co_await access.runtime.sleep_for(kRereadDelay);
-    CO_ASSIGN_OR_RETURN(DamagedBlocks reread_blocks,
-                        co_await read_extent(access, extent));
+    CO_ASSIGN_OR_RETURN(
+        response,
+        co_await read_extent(access, extent, /*stops_at_slow_error=*/false));
+    DamagedBlocks reread_blocks = find_damaged_blocks(extent, response);
     std::erase_if(reread_blocks, [&](const auto& block) {
       return !blocks.contains(block.first);
     });
     blocks = std::move(reread_blocks);
   }
-  co_return merge_blocks(blocks, extent.data_length());
+  co_return ExtentVerdict{merge_blocks(blocks, extent.data_length())};
 }
 
 }  // namespace arenafs::scrubber

@@ -68,9 +68,10 @@ Task<Result<bool>> fetch_written_ranges(ClusterAccess& access, uint64_t address,
 Task<Result<void>> verify_hole(ClusterAccess& access,
                                const metadata::State& state,
                                proto::Extent extent, CheckReport& report) {
-  CO_ASSIGN_OR_RETURN(const std::vector<proto::Damage> damages,
-                      co_await verify_extent(access, extent));
-  if (damages.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(
+      const ExtentVerdict verdict,
+      co_await verify_extent(access, extent, /*stops_at_slow_error=*/true));
+  if (verdict.damages.empty()) co_return {};
   proto::ScrubRequest request;
   *request.mutable_find_extent() = extent;
   CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,

@@ -1,23 +1,24 @@
 #include "system/system_network.h"
 
-#include <netdb.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
-#include <cstring>
+#include <algorithm>
 
 #include "base/counter.h"
+#include "system/resolver.h"
 #include "system/socket_set.h"
 #include "system/socket_stream.h"
 
 namespace arenafs {
 namespace {
 
-constexpr uint64_t kMaxResolverCallCount = 4;
+// For an address of a name that has further ones.
+constexpr Duration kMaxAttemptDuration = 2s;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-
-using AddressList = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
 Error make_socket_error(std::string_view operation, const std::string& address,
                         int error_number) {
@@ -25,36 +26,30 @@ Error make_socket_error(std::string_view operation, const std::string& address,
                     address, describe_errno(error_number));
 }
 
-// Can block.
-Result<AddressList> resolve_address(const std::string& address) {
-  const size_t separator = address.rfind(':');
-  if (separator == std::string::npos) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "address=\"{}\" is not host:port", address);
+// Debian maps a machine's own name to 127.0.1.1, at which the other machines,
+// to which that name means a real address, would not reach the server.
+Result<SocketAddress> choose_listening_address(const std::string& address) {
+  ASSIGN_OR_RETURN(const SocketAddresses addresses, resolve_address(address));
+  if (addresses[0].format_host() != "127.0.1.1" ||
+      !parse_numeric_address(address).has_error()) {
+    return addresses[0];
   }
-  std::string host = address.substr(0, separator);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* list = nullptr;
-  const int status =
-      getaddrinfo(host.c_str(), &address[separator + 1], &hints, &list);
-  if (status != 0) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", address,
-                      gai_strerror(status));
-  }
-  return AddressList(list, freeaddrinfo);
+  spdlog::warn(
+      "{} resolves to 127.0.1.1 on this machine, so the server listens on all "
+      "IPv4 addresses",
+      address);
+  SocketAddress wildcard = addresses[0];
+  reinterpret_cast<sockaddr_in&>(wildcard.storage).sin_addr = {INADDR_ANY};
+  return wildcard;
 }
 
 // TCP connects a socket to itself if its ephemeral port equals a local target
 // port that has no listener.
-bool is_self_connection(const Descriptor& socket, const addrinfo& target) {
-  sockaddr_storage local{};
-  socklen_t length = sizeof(local);
-  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local), &length);
-  return length == target.ai_addrlen &&
-         std::memcmp(&local, target.ai_addr, length) == 0;
+bool is_self_connection(const Descriptor& socket, const SocketAddress& target) {
+  SocketAddress local{.length = sizeof(sockaddr_storage)};
+  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local.storage),
+              &local.length);
+  return local == target;
 }
 
 // BBR paces bursts with a timer per segment, and a socket that has started with
@@ -106,18 +101,30 @@ class SocketListener final : public Listener {
 
 class SystemNetwork final : public Network {
  public:
-  explicit SystemNetwork(EventLoop& loop)
-      : loop_(loop),
-        resolver_calls_(loop.get_scheduler(), kMaxResolverCallCount) {}
+  explicit SystemNetwork(EventLoop& loop) : loop_(loop), resolver_(loop) {}
 
+  // Each address of a name gets an equal part of the remaining time, because
+  // one that drops packets gives no error.
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address,
                                                 TimePoint deadline) override {
-    CO_ASSIGN_OR_RETURN(const AddressList list,
-                        co_await resolve_unlocked(address));
-    for (const addrinfo* target = list.get();; target = target->ai_next) {
+    CO_ASSIGN_OR_RETURN(SocketAddresses targets,
+                        co_await resolver_.resolve(address, deadline));
+    if (const auto last = last_targets_.find(address);
+        last != last_targets_.end()) {
+      std::ranges::rotate(targets, std::ranges::find(targets, last->second));
+    }
+    for (size_t index = 0;; ++index) {
+      const auto remaining_count = static_cast<int64_t>(targets.size() - index);
+      const TimePoint now = loop_.get_scheduler().get_time();
+      const TimePoint attempt_deadline =
+          remaining_count == 1
+              ? deadline
+              : now + std::min((deadline - now) / remaining_count,
+                               kMaxAttemptDuration);
+      if (targets.size() > 1) last_targets_[address] = targets[index];
       Result<std::unique_ptr<Stream>> stream =
-          co_await connect_socket(address, *target, deadline);
-      if (!stream.has_error() || target->ai_next == nullptr) {
+          co_await connect_socket(address, targets[index], attempt_deadline);
+      if (!stream.has_error() || remaining_count == 1) {
         co_return std::move(stream);
       }
     }
@@ -125,15 +132,16 @@ class SystemNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> listen(
       const std::string& address) override {
-    ASSIGN_OR_RETURN(const AddressList list, resolve_address(address));
+    ASSIGN_OR_RETURN(const SocketAddress local,
+                     choose_listening_address(address));
     Descriptor descriptor(
-        socket(list->ai_family, SOCK_STREAM | kSocketFlags, 0));
+        socket(local.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
     avoid_paced_congestion_control(descriptor.get());
     const int enable = 1;
     if (descriptor.get() < 0 ||
         setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enable,
                    sizeof(enable)) != 0 ||
-        bind(descriptor.get(), list->ai_addr, list->ai_addrlen) != 0 ||
+        bind(descriptor.get(), local.get_pointer(), local.length) != 0 ||
         ::listen(descriptor.get(), SOMAXCONN) != 0) {
       return make_socket_error("listen on", address, errno);
     }
@@ -147,24 +155,17 @@ class SystemNetwork final : public Network {
   }
 
  private:
-  Task<Result<AddressList>> resolve_unlocked(const std::string& address) {
-    const Semaphore::Permit permit = co_await resolver_calls_.acquire();
-    std::optional<Result<AddressList>> list;
-    loop_.call_unlocked(CallDuration::kLong,
-                        [&] { list.emplace(resolve_address(address)); });
-    co_return std::move(*list);
-  }
-
   Task<Result<std::unique_ptr<Stream>>> connect_socket(
-      const std::string& address, const addrinfo& target, TimePoint deadline) {
+      const std::string& address, const SocketAddress& target,
+      TimePoint deadline) {
     Descriptor descriptor(
-        socket(target.ai_family, SOCK_STREAM | kSocketFlags, 0));
+        socket(target.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
     const int number = descriptor.get();
     if (number < 0) co_return make_socket_error("connect to", address, errno);
     avoid_paced_congestion_control(number);
     // A repeated call returns the state of the first.
     const auto call_connect = [&] {
-      return ::connect(number, target.ai_addr, target.ai_addrlen);
+      return ::connect(number, target.get_pointer(), target.length);
     };
     int64_t result = loop_.call_system(CallDuration::kShort, call_connect);
     // Not earlier, because an unconnected socket reports a hang-up.
@@ -182,18 +183,17 @@ class SystemNetwork final : public Network {
   }
 
   EventLoop& loop_;
-  Semaphore resolver_calls_;
+  Resolver resolver_;
+  // The address of a name that was tried last, and is tried first next time.
+  std::map<std::string, SocketAddress> last_targets_;
   PipePool pipes_{loop_.get_scheduler()};
 };
 
 }  // namespace
 
 Result<std::string> resolve_ip_address(const std::string& address) {
-  ASSIGN_OR_RETURN(const AddressList list, resolve_address(address));
-  std::array<char, NI_MAXHOST> host{};
-  getnameinfo(list->ai_addr, list->ai_addrlen, host.data(), host.size(),
-              nullptr, 0, NI_NUMERICHOST);
-  return std::string(host.data());
+  ASSIGN_OR_RETURN(const SocketAddresses addresses, resolve_address(address));
+  return addresses[0].format_host();
 }
 
 std::unique_ptr<Network> make_system_network(EventLoop& loop) {

@@ -8,6 +8,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+import pytest
 from fault_cluster import MIB
 from file_agent import FileAgent
 from harness import REPOSITORY, TIMEOUT_SECONDS, expect_failure, wait_until
@@ -120,6 +121,18 @@ def test_stalled_disk_is_unhealthy(start_cluster):
         cluster.wait_for_health("block-0", 503, "the disk is stalled")
     agent.run_call("close", descriptor)
     cluster.wait_for_health("block-0", 200, "ok")
+
+
+def test_failed_read_is_unhealthy(start_cluster):
+    cluster = start_cluster(block_servers=1)
+    (cluster.get_mount_path(0) / "frame").write_bytes(os.urandom(MIB))
+    for path in cluster.get_lun_paths():
+        os.truncate(path, 2 * MIB)
+    with pytest.raises(OSError):
+        (cluster.get_mount_path(1) / "frame").read_bytes()
+    for name in ["mount-1", "block-0"]:
+        cluster.wait_for_health(name, 503, "a read has failed")
+    cluster.wait_for_health("mount-0", 200, "ok")
 
 
 def test_write_of_a_fenced_mount_is_counted_as_rejected(start_cluster):

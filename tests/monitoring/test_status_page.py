@@ -1,6 +1,7 @@
 """`arenafs status-page`, in Chromium. ARENAFS_SCREENSHOT_DIRECTORY keeps screenshots."""
 
 import base64
+import contextlib
 import http.server
 import json
 import os
@@ -91,6 +92,26 @@ def page(scratch_directory):
         yield Page(driver)
 
 
+@contextlib.contextmanager
+def serve_documents(address, documents):
+    """Yields the URL of a copy of the page at `address`, in which `documents` are replaced."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Type", "text/" + {".js": "javascript", ".css": "css"}.get(
+                Path(self.path).suffix, "html"))
+            self.end_headers()
+            self.wfile.write((json.dumps(documents[self.path]) if self.path in documents
+                              else fetch_response(address, self.path)[1]).encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as mock:
+        threading.Thread(target=mock.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{mock.server_port}/"
+        finally:
+            mock.shutdown()
+
+
 def test_page_shows_the_cluster_with_hostile_names(cluster, page):
     server, address = cluster.start_status_page()
     page.driver.get(f"http://{address}/")
@@ -145,6 +166,28 @@ def test_page_shows_the_cluster_with_hostile_names(cluster, page):
     page.wait_for_text("body", "unknown Host header")
 
 
+def test_map_is_current_at_the_first_load_and_marks_offline_luns(start_cluster, page):
+    cluster = start_cluster(mounts=1, metadata_servers=1)
+    address = cluster.start_status_page()[1]
+    (cluster.get_mount_path(0) / "frame").write_bytes(b"data")
+    wait_until(lambda: "members" in fetch_json(address, "/api/status"), "the leader answered")
+    documents = {path: fetch_json(address, path) for path in ["/api/status", "/api/arenas"]}
+    documents["/api/arenas"]["time_ms"] -= 3600_000
+    with serve_documents(address, documents) as url:
+        page.driver.get(url)
+        page.wait_for_text("#map-summary", "Listing the arenas")
+        assert page.list_texts("#map-legend") == [""]
+
+    page.driver.get(f"http://{address}/")
+    page.wait_for_text("#map-legend", "mount-0")
+    assert "offline" not in page.list_texts("#map-summary")[0]
+    cluster.kill("block-0")
+    page.wait_for_text("#map-summary", "4 LUNs offline")
+    page.point_at_map(94, 2)
+    assert "LUN 0 on block-0 (offline)" in page.list_texts("#map-detail")[0]
+    assert page.driver.get_log("browser") == []
+
+
 def test_server_is_read_only_and_checks_the_host(start_cluster):
     cluster = start_cluster(mounts=1, metadata_servers=1)
     address = cluster.start_status_page("--allow-host", "Storage.test")[1]
@@ -196,33 +239,20 @@ def test_page_of_a_large_cluster(start_cluster, page):
     wait_until(lambda: "members" in fetch_json(address, "/api/status"), "the leader answered")
     documents = enlarge_documents(fetch_json(address, "/api/status"))
 
-    class Handler(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
-            self.send_response(200)
-            self.send_header("Content-Type", "text/" + {".js": "javascript", ".css": "css"}.get(
-                Path(self.path).suffix, "html"))
-            self.end_headers()
-            self.wfile.write((json.dumps(documents[self.path]) if self.path in documents
-                              else fetch_response(address, self.path)[1]).encode())
-
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as mock:
-        threading.Thread(target=mock.serve_forever, daemon=True).start()
-        try:
-            page.driver.get(f"http://127.0.0.1:{mock.server_port}/")
-            page.wait_for_text("#map-summary", "400,000 arenas, 4,000 granted")
-            assert page.list_texts("#members td:first-child")[0] == "render-0900"
-            page.check_layout("large")
-            page.type_text("map-filter", "render-0042")
-            page.wait_for_text("#map-legend", "render-0042 4")
-            assert 40 < page.count_colored_pixels("#map") < 4000
-            page.type_text("member-filter", "0999")
-            assert page.list_texts("#members td:first-child") == ["render-0999"]
-            for _ in range(4):
-                page.point_at_map(94, 2, "click")
-            page.point_at_map(94, 2)
-            assert "LUN 0 on block-0, arena 0 (1.07 GB)" in page.list_texts("#map-detail")[0]
-            assert page.list_texts("#map-detail")[0].endswith("owned by render-0042")
-            page.check_layout("large-zoomed")
-            assert page.driver.get_log("browser") == []
-        finally:
-            mock.shutdown()
+    with serve_documents(address, documents) as url:
+        page.driver.get(url)
+        page.wait_for_text("#map-summary", "400,000 arenas, 4,000 granted")
+        assert page.list_texts("#members td:first-child")[0] == "render-0900"
+        page.check_layout("large")
+        page.type_text("map-filter", "render-0042")
+        page.wait_for_text("#map-legend", "render-0042 4")
+        assert 40 < page.count_colored_pixels("#map") < 4000
+        page.type_text("member-filter", "0999")
+        assert page.list_texts("#members td:first-child") == ["render-0999"]
+        for _ in range(4):
+            page.point_at_map(94, 2, "click")
+        page.point_at_map(94, 2)
+        assert "LUN 0 on block-0, arena 0 (1.07 GB)" in page.list_texts("#map-detail")[0]
+        assert page.list_texts("#map-detail")[0].endswith("owned by render-0042")
+        page.check_layout("large-zoomed")
+        assert page.driver.get_log("browser") == []

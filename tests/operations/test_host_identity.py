@@ -95,5 +95,6 @@ def test_reboot_without_release_withholds_granted_arenas(start_cluster, boot_ser
     cluster.run_command("wait-healthy")
     cluster.run_command("fence", "mount-0")
     assert (cluster.get_status()["free_bytes"] == free_bytes) == is_released
+    assert ("Withheld:" in cluster.run_command("status").stdout) != is_released
     cluster.run_command("lun", "move", *lun_ids, "--reuse-space")
     assert cluster.get_status()["free_bytes"] == free_bytes

@@ -29,7 +29,8 @@ function formatRange(first, last) {
 
 export class ArenaMap {
   constructor() {
-    Object.assign(this, {canvas: getElement("map"), luns: [], used: new Uint8Array(), zoom: null});
+    Object.assign(this, {canvas: getElement("map"), luns: [], used: new Uint8Array(), zoom: null,
+                         offlineIds: new Set()});
     this.canvas.onpointermove = event => this.describeCell(this.findCell(event));
     this.canvas.onpointerleave = () => this.describeCell(null);
     this.canvas.onclick = event => this.zoomIn(this.findCell(event));
@@ -51,6 +52,14 @@ export class ArenaMap {
       }
       for (const owner of lun.owners) this.grants.push({...owner, position: lun.start + owner.index});
     }
+    this.drawMap();
+  }
+
+  // Marks the LUNs that their block server in `status` does not report as open.
+  setOfflineLuns({luns = [], block_servers: servers = []}) {
+    const isOpen = ({id, server}) =>
+      servers.some(({name, open_lun_ids}) => name === server && open_lun_ids?.includes(id));
+    this.offlineIds = new Set(luns.filter(lun => !isOpen(lun)).map(({id}) => id));
     this.drawMap();
   }
 
@@ -80,6 +89,8 @@ export class ArenaMap {
     for (let index = 0; index < luns.length; index += groupSize) {
       const [first, last] = [luns[index], luns[Math.min(index + groupSize, luns.length) - 1]];
       this.bands.push({label: `LUN ${formatRange(first.id, last.id)}`,
+                       isOffline: luns.slice(index, index + groupSize)
+                           .some(({id}) => this.offlineIds.has(id)),
                        start: Math.max(first.start, start), end: Math.min(last.end, end)});
     }
     const bandHeight = Math.max(Math.floor(TARGET_HEIGHT / this.bands.length) - BAND_GAP,
@@ -131,7 +142,12 @@ export class ArenaMap {
   }
 
   drawMap() {
-    if (this.used.length === 0) return;
+    this.canvas.style.visibility = this.used.length === 0 ? "hidden" : "";
+    if (this.used.length === 0) {
+      getElement("map-summary").textContent = "Listing the arenas…";
+      getElement("map-legend").replaceChildren();
+      return;
+    }
     const context = resetCanvas(this.canvas, this.computeLayout());
     const filter = getElement("map-filter").value.trim().toLowerCase();
     const grants = this.grants.filter(({name}) => name.toLowerCase().includes(filter));
@@ -139,7 +155,7 @@ export class ArenaMap {
     const sharedColor = this.arenasPerCell > 1 &&
         new Set(grants.map(({name}) => name)).size > MAX_OWNER_COLOR_COUNT && getColor("series-0");
     for (const band of this.bands) {
-      Object.assign(context, {fillStyle: getColor("muted"), globalAlpha: 1});
+      Object.assign(context, {fillStyle: getColor(band.isOffline ? "bad" : "muted"), globalAlpha: 1});
       context.fillText(band.label, 0, band.top + Math.max(this.cellHeight, MIN_BAND_HEIGHT) / 2);
       for (let index = 0; index < band.cellCount; ++index) {
         const fraction = this.getUsedFraction(this.getCell(band, index));
@@ -152,6 +168,9 @@ export class ArenaMap {
         this.fillCell(context, band, Math.floor((position - band.start) / this.arenasPerCell),
                       sharedColor || getOwnerColor(name), sharedColor || is_revoked ? 0.35 : 1);
       }
+      for (let index = 0; band.isOffline && index < band.cellCount; ++index) {
+        this.fillCell(context, band, index, getColor("bad"), 0.6);
+      }
     }
     this.renderCaptions(grants, sharedColor);
   }
@@ -162,7 +181,8 @@ export class ArenaMap {
     getElement("map-reset").hidden = this.zoom === null;
     getElement("map-summary").textContent =
         `${formatPlural(this.used.length, "arena")}, ${formatCount(this.grants.length)} granted` +
-        (this.arenasPerCell > 1 ? `, ${formatCount(this.arenasPerCell)} per cell` : "");
+        (this.arenasPerCell > 1 ? `, ${formatCount(this.arenasPerCell)} per cell` : "") +
+        (this.offlineIds.size > 0 ? `, ${formatPlural(this.offlineIds.size, "LUN")} offline` : "");
     const counts = new Map();
     for (const {name} of grants) counts.set(name, (counts.get(name) ?? 0) + 1);
     const owners = [...counts].sort((left, right) =>
@@ -177,7 +197,9 @@ export class ArenaMap {
     ];
     getElement("map-legend").replaceChildren(
         createEntry(getColor("arena-free"), "no owner, empty"),
-        createEntry(getColor("arena-full"), "no owner, full"), ...ownerEntries);
+        createEntry(getColor("arena-full"), "no owner, full"),
+        this.offlineIds.size > 0 ? createEntry(getColor("bad"), "LUN offline") : "",
+        ...ownerEntries);
   }
 
   describeCell(cell) {
@@ -194,7 +216,7 @@ export class ArenaMap {
         .map(({name, is_revoked}) => is_revoked ? `${name} (revoked)` : name));
     const omittedCount = names.size - MAX_LISTED_OWNER_COUNT;
     detail.textContent =
-        `LUN ${lun.id} on ${lun.server}, ` +
+        `LUN ${lun.id} on ${lun.server}${this.offlineIds.has(lun.id) ? " (offline)" : ""}, ` +
         `arena ${formatRange(cell.start - lun.start, end - 1 - lun.start)} ` +
         `(${formatBytes(lun.arena_size * (end - cell.start))}): ` +
         `${Math.round(100 * this.getUsedFraction(cell))}% used, ` +

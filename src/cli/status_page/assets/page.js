@@ -11,6 +11,7 @@ import {
 } from "./tables.js";
 
 const POLL_INTERVAL_MS = 2000;
+const MAX_ARENA_MAP_AGE_MS = 6000;
 const REQUEST_TIMEOUT_MS = 8000;
 // As in the alert rules.
 const LOW_SPACE_FRACTION = 0.1;
@@ -164,8 +165,11 @@ async function pollDocuments() {
     if (status.members && status.arenas_time_ms !== arenasTimeMs && !document.hidden) {
       const arenas = await fetchDocument("api/arenas");
       arenasTimeMs = arenas.time_ms;
-      arenaMap.setLuns(arenas.luns);
+      // The first request after a pause gets the listing from before the pause.
+      const isObsolete = status.update_time_ms - arenas.time_ms > MAX_ARENA_MAP_AGE_MS;
+      arenaMap.setLuns(isObsolete ? [] : arenas.luns);
     }
+    arenaMap.setOfflineLuns(status);
   } catch (error) {
     document.body.className = "stale disconnected";
     renderOutage("disconnected", "The status page’s server does not answer",

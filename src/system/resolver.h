@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "system/event_loop.h"
+
+namespace arenafs {
+
+struct SocketAddress {
+  const sockaddr* get_pointer() const {
+    return reinterpret_cast<const sockaddr*>(&storage);
+  }
+  // Returns the numeric host.
+  std::string format_host() const;
+  bool operator==(const SocketAddress& other) const;
+
+  sockaddr_storage storage{};
+  socklen_t length = 0;
+};
+
+// Never empty.
+using SocketAddresses = std::vector<SocketAddress>;
+
+// Resolves "host:port". Can block.
+Result<SocketAddresses> resolve_address(const std::string& address);
+// The same, but it fails for a host name, and does not block.
+Result<SocketAddresses> parse_numeric_address(const std::string& address);
+
+// Resolves addresses within a deadline. getaddrinfo() has none, so each name
+// has at most one call of it, on a thread that nothing waits for.
+class Resolver {
+ public:
+  explicit Resolver(EventLoop& loop) : loop_(loop) {}
+
+  // Returns the previous result for `address` if its lookup fails or is slow.
+  Task<Result<SocketAddresses>> resolve(std::string address,
+                                        TimePoint deadline);
+
+ private:
+  struct Lookup;
+  struct Name {
+    std::shared_ptr<Lookup> lookup;
+    // Becomes readable when `lookup` completes.
+    std::shared_ptr<WatchedDescriptor> completion;
+    Result<SocketAddresses> result =
+        Error{ErrorCode::kUnavailable, "no lookup has completed"};
+  };
+
+  Result<void> start_lookup(const std::string& address, Name& name);
+  // Moves the outcome of a completed lookup into `name.result`.
+  static void collect_lookup(Name& name);
+
+  EventLoop& loop_;
+  std::map<std::string, Name> names_;
+};
+
+}  // namespace arenafs
