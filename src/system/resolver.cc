@@ -12,8 +12,9 @@
 namespace arenafs {
 namespace {
 
-// The longest wait for a lookup if an earlier result exists.
-constexpr Duration kMaxRefreshWait = 1s;
+// An earlier result applies once a lookup is this old. A probe has less than a
+// second to connect.
+constexpr Duration kMaxRefreshWait = 100ms;
 
 Error make_lookup_error(const std::string& address, std::string_view cause) {
   return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", address,
@@ -91,8 +92,7 @@ Task<Result<SocketAddresses>> Resolver::resolve(std::string address,
     }
   }
   if (!name.result.has_error()) {
-    const TimePoint now = loop_.get_scheduler().get_time();
-    deadline = now + std::min((deadline - now) / 2, kMaxRefreshWait);
+    deadline = std::min(deadline, name.lookup_time + kMaxRefreshWait);
   }
   const std::shared_ptr<Lookup> lookup = name.lookup;
   const std::shared_ptr<WatchedDescriptor> completion = name.completion;
@@ -123,6 +123,7 @@ Result<void> Resolver::start_lookup(const std::string& address, Name& name) {
     return make_lookup_error(address, error.what());
   }
   name.lookup = lookup;
+  name.lookup_time = loop_.get_scheduler().get_time();
   name.completion = std::move(completion);
   return {};
 }

@@ -45,6 +45,7 @@ class Resolver {
   struct Lookup;
   struct Name {
     std::shared_ptr<Lookup> lookup;
+    TimePoint lookup_time{};
     // Becomes readable when `lookup` completes.
     std::shared_ptr<WatchedDescriptor> completion;
     Result<SocketAddresses> result =

@@ -15,8 +15,8 @@
 namespace arenafs {
 namespace {
 
-// For an address of a name that has further ones.
-constexpr Duration kMaxAttemptDuration = 2s;
+// For each address of a name that has several.
+constexpr Duration kFirstAttemptTimeout = 150ms;
 constexpr Duration kAcceptRetryDelay = 50ms;
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
@@ -103,8 +103,8 @@ class SystemNetwork final : public Network {
  public:
   explicit SystemNetwork(EventLoop& loop) : loop_(loop), resolver_(loop) {}
 
-  // Each address of a name gets an equal part of the remaining time, because
-  // one that drops packets gives no error.
+  // An address that drops packets gives no error, so those of one name take
+  // turns, with a timeout that doubles in each round.
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address,
                                                 TimePoint deadline) override {
     CO_ASSIGN_OR_RETURN(SocketAddresses targets,
@@ -113,19 +113,21 @@ class SystemNetwork final : public Network {
         last != last_targets_.end()) {
       std::ranges::rotate(targets, std::ranges::find(targets, last->second));
     }
-    for (size_t index = 0;; ++index) {
-      const auto remaining_count = static_cast<int64_t>(targets.size() - index);
-      const TimePoint now = loop_.get_scheduler().get_time();
-      const TimePoint attempt_deadline =
-          remaining_count == 1
-              ? deadline
-              : now + std::min((deadline - now) / remaining_count,
-                               kMaxAttemptDuration);
-      if (targets.size() > 1) last_targets_[address] = targets[index];
-      Result<std::unique_ptr<Stream>> stream =
-          co_await connect_socket(address, targets[index], attempt_deadline);
-      if (!stream.has_error() || remaining_count == 1) {
-        co_return std::move(stream);
+    const Scheduler& scheduler = loop_.get_scheduler();
+    for (Duration timeout = kFirstAttemptTimeout;; timeout *= 2) {
+      for (auto target = targets.begin(); target != targets.end();) {
+        const TimePoint attempt_deadline =
+            targets.size() == 1
+                ? deadline
+                : std::min(deadline, scheduler.get_time() + timeout);
+        last_targets_[address] = *target;
+        Result<std::unique_ptr<Stream>> stream =
+            co_await connect_socket(address, *target, attempt_deadline);
+        const TimePoint now = scheduler.get_time();
+        if (!stream.has_error() || targets.size() == 1 || now >= deadline) {
+          co_return std::move(stream);
+        }
+        target = now < attempt_deadline ? targets.erase(target) : target + 1;
       }
     }
   }

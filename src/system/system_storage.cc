@@ -1,5 +1,6 @@
 #include "system/system_storage.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/file.h>
@@ -47,13 +48,19 @@ int64_t convert_to_errno(const std::error_code& error) {
 // Runs the blocking calls of all files.
 class DiskExecutor {
  public:
-  explicit DiskExecutor(EventLoop& loop)
-      : loop_(loop), calls_(loop.get_scheduler(), kMaxDiskCallCount) {}
+  explicit DiskExecutor(EventLoop& loop) : loop_(loop) {}
 
   // Returns what retry_system_call() returns.
   Task<int64_t> run_call(SystemCall system_call) {
     if (loop_.should_yield()) co_await get_scheduler().yield();
-    const Semaphore::Permit permit = co_await calls_.acquire();
+    // Hung files must not delay the others, so no call waits for a thread of
+    // the event loop. Each file limits its own calls.
+    if (loop_call_count_ == kMaxDiskCallCount) {
+      COUNT_EVENT("system.disk_call_pooled");
+      co_return co_await loop_.submit_call(CallDuration::kPooled, system_call);
+    }
+    ++loop_call_count_;
+    const absl::Cleanup release_thread = [this] { --loop_call_count_; };
     co_return co_await loop_.submit_call(CallDuration::kLong, system_call);
   }
 
@@ -67,7 +74,7 @@ class DiskExecutor {
 
  private:
   EventLoop& loop_;
-  Semaphore calls_;
+  uint64_t loop_call_count_ = 0;
   PipePool pipes_{loop_.get_scheduler()};
   std::unique_ptr<DirectWriter> direct_writer_;
 };
