@@ -111,7 +111,8 @@ class SystemNetwork final : public Network {
                         co_await resolver_.resolve(address, deadline));
     if (const auto last = last_targets_.find(address);
         last != last_targets_.end()) {
-      std::ranges::rotate(targets, std::ranges::find(targets, last->second));
+      std::rotate(targets.begin(), std::ranges::find(targets, last->second),
+                  targets.end());
     }
     const Scheduler& scheduler = loop_.get_scheduler();
     for (Duration timeout = kFirstAttemptTimeout;; timeout *= 2) {
