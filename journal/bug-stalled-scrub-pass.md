@@ -34,3 +34,9 @@ Snapshot 4 has four more fields.
 In `tests/cases`: `unreachable_lun_stops_all_scrubbing`, `slow_read_errors_stall_scrub`, `partitioned_scrubber_blocks_passes`,
 `discards_delay_next_pass` and `findings_beyond_table_are_unlisted`. Also `ScrubAssignmentTest` and
 `ScrubStateTest.RoundRepeatsFinishedLunAndDoesNotDelayPass`. `test_stale_repair_keeps_committed_data` expects the new job's name in the log.
+
+## The late finding
+
+`array/slow_read_errors_delay_finding` reproduced the delay above: no finding after 30 s, with 2 MiB of sectors that fail after 1.5 s. A block server now ends the first scan of an extent
+at an unreadable block once failed reads have taken 2 s. The scrubber records that block, goes on with the batch, and then reads the extent in full, which replaces the finding.
+Marking the unread rest as damaged was rejected, because it would report intact data. The pass itself still takes as long, plus one short scan per such extent.
