@@ -17,3 +17,6 @@ Reading `/proc/TID/syscall` was rejected on paper, because it fails for io_uring
 
 **Cost.** None was seen. Callers outside the daemon's PID namespace share one record, so the `ftruncate` of one can get EPERM if
 the write of another fails at that moment.
+
+**Without `O_DIRECT`.** An independent test of mounts, by a model, lost 1,024,000 closed bytes to an io_uring append that exceeded a quota. Linux 7.3 sends every
+asynchronous call on a handle that bypasses the page cache through `fuse_direct_IO`. The filter now covers each such writable handle. The case is `failed_io_uring_append_truncates`.

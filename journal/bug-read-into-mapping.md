@@ -16,7 +16,21 @@ pinned pages too. It ran at each open, at each unlock, and whenever the mount's 
 
 **Test.** The case `read_into_mapping_is_lost`, in both kernel modes.
 
-**What remains.** The kernel still drops the pages during such a read if the target file is mapped again on the same mount
-(`fuse_file_mmap` sends no request), is resized, is changed by another mount or by compaction, or before Linux 6.6 is read with `read`.
-So can an open that just precedes the first page fault of a file that was cached before.
+## Second fix
+
+The pages were still dropped during such a read by a second `mmap` (`fuse_file_mmap` sends no request), a resize (`fuse_do_setattr`), another
+mount's change, and an open that preceded the first fault.
+
+- Every open sets `keep_cache`. Where the pages must go, the daemon drops them before its reply, and later opens wait for that.
+- `MappedReads` makes the other invalidations harmless. If the buffer of a direct read lies in a shared mapping of the mount, the daemon stores the bytes with
+  `process_vm_writev` and reads them back before it replies. The current pages are then dirty, so an invalidation writes them back.
+
+Rejected on paper: failing the READ if a page was written back meanwhile. That WRITE can reach the daemon before the READ or after its reply.
+
+**Tests.** The case `read_into_remapped_file_is_lost`, and `tests/posix/test_read_into_mapping.py`.
+
+**Cost** (not measured). An open of a file that has had pages sends a notification. While an `O_RDWR` file has pages, a direct read on that mount reads
+`/proc/TID/maps`, once a second or after each page load, and before Linux 6.6 every time. A process that maps such a file has each of its reads inspected.
+
+**What remains.** Asynchronous reads, reads from another mount or with `O_DIRECT` from another file system, and callers that the daemon cannot inspect.
 The daemon cannot see which pages are pinned.

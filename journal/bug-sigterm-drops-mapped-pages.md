@@ -9,9 +9,9 @@ Found by an independent test of the client, by a model.
 **Fix.** A mount with a mappable handle first waits until the store answers a query. One deadline covers that wait and the commits. A page
 that is dropped during the shutdown makes the exit code nonzero.
 
-**Limit.** If the store does not return within `operation_timeout`, it learns nothing of the dirty pages, and only the exit code and the
-mount's log show the loss.
+**Second fix.** After `operation_timeout` the pages were still dropped, and the store, which knows nothing of them, could list no file. A mount that
+holds dirty pages then waits for the store without a deadline, and logs that.
 
-**Test.** `sigterm_drops_mapped_pages`.
+**Test.** `sigterm_drops_mapped_pages` and `sigterm_in_long_outage_drops_pages`.
 
-**Cost.** Such a shutdown can take `operation_timeout`.
+**Cost.** Such a shutdown lasts as long as the outage. SIGKILL ends it, and drops the pages.

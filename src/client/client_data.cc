@@ -130,12 +130,17 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
                                      std::optional<uint64_t> offset,
                                      Buffer data, WriteOptions options) {
   const Result<Operation> operation = components_->begin_write(*handle);
+  const bool is_writeback = options.prepare_data != nullptr;
   Result<uint64_t> result = offset.value_or(0);
   if (operation.has_error()) {
     result = operation.get_error();
   } else if (!data.empty()) {
     result = co_await handle->inode->writer->write(
         operation.get_value(), offset, std::move(data), std::move(options));
+  }
+  // The mount repeats it when the membership lease returns.
+  if (is_writeback && result.has_error(ErrorCode::kSuspended)) {
+    co_return std::move(result);
   }
   if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge) &&
       !result.has_error(ErrorCode::kInterrupted)) {

@@ -116,6 +116,7 @@ Task<Result<void>> BufferedIo::prepare_read(const proto::Attributes& attributes,
   if (!file) co_return {};
   const InodeId inode_id{attributes.inode_id()};
   file->callers.add_thread(thread_id);
+  co_await pages_.complete_drops(inode_id);
   // The kernel's own invalidation runs in one caller, and others overtake it.
   const ContentVersion version = file->get_version(attributes);
   if (version != file->page_version) {

@@ -35,7 +35,16 @@ Task<Result<BufferList>> read_directly(Request request,
   FileSystem& file_system = request.get_file_system();
   CO_RETURN_IF_ERROR(co_await file_system.page_writer.wait_for_deferred_pages(
       handle.inode_id));
-  co_return co_await file_system.client.read(handle.file, offset, length);
+  CO_ASSIGN_OR_RETURN(BufferList data, co_await file_system.client.read(
+                                           handle.file, offset, length));
+  const MappedReads::Read read{
+      .thread_id = request.get_context().pid,
+      .inode_id = handle.inode_id,
+      .offset = offset,
+      .does_mmap_drop_pages = !file_system.buffered_io.is_buffered(O_RDONLY)};
+  CO_RETURN_IF_ERROR(co_await file_system.page_writer.prepare_direct_read(
+      file_system.inspector, read, data));
+  co_return std::move(data);
 }
 
 Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
@@ -43,8 +52,9 @@ Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
   const OpenHandle& handle = get_handle(info);
   // Only a direct read names a lock owner. Any other fills pages.
   Task<Result<BufferList>> reading =
-      info.lock_owner == 0 ? read_pages(request, handle, offset, length)
-                           : read_directly(request, handle, offset, length);
+      info.lock_owner == 0
+          ? read_pages(request, handle, offset, length, info.flags)
+          : read_directly(request, handle, offset, length);
   CO_ASSIGN_OR_RETURN(BufferList buffers, co_await reading);
   process_metrics.file_read_bytes.add_amount(get_total_size(buffers));
   // libfuse adds one vector for the header.
@@ -107,6 +117,8 @@ Task<Result<void>> apply_write(Request request, Buffer data,
       data = Buffer::copy_from(data.get_span());
     }
     page_data = data;
+    co_await page_writer.prepare_partial_page(inode_id, kernel_offset);
+    co_await page_writer.prepare_partial_page(inode_id, kernel_offset + length);
     page_writer.begin_buffered_write(inode_id, kernel_offset, length);
   } else if (page_writer.has_mappable_handle(inode_id)) {
     page_writer.record_direct_write(inode_id, kernel_offset, length);
@@ -156,7 +168,14 @@ Task<Result<void>> write_data(Request request, Buffer data,
       request, std::move(data), kernel_offset, info, clears_privileges);
   truncations.record_change(inode_id, request.get_context().pid,
                             written.has_error());
-  if (written.has_error()) co_return written;
+  if (written.has_error()) {
+    // The kernel has already copied the bytes into its pages, and can have
+    // locked one until the reply.
+    if (get_handle(info).is_buffered) {
+      request.get_file_system().pages.request_drop(inode_id);
+    }
+    co_return written;
+  }
   process_metrics.file_written_bytes.add_amount(length);
   co_await request.reply(fuse_reply_write, length);
   co_return {};

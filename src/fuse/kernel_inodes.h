@@ -118,6 +118,11 @@ class KernelInodes {
   // Call it during a mutation. The kernel holds the inode's lock from its check
   // to the reply, so the next one is checked against every completed refresh.
   void confirm_permissions(fuse_ino_t node);
+  // Whether the last refresh could not reach the kernel's inode.
+  bool is_unverified(fuse_ino_t node) const {
+    const auto position = inodes_.find(node);
+    return position != inodes_.end() && position->second.is_unverified;
+  }
   // Whether no refresh could be verified since the permissions changed.
   bool are_permissions_unverified(fuse_ino_t node) const;
 

@@ -114,7 +114,7 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
   PageWriter& page_writer = file_system.page_writer;
   page_writer.record_lock(handle.inode_id);
   if (lock.type() != proto::FileLock::EXCLUSIVE) {
-    // A failure reaches the program through fsync(2) or close(2).
+    // prepare_flush() reports a failure.
     std::ignore = co_await page_writer.write_back_pages(
         handle.inode_id, /*is_inode_locked=*/false);
     co_await page_writer.settle_deferred_pages(handle.inode_id);
@@ -124,8 +124,16 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
           co_await file_system.mapping_owner.claim_file(handle.inode_id, lock);
     }
   }
-  co_return co_await request.reply_status(
-      change_lock(request, handle, std::move(lock), deadline));
+  const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
+  CO_RETURN_IF_ERROR(
+      co_await change_lock(request, handle, std::move(lock), deadline));
+  // The next holder does not see the stores that were refused.
+  if (is_unlock) {
+    CO_RETURN_IF_ERROR(co_await page_writer.prepare_flush(
+        handle.inode_id, handle.file, /*releases_locks=*/false));
+  }
+  co_await request.reply(fuse_reply_err, 0);
+  co_return {};
 }
 
 Task<Result<void>> set_record_lock(Request request, fuse_ino_t /*inode*/,

@@ -4,6 +4,8 @@
 
 #include <filesystem>
 
+#include "client/membership.h"
+#include "fuse/connection_watchdog.h"
 #include "fuse/kernel_session.h"
 #include "fuse/request_reader.h"
 #include "monitoring/monitor.h"
@@ -67,6 +69,7 @@ class Mount {
     Result<fuse::KernelSession> mounted = fuse::KernelSession();
     const auto mount = [&] {
       mounted = fuse::mount_session(file_system_, mount_point, flags_);
+      if (!mounted.has_error()) start_watchdog(mounted.get_value());
     };
     co_await runtime_.run_blocking(mount);
     CO_ASSIGN_OR_RETURN(session_, std::move(mounted));
@@ -80,6 +83,18 @@ class Mount {
     co_await file_system_.drain_requests();
     file_system_.replies.stop();
     co_return served;
+  }
+
+  // Blocks.
+  void start_watchdog(const fuse::KernelSession& session) {
+    auto started = fuse::ConnectionWatchdog::start_process(
+        session.get_deleter().location->device);
+    if (started.has_error()) {
+      spdlog::warn("after a SIGKILL, callers can hang until umount -f: {}",
+                   started.get_error().message);
+    } else {
+      watchdog_ = std::move(started.get_value());
+    }
   }
 
   Task<void> stop_on_signal() {
@@ -97,7 +112,18 @@ class Mount {
       // Only later failures change the exit code.
       page_writer.take_last_failure();
     }
-    if (page_writer.has_mappable_handles()) co_await wait_for_store();
+    if (page_writer.has_mappable_handles()) {
+      co_await wait_for_store(stop_deadline_);
+    }
+    // The store knows nothing of these pages, so no event would list their
+    // loss.
+    if (page_writer.has_deferred_pages() && !get_membership().is_live()) {
+      spdlog::warn(
+          "dirty pages of mappings delay the exit until the store returns; "
+          "SIGKILL drops them");
+      co_await wait_for_store(kNoDeadline);
+      stop_deadline_ = runtime_.get_time() + operation_timeout_;
+    }
     co_await file_system_.kernel_inodes.stop();
     co_await file_system_.barrier.stop();
     co_await file_system_.writeback.stop();
@@ -105,10 +131,9 @@ class Mount {
   }
 
   // A live lease is not enough, because it outlasts the start of an outage.
-  Task<void> wait_for_store() {
-    while (runtime_.get_time() < stop_deadline_) {
-      const Result<void> live =
-          co_await client_.wait_until_live(stop_deadline_);
+  Task<void> wait_for_store(TimePoint deadline) {
+    while (runtime_.get_time() < deadline) {
+      const Result<void> live = co_await client_.wait_until_live(deadline);
       if (live.has_error()) break;
       const Result<proto::Usage> usage = co_await client_.get_usage();
       if (!usage.has_error()) break;
@@ -119,6 +144,7 @@ class Mount {
   SystemRuntime& runtime_;
   Client client_;
   fuse::FileSystem file_system_;
+  std::unique_ptr<fuse::ConnectionWatchdog> watchdog_;
   // Its destruction unmounts, after the pending writes are committed.
   fuse::KernelSession session_;
   fuse::RequestReader reader_;

@@ -6,6 +6,7 @@
 #include "fuse/conversion.h"
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
+#include "fuse/page_reads.h"
 #include "fuse/rename_lookups.h"
 #include "system/kernel_features.h"
 
@@ -18,8 +19,6 @@ OpenMode get_open_mode(int flags) {
 }
 
 uint32_t get_required_access(int flags) {
-  // The kernel's __FMODE_EXEC.
-  constexpr int kExecutionFlag = 0x20;
   if ((flags & kExecutionFlag) != 0) return X_OK;
   uint32_t access = 0;
   if ((flags & O_ACCMODE) != O_WRONLY) access |= R_OK;
@@ -37,21 +36,28 @@ Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
 }
 
 // Reads and writes bypass the page cache, unless a shared mapping would then
-// fail. Without `keep_cache`, an open drops the inode's pages.
+// fail. An open drops the inode's pages, unless they can be dirty.
 // `noflush` is not an option: FLUSH is the only notice that close(2) must
 // release record locks.
 Task<fuse_file_info> add_cache_flags(Request request, const OpenedFile& opened,
                                      fuse_file_info info) {
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id{opened.attributes.inode_id()};
-  if (file_system.page_writer.has_mappable_handle(inode_id)) {
-    // The other opens can wait for those of the daemon.
-    info.keep_cache = true;
-    if (!is_own_thread(request.get_context().pid)) {
-      info.keep_cache = co_await file_system.page_writer.prepare_open(inode_id);
+  info.keep_cache = true;
+  // The other opens can wait for those of the daemon.
+  if (!is_own_thread(request.get_context().pid)) {
+    const bool keeps_pages =
+        co_await file_system.page_writer.prepare_open(inode_id);
+    // Each page that is loaded during the drop needs a base.
+    if ((info.flags & O_ACCMODE) == O_RDWR) {
+      file_system.page_writer.add_handle(inode_id, opened.handle);
     }
+    co_await file_system.pages.prepare_open(opened.attributes, !keeps_pages);
   }
   info.direct_io = !file_system.buffered_io.is_buffered(info.flags);
+  if (info.direct_io && get_open_mode(info.flags).is_writable) {
+    file_system.truncations.add_inode(inode_id);
+  }
 #ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
   info.parallel_direct_writes = may_use_newer_kernel_features();
 #endif

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "base/counter.h"
+#include "base/units.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -43,11 +44,43 @@ void PageBases::record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
   }
 }
 
+bool PageBases::needs_copy(uint64_t file_id, uint64_t offset) {
+  const uint64_t page_index = offset / page_size_;
+  return copies_.find({file_id, page_index}) == nullptr &&
+         find_checksum(file_id, page_index).value_or(kUnknownChecksum) !=
+             kUnknownChecksum;
+}
+
+void PageBases::restore_copy(uint64_t file_id, uint64_t offset,
+                             const BufferList& current) {
+  Buffer page = copy_range(current, /*offset=*/0, page_size_);
+  if (find_checksum(file_id, offset / page_size_) ==
+      compute_page_checksum(page.get_span())) {
+    set_base(file_id, offset / page_size_, std::move(page));
+  }
+}
+
+void PageBases::record_writeback(uint64_t file_id, uint64_t offset,
+                                 ByteSpan pages) {
+  complete_update(file_id, offset, pages);
+  const uint64_t last_position = round_down(pages.size(), page_size_);
+  if (last_position < pages.size() &&
+      copies_.find({file_id, (offset + last_position) / page_size_}) ==
+          nullptr) {
+    record_pages(file_id, offset + last_position, page_size_,
+                 {Buffer::copy_from(pages.subspan(last_position))});
+  }
+}
+
 void PageBases::begin_update(uint64_t file_id, uint64_t offset,
                              uint64_t length) {
   for (uint64_t index = offset / page_size_;
        index * page_size_ < offset + length; ++index) {
-    set_checksum(file_id, index, kUnknownChecksum);
+    const bool is_whole = offset <= index * page_size_ &&
+                          (index + 1) * page_size_ <= offset + length;
+    if (is_whole || copies_.find({file_id, index}) != nullptr) {
+      set_checksum(file_id, index, kUnknownChecksum);
+    }
   }
 }
 
@@ -63,8 +96,6 @@ void PageBases::complete_update(uint64_t file_id, uint64_t offset,
     } else if (const Buffer* base = copies_.find({file_id, page_index})) {
       std::ranges::copy(part, base->data() + page_offset);
       set_base(file_id, page_index, *base);
-    } else {
-      set_checksum(file_id, page_index, kUnknownChecksum);
     }
     offset += part.size();
     data = data.subspan(part.size());
@@ -95,9 +126,7 @@ Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
       }
       continue;
     }
-    if (const auto* group =
-            checksums_.find({file_id, page_index / kGroupPageCount})) {
-      const uint32_t checksum = (**group)[page_index % kGroupPageCount];
+    if (const auto checksum = find_checksum(file_id, page_index)) {
       if (checksum == kUnknownChecksum ||
           checksum == compute_page_checksum(current_page.get_span())) {
         continue;
@@ -111,6 +140,13 @@ Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
                       offset + position);
   }
   return merged;
+}
+
+std::optional<uint32_t> PageBases::find_checksum(uint64_t file_id,
+                                                 uint64_t page_index) {
+  const auto* group = checksums_.find({file_id, page_index / kGroupPageCount});
+  if (group == nullptr) return std::nullopt;
+  return (**group)[page_index % kGroupPageCount];
 }
 
 void PageBases::set_base(uint64_t file_id, uint64_t page_index, Buffer base) {

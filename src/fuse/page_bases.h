@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "base/buffer.h"
@@ -28,6 +29,14 @@ class PageBases {
   // Records that the pages of the range hold `data`, followed by zeros.
   void record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
                     const BufferList& data);
+  // Whether the page has only a checksum, which no partial update can follow.
+  bool needs_copy(uint64_t file_id, uint64_t offset);
+  // Takes `current`, the file's bytes in the page, as the copy if they match
+  // the checksum. Otherwise the page stays a conflict through partial updates.
+  void restore_copy(uint64_t file_id, uint64_t offset,
+                    const BufferList& current);
+  // Records that `pages` were written back. The last can end with the file.
+  void record_writeback(uint64_t file_id, uint64_t offset, ByteSpan pages);
   // Call them before and after a write(2) of any range that the kernel has also
   // copied into its pages.
   void begin_update(uint64_t file_id, uint64_t offset, uint64_t length);
@@ -48,6 +57,8 @@ class PageBases {
   static constexpr size_t kGroupPageCount = 128;
   using ChecksumGroup = std::array<uint32_t, kGroupPageCount>;
 
+  // Returns nothing if it was evicted, or no page near it has a base.
+  std::optional<uint32_t> find_checksum(uint64_t file_id, uint64_t page_index);
   void set_base(uint64_t file_id, uint64_t page_index, Buffer base);
   void set_checksum(uint64_t file_id, uint64_t page_index, uint32_t checksum);
 

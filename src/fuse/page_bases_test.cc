@@ -54,8 +54,33 @@ TEST_F(PageBasesTest, ChecksumDetectsConflict) {
   evict_copies(100);
   EXPECT_EQ(merge_stores("SbcdeS", "abcdef"), "SbcdeS");
   EXPECT_EQ(merge_stores("SbcdeS", "abcdWf"), "error");
-  bases_.zero_page_end(kFileId, /*offset=*/5);
-  EXPECT_EQ(merge_stores("Sbcde", "abcde"), "Sbcde");
+}
+
+TEST_F(PageBasesTest, RestoredCopyFollowsTruncation) {
+  record_pages("abcdefg");
+  evict_copies(100);
+  ASSERT_TRUE(bases_.needs_copy(kFileId, kPageSize));
+  bases_.restore_copy(kFileId, kPageSize, make_data("efg"));
+  bases_.zero_page_end(kFileId, /*offset=*/6);
+  EXPECT_EQ(merge_stores("SbcdSf", "abcdeW"), "SbcdSW");
+}
+
+TEST_F(PageBasesTest, ConflictOutlastsPartialUpdates) {
+  record_pages("abcdefg");
+  evict_copies(100);
+  bases_.restore_copy(kFileId, kPageSize, make_data("eWg"));
+  bases_.zero_page_end(kFileId, /*offset=*/6);
+  EXPECT_EQ(merge_stores("abcdSf", "abcdeW"), "error");
+  bases_.begin_update(kFileId, /*offset=*/4, /*length=*/1);
+  bases_.complete_update(kFileId, /*offset=*/4, to_bytes("U"));
+  EXPECT_EQ(merge_stores("abcdUf", "abcdUW"), "error");
+}
+
+TEST_F(PageBasesTest, WritebackOfLastPageReplacesItsChecksum) {
+  record_pages("abcdef");
+  evict_copies(100);
+  bases_.record_writeback(kFileId, /*offset=*/0, to_bytes("abcdSf"));
+  EXPECT_EQ(merge_stores("abcdTf", "abcdSW"), "abcdTW");
 }
 
 TEST_F(PageBasesTest, EvictedChecksumIsConflict) {

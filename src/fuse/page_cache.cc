@@ -1,5 +1,10 @@
 #include "fuse/page_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
 #include "base/counter.h"
 #include "client/membership.h"
 
@@ -8,7 +13,11 @@ namespace {
 
 constexpr Duration kRevalidationInterval = 1s;
 constexpr Duration kLeasePollInterval = 100ms;
+constexpr Duration kMinExpiryPollInterval = 500us;
+constexpr Duration kExpiryBlockingInterval = 16ms;
 constexpr Duration kPageFaultTimeout = 60s;
+// Covers the polling and the reply.
+constexpr Duration kCallFailureMargin = 300ms;
 constexpr Duration kReadaheadStallTimeout = 1s;
 
 }  // namespace
@@ -23,12 +32,21 @@ Task<void> PageCache::stop() {
 
 void PageCache::add_inode(const proto::Attributes& attributes) {
   if (!S_ISREG(attributes.mode())) return;
-  auto file = std::make_shared<OpenFile>(runtime_);
-  file->data_version = attributes.data_version();
-  files_[InodeId{attributes.inode_id()}] = std::move(file);
+  std::shared_ptr<OpenFile>& file = files_[InodeId{attributes.inode_id()}];
+  if (!file) {
+    file = std::make_shared<OpenFile>(runtime_);
+    file->data_version = attributes.data_version();
+    file->size = attributes.size();
+  }
+  ++file->reference_count;
   if (!std::exchange(is_revalidation_running_, true)) {
     runtime_.spawn(run_revalidation());
   }
+}
+
+void PageCache::remove_inode(InodeId inode_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (file && --file->reference_count == 0) files_.erase(inode_id);
 }
 
 void PageCache::record_opener(InodeId inode_id, pid_t thread_id) {
@@ -54,6 +72,18 @@ bool PageCache::can_have_pages(InodeId inode_id) const {
   return file && file->can_have_pages;
 }
 
+Task<void> PageCache::prepare_open(const proto::Attributes& attributes,
+                                   bool must_drop_pages) {
+  const InodeId inode_id{attributes.inode_id()};
+  if (!page_use_flags_[to_integer(inode_id) % page_use_flags_.size()])
+    co_return;
+  add_inode(attributes);
+  const absl::Cleanup remover = [&] { remove_inode(inode_id); };
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (must_drop_pages) ++file->requested_drop_count;
+  co_await complete_drops(inode_id);
+}
+
 uint64_t PageCache::get_data_version(InodeId inode_id) const {
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
   return file ? file->data_version : 0;
@@ -64,9 +94,32 @@ void PageCache::record_truncation(const proto::Attributes& attributes,
                                   bool changes_kernel_size) {
   const auto file = find_file(InodeId{attributes.inode_id()});
   if (file && (changes_kernel_size || !file->can_have_pages)) {
+    const bool is_newer = attributes.data_version() > file->data_version;
     file->data_version =
         std::max(file->data_version, attributes.data_version());
+    // That version can include another member's writes, and no request shows
+    // when the kernel has dropped the older pages.
+    if (file->can_have_pages && is_newer) ++file->requested_drop_count;
   }
+}
+
+void PageCache::request_drop(InodeId inode_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) return;
+  ++file->requested_drop_count;
+  runtime_.spawn(complete_drops(inode_id));
+}
+
+Task<void> PageCache::complete_drops(InodeId inode_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file || file->completed_drop_count == file->requested_drop_count)
+    co_return;
+  const uint64_t required_count = file->requested_drop_count;
+  const Semaphore::Permit permit = co_await file->invalidation_mutex.acquire();
+  if (file->completed_drop_count >= required_count) co_return;
+  const uint64_t requested_count = file->requested_drop_count;
+  co_await send_invalidation(inode_id, /*offset=*/0, /*length=*/0);
+  file->completed_drop_count = requested_count;
 }
 
 Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
@@ -74,6 +127,7 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   if (!file) co_return {};
   CO_ASSIGN_OR_RETURN(const uint64_t data_version,
                       co_await client_.get_remote_data_version(inode_id));
+  co_await complete_drops(inode_id);
   if (file->data_version >= data_version) co_return {};
   // An access to a mapping past the kernel's size raises SIGBUS, and writeback
   // ends there.
@@ -83,6 +137,11 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   CO_RETURN_IF_ERROR(co_await inodes_.update_inode(
       to_integer(inode_id), attributes, KernelInodes::Usage::kDescriptor,
       file->opener_id));
+  if (attributes.size() != file->size &&
+      inodes_.is_unverified(to_integer(inode_id))) {
+    CO_RETURN_IF_ERROR(co_await store_last_byte(inode_id, attributes.size()));
+  }
+  file->size = attributes.size();
   co_await invalidate_pages(inode_id);
   file->data_version = std::max(file->data_version, data_version);
   co_return {};
@@ -102,16 +161,18 @@ void PageCache::invalidate_attributes(fuse_ino_t node) {
   fuse_lowlevel_notify_inval_inode(session_, node, -1, 0);
 }
 
-Task<void> PageCache::wait_for_lease(InodeId inode_id,
+Task<void> PageCache::wait_for_lease(InodeId inode_id, bool is_page_fault,
                                      std::optional<uint64_t> end_offset) {
   COUNT_EVENT("fuse.page_request_delayed");
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  const Duration timeout =
+      is_page_fault ? kPageFaultTimeout : lease_duration_ - kCallFailureMargin;
   while (!client_.get_membership().is_live() && !is_stopping_ &&
-         runtime_.get_time() < last_live_time_ + kPageFaultTimeout) {
+         runtime_.get_time() < last_live_time_ + timeout) {
     co_await runtime_.sleep_for(kLeasePollInterval);
     // An invalidation stops at the page that this READ has locked.
     if (file->expiry_count > 0 && end_offset) {
-      runtime_.spawn(send_invalidation(inode_id, *end_offset, /*length=*/0));
+      runtime_.spawn(send_expiry(inode_id, *end_offset));
       end_offset.reset();
     }
   }
@@ -166,6 +227,61 @@ Task<void> PageCache::send_invalidation(InodeId inode_id, uint64_t offset,
   invalidation_ended_.notify_all();
 }
 
+Task<Result<void>> PageCache::store_last_byte(InodeId inode_id, uint64_t size) {
+  if (size == 0) co_return {};
+  // The byte must not replace a store that has not been written back.
+  co_await invalidate_pages(inode_id, size - 1, /*length=*/1);
+  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
+                      co_await client_.open_file(inode_id, OpenMode()));
+  const Result<BufferList> data =
+      co_await client_.read(opened.handle, size - 1, /*length=*/1);
+  std::ignore = co_await client_.close_file(opened.handle);
+  if (data.has_error()) co_return data.get_error();
+  // The file has shrunk again.
+  if (get_total_size(data.get_value()) == 0) co_return {};
+  const Semaphore::Permit permit = co_await invalidation_permits_.acquire();
+  if (session_ == nullptr) co_return {};
+  COUNT_EVENT("fuse.size_stored");
+  // A byte at the start of a page makes that page valid.
+  record_page_use(inode_id);
+  fuse_bufvec vector{.count = 1};
+  vector.buf[0] = {.size = 1, .mem = data.get_value().back().data()};
+  const auto store = [&] {
+    fuse_lowlevel_notify_store(session_, to_integer(inode_id), size - 1,
+                               &vector, FUSE_BUF_NO_SPLICE);
+  };
+  const auto position = invalidating_inode_ids_.insert(inode_id);
+  co_await runtime_.run_blocking(store);
+  invalidating_inode_ids_.erase(position);
+  invalidation_ended_.notify_all();
+  co_return {};
+}
+
+Task<void> PageCache::send_expiry(InodeId inode_id, uint64_t offset) {
+  std::optional<Semaphore::Permit> permit = co_await expiry_permits_.acquire();
+  if (session_ == nullptr) co_return;
+  std::future<int> sending;
+  try {
+    sending = std::async(std::launch::async, fuse_lowlevel_notify_inval_inode,
+                         session_, to_integer(inode_id), offset, /*len=*/0);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start a thread for an invalidation: {}", error.what());
+  }
+  if (!sending.valid()) {
+    co_return co_await send_invalidation(inode_id, offset, /*length=*/0);
+  }
+  const auto position = invalidating_inode_ids_.insert(inode_id);
+  for (Duration interval = kMinExpiryPollInterval;
+       sending.wait_for(0s) != std::future_status::ready;
+       interval = std::min(2 * interval, kLeasePollInterval)) {
+    // The other files must not wait for a page that a fault has locked.
+    if (interval >= kExpiryBlockingInterval) permit.reset();
+    co_await runtime_.sleep_for(interval);
+  }
+  invalidating_inode_ids_.erase(position);
+  invalidation_ended_.notify_all();
+}
+
 Task<void> PageCache::run_revalidation() {
   while (!files_.empty()) {
     co_await runtime_.sleep_for(kRevalidationInterval);
@@ -197,14 +313,18 @@ Task<void> PageCache::revalidate_file(InodeId inode_id,
 // No READ succeeds without a lease, so the dropped pages do not return.
 Task<void> PageCache::run_lease_watch() {
   const Membership& membership = client_.get_membership();
-  // Zero while there is no lease.
-  Generation live_generation = membership.get_generation();
+  // Empty while there is no lease. A pause of the daemon can hide a whole lapse
+  // from this loop, but changes the start time.
+  const auto get_live_period = [&] {
+    return std::optional(std::pair(membership.get_generation(),
+                                   membership.get_live_start_time()));
+  };
+  auto live_period = get_live_period();
   while (!files_.empty() && !is_stopping_) {
     const bool is_live = membership.is_live();
-    const Generation previous_generation = std::exchange(
-        live_generation, is_live ? membership.get_generation() : Generation{});
-    if (previous_generation != Generation{} &&
-        previous_generation != live_generation) {
+    const auto previous_period =
+        std::exchange(live_period, is_live ? get_live_period() : std::nullopt);
+    if (previous_period && previous_period != live_period) {
       for (const auto& [inode_id, file] : files_) {
         if (file->can_have_pages) runtime_.spawn(expire_pages(inode_id, file));
       }
@@ -212,6 +332,8 @@ Task<void> PageCache::run_lease_watch() {
     TimePoint deadline = runtime_.get_time() + kLeasePollInterval;
     if (is_live) {
       last_live_time_ = runtime_.get_time();
+      lease_duration_ = std::max(
+          lease_duration_, membership.get_lease_expiry() - last_live_time_);
       deadline = std::min(deadline, membership.get_lease_expiry());
     }
     co_await runtime_.sleep_until(deadline);
@@ -223,7 +345,7 @@ Task<void> PageCache::expire_pages(InodeId inode_id,
                                    std::shared_ptr<OpenFile> file) {
   COUNT_EVENT("fuse.pages_expired");
   ++file->expiry_count;
-  co_await invalidate_pages(inode_id);
+  co_await send_expiry(inode_id, /*offset=*/0);
   --file->expiry_count;
 }
 

@@ -36,16 +36,17 @@ class PageCache {
 
   // Call them for the first and the last handle of an inode.
   void add_inode(const proto::Attributes& attributes);
-  void remove_inode(InodeId inode_id) { files_.erase(inode_id); }
+  void remove_inode(InodeId inode_id);
   // Records a thread that has a descriptor of the inode.
   void record_opener(InodeId inode_id, pid_t thread_id);
   // Records that the kernel can have pages of an open inode from now on.
   void record_page_use(InodeId inode_id);
   bool can_have_pages(InodeId inode_id) const;
-  // Returns false only if the kernel has never had pages of the inode.
-  bool can_have_had_pages(InodeId inode_id) const {
-    return page_use_flags_[to_integer(inode_id) % page_use_flags_.size()];
-  }
+  // Call it right before an open adds its handle. The reply must keep the
+  // pages: the kernel would drop them at any later time, when another handle
+  // can have pinned them.
+  Task<void> prepare_open(const proto::Attributes& attributes,
+                          bool must_drop_pages);
   // Whether the daemon is making the kernel drop pages of the inode.
   bool is_invalidating(InodeId inode_id) const {
     return invalidating_inode_ids_.contains(inode_id) ||
@@ -58,6 +59,11 @@ class PageCache {
   // therefore drops every page.
   void record_truncation(const proto::Attributes& attributes,
                          bool changes_kernel_size);
+
+  // Starts to drop all pages, for a caller that cannot wait for that.
+  void request_drop(InodeId inode_id);
+  // Completes once the drops that have been requested so far are done.
+  Task<void> complete_drops(InodeId inode_id);
 
   // Updates the size and invalidates the pages if another member has changed
   // the data.
@@ -74,9 +80,10 @@ class PageCache {
   }
 
   // Delays a request for pages while the membership lease has lapsed, because
-  // its failure raises SIGBUS or loses stores. The wait ends a fixed time after
-  // the lapse. With `end_offset`, the pages above it are dropped meanwhile.
-  Task<void> wait_for_lease(InodeId inode_id,
+  // its failure raises SIGBUS or loses stores. The wait ends one lease period
+  // after the lapse, or much later if `is_page_fault` excludes a system call.
+  // With `end_offset`, the pages above it are dropped meanwhile.
+  Task<void> wait_for_lease(InodeId inode_id, bool is_page_fault,
                             std::optional<uint64_t> end_offset);
 
   // Call them around each READ of several pages. Those requests take the
@@ -91,12 +98,19 @@ class PageCache {
     explicit OpenFile(Scheduler& scheduler)
         : invalidation_mutex(scheduler, 1) {}
 
+    // One for all handles, and one for each prepare_open().
+    uint64_t reference_count = 0;
     uint64_t data_version = 0;
+    // At the open or the last revalidation.
+    uint64_t size = 0;
     pid_t opener_id = 0;
     bool can_have_pages = false;
     bool is_revalidating = false;
     // The invalidations for the end of a lease that have not completed.
     uint64_t expiry_count = 0;
+    // The drops of all pages that opens and locks wait for.
+    uint64_t requested_drop_count = 0;
+    uint64_t completed_drop_count = 0;
     Semaphore invalidation_mutex;
   };
 
@@ -111,6 +125,12 @@ class PageCache {
   std::vector<InodeId> list_inodes() const;
   Task<void> send_invalidation(InodeId inode_id, uint64_t offset,
                                uint64_t length);
+  // Raises the kernel's size to `size` without a call on the mount. The pages
+  // must be invalidated afterwards.
+  Task<Result<void>> store_last_byte(InodeId inode_id, uint64_t size);
+  // Drops the pages from `offset` on, for the end of a lease. It can block for
+  // as long as a page fault waits, so it takes no thread of the runtime.
+  Task<void> send_expiry(InodeId inode_id, uint64_t offset);
   Task<void> run_revalidation();
   Task<void> revalidate_file(InodeId inode_id, std::shared_ptr<OpenFile> file);
   Task<void> run_lease_watch();
@@ -124,13 +144,17 @@ class PageCache {
   // Null after stop().
   fuse_session* session_ = nullptr;
   absl::btree_map<InodeId, std::shared_ptr<OpenFile>> files_;
-  // Inodes share these flags, which are never cleared.
+  // Unset only if the kernel has never had pages of an inode. Inodes share
+  // these flags, which are never cleared.
   std::vector<bool> page_use_flags_ = std::vector<bool>(4 * kMiB);
   Semaphore invalidation_permits_{runtime_, kMaxInvalidationCount};
+  Semaphore expiry_permits_{runtime_, kMaxInvalidationCount};
   std::multiset<InodeId> invalidating_inode_ids_;
   Condition invalidation_ended_{runtime_};
   // When run_lease_watch() last saw a live lease.
   TimePoint last_live_time_;
+  // The longest remainder of the lease that it has seen.
+  Duration lease_duration_{};
   uint64_t readahead_count_ = 0;
   // When a readahead last began.
   TimePoint readahead_time_;

@@ -1,10 +1,7 @@
 #include "fuse/page_reads.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/syscall.h>
 #include <unistd.h>
-
-#include <algorithm>
 
 #include "base/counter.h"
 #include "client/membership.h"
@@ -21,10 +18,6 @@ constexpr Duration kInspectionInterval = 1ms;
 constexpr Duration kReadaheadLoweringTimeout = 100ms;
 constexpr Duration kPageLoweringTimeout = 1s;
 
-// The calls that read pages without a GETATTR, and can return an error.
-constexpr auto kSpliceCalls = std::to_array<int64_t>(
-    {SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_io_uring_enter});
-
 // Returns nothing if the caller is invisible, or does not wait for the READ.
 Task<std::optional<SystemCall>> find_waiting_call(Request request) {
   FileSystem& file_system = request.get_file_system();
@@ -38,26 +31,36 @@ Task<std::optional<SystemCall>> find_waiting_call(Request request) {
   co_return std::nullopt;
 }
 
+enum class Origin { kPageFault, kSystemCall, kUnknown };
+
+// A handle that was opened for execution has no descriptor, so it serves only
+// page faults.
+Task<Origin> find_origin(Request request, int open_flags) {
+  if ((open_flags & kExecutionFlag) != 0) co_return Origin::kPageFault;
+  const std::optional<SystemCall> call = co_await find_waiting_call(request);
+  if (!call) co_return Origin::kUnknown;
+  co_return call->number < 0 ? Origin::kPageFault : Origin::kSystemCall;
+}
+
 bool is_single_page(uint64_t length) {
   return length <= static_cast<uint64_t>(getpagesize());
 }
 
-// Succeeds if the READ may get a short reply although the kernel's size can
+// Whether the READ may get a short reply although the kernel's size can
 // exceed it. That leaves zeros in the page, which only a mapping expects.
-Task<Result<void>> check_page_fault(Request request, uint64_t length) {
+Task<bool> can_force_short_read(Request request, uint64_t length,
+                                int open_flags) {
   COUNT_EVENT("fuse.size_lowering_abandoned");
-  if (is_single_page(length)) {
-    const std::optional<SystemCall> call = co_await find_waiting_call(request);
-    if (call && call->number < 0) co_return {};
-  }
-  co_return make_error(ErrorCode::kInterrupted,
-                       "the kernel keeps an excessive size");
+  if (!is_single_page(length)) co_return false;
+  const Origin origin = co_await find_origin(request, open_flags);
+  co_return origin == Origin::kPageFault;
 }
 
 }  // namespace
 
 Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
-                                    uint64_t offset, uint64_t length) {
+                                    uint64_t offset, uint64_t length,
+                                    int open_flags) {
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = handle.inode_id;
   BufferedIo& buffered_io = file_system.buffered_io;
@@ -66,9 +69,10 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
                                request.get_context().pid);
   if (!file_system.client.get_membership().is_live() &&
       is_single_page(length)) {
-    const std::optional<SystemCall> call = co_await find_waiting_call(request);
-    if (!call || std::ranges::count(kSpliceCalls, call->number) == 0) {
-      co_await file_system.pages.wait_for_lease(inode_id, offset + length);
+    const Origin origin = co_await find_origin(request, open_flags);
+    if (origin != Origin::kSystemCall) {
+      co_await file_system.pages.wait_for_lease(
+          inode_id, origin == Origin::kPageFault, offset + length);
     }
   }
   CO_RETURN_IF_ERROR(
@@ -89,22 +93,25 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
     const uint64_t size = get_total_size(buffers);
     if (size < length &&
         !buffered_io.accept_short_read(inode_id, offset + size, start_time)) {
+      Result<void> lowered = make_error(ErrorCode::kInterrupted,
+                                        "the kernel keeps an excessive size");
       if (remaining_time > Duration::zero()) {
         const TimePoint lowering_time = file_system.runtime.get_time();
-        CO_RETURN_IF_ERROR(
-            co_await buffered_io.lower_size(inode_id, attempt_index));
+        // After a lazy unmount, it fails unless a caller has a descriptor.
+        lowered = co_await buffered_io.lower_size(inode_id, attempt_index);
         remaining_time -= file_system.runtime.get_time() - lowering_time;
-        continue;
+        if (!lowered.has_error()) continue;
       }
-      CO_RETURN_IF_ERROR(co_await check_page_fault(request, length));
+      const bool can_force =
+          co_await can_force_short_read(request, length, open_flags);
+      if (!can_force) co_return lowered.get_error();
       buffered_io.force_short_read(inode_id, offset + size);
     }
     if (size < length) {
       file_system.kernel_inodes.add_possible_size(to_integer(inode_id),
                                                   offset + size);
     }
-    file_system.page_writer.record_page_read(inode_id, handle.file, offset,
-                                             length, buffers);
+    file_system.page_writer.record_page_read(inode_id, offset, length, buffers);
     co_return std::move(buffers);
   }
 }

@@ -4,9 +4,13 @@
 
 namespace arenafs::fuse {
 
+// The kernel's __FMODE_EXEC, among the flags of an open.
+inline constexpr int kExecutionFlag = 0x20;
+
 // Returns the reply to a READ that fills pages, which the kernel keeps locked
 // until then.
 Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
-                                    uint64_t offset, uint64_t length);
+                                    uint64_t offset, uint64_t length,
+                                    int open_flags);
 
 }  // namespace arenafs::fuse

@@ -43,7 +43,6 @@ void PageWriter::add_handle(InodeId inode_id, FileHandle* handle) {
     file = std::make_shared<File>(runtime_);
     file->inode_id = inode_id;
     file->file_id = ++last_file_id_;
-    file->has_known_pages = !pages_.can_have_had_pages(inode_id);
   }
   file->handles[handle] = file->failure_count;
 }
@@ -68,10 +67,11 @@ Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
     --file->purge_count;
     file->changed.notify_all();
   }
-  while (file->committing_handles.contains(handle))
-    co_await file->changed.wait();
+  while (file->borrowed_handles.contains(handle)) co_await file->changed.wait();
   file->handles.erase(handle);
-  if (file->handles.empty()) files_.erase(inode_id);
+  if (!file->handles.empty()) co_return;
+  if (file->base_version) --loaded_file_count_;
+  files_.erase(inode_id);
 }
 
 bool PageWriter::has_written_pages(InodeId inode_id) const {
@@ -85,8 +85,7 @@ Task<bool> PageWriter::prepare_open(InodeId inode_id) {
   // Until then, the pages of the new handle would be refused too.
   while (file->purge_count > 0) co_await file->changed.wait();
   // The pages can hold data that the client has dropped.
-  if (!file->has_known_pages || check_handles(*file).has_error())
-    co_return false;
+  if (check_handles(*file).has_error()) co_return false;
   const Result<void> revalidated = co_await pages_.revalidate_pages(inode_id);
   co_return !revalidated.has_error() && has_mappable_handle(inode_id);
 }
@@ -100,14 +99,38 @@ Task<Result<void>> PageWriter::write_back_pages(InodeId inode_id,
   co_return co_await wait_for_deferred_pages(inode_id);
 }
 
-void PageWriter::record_page_read(InodeId inode_id, FileHandle* handle,
-                                  uint64_t offset, uint64_t length,
-                                  const BufferList& data) {
+void PageWriter::record_page_read(InodeId inode_id, uint64_t offset,
+                                  uint64_t length, const BufferList& data) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
-  record_base_version(*file);
-  if (file->handles.contains(handle)) file->has_known_pages = true;
+  record_page_load(*file);
   bases_.record_pages(file->file_id, offset, length, data);
+}
+
+Task<Result<void>> PageWriter::prepare_direct_read(CallInspector& inspector,
+                                                   MappedReads::Read read,
+                                                   const BufferList& data) {
+  if (loaded_file_count_ == 0 || data.empty()) co_return {};
+  co_return co_await mapped_reads_.store_reply(inspector, read, data);
+}
+
+Task<void> PageWriter::prepare_partial_page(InodeId inode_id, uint64_t offset) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  const uint64_t page_offset = round_down(offset, page_size_);
+  if (!file || offset == page_offset || check_handles(*file).has_error() ||
+      !bases_.needs_copy(file->file_id, page_offset)) {
+    co_return;
+  }
+  FileHandle* handle = file->handles.begin()->first;
+  file->borrowed_handles.insert(handle);
+  const Result<BufferList> current =
+      co_await client_.read(handle, page_offset, page_size_);
+  file->borrowed_handles.erase(file->borrowed_handles.find(handle));
+  file->changed.notify_all();
+  // After a failure, the page's writeback reports a conflict.
+  if (!current.has_error()) {
+    bases_.restore_copy(file->file_id, page_offset, current.get_value());
+  }
 }
 
 void PageWriter::record_change(InodeId inode_id) {
@@ -128,8 +151,7 @@ void PageWriter::begin_buffered_write(InodeId inode_id, uint64_t offset,
                                       uint64_t length) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
-  record_base_version(*file);
-  file->has_known_pages = true;
+  record_page_load(*file);
   bases_.begin_update(file->file_id, offset, length);
 }
 
@@ -143,7 +165,9 @@ void PageWriter::complete_buffered_write(InodeId inode_id, uint64_t offset,
 void PageWriter::record_truncation(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   record_change(inode_id);
-  if (file && size % page_size_ != 0) bases_.zero_page_end(file->file_id, size);
+  if (!file || size % page_size_ == 0) return;
+  bases_.begin_update(file->file_id, round_down(size, page_size_), page_size_);
+  bases_.zero_page_end(file->file_id, size);
 }
 
 Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
@@ -154,16 +178,7 @@ Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
   barrier_.begin_write(inode_id);
   Result<void> result = check_handles(*file);
   if (!result.has_error()) {
-    if (deferred_size_ + data.size() > max_deferred_size_ && !is_live()) {
-      // The kernel keeps the remaining pages.
-      co_await pages_.wait_for_lease(inode_id, /*end_offset=*/std::nullopt);
-    }
-    std::ignore = co_await wait_for_deferred_pages(inode_id);
-    if (is_live()) {
-      result = co_await write_and_commit(file, handle, offset, std::move(data));
-    } else {
-      result = defer_pages(file, {handle, offset, std::move(data)});
-    }
+    result = co_await write_or_defer(file, handle, offset, std::move(data));
   }
   if (result.has_error()) {
     record_failure(file, handle, offset, result.get_error());
@@ -184,11 +199,15 @@ Task<Result<void>> PageWriter::wait_for_deferred_pages(InodeId inode_id) {
 Task<void> PageWriter::settle_deferred_pages(InodeId inode_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
   while (file && file->is_writing_deferred_pages) {
-    for (; !is_live() && !file->deferred_pages.empty();
-         file->deferred_pages.pop_front()) {
-      const DeferredPages& pages = file->deferred_pages.front();
-      deferred_size_ -= pages.data.size();
+    // All at once, because the lease can return during an access to the spool.
+    std::deque<DeferredPages> dropped_pages;
+    if (!is_live()) dropped_pages.swap(file->deferred_pages);
+    for (const DeferredPages& pages : dropped_pages) {
       record_failure(file, pages.handle, pages.offset, make_lapse_error());
+    }
+    for (; !dropped_pages.empty(); dropped_pages.pop_front()) {
+      std::ignore = load_deferred_data(dropped_pages.front());
+      deferred_size_ -= dropped_pages.front().length;
     }
     co_await file->changed.wait(runtime_.get_time() + kLeasePollInterval);
   }
@@ -202,6 +221,12 @@ Task<void> PageWriter::settle_all_deferred_pages() {
   for (const InodeId inode_id : inode_ids) {
     co_await settle_deferred_pages(inode_id);
   }
+}
+
+bool PageWriter::has_deferred_pages() const {
+  return std::ranges::any_of(files_, [](const auto& entry) {
+    return entry.second->is_writing_deferred_pages;
+  });
 }
 
 void PageWriter::record_lock(InodeId inode_id) {
@@ -239,8 +264,31 @@ Result<void> PageWriter::check_handles(const File& file) {
   return {};
 }
 
-void PageWriter::record_base_version(File& file) const {
+Task<Result<void>> PageWriter::write_or_defer(std::shared_ptr<File> file,
+                                              FileHandle* handle,
+                                              uint64_t offset, Buffer data) {
+  while (true) {
+    std::ignore = co_await wait_for_deferred_pages(file->inode_id);
+    if (is_live()) {
+      CO_ASSIGN_OR_RETURN(
+          const bool is_written,
+          co_await write_and_commit(file, handle, offset, data));
+      if (is_written) co_return {};
+    }
+    const Result<void> deferred =
+        defer_pages(file, handle, offset, data.get_span());
+    if (!deferred.has_error()) co_return {};
+    // The kernel keeps the remaining pages.
+    co_await pages_.wait_for_lease(file->inode_id, /*is_page_fault=*/false,
+                                   /*end_offset=*/std::nullopt);
+    if (!is_live()) co_return deferred;
+  }
+}
+
+void PageWriter::record_page_load(File& file) {
+  mapped_reads_.record_page_load();
   if (!file.base_version) {
+    ++loaded_file_count_;
     file.base_version = pages_.get_data_version(file.inode_id);
   }
 }
@@ -252,7 +300,7 @@ void PageWriter::record_failure(const std::shared_ptr<File>& file,
   client_.record_dropped_pages(handle, offset, error);
   ++file->failure_count;
   last_failure_ = file->last_failure = error;
-  // The bases have stores that the file lacks.
+  // The bases can have stores that the file lacks.
   file->has_local_change = true;
   // The invalidation waits for the reply to the refused WRITE.
   if (!std::exchange(file->is_invalidation_pending, true)) {
@@ -298,25 +346,28 @@ Task<void> PageWriter::commit_after_laundering(std::shared_ptr<File> file,
   file->is_commit_scheduled = false;
   // A failure reaches the program through its handle.
   std::ignore = co_await client_.flush_file(handle, /*is_closing=*/false);
-  file->committing_handles.erase(file->committing_handles.find(handle));
+  file->borrowed_handles.erase(file->borrowed_handles.find(handle));
   file->changed.notify_all();
 }
 
 // munmap(2) sends no request besides its page writes, so they are committed.
-Task<Result<void>> PageWriter::write_and_commit(std::shared_ptr<File> file,
+Task<Result<bool>> PageWriter::write_and_commit(std::shared_ptr<File> file,
                                                 FileHandle* handle,
                                                 uint64_t offset, Buffer data) {
   const bool must_commit = !is_laundering(*file, offset, data.size());
   ++file->active_write_count;
-  Result<void> result =
+  Result<bool> result =
       co_await write_to_client(*file, handle, offset, std::move(data));
-  if (!result.has_error() && must_commit) {
-    result = co_await client_.flush_file(handle, /*is_closing=*/false);
+  const bool is_written = !result.has_error() && result.get_value();
+  if (is_written && must_commit) {
+    const Result<void> flushed =
+        co_await client_.flush_file(handle, /*is_closing=*/false);
     // The client commits the accepted data when the lease returns.
-    if (result.has_error(ErrorCode::kSuspended)) result = {};
-  } else if (!result.has_error() &&
-             !std::exchange(file->is_commit_scheduled, true)) {
-    file->committing_handles.insert(handle);
+    if (flushed.has_error() && !flushed.has_error(ErrorCode::kSuspended)) {
+      result = flushed.get_error();
+    }
+  } else if (is_written && !std::exchange(file->is_commit_scheduled, true)) {
+    file->borrowed_handles.insert(handle);
     runtime_.spawn(commit_after_laundering(file, handle));
   }
   --file->active_write_count;
@@ -324,26 +375,33 @@ Task<Result<void>> PageWriter::write_and_commit(std::shared_ptr<File> file,
   co_return std::move(result);
 }
 
-Task<Result<void>> PageWriter::write_to_client(File& file, FileHandle* handle,
+Task<Result<bool>> PageWriter::write_to_client(File& file, FileHandle* handle,
                                                uint64_t offset, Buffer data) {
   WriteOptions options;
-  options.prepare_data = [this, &file, handle, offset](Buffer pages,
-                                                       uint64_t file_size) {
-    return merge_pages(file, handle, offset, std::move(pages), file_size);
+  uint64_t merged_length = 0;
+  options.prepare_data = [&](Buffer pages, uint64_t file_size) {
+    // Another member's truncation discards the stores above it.
+    merged_length =
+        std::min(pages.size(), file_size - std::min(file_size, offset));
+    return merge_pages(file, handle, offset, pages.get_slice(0, merged_length));
   };
-  CO_RETURN_IF_ERROR(co_await client_.write(handle, offset, std::move(data),
-                                            std::move(options)));
-  co_return {};
+  const Result<uint64_t> written =
+      co_await client_.write(handle, offset, data, std::move(options));
+  if (written.has_error(ErrorCode::kSuspended) && !is_live() &&
+      !check_handles(file).has_error()) {
+    co_return false;
+  }
+  if (written.has_error()) co_return written.get_error();
+  bases_.record_writeback(file.file_id, offset,
+                          data.get_span().first(merged_length));
+  co_return true;
 }
 
 Task<Result<Buffer>> PageWriter::merge_pages(File& file, FileHandle* handle,
-                                             uint64_t offset, Buffer pages,
-                                             uint64_t file_size) {
+                                             uint64_t offset, Buffer pages) {
   // A fence can have happened during the wait for the write lease.
   CO_RETURN_IF_ERROR(check_handles(file));
-  // Another member's truncation discards the stores above it.
-  if (offset >= file_size) co_return Buffer();
-  pages = pages.get_slice(0, std::min(pages.size(), file_size - offset));
+  if (pages.empty()) co_return Buffer();
   CO_ASSIGN_OR_RETURN(const uint64_t data_version,
                       co_await client_.get_remote_data_version(file.inode_id));
   Buffer merged = pages;
@@ -359,26 +417,34 @@ Task<Result<Buffer>> PageWriter::merge_pages(File& file, FileHandle* handle,
         merged, bases_.merge_stores(file.file_id, offset, pages.get_span(),
                                     current, has_old_pages));
   }
-  bases_.complete_update(file.file_id, offset, pages.get_span());
   co_return std::move(merged);
 }
 
 Result<void> PageWriter::defer_pages(const std::shared_ptr<File>& file,
-                                     DeferredPages pages) {
-  if (deferred_size_ + pages.data.size() > max_deferred_size_) {
-    return make_error(ErrorCode::kSuspended,
-                      "more than {} bytes of dirty pages without a lease",
-                      max_deferred_size_);
+                                     FileHandle* handle, uint64_t offset,
+                                     ByteSpan data) {
+  DeferredPages pages{handle, offset, data.size()};
+  if (deferred_size_ + data.size() <= max_deferred_size_) {
+    // The request's buffer is much larger.
+    pages.data = Buffer::copy_from(data);
+    deferred_size_ += data.size();
+  } else {
+    ASSIGN_OR_RETURN(pages.spool_offset, spool_.append_data(data));
+    COUNT_EVENT("fuse.pages_spooled");
   }
   COUNT_EVENT("fuse.pages_deferred");
-  // The request's buffer is much larger.
-  pages.data = Buffer::copy_from(pages.data.get_span());
-  deferred_size_ += pages.data.size();
   file->deferred_pages.push_back(std::move(pages));
   if (!std::exchange(file->is_writing_deferred_pages, true)) {
     runtime_.spawn(write_deferred_pages(file));
   }
   return {};
+}
+
+Result<void> PageWriter::load_deferred_data(DeferredPages& pages) {
+  if (pages.data.size() == pages.length) return {};
+  pages.data = Buffer::allocate(pages.length);
+  deferred_size_ += pages.length;
+  return spool_.consume_data(pages.spool_offset, pages.data.get_span());
 }
 
 Task<void> PageWriter::write_deferred_pages(std::shared_ptr<File> file) {
@@ -387,11 +453,22 @@ Task<void> PageWriter::write_deferred_pages(std::shared_ptr<File> file) {
       co_await runtime_.sleep_for(kLeasePollInterval);
       continue;
     }
-    const DeferredPages pages = std::move(file->deferred_pages.front());
+    DeferredPages pages = std::move(file->deferred_pages.front());
     file->deferred_pages.pop_front();
-    const Result<void> result =
-        co_await write_to_client(*file, pages.handle, pages.offset, pages.data);
-    deferred_size_ -= pages.data.size();
+    const Result<void> loaded = load_deferred_data(pages);
+    Result<bool> result = true;
+    if (loaded.has_error()) {
+      result = loaded.get_error();
+    } else {
+      result = co_await write_to_client(*file, pages.handle, pages.offset,
+                                        pages.data);
+    }
+    if (!result.has_error() && !result.get_value()) {
+      file->deferred_pages.push_front(std::move(pages));
+      co_await runtime_.sleep_for(kLeasePollInterval);
+      continue;
+    }
+    deferred_size_ -= pages.length;
     if (result.has_error()) {
       record_failure(file, pages.handle, pages.offset, result.get_error());
     }

@@ -6,8 +6,10 @@
 #include <memory>
 #include <set>
 
+#include "fuse/mapped_reads.h"
 #include "fuse/page_bases.h"
 #include "fuse/page_cache.h"
+#include "fuse/spool_file.h"
 #include "fuse/writeback_barrier.h"
 
 namespace arenafs::fuse {
@@ -26,8 +28,8 @@ class PageWriter {
   PageWriter(SystemRuntime& runtime, Client& client, PageCache& pages,
              WritebackBarrier& barrier);
 
-  // Call them for each mappable handle. The second must complete before the
-  // client closes the handle.
+  // Call them for each mappable handle. The first can be repeated. The second
+  // must complete before the client closes the handle.
   void add_handle(InodeId inode_id, FileHandle* handle);
   Task<void> remove_handle(InodeId inode_id, FileHandle* handle);
   bool has_mappable_handle(InodeId inode_id) const {
@@ -39,15 +41,22 @@ class PageWriter {
     return std::exchange(last_failure_, std::nullopt);
   }
   bool has_written_pages(InodeId inode_id) const;
-  // Call it before an open adds its handle. Returns whether the kernel must
+  // Call it before an open adds its handle. Returns whether the open must
   // keep the inode's pages, which are then current.
   Task<bool> prepare_open(InodeId inode_id);
   // Completes once the client has every earlier store. See WritebackBarrier.
   Task<Result<void>> write_back_pages(InodeId inode_id, bool is_inode_locked);
 
   // Call it with the reply to each READ that fills pages.
-  void record_page_read(InodeId inode_id, FileHandle* handle, uint64_t offset,
-                        uint64_t length, const BufferList& data);
+  void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
+                        const BufferList& data);
+  // Call it with the reply to each other READ. See MappedReads.
+  Task<Result<void>> prepare_direct_read(CallInspector& inspector,
+                                         MappedReads::Read read,
+                                         const BufferList& data);
+  // Call it before a change that the kernel applies to its pages itself, with
+  // each `offset` at which it begins or ends.
+  Task<void> prepare_partial_page(InodeId inode_id, uint64_t offset);
   // Call it right after each other change of the data, also a failed one.
   void record_change(InodeId inode_id);
   // Call it before each invalidation, by the daemon or the kernel, for a
@@ -61,15 +70,16 @@ class PageWriter {
   void record_truncation(InodeId inode_id, uint64_t size);
 
   // Serves a WRITE of dirty pages. While the membership lease has lapsed, keeps
-  // them in memory until it returns.
+  // them in memory or in a local file until it returns.
   Task<Result<void>> write_pages(InodeId inode_id, FileHandle* handle,
                                  uint64_t offset, Buffer data);
-  // Waits until the client has the pages that were kept in memory, which every
+  // Waits until the client has the pages that were kept, which every
   // other access to the data must follow. Fails while the lease has lapsed.
   Task<Result<void>> wait_for_deferred_pages(InodeId inode_id);
   // Drops those pages if the lease has lapsed, and otherwise waits for them.
   Task<void> settle_deferred_pages(InodeId inode_id);
   Task<void> settle_all_deferred_pages();
+  bool has_deferred_pages() const;
   // Call it before a lock is requested.
   void record_lock(InodeId inode_id);
   // Call it before a flush of any `handle`. Fails if stores can have been lost
@@ -82,7 +92,10 @@ class PageWriter {
   struct DeferredPages {
     FileHandle* handle = nullptr;
     uint64_t offset = 0;
+    uint64_t length = 0;
+    // Empty if the bytes are at `spool_offset`.
     Buffer data;
+    uint64_t spool_offset = 0;
   };
 
   struct File {
@@ -104,9 +117,6 @@ class PageWriter {
     bool has_local_change = false;
     bool has_written_pages = false;
     bool has_locks = false;
-    // No page is older than the first handle. Its open drops such pages after
-    // the reply, which is certain once one of `handles` has used a page.
-    bool has_known_pages = false;
     std::deque<DeferredPages> deferred_pages;
     bool is_writing_deferred_pages = false;
     // For is_laundering().
@@ -117,8 +127,8 @@ class PageWriter {
     uint64_t direct_write_offset = 0;
     uint64_t direct_write_end = 0;
     TimePoint direct_write_time;
-    // For commit_after_laundering().
-    std::multiset<FileHandle*> committing_handles;
+    // The handles that a task uses outside a request of their own.
+    std::multiset<FileHandle*> borrowed_handles;
     bool is_commit_scheduled = false;
     Condition changed;
   };
@@ -130,7 +140,11 @@ class PageWriter {
   }
   // Fails if a mappable handle has lost writes, as every fenced one has.
   static Result<void> check_handles(const File& file);
-  void record_base_version(File& file) const;
+  Task<Result<void>> write_or_defer(std::shared_ptr<File> file,
+                                    FileHandle* handle, uint64_t offset,
+                                    Buffer data);
+  // Call it whenever the kernel gets pages.
+  void record_page_load(File& file);
   void record_failure(const std::shared_ptr<File>& file, FileHandle* handle,
                       uint64_t offset, const Error& error);
   Task<void> drop_refused_pages(std::shared_ptr<File> file);
@@ -138,17 +152,21 @@ class PageWriter {
 
   Task<void> commit_after_laundering(std::shared_ptr<File> file,
                                      FileHandle* handle);
-  Task<Result<void>> write_and_commit(std::shared_ptr<File> file,
+  // These two return false if the lease has lapsed before the client took the
+  // data, which can then be written again.
+  Task<Result<bool>> write_and_commit(std::shared_ptr<File> file,
                                       FileHandle* handle, uint64_t offset,
                                       Buffer data);
-  Task<Result<void>> write_to_client(File& file, FileHandle* handle,
+  Task<Result<bool>> write_to_client(File& file, FileHandle* handle,
                                      uint64_t offset, Buffer data);
   // Returns the bytes to write for `pages`. Requires the write lease.
   Task<Result<Buffer>> merge_pages(File& file, FileHandle* handle,
-                                   uint64_t offset, Buffer pages,
-                                   uint64_t file_size);
+                                   uint64_t offset, Buffer pages);
+  // Fails if neither the memory nor the spool can hold `data`.
   Result<void> defer_pages(const std::shared_ptr<File>& file,
-                           DeferredPages pages);
+                           FileHandle* handle, uint64_t offset, ByteSpan data);
+  // Moves the bytes of `pages`, which must have left their queue, to memory.
+  Result<void> load_deferred_data(DeferredPages& pages);
   Task<void> write_deferred_pages(std::shared_ptr<File> file);
 
   SystemRuntime& runtime_;
@@ -160,7 +178,14 @@ class PageWriter {
   PageBases bases_;
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
   uint64_t last_file_id_ = 0;
+  // The files that have a base.
+  uint64_t loaded_file_count_ = 0;
+  MappedReads mapped_reads_{runtime_, [this](InodeId inode_id) {
+                              return has_mappable_handle(inode_id);
+                            }};
+  // Of the deferred pages in memory.
   uint64_t deferred_size_ = 0;
+  SpoolFile spool_{runtime_.get_event_loop()};
   std::optional<Error> last_failure_;
 };
 

@@ -11,14 +11,15 @@
 
 namespace arenafs::fuse {
 
-// After a failed asynchronous O_DIRECT write, the kernel truncates the file to
+// After a failed asynchronous direct write, the kernel truncates the file to
 // its cached size, which destroys what other members have written above it.
 // That SETATTR equals the one of ftruncate(2). But only a program's truncation
 // follows a GETXATTR for security.capability, so this class counts those.
 class TruncationFilter {
  public:
-  // Call them for each handle that has or gets O_DIRECT, and for the last
-  // handle of an inode. Only such inodes can have a rollback.
+  // Call them for each writable handle that bypasses the page cache or gets
+  // O_DIRECT, and for the last handle of an inode. Only such inodes can have a
+  // rollback.
   void add_inode(InodeId inode_id) { direct_inode_ids_.insert(inode_id); }
   void remove_inode(InodeId inode_id) { direct_inode_ids_.erase(inode_id); }
 
@@ -33,7 +34,7 @@ class TruncationFilter {
 
  private:
   absl::flat_hash_set<InodeId> direct_inode_ids_;
-  // Covers all inodes, because one can get its first O_DIRECT handle between
+  // Covers all inodes, because one can get its first such handle between
   // the two requests of a truncation.
   LruCache<std::pair<InodeId, pid_t>, uint64_t> check_counts_{4 * kMiB};
 };

@@ -14,6 +14,8 @@
 #include <sstream>
 #include <vector>
 
+#include "fuse/caller_memory.h"
+
 namespace arenafs::fuse {
 namespace {
 
@@ -28,25 +30,6 @@ constexpr auto kCompatibilityCalls = std::to_array<int64_t>({379, 248});
 #else
 constexpr auto kCompatibilityCalls = std::to_array<int64_t>({393, 246});
 #endif
-
-// Returns an empty vector unless all `count` values are readable.
-template <typename T>
-std::vector<T> read_memory(pid_t thread_id, uint64_t address, size_t count) {
-  std::vector<T> values(count);
-  const iovec local{values.data(), count * sizeof(T)};
-  const iovec remote{reinterpret_cast<void*>(address), local.iov_len};
-  if (process_vm_readv(thread_id, &local, 1, &remote, 1, 0) !=
-      static_cast<ssize_t>(local.iov_len)) {
-    values.clear();
-  }
-  return values;
-}
-
-std::vector<iovec> read_vectors(pid_t thread_id, uint64_t address,
-                                uint64_t count) {
-  return read_memory<iovec>(thread_id, address,
-                            std::min<uint64_t>(count, IOV_MAX));
-}
 
 WriteCall make_call(const std::vector<iovec>& buffers, uint64_t flags) {
   WriteCall call;

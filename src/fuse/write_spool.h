@@ -1,12 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 
 #include "base/buffer.h"
 #include "base/result.h"
-#include "system/descriptor.h"
-#include "system/event_loop.h"
+#include "fuse/spool_file.h"
 
 namespace arenafs::fuse {
 
@@ -16,7 +14,7 @@ namespace arenafs::fuse {
 // accepted data. See journal/bug-writers-block-metadata.md.
 class WriteSpool {
  public:
-  explicit WriteSpool(EventLoop& loop) : loop_(loop) {}
+  explicit WriteSpool(EventLoop& loop) : file_(loop) {}
 
   // A request counts until pop_request() returns.
   bool empty() const { return entries_.empty(); }
@@ -34,12 +32,8 @@ class WriteSpool {
     size_t size;
   };
 
-  Result<void> open_file();
-
-  EventLoop& loop_;
-  std::optional<Descriptor> file_;
+  SpoolFile file_;
   std::deque<Entry> entries_;
-  uint64_t end_offset_ = 0;
 };
 
 }  // namespace arenafs::fuse

@@ -1,0 +1,22 @@
+# N154: system calls wait for 60 s without a lease
+
+**Found by** a reading of the first fix of the page cache, and by an independent test of histories, both by models.
+
+**How it showed.** `sendfile` from outside the daemon's PID namespace, `read` before Linux 6.6, and `fsync` of more dirty pages than 3/16 of `memory_limit` blocked
+through an outage. With faults waiting in over 24 files, a fenced mount kept serving other files' pages.
+
+**Cause.** A page READ waited for the lease unless its caller was known to be in a splice. So did a WRITE for which the mount had no memory. An invalidation that
+waited behind a held page kept one of 24 permits.
+
+**Fix.**
+
+- Only a certain page fault waits 60 s: its thread is outside any call, or its handle was opened for execution. A caller in a system call fails at once. One that the daemon
+  cannot inspect waits until one lease period after the lapse.
+- Dirty pages above the budget go to an unlinked file in `/var/tmp`. If that fails, they wait for one lease period.
+- The invalidations for a lapse have threads of their own, and one that blocks gives its permit back.
+
+**Tests.** The cases `calls_outlast_lease_period`, `buffered_read_outlasts_lease` and `blocked_faults_keep_stale_pages`.
+
+**Cost.** With a daemon that cannot inspect it, a program gets SIGBUS for a library or a data file in a lapse of over 6 s. A call whose buffer is an unloaded page gives EFAULT in a lapse.
+
+**What remains.** A call that needs the very page for which a fault waits sleeps on its lock (`filemap_update_page`), without a request.

@@ -1,0 +1,11 @@
+# A lock that is granted during a local truncation keeps old pages
+
+**Found by** an independent test of mounts, by a model: 10 of 20 increments under an exclusive lock were lost.
+
+**Cause.** The daemon took the pages for current when it answered a truncation, because the kernel then drops them all. It does so only later, in the truncating thread.
+
+**Fix.** The next lock, open or `fstat` after such a truncation drops the pages itself.
+
+**Test.** The case `truncation_hides_remote_write_from_lock`.
+
+**Cost.** One more invalidation after a truncation of a file that has pages.

@@ -1,0 +1,13 @@
+# An unlock succeeds although the stores that it protects were refused
+
+**Found by** an independent test of histories, by a model. Beside a descriptor from before a fence, five increments under a lock were lost, and only `close` failed.
+
+**Cause.** The unlock ignored the result of its writeback.
+
+**Fix.** It releases the lock and returns the error that `fsync` would.
+
+Rejected on paper: accepting writeback beside a fenced handle that has loaded no page. `mmap` sends no request, so that handle can store to the pages of the others.
+
+**Test.** The case `unlock_hides_refused_mapped_stores`.
+
+**Cost.** None.

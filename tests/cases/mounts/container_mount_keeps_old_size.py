@@ -1,0 +1,51 @@
+"""A daemon in its own PID namespace without CAP_DAC_READ_SEARCH never updates the kernel's size.
+
+After B's append, a mapped store under a lock is lost (P1, D6). The control keeps the capability.
+"""
+
+import ctypes
+import fcntl
+import os
+import time
+
+from case_calls import libc, map_shared, read_file, write_file
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+OLD_RECORD, NEW_RECORD, UPDATE = b"1" * 100, b"2" * 100, b"3" * 100
+MAPPING_SIZE = 4096
+
+
+def append_record(path):
+    with open(path, "ab") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        file.write(NEW_RECORD)
+    # Longer than the periodic revalidation.
+    time.sleep(2.5)
+
+
+def is_store_kept(a, b):
+    write_file(b, OLD_RECORD)
+    descriptor = os.open(a, os.O_RDWR)
+    address = map_shared(descriptor, MAPPING_SIZE)
+    append_record(b)
+    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    ctypes.memmove(address + len(OLD_RECORD), UPDATE, len(UPDATE))
+    os.fsync(descriptor)
+    libc.munmap(address, MAPPING_SIZE)
+    os.close(descriptor)
+    return read_file(b) == OLD_RECORD + UPDATE
+
+
+def run_case():
+    with start_cluster(mounts=2) as cluster:
+        restriction = [] if IS_CONTROL else ["setpriv", "--bounding-set", "-dac_read_search"]
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
+                                  *restriction)
+        is_kept = is_store_kept(*(path / "table" for path in cluster.get_mount_paths()))
+    print(f"B reads the synced store: {is_kept}")
+    return not is_kept
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)

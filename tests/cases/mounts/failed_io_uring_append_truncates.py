@@ -1,0 +1,60 @@
+"""An io_uring append without O_DIRECT that exceeds a quota erases B's closed records (P1).
+
+The control uses write(2).
+"""
+
+import ctypes
+import errno
+import mmap
+import os
+import struct
+
+from case_calls import libc, read_file, write_file
+from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+
+IO_URING_SETUP, IO_URING_ENTER, IORING_OP_WRITE, IORING_OFF_SQES = 425, 426, 23, 0x10000000
+CONFIRMED_DATA = b"b" * (1000 * KIB)
+RECORD = b"a" * (64 * KIB)
+
+
+def write_with_io_uring(descriptor, data):
+    """Returns the byte count or the negative errno."""
+    parameters = ctypes.create_string_buffer(120)
+    ring = libc.syscall(IO_URING_SETUP, 1, parameters)
+    tail_offset, cqes_offset = (struct.unpack_from("I", parameters, offset)[0]
+                                for offset in (44, 100))
+    buffer = ctypes.create_string_buffer(data)
+    with mmap.mmap(ring, 4096) as rings, mmap.mmap(ring, 4096, offset=IORING_OFF_SQES) as entries:
+        struct.pack_into("BBHiqQI", entries, 0, IORING_OP_WRITE, 0, 0, descriptor, -1,
+                         ctypes.addressof(buffer), len(data))
+        struct.pack_into("I", rings, tail_offset, 1)
+        libc.syscall(IO_URING_ENTER, ring, 1, 1, 1, 0, 0)
+        result = struct.unpack_from("i", rings, cqes_offset + 8)[0]
+    os.close(ring)
+    return result
+
+
+def write_synchronously(descriptor, data):
+    try:
+        return os.write(descriptor, data)
+    except OSError as error:
+        return -error.errno
+
+
+def run_case():
+    with start_cluster(mounts=2) as cluster:
+        a, b = (path / "logs" for path in cluster.get_mount_paths())
+        a.mkdir()
+        cluster.run_command("quota", "set", a, "--bytes", "1MiB")
+        descriptor = os.open(a / "render.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        write_file(b / "render.log", CONFIRMED_DATA)
+        result = (write_synchronously if IS_CONTROL else write_with_io_uring)(descriptor, RECORD)
+        libc.close(descriptor)
+        assert result == -errno.EDQUOT, f"the append returned result={result}"
+        content = read_file(b / "render.log")
+    print(f"size after A's failed append: {len(content)}; closed by B: {len(CONFIRMED_DATA)}")
+    return content != CONFIRMED_DATA
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
