@@ -77,6 +77,22 @@ def test_closed_file_replaces_no_other_file(damaged):
     damaged.path.rename(damaged.path.with_name("frame.damaged"))
 
 
+def test_other_mount_does_not_publish_the_file(damaged):
+    path = damaged.cluster.get_mount_path(1) / damaged.path.name
+    frame_path = path.with_name(damaged.frame_path.name)
+    damaged.expect_error("rename", path, frame_path)
+    damaged.expect_error("rename", path, path.with_name("new"))
+    damaged.expect_error("link", path, path.with_name("new"))
+    damaged.expect_error("fsync", damaged.writer)
+    # The mark outlasts the mount that dropped the data.
+    damaged.cluster.kill("mount-0")
+    moved_path = path.rename(path.with_name("frame.damaged"))
+    damaged.expect_error("rename", moved_path, frame_path)
+    assert frame_path.read_bytes() == GOOD_FRAME
+    os.truncate(moved_path, moved_path.stat().st_size)
+    moved_path.rename(frame_path)
+
+
 @pytest.mark.parametrize("mount_index", [0, 1])
 def test_rewritten_file_can_be_published(damaged, mount_index):
     damaged.expect_error("close", damaged.writer)

@@ -1,13 +1,15 @@
 """A saturated array slows its writers down, but neither fails them nor multiplies their writes."""
 
+import os
 import re
 import time
 from pathlib import Path
 
 import pytest
 from fault_cluster import MIB
-from file_agent import generate_data
+from file_agent import FileAgent, generate_data
 from harness import TIMEOUT_SECONDS
+from tcp_proxy import FORWARD, HOLD
 
 DISK_BYTES_PER_SECOND = 8 * MIB
 FILE_SIZE = 14 * MIB
@@ -15,6 +17,42 @@ FILE_SIZE = 14 * MIB
 
 def count_written_bytes(cluster, name):
     return int(re.search(r"wchar: (\d+)", Path(f"/proc/{cluster.get_pid(name)}/io").read_text())[1])
+
+
+def test_calls_outlast_operation_timeout_while_uploads_advance(start_cluster):
+    """The upload takes 12 s, during which another mount waits for the write lease."""
+    cluster = start_cluster(mounts=2, block_servers=1, size="1G")
+    writer, appender = FileAgent(cluster), FileAgent(cluster)
+    cluster.set_timers(operation_timeout="8s")
+    cluster.preload_library("libslow_disk.so", ["block-0"], ARENAFS_DISK_MODE="cached",
+                            ARENAFS_DISK_BYTES_PER_SECOND=str(2 * MIB))
+    path, other_path = (mount_path / "log" for mount_path in cluster.get_mount_paths())
+    descriptor = writer.run_call("open", path, os.O_WRONLY | os.O_CREAT)
+    other_descriptor = appender.run_call("open", other_path, os.O_WRONLY | os.O_APPEND)
+    assert writer.run_call("write_data", descriptor, "frame", 24 * MIB) == 24 * MIB
+    appender.start_call("write_data", other_descriptor, "record", 1)
+    writer.run_call("close", descriptor)
+    assert appender.wait_for_outcome().value == 1
+    appender.run_call("close", other_descriptor)
+    assert other_path.stat().st_size == 24 * MIB + 1
+
+
+def test_touch_outlasts_a_delayed_commit(start_cluster):
+    cluster = start_cluster(mounts=2)
+    network = cluster.insert_proxies([0])
+    writer = FileAgent(cluster)
+    path, other_path = (mount_path / "frame" for mount_path in cluster.get_mount_paths())
+    descriptor = writer.create_file(path, "synced", 1)
+    network.array.set_policy(HOLD)
+    writer.run_call("write_data", descriptor, "delayed", 1)
+    os.utime(other_path, (1, 1))
+    assert path.stat().st_mtime == 1
+    network.array.set_policy(FORWARD)
+    writer.run_call("fsync", descriptor)
+    assert (other_path.stat().st_size, other_path.stat().st_mtime) == (2, 1)
+    writer.run_call("write_data", descriptor, "later", 1)
+    writer.run_call("close", descriptor)
+    assert other_path.stat().st_mtime > 1
 
 
 # The disks need 10.5 s for 12 files, and 28 s for 32.

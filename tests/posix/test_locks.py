@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from fcntl import (F_GETLK, F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK,
                    F_UNLCK, F_WRLCK)
 
@@ -49,6 +50,25 @@ def test_ranges_split_merge_and_conflict(paths, set_command, get_command):
         with expect_errno(errno.EAGAIN):
             control_lock(first, set_command, F_WRLCK, 14, 1)
         assert try_lock(fcntl.flock, second)
+
+
+@pytest.mark.parametrize("other_command", [F_OFD_SETLKW, fcntl.F_SETLKW])
+def test_description_lock_is_part_of_no_deadlock(paths, other_command):
+    """Another thread can release the lock of an open file description that waits."""
+    with open(paths[0], "w") as first, open(paths[1], "w") as second:
+        control_lock(first, F_OFD_SETLKW, F_WRLCK, 0, 1)
+        control_lock(second, other_command, F_WRLCK, 1, 1)
+        with ThreadPoolExecutor(2) as executor:
+            first_wait = executor.submit(control_lock, first, F_OFD_SETLKW, F_WRLCK, 1, 1)
+            time.sleep(0.3)
+            second_wait = executor.submit(control_lock, second, other_command, F_WRLCK, 0, 1)
+            time.sleep(0.3)
+            control_lock(first, F_OFD_SETLK, F_UNLCK, 0, 1)
+            try:
+                second_wait.result(TIMEOUT_SECONDS)
+            finally:
+                control_lock(second, other_command, F_UNLCK)
+            first_wait.result(TIMEOUT_SECONDS)
 
 
 def test_closing_any_descriptor_releases_record_locks(paths):

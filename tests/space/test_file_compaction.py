@@ -275,3 +275,18 @@ def test_nearly_full_array_loses_no_space_and_gains_what_it_can(start_cluster):
     assert_contents(second / "image", image)
     assert_contents(second / "large", generate_contents("large", 5 * MIB))
     assert_contents(second / "small", generate_contents("small", MIB))
+
+
+def test_space_is_freed_without_a_later_change(start_cluster):
+    cluster = start_cluster(mounts=2, size="256M")
+    first, second = cluster.get_mount_paths()
+    assert try_write_file(first / "original", 8 * MIB)
+    assert try_write_file(second / "truncated", 8 * MIB)
+    with open(first / "original", "rb") as source, open(first / "copy", "wb") as target:
+        assert os.copy_file_range(source.fileno(), target.fileno(), MIB) == MIB
+    (first / "original").unlink()
+    os.truncate(second / "truncated", MIB)
+    cluster.kill("mount-1")
+    wait_for_used_bytes(first, 3 * MIB)
+    assert_contents(first / "copy", generate_contents("original", MIB))
+    assert_contents(first / "truncated", generate_contents("truncated", MIB))
