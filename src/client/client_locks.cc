@@ -1,5 +1,5 @@
 // The client's operations on record locks and flock(2) locks.
-#include "client/components.h"
+#include "client/loss_checks.h"
 
 namespace arenafs {
 namespace {
@@ -87,6 +87,10 @@ class LockWait {
   Condition completed_;
 };
 
+uint64_t get_loss_count(const OpenInode& inode) {
+  return inode.writer ? inode.writer->get_loss_count() : 0;
+}
+
 Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
                             const proto::FileLock& lock) {
   CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(handle));
@@ -97,6 +101,10 @@ Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
   // No wait may follow, during which the close of another handle could start
   // an unlock of the same owner.
   CO_RETURN_IF_ERROR(co_await wait_for_unlocks(client, operation, inode));
+  const auto owner = inode.lock_owners.find({lock.owner(), lock.is_flock()});
+  handle.lock_loss_count = owner == inode.lock_owners.end()
+                               ? get_loss_count(inode)
+                               : owner->second->lock_loss_count;
   // Recorded first, so that a lock with an unknown outcome is released too.
   inode.lock_owners[{lock.owner(), lock.is_flock()}] = &handle;
   proto::Mutation mutation;
@@ -110,14 +118,20 @@ Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
 
 Task<Result<void>> unlock(ClientComponents& client, FileHandle& handle,
                           const proto::FileLock& lock) {
-  if (!handle.inode->lock_owners.contains({lock.owner(), lock.is_flock()})) {
-    co_return {};
-  }
+  const OpenInode& inode = *handle.inode;
+  const auto owner = inode.lock_owners.find({lock.owner(), lock.is_flock()});
+  if (owner == inode.lock_owners.end()) co_return {};
+  const uint64_t initial_loss_count =
+      std::exchange(owner->second->lock_loss_count, get_loss_count(inode));
   const auto outcome = client.start_unlock(handle.inode, lock);
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.begin_operation(handle));
   CO_RETURN_IF_ERROR(
       co_await wait_for_unlocks(client, operation, *handle.inode));
+  // The next holder will not find the writes that the lock protected.
+  if (get_loss_count(inode) != initial_loss_count)
+    co_return inode.writer->get_last_failure();
+  if (handle.is_writable) CO_RETURN_IF_ERROR(check_handle_intact(handle));
   co_return *outcome;
 }
 

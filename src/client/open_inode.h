@@ -34,7 +34,7 @@ struct OpenInode {
   // Null until the first write.
   std::unique_ptr<FileWriter> writer;
   // Maps (owner, is_flock) to the handle of the owner's latest lock request.
-  std::map<std::pair<uint64_t, bool>, const FileHandle*> lock_owners;
+  std::map<std::pair<uint64_t, bool>, FileHandle*> lock_owners;
   uint64_t pending_unlock_count = 0;
   uint64_t handle_count = 0;
   // Counts the open writable handles by their writer's failure count.
@@ -63,6 +63,9 @@ struct FileHandle {
   uint64_t loss_count = 0;
   // The file's Attributes.write_version at the open.
   uint64_t write_version = 0;
+  // The writer's loss count when the handle's lock owner took its first lock,
+  // or at its last unlock.
+  uint64_t lock_loss_count = 0;
   bool has_written = false;
   // The first failure of a write.
   std::optional<Error> write_error;
