@@ -93,6 +93,20 @@ Task<Result<LunEpochs>> fetch_lun_epochs(AdminContext context) {
   co_return std::move(luns);
 }
 
+Task<Result<proto::RetiredNames>> fetch_retired_names(AdminContext context) {
+  proto::BlockRequest request;
+  request.mutable_get_retired_names();
+  proto::RetiredNames latest;
+  for (const BlockServerConfig& server : context.config.block_servers) {
+    const auto response = co_await call_block_server(context, server, request);
+    if (response.has_error())
+      co_return make_block_server_error(response.get_error());
+    const proto::RetiredNames& stored = response.get_value().retired_names();
+    if (stored.log_index() > latest.log_index()) latest = stored;
+  }
+  co_return latest;
+}
+
 // Matches the LUNs of the backup with `luns`, and chooses the store epoch.
 Result<RestoreReport> plan_restore(const Backup& backup, LunEpochs luns) {
   RestoreReport report{backup.header,
@@ -125,11 +139,15 @@ Result<RestoreReport> plan_restore(const Backup& backup, LunEpochs luns) {
 }
 
 Result<void> begin_store_epoch(Runtime& runtime, uint64_t store_epoch,
+                               const proto::RetiredNames& retired_names,
                                metadata::StateMachine& state) {
   proto::Command command;
   command.set_wall_time_ns(runtime.get_wall_time_ns());
   command.set_rules_version(metadata::kRulesVersion);
-  command.mutable_begin_store_epoch();
+  proto::BeginStoreEpoch& begin = *command.mutable_begin_store_epoch();
+  if (retired_names.log_index() > state.get_applied_index()) {
+    *begin.mutable_retired_names() = retired_names;
+  }
   RETURN_IF_ERROR(
       state.apply_command(get_epoch_base(store_epoch), command).result);
   return {};
@@ -187,8 +205,10 @@ Task<Result<RestoreReport>> restore_backup(AdminContext context,
   }
   CO_ASSIGN_OR_RETURN(RestoreReport report,
                       plan_restore(backup, std::move(luns)));
-  CO_RETURN_IF_ERROR(
-      begin_store_epoch(context.runtime, report.store_epoch, backup.state));
+  CO_ASSIGN_OR_RETURN(const proto::RetiredNames retired_names,
+                      co_await fetch_retired_names(context));
+  CO_RETURN_IF_ERROR(begin_store_epoch(context.runtime, report.store_epoch,
+                                       retired_names, backup.state));
 
   raft::ReplicaRestorer restorer(context.runtime, replica_options);
   const Result<void> created =

@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "base/store_epoch.h"
 #include "block_server/lun.h"
+#include "block_server/retired_name_keeper.h"
 #include "block_server/watermark_keeper.h"
 #include "config/config_file.h"
 #include "net/replica_probe.h"
@@ -39,6 +40,7 @@ bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
       return role == Role::kAdministrator || role == Role::kScrubber;
     case proto::BlockRequest::kRaiseWatermark:
     case proto::BlockRequest::kGetWatermark:
+    case proto::BlockRequest::kStoreRetiredNames:
       return role == Role::kMetadataServer;
     default:
       return role == Role::kAdministrator;
@@ -157,6 +159,7 @@ class BlockServer::Implementation {
                            "cannot open LUN {} ({}): {}", config.id,
                            config.path, result.get_error().message);
     }
+    retired_names_.add_lun(config);
     luns_.merge(opened_luns);
     co_return {};
   }
@@ -252,6 +255,12 @@ class BlockServer::Implementation {
     } else if (request.has_get_watermark()) {
       *reply.message.mutable_watermark() =
           raft::encode_watermark(watermark_.get_watermark());
+    } else if (request.has_store_retired_names()) {
+      CO_RETURN_IF_ERROR(
+          co_await retired_names_.store_names(request.store_retired_names()));
+    } else if (request.has_get_retired_names()) {
+      *reply.message.mutable_retired_names() =
+          co_await retired_names_.load_names();
     } else if (request.has_check_store_stopped()) {
       CO_RETURN_IF_ERROR(co_await check_replicas_stopped(
           runtime_, credentials_, leader_.list_replicas()));
@@ -373,6 +382,7 @@ class BlockServer::Implementation {
   BlockServerConfig server_config_;
   std::map<LunId, Lun> luns_;
   block::WatermarkKeeper watermark_{runtime_, name_, luns_, watermark_written_};
+  block::RetiredNameKeeper retired_names_{runtime_, luns_};
   uint64_t rejected_write_count_ = 0;
   Server server_;
 };

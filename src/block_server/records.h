@@ -4,7 +4,9 @@
 //   64 KiB   LogProgress with an even sequence
 //   128 KiB  LogProgress with an odd sequence
 //   192 KiB  LunOwner
+//   512 KiB  RetiredNames, in consecutive records
 //   1 MiB    LunLabel, the second copy
+//   1.5 MiB  RetiredNames, the second copy
 //   2 MiB    arenas
 //
 // Each record is one block: a magic number, a checksum of the rest of the
@@ -25,6 +27,9 @@ namespace arenafs::block {
 inline constexpr uint64_t kLabelOffset = 0;
 inline constexpr std::array<uint64_t, 2> kLabelOffsets = {kLabelOffset, kMiB};
 inline constexpr uint64_t kOwnerOffset = 192 * kKiB;
+inline constexpr uint64_t kRetiredNamesSize = 512 * kKiB;
+inline constexpr std::array<uint64_t, 2> kRetiredNamesOffsets = {512 * kKiB,
+                                                                 1536 * kKiB};
 // One huge page, so that arenas share no page with the records.
 inline constexpr uint64_t kReservedAreaSize = 2 * kMiB;
 

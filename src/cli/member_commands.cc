@@ -18,7 +18,7 @@ Result<void> check_released(const proto::Topology& topology,
     if (member.is_released()) return {};
     return make_error(ErrorCode::kBusy,
                       "{} is retired, but its lease has not ended or a block "
-                      "server has not confirmed its fence",
+                      "server has not confirmed its fence or retirement",
                       name);
   }
   return make_error(ErrorCode::kFailedPrecondition, "{} has been allowed again",

@@ -92,6 +92,38 @@ Result<void> check_name_not_retired(const State& state,
       name, name);
 }
 
+std::set<std::string> list_retired_names(const State& state) {
+  std::set<std::string> names;
+  for (const auto& [generation, member] : state.members.get_rows()) {
+    if (member.is_name_retired) names.insert(member.name);
+  }
+  return names;
+}
+
+void replace_retired_names(Context& context,
+                           const std::set<std::string>& names) {
+  State& state = context.state;
+  for (const auto& [name, generation] : state.indexes.member_names) {
+    state.members.edit_row(generation).is_name_retired = false;
+  }
+  // No log reaches the last indexes of its store epoch.
+  uint64_t unused_index = context.log_index;
+  for (const std::string& name : names) {
+    std::optional<Generation> generation = find_latest_generation(state, name);
+    if (!generation) {
+      generation = Generation{--unused_index};
+      const MemberRow member{.name = name,
+                             .fence_index = context.log_index,
+                             .has_left = true,
+                             .is_released = true,
+                             .is_confirmed = true};
+      index_row(state, state.indexes, *generation,
+                state.members.put_row(*generation, member));
+    }
+    state.members.edit_row(*generation).is_name_retired = true;
+  }
+}
+
 Generation insert_member(Context& context, MemberRow member) {
   State& state = context.state;
   const std::optional<Generation> previous =

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,12 @@ std::optional<Generation> find_latest_generation(const State& state,
 // Returns kNotPermitted if an administrator has retired `name`.
 Result<void> check_name_not_retired(const State& state,
                                     const std::string& name);
+
+std::set<std::string> list_retired_names(const State& state);
+// Retires exactly `names`. Requires that no member is live, and that the log
+// index is the base of a store epoch.
+void replace_retired_names(Context& context,
+                           const std::set<std::string>& names);
 
 // Adds a live member under a new generation, after the previous one of its name
 // has been fenced.

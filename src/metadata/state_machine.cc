@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "metadata/inodes.h"
+#include "metadata/members.h"
 #include "metadata/operations/operations.h"
 
 namespace arenafs::metadata {
@@ -91,6 +92,10 @@ Result<proto::MetadataResponse> dispatch_command(
     }
     case proto::Command::kBeginStoreEpoch:
       RETURN_IF_ERROR(apply_begin_store_epoch(context));
+      if (command.begin_store_epoch().has_retired_names()) {
+        const auto& names = command.begin_store_epoch().retired_names().names();
+        replace_retired_names(context, {names.begin(), names.end()});
+      }
       break;
     case proto::Command::kRecordBackup:
       context.state.globals.event_summary.last_backup_time = context.time;

@@ -16,6 +16,7 @@
 #include "metadata_server/isolation_detector.h"
 #include "metadata_server/query_batcher.h"
 #include "metadata_server/requests.h"
+#include "metadata_server/retired_name_updates.h"
 #include "metadata_server/snapshot_adapters.h"
 #include "net/server.h"
 #include "raft/replica.h"
@@ -176,9 +177,12 @@ class MetadataServer::Implementation final : public raft::Application {
                                          state_, options_.max_keys_per_session);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
+    const Credentials credentials = derive_credentials(
+        cluster_key_, config_.volume_id, {Role::kMetadataServer, name_});
+    runtime_.spawn(metadata_server::run_retired_name_updates(
+        term_, credentials, AddressOverrides(config_.block_servers)));
     runtime_.spawn(metadata_server::run_isolation_detector(
-        term_, derive_credentials(cluster_key_, config_.volume_id,
-                                  {Role::kMetadataServer, name_})));
+        term_, credentials));
   }
 
   void on_leadership_lost() override {
