@@ -203,6 +203,11 @@ Task<Result<RestoreReport>> restore_backup(AdminContext context,
         R"(the backup belongs to another volume: expected="{}" actual="{}")",
         context.config.volume_id, backup.header.volume_id());
   }
+  // A replica would refuse the snapshot, after the restore has ended its epoch.
+  for (const metadata::InvariantCheck check : metadata::kInvariantChecks) {
+    CO_RETURN_IF_ERROR(
+        metadata::check_state_usable(*backup.state.get_state(), check));
+  }
   CO_ASSIGN_OR_RETURN(RestoreReport report,
                       plan_restore(backup, std::move(luns)));
   CO_ASSIGN_OR_RETURN(const proto::RetiredNames retired_names,

@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/key_file.h"
 #include "fuse/mount.h"
+#include "metadata_server/memory_limit.h"
 #include "metadata_server/metadata_server.h"
 #include "monitoring/monitor.h"
 #include "scrubber/scrubber.h"
@@ -29,23 +30,33 @@ Task<Result<void>> serve_until_stop_signal(SystemRuntime& runtime,
   co_return {};
 }
 
-template <typename RoleServer>
-Result<void> run_server(const Config& config, const std::string& name) {
+template <typename RoleServer, typename... Options>
+Result<void> run_server(const Config& config, const std::string& name,
+                        Options... options) {
   ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
   SystemRuntime runtime;
-  RoleServer server(runtime, config, name, cluster_key);
+  RoleServer server(runtime, config, name, cluster_key, std::move(options)...);
   ASSIGN_OR_RETURN(const auto monitor,
                    start_monitor(runtime, config, name, server));
   return runtime.run(serve_until_stop_signal(runtime, server, name));
 }
 
-template <typename RoleServer>
+Result<void> run_metadata_server(const Config& config,
+                                 const std::string& name) {
+  return run_server<MetadataServer>(
+      config, name,
+      MetadataServerOptions{.state_size_limit =
+                                metadata_server::find_state_size_limit()});
+}
+
 void add_server_command(CLI::App& app, const std::string& command_name,
-                        const std::string& description) {
+                        const std::string& description,
+                        Result<void> (*run)(const Config&,
+                                            const std::string&)) {
   const auto name = std::make_shared<std::string>();
   CLI::App& command = *app.add_subcommand(command_name, description);
-  set_config_action(command, [name](const Config& config) {
-    return run_server<RoleServer>(config, *name);
+  set_config_action(command, [name, run](const Config& config) {
+    return run(config, *name);
   });
   add_name_option(command, "--name", *name, "Its name in the configuration");
 }
@@ -129,10 +140,11 @@ void add_scrubber_command(CLI::App& app) {
 }  // namespace
 
 void add_role_commands(CLI::App& app) {
-  add_server_command<MetadataServer>(app, "metadata-server",
-                                     "Run one replica of the metadata store");
-  add_server_command<BlockServer>(app, "block-server",
-                                  "Serve the LUNs of one block server");
+  add_server_command(app, "metadata-server",
+                     "Run one replica of the metadata store",
+                     run_metadata_server);
+  add_server_command(app, "block-server", "Serve the LUNs of one block server",
+                     run_server<BlockServer>);
   add_mount_command(app);
   add_scrubber_command(app);
 }

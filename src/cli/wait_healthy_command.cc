@@ -19,8 +19,8 @@ void add_replica_problems(MaintenanceClient& client,
   for (const auto& replica : topology.group().replicas()) {
     const std::string& name = replica.name();
     if (name.empty()) continue;
-    const Result<proto::ReplicaStatus> status = client.probe_replica(
-        name, overrides.resolve_address(name, replica.address()));
+    const Result<proto::ReplicaStatus> status =
+        client.probe_replica(name, overrides.resolve_replica_address(replica));
     if (status.has_error()) {
       problems.push_back(status.get_error().message);
     } else if (!get_replica_problem(status).empty()) {

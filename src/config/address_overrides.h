@@ -41,6 +41,13 @@ class AddressOverrides {
     return published_address;
   }
 
+  // Both steps, for a replica of the group's configuration.
+  template <typename Replica>
+  const std::string& resolve_replica_address(const Replica& replica) {
+    forget_addresses(replica.name(), replica.former_addresses());
+    return resolve_address(replica.name(), replica.address());
+  }
+
  private:
   std::map<std::string, std::string> addresses_;
 };

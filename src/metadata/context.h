@@ -17,6 +17,8 @@ struct Context {
   // Command.rules_version. A log replays with the rules that it was written
   // under, so each changed effect or validation depends on this.
   uint32_t rules_version = 0;
+  // Command.state_size_limit.
+  uint64_t state_size_limit = 0;
   // The live sender of a mutation.
   Generation sender{};
   // MutationResult.sparse_range, as [start, end).

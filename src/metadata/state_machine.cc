@@ -145,9 +145,12 @@ CommandOutcome StateMachine::apply_command(uint64_t log_index,
         log_index, get_applied_index());
   state_->globals.applied_index = log_index;
   CommandOutcome outcome{.result = proto::MetadataResponse()};
-  Context context{*state_, outcome.effects, log_index,
+  Context context{*state_,
+                  outcome.effects,
+                  log_index,
                   convert_wall_time(command.wall_time_ns()),
-                  command.rules_version()};
+                  command.rules_version(),
+                  command.state_size_limit()};
   outcome.result = dispatch_command(context, command);
   return outcome;
 }

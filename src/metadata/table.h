@@ -4,6 +4,8 @@
 
 #include <iterator>
 #include <optional>
+#include <string>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -30,6 +32,28 @@ IteratorRange<typename Container::const_iterator> get_key_range(
     const typename Container::key_type& last) {
   return {container.lower_bound(first), container.upper_bound(last)};
 }
+
+// Estimates the memory that a key or a row holds outside its page. It must not
+// change while the row is in a table.
+template <typename Value>
+uint64_t get_heap_size(const Value& value) {
+  constexpr uint64_t kAllocationOverhead = 16;
+  if constexpr (std::is_same_v<Value, std::string>) {
+    return kAllocationOverhead + value.size();
+  } else if constexpr (requires { value.name.get_text(); }) {
+    return kAllocationOverhead + value.name.get_text().size();
+  } else if constexpr (requires { value.name; }) {
+    return get_heap_size(value.name);
+  } else {
+    return 0;
+  }
+}
+
+template <typename Value>
+concept HasHeapSize = std::is_same_v<Value, std::string> ||
+    requires(const Value& value) {
+  value.name;
+};
 
 // An ordered map with copy-on-write snapshots. An insertion or erasure
 // invalidates every pointer and iterator into the table. A mutable pointer must
@@ -118,6 +142,10 @@ class Table {
   Table& operator=(const Table&) = delete;
 
   const Map& get_rows() const { return rows_; }
+  // An estimate that depends only on the rows, with pages that are 2/3 full.
+  uint64_t get_memory_size() const {
+    return rows_.size() * (sizeof(Key) + sizeof(Row)) * 3 / 2 + heap_size_;
+  }
   auto get_range(const Key& first, const Key& last) const {
     return get_key_range(rows_, first, last);
   }
@@ -141,6 +169,8 @@ class Table {
   // Inserts or replaces.
   Row& put_row(Key key, Row row) {
     save_row(key);
+    subtract_heap_size(key);
+    add_heap_size(key, row);
     return rows_.put_row(std::move(key), std::move(row));
   }
 
@@ -150,13 +180,20 @@ class Table {
   }
   auto append_pages(typename Map::PageList& list) {
     CHECK(cursors_.empty());
-    return rows_.append_pages(list);
+    const auto first = rows_.append_pages(list);
+    if (first && kHasHeapSize) {
+      for (auto row = *first; row != rows_.end(); ++row) {
+        add_heap_size(row->first, row->second);
+      }
+    }
+    return first;
   }
 
   // Inserts without a search. Returns false unless `key` exceeds every key.
   bool append_row(Key key, Row row) {
     if (!rows_.empty() && !(get_last_key() < key)) return false;
     save_row(key);
+    add_heap_size(key, row);
     rows_.append_row(std::move(key), std::move(row));
     return true;
   }
@@ -165,6 +202,7 @@ class Table {
   bool erase_row(Key key) {
     save_row(key);
     for (Cursor* cursor : cursors_) cursor->drop_key_if_new(key);
+    subtract_heap_size(key);
     return rows_.erase_row(key);
   }
 
@@ -181,6 +219,17 @@ class Table {
   }
 
  private:
+  static constexpr bool kHasHeapSize = HasHeapSize<Key> || HasHeapSize<Row>;
+
+  void add_heap_size(const Key& key, const Row& row) {
+    heap_size_ += get_heap_size(key) + get_heap_size(row);
+  }
+  void subtract_heap_size(const Key& key) {
+    if (const Row* row = kHasHeapSize ? find_row(key) : nullptr) {
+      heap_size_ -= get_heap_size(key) + get_heap_size(*row);
+    }
+  }
+
   const Key& get_last_key() const { return std::prev(rows_.end())->first; }
 
   void save_row(const Key& key) {
@@ -188,6 +237,7 @@ class Table {
   }
 
   Map rows_;
+  uint64_t heap_size_ = 0;
   mutable std::vector<Cursor*> cursors_;
 };
 

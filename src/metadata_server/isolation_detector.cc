@@ -96,7 +96,8 @@ size_t SearchTracker::count_searches(TimePoint now) const {
 }
 
 Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
-                                  Credentials credentials) {
+                                  Credentials credentials,
+                                  AddressOverrides addresses) {
   while (true) {
     co_await term->runtime.sleep_for(kCheckInterval);
     if (!term->is_active()) co_return;
@@ -109,7 +110,8 @@ Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
         continue;
       }
       const proto::ReplicaStatus status = co_await query_status(
-          term->runtime, credentials, group.replicas(index).address());
+          term->runtime, credentials,
+          addresses.resolve_replica_address(group.replicas(index)));
       if (!term->is_active()) co_return;
       if (!term->replica.is_leader()) co_return;
       const std::optional<std::string> cause =

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "config/address_overrides.h"
 #include "metadata_server/leader_term.h"
 
 namespace arenafs::metadata_server {
@@ -29,6 +30,7 @@ class SearchTracker {
 // Runs until `term` ends. While most mounts or any block server is silent, it
 // hands over to a follower that more of them reach than this leader.
 Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
-                                  Credentials credentials);
+                                  Credentials credentials,
+                                  AddressOverrides addresses);
 
 }  // namespace arenafs::metadata_server

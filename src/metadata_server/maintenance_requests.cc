@@ -78,7 +78,8 @@ proto::Topology describe_topology(const LeaderTerm& term) {
     if (!member.is_name_retired) continue;
     proto::Topology::RetiredMember& retired = *topology.add_retired_members();
     retired.set_name(name);
-    retired.set_is_released(is_released && term.stored_retired_names.contains(name));
+    retired.set_is_released(is_released &&
+                            term.stored_retired_names.contains(name));
   }
   return topology;
 }

@@ -175,6 +175,7 @@ class MetadataServer::Implementation final : public raft::Application {
     COUNT_EVENT("metadata_server.term_started");
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
                                          state_, options_.max_keys_per_session);
+    term_->proposer.set_state_size_limit(options_.state_size_limit);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
     const Credentials credentials = derive_credentials(
@@ -182,7 +183,7 @@ class MetadataServer::Implementation final : public raft::Application {
     runtime_.spawn(metadata_server::run_retired_name_updates(
         term_, credentials, AddressOverrides(config_.block_servers)));
     runtime_.spawn(metadata_server::run_isolation_detector(
-        term_, credentials));
+        term_, credentials, AddressOverrides(config_.metadata_servers)));
   }
 
   void on_leadership_lost() override {

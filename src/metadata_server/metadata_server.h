@@ -45,6 +45,8 @@ struct MetadataServerOptions {
       metadata_server::SessionLimits().max_keys_per_session;
   // The smallest batch of queries that another thread answers.
   size_t min_parallel_query_count = 4;
+  // See metadata/size_limit.h and memory_limit.h. Zero is no limit.
+  uint64_t state_size_limit = 0;
   // If set, every replica calls it after it applies a command.
   std::function<void(uint64_t log_index, const proto::Command&,
                      const metadata::CommandOutcome&,

@@ -1,6 +1,7 @@
 // Adapts the state machine's snapshots to the interfaces of the Raft replica.
 #pragma once
 
+#include "metadata/invariants/invariants.h"
 #include "metadata/snapshot.h"
 #include "raft/application.h"
 
@@ -29,14 +30,25 @@ class StateSnapshotSink final : public raft::SnapshotSink {
   ChunkInstaller decode_chunk(std::string_view chunk) override {
     return loader_.decode_chunk(chunk);
   }
-  Result<void> install_state() override {
+  Result<std::vector<StateCheck>> finish_loading() override {
     ASSIGN_OR_RETURN(metadata::StateMachine loaded, loader_.finish_loading());
     if (loaded.get_applied_index() > snapshot_index_) {
       return make_error(ErrorCode::kChecksumMismatch,
                         "the snapshot at index={} holds applied_index={}",
                         snapshot_index_, loaded.get_applied_index());
     }
-    state_ = std::move(loaded);
+    loaded_ = std::move(loaded);
+    std::vector<StateCheck> checks;
+    checks.reserve(metadata::kInvariantChecks.size());
+    for (const metadata::InvariantCheck check : metadata::kInvariantChecks) {
+      checks.emplace_back([state = loaded_.get_state(), check] {
+        return metadata::check_state_usable(*state, check);
+      });
+    }
+    return checks;
+  }
+  Result<void> install_state() override {
+    state_ = std::move(loaded_);
     return {};
   }
 
@@ -44,6 +56,7 @@ class StateSnapshotSink final : public raft::SnapshotSink {
   metadata::StateMachine& state_;
   uint64_t snapshot_index_;
   metadata::SnapshotLoader loader_;
+  metadata::StateMachine loaded_;
 };
 
 }  // namespace arenafs::metadata_server

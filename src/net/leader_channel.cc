@@ -315,8 +315,7 @@ class LeaderChannel::Implementation
     for (const proto::GroupConfiguration::Replica& member : group.replicas()) {
       if (member.name().empty()) continue;
       const MetadataServerConfig server{
-          member.name(),
-          addresses_.resolve_address(member.name(), member.address())};
+          member.name(), addresses_.resolve_replica_address(member)};
       add_replica(server, is_from_leader || group.version() > group_version_);
     }
   }

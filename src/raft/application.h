@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -39,6 +40,12 @@ class SnapshotSink {
   // run in parallel, outside the runtime's lock. Their installers are then
   // called in order, and destroyed before the next batch and before the chunks.
   virtual ChunkInstaller decode_chunk(std::string_view chunk) = 0;
+  // Called after the last installer. The checks run in parallel, outside the
+  // runtime's lock, and an error of any one rejects the snapshot.
+  using StateCheck = std::function<Result<void>()>;
+  virtual Result<std::vector<StateCheck>> finish_loading() {
+    return std::vector<StateCheck>();
+  }
   // Replaces the current state. Never called while the replica leads.
   virtual Result<void> install_state() = 0;
 };

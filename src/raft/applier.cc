@@ -13,6 +13,9 @@ constexpr uint64_t kApplyBatchCount = 1024;
 // longer.
 constexpr Duration kMaxBatchDuration = 10ms;
 constexpr Duration kMaxStoredBatchDuration = 40ms;
+// The runtime polls the network only after many tasks, or when none is ready.
+// After a longer batch, the applier waits for a timer, which needs that poll.
+constexpr Duration kMaxUnpolledDuration = 1ms;
 
 }  // namespace
 
@@ -70,6 +73,7 @@ Task<void> Applier::run_apply_loop() {
     }
     co_await context_.application.prepare_to_apply();
     if (!has_work()) continue;
+    const TimePoint start_time = context_.runtime.get_time();
     Result<void> result;
     if (core.get_applied_index() >= core.get_state().log.get_uncached_index()) {
       result = apply_cached_entries();
@@ -79,7 +83,12 @@ Task<void> Applier::run_apply_loop() {
     if (result.has_error()) context_.fail_storage(result.get_error());
     applied_.notify_all();
     if (context_.core->is_apply_lagging()) context_.core_updated.notify_one();
-    if (has_work()) co_await context_.runtime.yield();
+    if (!has_work()) continue;
+    if (context_.runtime.get_time() - start_time > kMaxUnpolledDuration) {
+      co_await context_.runtime.sleep_for(1us);
+    } else {
+      co_await context_.runtime.yield();
+    }
   }
 }
 

@@ -31,13 +31,31 @@ Configuration make_founding_configuration(
   return configuration;
 }
 
+void record_removed_server(Configuration& configuration,
+                           const std::string& name,
+                           const std::string& address) {
+  constexpr int kMaxRemovedServerCount = 32;
+  Configuration::RemovedServer& server = *configuration.add_removed_servers();
+  server.set_name(name);
+  server.set_address(address);
+  if (configuration.removed_servers_size() > kMaxRemovedServerCount) {
+    configuration.mutable_removed_servers()->DeleteSubrange(0, 1);
+  }
+}
+
 Configuration complete_transition(Configuration configuration) {
   configuration.set_version(configuration.version() + 1);
   configuration.set_is_transitional(false);
   google::protobuf::RepeatedPtrField<Configuration::Witness> witnesses;
   witnesses.Swap(configuration.mutable_witnesses());
   for (Configuration::Witness& witness : witnesses) {
-    if (witness.state() == Configuration::Witness::LEAVING) continue;
+    if (witness.state() == Configuration::Witness::LEAVING) {
+      for (const std::string& address : witness.former_addresses()) {
+        record_removed_server(configuration, witness.name(), address);
+      }
+      record_removed_server(configuration, witness.name(), witness.address());
+      continue;
+    }
     witness.set_state(Configuration::Witness::ACTIVE);
     *configuration.add_witnesses() = std::move(witness);
   }

@@ -35,6 +35,10 @@ size_t count_voters(const Configuration& configuration);
 std::optional<size_t> find_member(const Configuration& configuration,
                                   std::string_view name);
 
+// Appends to the bounded list `removed_servers`.
+void record_removed_server(Configuration& configuration,
+                           const std::string& name, const std::string& address);
+
 // Returns the witnesses on which a raise counts, or those that a read needs.
 std::vector<GroupMember> list_witnesses(const Configuration& configuration,
                                         bool is_raise);

@@ -20,6 +20,16 @@ ChangeStep make_step(Configuration successor) {
 
 ChangeStep make_no_step() { return std::optional<Configuration>(); }
 
+// A process can still have such an address in its configuration file.
+template <typename Server>
+void add_former_addresses(const Configuration& configuration, Server& server) {
+  for (const auto& removed : configuration.removed_servers()) {
+    if (removed.name() == server.name()) {
+      server.add_former_addresses(removed.address());
+    }
+  }
+}
+
 }  // namespace
 
 ChangeStep plan_replica_addition(Configuration configuration,
@@ -49,6 +59,7 @@ ChangeStep plan_replica_addition(Configuration configuration,
                                         : *configuration.add_replicas();
   replica.set_name(member.name);
   replica.set_address(member.address);
+  add_former_addresses(configuration, replica);
   replica.set_is_learner(true);
   replica.set_added_version(configuration.version() + 1);
   return make_step(std::move(configuration));
@@ -58,6 +69,8 @@ ChangeStep plan_replica_removal(Configuration configuration,
                                 const std::string& name) {
   const std::optional<size_t> index = find_member(configuration, name);
   if (!index) return make_no_step();
+  record_removed_server(configuration, name,
+                        configuration.replicas(*index).address());
   configuration.mutable_replicas(*index)->Clear();
   return make_step(std::move(configuration));
 }
@@ -87,6 +100,7 @@ ChangeStep plan_witness_change(Configuration configuration,
     }
     witness.set_name(server.name);
     witness.set_address(server.address);
+    if (is_new) add_former_addresses(configuration, witness);
     if (is_new && !replaces_all)
       witness.set_state(Configuration::Witness::JOINING);
     has_changed = true;

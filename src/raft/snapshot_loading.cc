@@ -45,6 +45,27 @@ Task<Result<void>> run_decoder(Runtime& runtime, SnapshotSink& sink,
   co_return {};
 }
 
+Task<Result<void>> run_check(Runtime& runtime, SnapshotSink::StateCheck check) {
+  Result<void> result;
+  const auto call_check = [&] { result = check(); };
+  co_await runtime.run_unlocked(/*byte_count=*/kMaxRecordSize, call_check);
+  co_return result;
+}
+
+Task<Result<void>> check_loaded_state(Runtime& runtime, SnapshotSink& sink) {
+  CO_ASSIGN_OR_RETURN(const std::vector<SnapshotSink::StateCheck> checks,
+                      sink.finish_loading());
+  std::vector<Task<Result<void>>> tasks;
+  tasks.reserve(checks.size());
+  for (const SnapshotSink::StateCheck& check : checks) {
+    tasks.push_back(run_check(runtime, check));
+  }
+  const std::vector<Result<void>> results =
+      co_await collect_all(runtime, std::move(tasks));
+  for (const Result<void>& result : results) CO_RETURN_IF_ERROR(result);
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<void>> load_chunks(Runtime& runtime, SnapshotFileReader& reader,
@@ -65,7 +86,7 @@ Task<Result<void>> load_chunks(Runtime& runtime, SnapshotFileReader& reader,
       CO_RETURN_IF_ERROR(pending.install_chunk());
     }
   }
-  co_return {};
+  co_return co_await check_loaded_state(runtime, sink);
 }
 
 }  // namespace arenafs::raft

@@ -7,7 +7,8 @@
 namespace arenafs::raft {
 
 // Adds `chunk` and the remaining chunks of `reader` to `sink`, and decodes them
-// on several threads. After a success, `chunk` is the one without data.
+// on several threads. Then runs its checks. After a success, `chunk` is the one
+// without data.
 Task<Result<void>> load_chunks(Runtime& runtime, SnapshotFileReader& reader,
                                wire::SnapshotChunk& chunk, SnapshotSink& sink);
 

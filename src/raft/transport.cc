@@ -26,8 +26,8 @@ Transport::Transport(ReplicaContext& context, const Key& cluster_key,
       addresses_(context.options.members) {}
 
 Transport::Peer& Transport::get_peer(const PeerRequest& request) {
-  const std::string& address = addresses_.resolve_address(
-      request.get_member().name(), request.get_member().address());
+  const std::string& address =
+      addresses_.resolve_replica_address(request.get_member());
   Peer& peer = peers_[address];
   if (peer.control_channel == nullptr) {
     peer.control_channel =

@@ -69,7 +69,7 @@ void check_directory_totals(const State& state, Violations& violations) {
         "totals of inode_id={} have no directory", inode_id);
     const Totals& actual = directory.totals;
     const Totals& expected = expected_totals[inode_id];
-    violations.expect_true(
+    violations.expect_harmless(
         actual == expected,
         "directory inode_id={} has used_bytes={} file_count={} "
         "directory_count={} unlinked_bytes={} unlinked_file_count={}, expected "

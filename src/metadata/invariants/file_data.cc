@@ -63,10 +63,15 @@ void check_file_data(const State& state, Violations& violations) {
   for (const auto& [address, extent] : state.extents.get_rows()) {
     const auto owners = get_extent_owners(state, address);
     const uint64_t slice_count = std::distance(owners.begin(), owners.end());
-    violations.expect_true(
-        slice_count > 0 && extent.reference_count == slice_count,
-        "extent at address={} has reference_count={} and {} slices", address,
-        extent.reference_count, slice_count);
+    if (violations.expect_true(
+            extent.reference_count >= slice_count,
+            "extent at address={} has reference_count={} for {} slices",
+            address, extent.reference_count, slice_count)) {
+      violations.expect_harmless(
+          slice_count > 0 && extent.reference_count == slice_count,
+          "extent at address={} has reference_count={} and {} slices", address,
+          extent.reference_count, slice_count);
+    }
   }
   for (const auto& [key, end] : state.pending_holes.get_rows()) {
     violations.expect_true(

@@ -4,16 +4,21 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/result.h"
 #include "metadata/state.h"
 
 namespace arenafs::metadata {
 
 class Violations {
  public:
+  explicit Violations(bool ignores_harmless = false)
+      : ignores_harmless_(ignores_harmless) {}
+
   // Records the message if `condition` is false. Returns `condition`.
   template <typename... Arguments>
   bool expect_true(bool condition, fmt::format_string<Arguments...> format,
@@ -25,13 +30,24 @@ class Violations {
     return condition;
   }
 
+  // The same for a leak or a wrong total, on which no command fails.
+  template <typename... Arguments>
+  void expect_harmless(bool condition, fmt::format_string<Arguments...> format,
+                       Arguments&&... arguments) {
+    expect_true(condition || ignores_harmless_, format,
+                std::forward<Arguments>(arguments)...);
+  }
+
   std::vector<std::string> take_messages() { return std::move(messages_); }
 
  private:
+  bool ignores_harmless_;
   std::vector<std::string> messages_;
 };
 
-// Entries against inodes, link counts, reachability and per-inode side tables.
+// Entries against inodes, links and lookups.
+void check_entries(const State& state, Violations& violations);
+// Link counts, reachability and per-inode side tables.
 void check_namespace(const State& state, Violations& violations);
 // The totals of directories against their contents, and quotas.
 void check_directory_totals(const State& state, Violations& violations);
@@ -41,5 +57,14 @@ void check_file_data(const State& state, Violations& violations);
 void check_space(const State& state, Violations& violations);
 // Grants, write leases, locks and retry records against their members.
 void check_members(const State& state, Violations& violations);
+
+using InvariantCheck = void (*)(const State&, Violations&);
+inline constexpr std::array<InvariantCheck, 6> kInvariantChecks = {
+    check_entries,   check_namespace, check_directory_totals,
+    check_file_data, check_space,     check_members};
+
+// Returns kChecksumMismatch if `check` finds a violation that could make a
+// command abort or free referenced space. Only reads `state`.
+Result<void> check_state_usable(const State& state, InvariantCheck check);
 
 }  // namespace arenafs::metadata

@@ -51,7 +51,7 @@ void check_locks(const State& state, Violations& violations) {
             is_unreleased(state, key.generation),
         "lock on inode_id={} of generation={} has no inode or no member",
         key.inode_id, key.generation);
-    violations.expect_true(
+    violations.expect_harmless(
         list_lock_conflicts(state, key.generation, describe_lock(key, row),
                             /*max_count=*/1)
             .empty(),

@@ -109,7 +109,7 @@ void check_side_tables(const State& state, Violations& violations) {
       continue;
     }
     const Result<Acl> acl = Acl::parse_value(value);
-    violations.expect_true(
+    violations.expect_harmless(
         !acl.has_error() && acl.get_value().get_permission_bits() ==
                                 (inode->mode & ACCESSPERMS),
         "access ACL of inode_id={} does not match mode={:#o}", key.inode_id,
@@ -119,11 +119,7 @@ void check_side_tables(const State& state, Violations& violations) {
 
 }  // namespace
 
-void check_namespace(const State& state, Violations& violations) {
-  const InodeRow* root = state.inodes.find_row(kRootInodeId);
-  violations.expect_true(
-      root != nullptr && S_ISDIR(root->mode) && root->link_count > 0,
-      "the root directory is missing");
+void check_entries(const State& state, Violations& violations) {
   for (const auto& [key, entry] : state.entries.get_rows()) {
     check_entry(state, key, entry, violations);
   }
@@ -131,6 +127,13 @@ void check_namespace(const State& state, Violations& violations) {
       state.links.get_rows().size() == state.entries.get_rows().size(),
       "link rows={} differ from entries={}", state.links.get_rows().size(),
       state.entries.get_rows().size());
+}
+
+void check_namespace(const State& state, Violations& violations) {
+  const InodeRow* root = state.inodes.find_row(kRootInodeId);
+  violations.expect_true(
+      root != nullptr && S_ISDIR(root->mode) && root->link_count > 0,
+      "the root directory is missing");
   const absl::flat_hash_set<InodeId> reachable =
       find_reachable_directories(state);
   for (const auto& [inode_id, inode] : state.inodes.get_rows()) {

@@ -56,8 +56,8 @@ size_t check_arena(const State& state, ArenaBounds arena, const ArenaRow& row,
   for (const auto& [address, length, usage] : segments) {
     violations.expect_true(address >= end, "ranges overlap at address={}",
                            address);
-    violations.expect_true(address <= end, "space is leaked at address={}",
-                           end);
+    violations.expect_harmless(address <= end, "space is leaked at address={}",
+                               end);
     violations.expect_true(
         length > 0 && length % kBlockSize == 0 &&
             (usage == Usage::kExtent || usage != previous_usage),
@@ -68,12 +68,15 @@ size_t check_arena(const State& state, ArenaBounds arena, const ArenaRow& row,
     end = std::max(end, address + length);
     previous_usage = usage;
   }
-  violations.expect_true(end == arena.address + arena.size,
+  violations.expect_true(end <= arena.address + arena.size,
                          "the ranges of the arena at address={} end at {}",
                          arena.address, end);
-  violations.expect_true(row.free_bytes == free_bytes,
-                         "arena at address={} has free_bytes={}, expected {}",
-                         arena.address, row.free_bytes, free_bytes);
+  violations.expect_harmless(end >= arena.address + arena.size,
+                             "space is leaked at address={}", end);
+  violations.expect_harmless(
+      row.free_bytes == free_bytes,
+      "arena at address={} has free_bytes={}, expected {}", arena.address,
+      row.free_bytes, free_bytes);
   return segments.size();
 }
 
@@ -92,17 +95,17 @@ void check_totals(const State& state, Violations& violations) {
     touched_arena_count += lun.touched_arena_count;
     const uint64_t expected_bytes =
         lun_used_bytes[to_integer(lun_id) % kMaxLunCount];
-    violations.expect_true(lun.used_bytes == expected_bytes,
-                           "lun_id={} has used_bytes={}, expected {}", lun_id,
-                           lun.used_bytes, expected_bytes);
+    violations.expect_harmless(lun.used_bytes == expected_bytes,
+                               "lun_id={} has used_bytes={}, expected {}",
+                               lun_id, lun.used_bytes, expected_bytes);
   }
   const Globals& globals = state.globals;
-  violations.expect_true(globals.capacity_bytes == capacity_bytes,
-                         "capacity_bytes={}, expected {}",
-                         globals.capacity_bytes, capacity_bytes);
-  violations.expect_true(globals.used_bytes == used_bytes,
-                         "used_bytes={}, expected {}", globals.used_bytes,
-                         used_bytes);
+  violations.expect_harmless(globals.capacity_bytes == capacity_bytes,
+                             "capacity_bytes={}, expected {}",
+                             globals.capacity_bytes, capacity_bytes);
+  violations.expect_harmless(globals.used_bytes == used_bytes,
+                             "used_bytes={}, expected {}", globals.used_bytes,
+                             used_bytes);
   violations.expect_true(state.arenas.get_rows().size() == touched_arena_count,
                          "{} arenas have a row, expected {}",
                          state.arenas.get_rows().size(), touched_arena_count);

@@ -8,6 +8,7 @@
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
+#include "metadata/size_limit.h"
 #include "metadata/storage.pb.h"
 
 namespace arenafs::metadata {
@@ -15,6 +16,7 @@ namespace {
 
 MutationOutcome apply_operation(Context& context,
                                 const proto::Mutation& mutation) {
+  RETURN_IF_ERROR(check_state_size(context, mutation));
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:
       return apply_create(context, mutation.create());

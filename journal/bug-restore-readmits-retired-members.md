@@ -1,0 +1,15 @@
+# A restore let retired members back in (N91)
+
+Found by an independent test of suspected bugs, by a model.
+
+**Symptom.** The key of a member that was retired after a backup mounted the volume again after the restore.
+
+**Cause.** Only the store knew the retired names.
+
+**Fix.** The leader sends the whole list, with its log index, to each block server, which writes two copies to each LUN. `member retire`
+returns once one server has it. `backup restore` takes the latest list of all LUNs if it is later than the backup, and adds a row for a name
+that joined after the backup. The leader does this, not the command, so that it also covers earlier retirements and a block server that was down.
+
+**Tests.** `suspects/restore_readmits_retired_member`, `tests/backup/test_retired_members.py`.
+
+**Cost.** Two more records in the reserved area, which earlier formats have zeroed. `member retire` takes up to 200 ms longer, and needs a block server.

@@ -1,0 +1,21 @@
+# All replicas aborted when the state outgrew their memory (N39)
+
+Found by a reading of the code, by a model.
+
+**Symptom.** Any user could add extended attributes until an allocation failed. Every replica applies the same commands, so all abort, and again
+in the replay.
+
+**Fix.** Each table estimates its memory from its rows. The leader derives a limit from its own memory and writes it into each command, and the state
+machine answers growth with ENOSPC from there. Old commands have no limit, so they replay as before. A retry returns its first result.
+
+| Option | Why not |
+|---|---|
+| The resident size of the process | The pools keep freed pages, so a deletion would not end the refusal |
+| A check before the proposal | Thousands of pending copies would overshoot it, and it cannot tell a retry |
+
+**Limits.** A follower with less memory than the leader can still abort by itself. A table keeps its freed pages until a restart, so the
+resident size can exceed the estimate after one kind of row was deleted and another has grown.
+
+**Tests.** `store/state_outgrows_memory`, `SizeLimitTest`.
+
+**Cost.** The estimate takes pages as two thirds full, so a volume can be refused before its memory is used up.
