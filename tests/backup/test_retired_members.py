@@ -19,7 +19,7 @@ def test_restore_applies_later_retirements_and_allowances(cluster: BackupCluster
     cluster.start_process("scrubber-1")
     wait_until(lambda: "joined" in cluster.read_log("scrubber-1"), "scrubber-1 joined")
     cluster.kill("scrubber-1", signal_number=signal.SIGTERM)
-    cluster.run_command("member", "retire", "scrubber-1")
+    cluster.run_command("member", "retire", "scrubber-1", "--force")
 
     cluster.destroy_store()
     for name in cluster.get_names("block-"):

@@ -41,7 +41,9 @@ def check_image(image_path, cluster):
     cluster.destroy_store()
     cluster.restore_backup(cluster.directory / BACKUP_NAME)
     cluster.adopt_and_start()
-    check_volume(cluster, manifest["backup"], DIRECTORY_NAMES[:1])
+    # The LUNs keep the retirement that followed the backup.
+    expected = manifest["backup"] | {"retired_names": manifest["volume"]["retired_names"]}
+    check_volume(cluster, expected, DIRECTORY_NAMES[:1])
 
 
 def check_volume(cluster, expected, directory_names):

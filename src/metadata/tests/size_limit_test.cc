@@ -11,8 +11,9 @@ class SizeLimitTest : public StateTest {
     ++last_sequence;
     return run_command(
         "state_size_limit: $ mutation {generation: $ sequence: $ "
-        "first_pending_sequence: $ $}",
-        limit, sender, last_sequence, last_sequence, operation);
+        "first_pending_sequence: $ " +
+            operation + "}",
+        limit, sender, last_sequence, last_sequence);
   }
   uint64_t get_size() { return compute_state_size(get_state()); }
 };
