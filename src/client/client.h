@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "client/entry_observer.h"
 #include "client/external_cache.h"
 #include "client/write_options.h"
 #include "config/config.h"
@@ -38,6 +39,11 @@ struct DirectoryPage {
   InodeId parent_id{};
   // Empty only at the end of the directory.
   std::vector<proto::DirectoryEntry> entries;
+};
+
+struct DirectoryLocation {
+  InodeId parent_id{};
+  std::string name;
 };
 
 // One member of the cluster, as a file system interface without FUSE. It checks
@@ -76,6 +82,12 @@ class Client {
   // of the external cache, or a past time if they may be outdated.
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
 
+  // `observer` must outlive the client's tasks.
+  void set_entry_observer(EntryObserver& observer);
+  // Whether the name refers to `inode_id` under a lease. Sends no request.
+  bool is_entry_leased(InodeId parent_id, const std::string& name,
+                       InodeId inode_id);
+
   // Names.
   Task<Result<proto::Attributes>> look_up(InodeId parent_id, std::string name);
   // As look_up(), without the attributes. Returns zero for an absent name.
@@ -91,6 +103,9 @@ class Client {
   // Returns entries after `after_cookie`, which is 0 for the first page.
   Task<Result<DirectoryPage>> list_directory(InodeId inode_id,
                                              uint64_t after_cookie);
+  // Returns the entry of a directory other than the root. kStaleInode if it was
+  // removed.
+  Task<Result<DirectoryLocation>> locate_directory(InodeId inode_id);
 
   // Inodes.
   Task<Result<proto::Attributes>> get_attributes(InodeId inode_id);

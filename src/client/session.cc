@@ -22,6 +22,7 @@ void Session::start(Delegate& delegate) {
 void Session::reset() {
   cache_.clear();
   if (external_cache_ != nullptr) external_cache_->recall_all();
+  if (observer_ != nullptr) observer_->end_all_leases();
   id_ = 0;
   processed_sequence_ = 0;
   last_recall_sequence_ = 0;
@@ -122,7 +123,9 @@ uint64_t Session::begin_update(proto::Mutation& mutation) {
     proto::CacheUpdate update = plan_cache_update(mutation, cache_);
     if (update.dropped_keys_size() + update.prefetched_keys_size() > 0) {
       dropped_keys_.begin_mutation(update);
-      for (const proto::CacheKey& key : update.dropped_keys()) drop_key(key);
+      for (const proto::CacheKey& key : update.dropped_keys()) {
+        drop_key(key, /*is_recall=*/false);
+      }
       *mutation.mutable_cache_update() = std::move(update);
     }
   }
@@ -172,8 +175,11 @@ void Session::store_prefetched_keys(
   }
 }
 
-void Session::drop_key(const proto::CacheKey& key) {
+void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
   cache_.erase(key);
+  if (observer_ != nullptr && !key.name().empty()) {
+    observer_->end_lease(InodeId{key.inode_id()}, key.name(), is_recall);
+  }
   if (external_cache_ != nullptr && key.name().empty()) {
     external_cache_->recall_inode(InodeId{key.inode_id()});
   }
@@ -274,7 +280,7 @@ void Session::process_notices(
       COUNT_EVENT("client.recall");
       last_recall_sequence_ = notice.sequence();
       for (const proto::CacheKey& key : notice.recall().keys()) {
-        drop_key(key);
+        drop_key(key, /*is_recall=*/true);
       }
     } else {
       delegate_->handle_notice(notice);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/entry_observer.h"
 #include "client/external_cache.h"
 #include "client/listing_prefetcher.h"
 #include "client/metadata_cache.h"
@@ -40,6 +41,7 @@ class Session : public Membership::Observer,
   void reset();
 
   void set_external_cache(ExternalCache& cache) { external_cache_ = &cache; }
+  void set_entry_observer(EntryObserver& observer) { observer_ = &observer; }
   // See Client::get_lease_expiry().
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
   // Returns whether the cache may answer now. Keeps its lease renewed.
@@ -91,7 +93,7 @@ class Session : public Membership::Observer,
   void store_prefetched_keys(
       google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
       RequestStart start);
-  void drop_key(const proto::CacheKey& key);
+  void drop_key(const proto::CacheKey& key, bool is_recall);
   Task<void> run();
   Task<void> run_closed_reporter();
   Task<Result<void>> open_session(Operation operation);
@@ -112,6 +114,7 @@ class Session : public Membership::Observer,
   ListingPrefetcher prefetcher_;
   DroppedKeyTable dropped_keys_;
   ExternalCache* external_cache_ = nullptr;
+  EntryObserver* observer_ = nullptr;
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;
   uint64_t processed_sequence_ = 0;

@@ -7,6 +7,7 @@
 #include "fuse/fenced_handles.h"
 #include "fuse/guarded_reply.h"
 #include "fuse/inode_overwrite.h"
+#include "fuse/moved_directories.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
 #include "fuse/permission_check.h"
@@ -139,6 +140,15 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   CO_RETURN_IF_ERROR(
       co_await request.update_kernel_inode(node, attributes, usage));
   const bool is_directory = S_ISDIR(attributes.mode());
+  bool is_settled = true;
+  if (is_directory) {
+    // find_attributes_for_check() returns an old data version.
+    const bool is_hot =
+        file_system.client.find_permissions(inode_id).has_value();
+    CO_ASSIGN_OR_RETURN(
+        is_settled, co_await wait_for_moves(
+                        request, node, is_hot ? 0 : attributes.data_version()));
+  }
   if (is_directory && file_system.entry_cache.observe_directory(attributes) &&
       !is_own_thread(thread_id)) {
     CO_RETURN_IF_ERROR(co_await file_system.entry_cache.check_directory(
@@ -146,7 +156,7 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   }
   const struct stat status = request.make_entry(attributes).attr;
   AttributeCache::Grant grant;
-  if (request.can_grant_timeout() &&
+  if (is_settled && request.can_grant_timeout() &&
       is_cacheable(file_system, node, is_directory)) {
     grant =
         file_system.attribute_cache.grant_timeout(node, attributes, thread_id);

@@ -98,6 +98,7 @@ void FileSystem::forget_node(fuse_ino_t node, uint64_t lookup_count) {
   kernel_inodes.forget_lookups(node, lookup_count);
   origins.forget_node(node, lookup_count);
   nodes.forget_lookups(node, lookup_count);
+  if (nodes.find_location(node) == nullptr) directories.remove_node(node);
   if (!is_alias(node) && !kernel_inodes.has_node(node)) {
     file_names.remove_inode(get_inode_id(node));
   }

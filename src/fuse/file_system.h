@@ -12,6 +12,7 @@
 #include "client/memory_budget.h"
 #include "fuse/attribute_cache.h"
 #include "fuse/buffered_io.h"
+#include "fuse/directory_mover.h"
 #include "fuse/entry_cache.h"
 #include "fuse/file_names.h"
 #include "fuse/kernel_inodes.h"
@@ -135,6 +136,9 @@ class FileSystem {
   LockBarrier barrier{runtime, nodes};
   TimeoutTracker timeouts;
   EntryCache entry_cache;
+  DirectoryTracker directories{runtime, client, nodes};
+  DirectoryMover mover{runtime,     client,      nodes,
+                       directories, entry_cache, barrier};
   AttributeCache attribute_cache;
   KernelInodes kernel_inodes{runtime, barrier};
   CallInspector inspector{runtime};

@@ -8,6 +8,7 @@
 #include "fuse/file_handles.h"
 #include "fuse/inode_overwrite.h"
 #include "fuse/lost_races.h"
+#include "fuse/moved_directories.h"
 #include "fuse/operations.h"
 #include "fuse/rename_lookups.h"
 #include "protocol/limits.h"
@@ -35,13 +36,30 @@ fuse_ino_t get_looked_up_directory(const Request& request,
       lookup != nullptr && lookup->reply_time >= cached.reply_time
           ? InodeId{lookup->directory_id}
           : cached.inode_id;
-  return file_system.nodes.find_node(location, directory_id);
+  const fuse_ino_t node = file_system.nodes.find_node(location, directory_id);
+  // The caller's lock can have prevented a move that is already recorded.
+  return node != 0 ? node : file_system.directories.find_node(directory_id);
+}
+
+// Returns the entry for a reply that leaves the directory `node` in `parent`.
+Task<Result<fuse_entry_param>> make_retained_entry(
+    Request request, fuse_ino_t parent, fuse_ino_t node,
+    const proto::Attributes& attributes) {
+  FileSystem& file_system = request.get_file_system();
+  fuse_entry_param entry = request.make_entry(attributes);
+  entry.ino = node;
+  file_system.nodes.add_unnamed_lookup(node);
+  file_system.origins.add_lookup(parent, node);
+  file_system.kernel_inodes.add_lookup(node, attributes);
+  CO_RETURN_IF_ERROR(co_await request.update_entry(node, attributes));
+  co_return entry;
 }
 
 // Returns the entry for the reply to a LOOKUP that has found `attributes`.
+// Clears `is_cacheable` if the entry must have no timeout.
 Task<Result<fuse_entry_param>> make_lookup_entry(
     Request request, const Location& location,
-    const proto::Attributes& attributes) {
+    const proto::Attributes& attributes, bool& is_cacheable) {
   FileSystem& file_system = request.get_file_system();
   LookupReply reply = LookupReply::kNode;
   if (!S_ISDIR(attributes.mode())) {
@@ -58,7 +76,14 @@ Task<Result<fuse_entry_param>> make_lookup_entry(
   }
   co_await file_system.buffered_io.prepare_attributes(
       attributes, request.get_context().pid);
+  if (S_ISDIR(attributes.mode())) {
+    CO_ASSIGN_OR_RETURN(is_cacheable,
+                        co_await choose_directory_node(
+                            request, location, InodeId{attributes.inode_id()}));
+  }
   entry = request.make_entry(location.first, location.second, attributes);
+  file_system.directories.clear_former_node(location);
+  file_system.directories.record_location(entry.ino);
   CO_RETURN_IF_ERROR(co_await request.update_entry(entry.ino, attributes));
   co_return entry;
 }
@@ -91,13 +116,18 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                             .parent_node = parent,
                             .name = std::move(name),
                             .epoch = file_system.entry_cache.get_epoch()};
-  const Result<proto::Attributes> result =
-      co_await file_system.client.look_up(lookup.parent_id, lookup.name);
+  const FoundEntry found = co_await find_entry(request, location);
+  const Result<proto::Attributes>& result = found.attributes;
+  bool is_cacheable = found.retained_node == 0;
   // Node ID zero is an absent name.
   fuse_entry_param entry{};
   if (!result.has_error()) {
-    CO_ASSIGN_OR_RETURN(entry, co_await make_lookup_entry(request, location,
-                                                          result.get_value()));
+    Task<Result<fuse_entry_param>> making =
+        is_cacheable ? make_lookup_entry(request, location, result.get_value(),
+                                         is_cacheable)
+                     : make_retained_entry(request, parent, found.retained_node,
+                                           result.get_value());
+    CO_ASSIGN_OR_RETURN(entry, co_await making);
     lookup.inode_id = get_inode_id(entry.ino);
     lookup.is_directory = S_ISDIR(entry.attr.st_mode);
     lookup.ownership =
@@ -107,7 +137,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   const bool is_file =
       entry.ino != 0 && !lookup.is_directory && !is_alias(entry.ino);
   const TimeoutGrant grant =
-      (is_absent || is_file || lookup.is_directory) &&
+      (is_absent || is_file || lookup.is_directory) && is_cacheable &&
               request.can_grant_timeout()
           ? file_system.entry_cache.grant_timeout(lookup, thread_id)
           : TimeoutGrant();
@@ -261,6 +291,18 @@ Task<Result<void>> apply_removal(Request request,
   co_return co_await (client.*apply)(std::move(message));
 }
 
+void record_removal(FileSystem& file_system, fuse_ino_t node) {
+  file_system.directories.remove_node(node);
+  file_system.nodes.record_removal(node);
+}
+
+void record_move(FileSystem& file_system, fuse_ino_t node,
+                 const Location& target) {
+  file_system.directories.clear_former_node(target);
+  file_system.nodes.record_move(node, target);
+  file_system.directories.record_location(node);
+}
+
 template <bool IsDirectory>
 Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
                                 std::string name) {
@@ -279,7 +321,7 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   };
   AccessCheck check(request, parent, Access::kChangeEntries);
   CO_RETURN_IF_ERROR(co_await check.apply_mutation(remove, retry_remove));
-  request.get_file_system().nodes.record_removal(directory);
+  record_removal(request.get_file_system(), directory);
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
 }
@@ -342,9 +384,9 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
     if (rename.exchange()) check.add_moved_entry(target, target_directory);
   }
   CO_RETURN_IF_ERROR(co_await check.apply_mutation(rename, retry_rename));
-  if (!rename.exchange()) file_system.nodes.record_removal(target_directory);
-  file_system.nodes.record_move(source_directory, target);
-  if (moves_target) file_system.nodes.record_move(target_directory, source);
+  if (!rename.exchange()) record_removal(file_system, target_directory);
+  record_move(file_system, source_directory, target);
+  if (moves_target) record_move(file_system, target_directory, source);
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
 }

@@ -18,6 +18,13 @@ fuse_ino_t NodeTable::add_lookup(const Location& location,
   return node;
 }
 
+void NodeTable::add_alias(const Location& location, fuse_ino_t node) {
+  const InodeId directory_id = get_inode_id(node);
+  if (find_node(location, directory_id) == node) {
+    set_location(choose_node(directory_id), location);
+  }
+}
+
 void NodeTable::add_unnamed_lookup(fuse_ino_t node) {
   if (node != FUSE_ROOT_ID) ++directories_[make_key(node)].lookup_count;
 }
@@ -60,6 +67,14 @@ fuse_ino_t NodeTable::find_node(const Location& location,
         return get_inode_id(candidate) == directory_id;
       });
   return node == nodes.rend() ? 0 : *node;
+}
+
+const NodeTable::Location* NodeTable::find_location(fuse_ino_t node) const {
+  const auto position = directories_.find(make_key(node));
+  return position == directories_.end() || position->second.is_removed ||
+                 position->second.location.first == 0
+             ? nullptr
+             : &position->second.location;
 }
 
 fuse_ino_t NodeTable::find_last_node(const Location& location) const {

@@ -28,7 +28,8 @@ inline bool is_alias(fuse_ino_t node) { return node >> kInodeIdBitCount != 0; }
 // If a lookup returns a node that the kernel has cached under another name, the
 // kernel moves that entry with its timeout, and fails with ESTALE if any rename
 // holds its locks. A directory that the kernel holds elsewhere therefore gets
-// an alias. A record lasts until the kernel forgets its node.
+// an alias, unless record_move() precedes the reply. A record lasts until the
+// kernel forgets its node.
 class NodeTable {
  public:
   // The parent's node ID, and a name in it.
@@ -36,12 +37,15 @@ class NodeTable {
 
   // Returns the node for a reply with the entry of a directory.
   fuse_ino_t add_lookup(const Location& location, InodeId directory_id);
-  // Counts a reply that gives the kernel the directory `node` without a name.
+  // Makes the next add_lookup() at `location` return an alias of `node`.
+  void add_alias(const Location& location, fuse_ino_t node);
+  // Counts a reply that gives the kernel the directory `node` without a name,
+  // or without changing its location.
   void add_unnamed_lookup(fuse_ino_t node);
   void forget_lookups(fuse_ino_t node, uint64_t lookup_count);
   // Call it if a lookup finds that the name is absent, or no directory.
   void clear_entry(const Location& location);
-  // Records a rename through this mount, in which the directory keeps its node.
+  // Records a move in the kernel, in which the directory keeps its node.
   void record_move(fuse_ino_t node, const Location& target);
   // Records that the kernel marks `node` as dead, after an rmdir or a rename
   // through this mount. If a restore brings the directory back, it gets
@@ -50,6 +54,8 @@ class NodeTable {
 
   // Returns the node of `directory_id` at `location`, or zero.
   fuse_ino_t find_node(const Location& location, InodeId directory_id) const;
+  // Returns null unless the kernel holds `node` under a name.
+  const Location* find_location(fuse_ino_t node) const;
   // Returns the directory of the last reply for `location`, or zero.
   fuse_ino_t find_last_node(const Location& location) const;
   // Returns the node that `directory_id` got last, or would get first.

@@ -78,15 +78,6 @@ bool has_own_proc() {
          std::to_string(getpid());
 }
 
-// Returns an empty string if the file cannot be read.
-std::string read_thread_file(pid_t thread_id, std::string_view name) {
-  std::stringstream stream;
-  stream << std::ifstream(
-                fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name))
-                .rdbuf();
-  return stream.str();
-}
-
 bool can_read_stacks() {
   if (!has_own_proc() ||
       !is_stack_outside_lookup_reply(read_thread_file(gettid(), "stack"))) {
@@ -107,23 +98,35 @@ bool can_read_stacks() {
 
 }  // namespace
 
-bool is_stack_outside_lookup_reply(const std::string& stack) {
+std::string read_thread_file(pid_t thread_id, std::string_view name) {
+  std::stringstream stream;
+  stream << std::ifstream(
+                fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name))
+                .rdbuf();
+  return stream.str();
+}
+
+bool is_stack_complete(const std::string& stack) {
   const std::vector<std::string> frames =
       absl::StrSplit(stack, '\n', absl::SkipEmpty());
-  const auto has_frame = [&](const char* function) {
-    return absl::StrContains(stack, function);
-  };
-  const bool is_in_reply = std::ranges::any_of(kLookupFunctions, has_frame) &&
-                           std::ranges::none_of(kUnrelatedFunctions, has_frame);
   // A frame without a symbol has only an address.
   const bool has_symbols = std::ranges::all_of(frames, [](const auto& frame) {
     return absl::StrContains(frame, "+0x");
   });
   // The kernel truncates a deep trace, and that of a thread that has woken.
-  return !frames.empty() && has_symbols && !is_in_reply &&
+  return !frames.empty() && has_symbols &&
          std::ranges::any_of(kEntryPrefixes, [&](const char* prefix) {
            return absl::StrContains(frames.back(), prefix);
          });
+}
+
+bool is_stack_outside_lookup_reply(const std::string& stack) {
+  const auto has_frame = [&](const char* function) {
+    return absl::StrContains(stack, function);
+  };
+  const bool is_in_reply = std::ranges::any_of(kLookupFunctions, has_frame) &&
+                           std::ranges::none_of(kUnrelatedFunctions, has_frame);
+  return !is_in_reply && is_stack_complete(stack);
 }
 
 bool has_lookup_symbols(std::istream& symbols) {

@@ -46,6 +46,12 @@ class ProgressDetector {
   int system_progress_count_ = 0;
 };
 
+// Reads a file of the thread in /proc. Returns an empty string on failure.
+std::string read_thread_file(pid_t thread_id, std::string_view name);
+
+// Whether `stack`, the text of /proc/PID/stack, names every function.
+bool is_stack_complete(const std::string& stack);
+
 // Returns whether `stack`, the text of /proc/PID/stack, is a complete trace
 // of a thread that is not processing the reply to a LOOKUP. Reading that file
 // needs CAP_SYS_ADMIN.

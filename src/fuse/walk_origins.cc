@@ -75,7 +75,9 @@ void WalkOrigins::add_origin(fuse_ino_t node) {
 // The old parent stays in the record, where it no longer has an effect.
 void WalkOrigins::prepare_move(fuse_ino_t node, fuse_ino_t new_parent) {
   const auto position = directories_.find(node);
-  if (position != directories_.end() && position->second.parent != new_parent) {
+  if (position != directories_.end() &&
+      (position->second.parent != new_parent ||
+       position->second.retention != Retention::kNone)) {
     add_origin(node);
     add_origin(new_parent);
   }

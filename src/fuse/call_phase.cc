@@ -1,0 +1,44 @@
+#include "fuse/call_phase.h"
+
+#include <absl/strings/match.h>
+
+#include "fuse/timeout_tracker.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// A caller sleeps within microseconds of its request, unless it is preempted.
+constexpr Duration kFirstRetryDelay = 50us;
+constexpr Duration kMaxRetryDelay = 100ms;
+
+}  // namespace
+
+CallPhase parse_call_phase(const std::string& stack) {
+  const auto has_frame = [&](const char* text) {
+    return absl::StrContains(stack, text);
+  };
+  if (!is_stack_complete(stack) || !has_frame(" fuse_")) return {};
+  const bool is_in_walk = has_frame(" link_path_walk");
+  return {
+      .is_known = true,
+      .is_in_walk = is_in_walk,
+      .is_after_walk =
+          !is_in_walk && (has_frame(" vfs_") || has_frame(" path_openat")),
+      .is_in_rename = has_frame("rename"),
+      .is_in_revalidation = has_frame(" fuse_dentry_revalidate"),
+  };
+}
+
+Task<CallPhase> read_call_phase(SystemRuntime& runtime, pid_t thread_id) {
+  CallPhase phase;
+  const auto read_stack = [&] {
+    phase = parse_call_phase(read_thread_file(thread_id, "stack"));
+  };
+  for (Duration delay = kFirstRetryDelay;; delay *= 2) {
+    co_await runtime.run_blocking(read_stack);
+    if (phase.is_known || delay > kMaxRetryDelay) co_return phase;
+    co_await runtime.sleep_for(delay);
+  }
+}
+
+}  // namespace arenafs::fuse

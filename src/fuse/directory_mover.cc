@@ -1,0 +1,191 @@
+#include "fuse/directory_mover.h"
+
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <cerrno>
+
+#include "base/counter.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// Other moves continue if a call holds a directory's lock for this long.
+constexpr Duration kLookupTimeout = 500ms;
+constexpr Duration kRetryDelay = 1ms;
+constexpr Duration kOutageRetryDelay = 100ms;
+// The kernel only tries the locks for a move to another parent, and gives
+// ESTALE. Concurrent renames leave them free for short intervals.
+constexpr int kMaxAttemptCount = 100;
+// A failure can be a race with another move, so only a repeated one counts.
+constexpr int kMaxFailureCount = 3;
+
+// Returns zero or the error number.
+int look_up_name(int directory, const std::string& name) {
+  for (int count = 1;; ++count) {
+    struct statx status {};
+    if (statx(directory, name.c_str(),
+              AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
+              STATX_TYPE, &status) == 0) {
+      return 0;
+    }
+    if (errno != ESTALE || count == kMaxAttemptCount) return errno;
+  }
+}
+
+}  // namespace
+
+DirectoryMover::DirectoryMover(Runtime& runtime, Client& client,
+                               NodeTable& nodes, DirectoryTracker& tracker,
+                               EntryCache& entry_cache, LockBarrier& barrier)
+    : runtime_(runtime),
+      client_(client),
+      nodes_(nodes),
+      tracker_(tracker),
+      entry_cache_(entry_cache),
+      barrier_(barrier) {
+  runtime_.spawn(run_moves());
+}
+
+InodeId DirectoryMover::find_target(const Location& location) const {
+  if (location != target_) return {};
+  // A later location, as from a rename through this mount, takes precedence.
+  const fuse_ino_t node = tracker_.find_node(target_id_);
+  return tracker_.has_moved_since(target_id_, start_sequence_) &&
+                 *nodes_.find_location(node) != location
+             ? InodeId{}
+             : target_id_;
+}
+
+Task<void> DirectoryMover::run_moves() {
+  absl::flat_hash_map<fuse_ino_t, int> failure_counts;
+  while (true) {
+    const fuse_ino_t node = co_await tracker_.wait_for_displaced_node();
+    const Result<void> moved = co_await move_node(node);
+    if (moved.has_error(ErrorCode::kNotSupported) &&
+        ++failure_counts[node] == kMaxFailureCount) {
+      COUNT_EVENT("fuse.directory_move_failed");
+      spdlog::debug("cannot follow the rename of node={}: {}", node,
+                    moved.get_error().message);
+      tracker_.remove_node(node);
+    }
+    if (!moved.has_error() || tracker_.find_node(get_inode_id(node)) != node) {
+      failure_counts.erase(node);
+      continue;
+    }
+    tracker_.end_move(node, /*sequence=*/0);
+    const bool is_local = moved.has_error(ErrorCode::kNotSupported) ||
+                          moved.has_error(ErrorCode::kWouldBlock) ||
+                          moved.has_error(ErrorCode::kStaleInode);
+    co_await runtime_.sleep_for(is_local ? kRetryDelay : kOutageRetryDelay);
+  }
+}
+
+Task<Result<void>> DirectoryMover::move_node(fuse_ino_t node) {
+  start_sequence_ = tracker_.get_sequence();
+  // From the directory to the root. The ancestors move first, so that the
+  // kernel never has the new parent below the node.
+  std::vector<std::pair<InodeId, std::string>> path;
+  absl::flat_hash_set<InodeId> visited_ids;
+  for (InodeId inode_id = get_inode_id(node); inode_id != kRootInodeId;) {
+    if (!visited_ids.insert(inode_id).second) {
+      co_return make_error(ErrorCode::kWouldBlock, "an ancestor has moved");
+    }
+    if (const Location* leased = tracker_.find_leased_location(inode_id)) {
+      path.emplace_back(inode_id, leased->second);
+      inode_id = get_inode_id(leased->first);
+      continue;
+    }
+    Result<DirectoryLocation> found =
+        co_await client_.locate_directory(inode_id);
+    if (path.empty() && found.has_error(ErrorCode::kStaleInode)) {
+      tracker_.remove_node(node);
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(DirectoryLocation location, std::move(found));
+    path.emplace_back(inode_id, std::move(location.name));
+    inode_id = location.parent_id;
+  }
+  if (const Location* source = nodes_.find_location(node);
+      source != nullptr && nodes_.find_last_node(*source) == node) {
+    // Waits for a lookup in flight, which would move the node back.
+    const Result<void> passed = co_await look_up_location(*source);
+    if (passed.has_error(ErrorCode::kWouldBlock)) co_return passed;
+  }
+  fuse_ino_t parent = FUSE_ROOT_ID;
+  for (; !path.empty(); path.pop_back()) {
+    if (tracker_.find_node(get_inode_id(node)) != node) co_return {};
+    const auto& [inode_id, name] = path.back();
+    const Location target{parent, name};
+    parent = tracker_.find_node(inode_id);
+    if (path.size() > 1 && parent != 0 && !tracker_.is_moving(parent) &&
+        nodes_.find_last_node(target) == parent) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(parent, co_await put_directory(inode_id, target));
+  }
+  COUNT_EVENT("fuse.directory_moved");
+  tracker_.end_move(node, start_sequence_);
+  // Takes the lease on the new entry, whose recall reports the next move.
+  tracker_.schedule_check(node);
+  co_return {};
+}
+
+Task<Result<fuse_ino_t>> DirectoryMover::put_directory(InodeId directory_id,
+                                                       Location target) {
+  const fuse_ino_t occupant = nodes_.find_last_node(target);
+  const InodeId occupant_id = get_inode_id(occupant);
+  if (occupant != 0 && occupant_id != directory_id &&
+      tracker_.find_node(occupant_id) == occupant) {
+    // Its own target can depend on this move, as in an exchange.
+    const Location temporary{target.first,
+                             fmt::format(".arenafs-moving-{}", occupant)};
+    const Result<DirectoryLocation> location =
+        co_await client_.locate_directory(occupant_id);
+    if (!location.has_error(ErrorCode::kStaleInode)) {
+      if (location.has_error()) co_return location.get_error();
+      CO_RETURN_IF_ERROR(co_await look_up_target(occupant_id, temporary));
+    }
+  }
+  co_return co_await look_up_target(directory_id, std::move(target));
+}
+
+Task<Result<fuse_ino_t>> DirectoryMover::look_up_target(InodeId directory_id,
+                                                        Location target) {
+  // The kernel sends no LOOKUP for a name that has a timeout.
+  const EntryCache::Move move(entry_cache_, get_inode_id(target.first),
+                              target.second);
+  CO_RETURN_IF_ERROR(co_await move.wait_for_expiry());
+  target_ = target;
+  target_id_ = directory_id;
+  const Result<void> found = co_await look_up_location(target);
+  target_ = {};
+  if (found.has_error()) co_return found.get_error();
+  const fuse_ino_t node = tracker_.find_node(directory_id);
+  if (node != 0 && nodes_.find_last_node(target) == node) co_return node;
+  co_return make_error(ErrorCode::kWouldBlock, "inode_id={} has moved again",
+                       directory_id);
+}
+
+Task<Result<void>> DirectoryMover::look_up_location(Location location) {
+  const auto error_number = std::make_shared<std::atomic<int>>(0);
+  const auto look_up = [error_number, name = location.second](int directory) {
+    *error_number = look_up_name(directory, name);
+    return *error_number == 0;
+  };
+  const LockBarrier::Outcome outcome = co_await barrier_.run_in_directory(
+      location.first, look_up, kLookupTimeout);
+  if (outcome == LockBarrier::Outcome::kPassed) co_return {};
+  // The error number is zero if the thread could not open the parent.
+  const int error = *error_number;
+  ErrorCode code =
+      error == ENOENT ? ErrorCode::kStaleInode : ErrorCode::kWouldBlock;
+  if (outcome == LockBarrier::Outcome::kUnavailable &&
+      (error == 0 || error == EACCES)) {
+    code = ErrorCode::kNotSupported;
+  }
+  co_return make_error(code, "the lookup in node={} failed with errno={}",
+                       location.first, error);
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "fuse/directory_tracker.h"
+#include "fuse/entry_cache.h"
+#include "fuse/lock_barrier.h"
+
+namespace arenafs::fuse {
+
+// Moves each displaced node to the location of its directory.
+//
+// A thread of the daemon looks up the new name, and the reply names the node.
+// The kernel then moves its entry, with the working directories, locks and
+// mounts in it (d_splice_alias).
+class DirectoryMover {
+ public:
+  using Location = NodeTable::Location;
+
+  DirectoryMover(Runtime& runtime, Client& client, NodeTable& nodes,
+                 DirectoryTracker& tracker, EntryCache& entry_cache,
+                 LockBarrier& barrier);
+
+  // Returns the directory for a LOOKUP of `location` by a thread of the daemon,
+  // or zero. The reply does not depend on the store, so every move completes.
+  InodeId find_target(const Location& location) const;
+
+ private:
+  Task<void> run_moves();
+  Task<Result<void>> move_node(fuse_ino_t node);
+  // Gives the kernel the directory at `target`, and returns its node.
+  Task<Result<fuse_ino_t>> put_directory(InodeId directory_id, Location target);
+  // The same, but the kernel drops any other directory at `target`.
+  Task<Result<fuse_ino_t>> look_up_target(InodeId directory_id,
+                                          Location target);
+
+  // Looks up the name in the kernel. kNotSupported if the daemon has no access.
+  Task<Result<void>> look_up_location(Location location);
+
+  Runtime& runtime_;
+  Client& client_;
+  NodeTable& nodes_;
+  DirectoryTracker& tracker_;
+  EntryCache& entry_cache_;
+  LockBarrier& barrier_;
+  // From before the current move located its directories.
+  uint64_t start_sequence_ = 0;
+  Location target_;
+  InodeId target_id_{};
+};
+
+}  // namespace arenafs::fuse

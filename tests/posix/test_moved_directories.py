@@ -1,0 +1,173 @@
+"""A's working directories, locks and mounts follow a directory that B renames."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from fault_cluster import FaultCluster
+from pid_namespace import restart_mounts_in_pid_namespaces
+from system_calls import (RENAME_EXCHANGE, open_descriptor, rename_with_flags, requires_root,
+                          run_in_parallel)
+
+ROUND_COUNT = 30
+
+
+@pytest.fixture(params=["directories", "all", pytest.param("pid_namespace", marks=requires_root)])
+def any_mounts(cluster: FaultCluster, request: pytest.FixtureRequest) -> list[Path]:
+    if request.param == "all":
+        cluster.add_config_table("mount", kernel_cache="all")
+    elif request.param == "pid_namespace":
+        restart_mounts_in_pid_namespaces(cluster)
+    return cluster.get_mount_paths()
+
+
+def read_path(descriptor: int) -> Path:
+    """Returns the kernel's path, as getcwd does, without a request."""
+    return Path(os.readlink(f"/proc/self/fd/{descriptor}"))
+
+
+def wait_for_path(descriptor: int, expected_path: Path) -> None:
+    deadline = time.monotonic() + 20
+    while read_path(descriptor) != expected_path and time.monotonic() < deadline:
+        time.sleep(0.005)
+    assert read_path(descriptor) == expected_path
+
+
+def get_parent_inode(descriptor: int) -> int:
+    return os.stat("..", dir_fd=descriptor).st_ino
+
+
+@contextlib.contextmanager
+def repeat_in_background(function: Callable[[], object]) -> Iterator[None]:
+    stop_event = threading.Event()
+    errors = []
+
+    def run_loop() -> None:
+        try:
+            while not stop_event.is_set():
+                function()
+        except OSError as error:
+            errors.append(error)
+
+    thread = threading.Thread(target=run_loop)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+    assert errors == []
+
+
+def test_parent_is_current_after_each_move(any_mounts: list[Path]) -> None:
+    a, b = any_mounts
+    (b / "0/shot").mkdir(parents=True)
+    (b / "1").mkdir()
+    inodes = [(b / name).stat().st_ino for name in "01"]
+    with open_descriptor(a / "0/shot", os.O_DIRECTORY) as descriptor:
+        for index in range(1, ROUND_COUNT):
+            (b / f"{(index - 1) % 2}/shot").rename(b / f"{index % 2}/shot")
+            assert get_parent_inode(descriptor) == inodes[index % 2]
+            assert read_path(descriptor) == a / f"{index % 2}/shot"
+
+
+def test_parent_is_current_beside_local_renames(mounts: list[Path]) -> None:
+    a, b = mounts
+    (b / "0/shot").mkdir(parents=True)
+    (b / "1").mkdir()
+    (b / "0/file").touch()
+    inodes = [(b / name).stat().st_ino for name in "01"]
+
+    def move_file() -> None:
+        (a / "0/file").rename(a / "1/file")
+        (a / "1/file").rename(a / "0/file")
+
+    with open_descriptor(a / "0/shot", os.O_DIRECTORY) as descriptor:
+        with repeat_in_background(move_file):
+            for index in range(1, ROUND_COUNT):
+                (b / f"{(index - 1) % 2}/shot").rename(b / f"{index % 2}/shot")
+                assert get_parent_inode(descriptor) == inodes[index % 2]
+
+
+def test_path_follows_without_a_request(mounts: list[Path]) -> None:
+    a, b = mounts
+    (b / "show/shot").mkdir(parents=True)
+    with open_descriptor(a / "show/shot", os.O_DIRECTORY) as descriptor:
+        # The cache lease of A lapses.
+        time.sleep(2.5)
+        (b / "new/parent").mkdir(parents=True)
+        (b / "show").rename(b / "new/parent/show")
+        wait_for_path(descriptor, a / "new/parent/show/shot")
+        (b / "new/parent/show/shot").rename(b / "shot")
+        wait_for_path(descriptor, a / "shot")
+
+
+def test_exchange_and_inversion_are_followed(any_mounts: list[Path]) -> None:
+    a, b = any_mounts
+    (b / "outer/inner").mkdir(parents=True)
+    (b / "other").mkdir()
+    with (open_descriptor(a / "outer", os.O_DIRECTORY) as outer,
+          open_descriptor(a / "outer/inner", os.O_DIRECTORY) as inner,
+          open_descriptor(a / "other", os.O_DIRECTORY) as other):
+        rename_with_flags(b / "outer", b / "other", RENAME_EXCHANGE)
+        assert os.listdir(a / "other") == ["inner"]
+        assert [read_path(outer), read_path(other)] == [a / "other", a / "outer"]
+        (b / "other/inner").rename(b / "inner")
+        (b / "other").rename(b / "inner/outer")
+        assert get_parent_inode(outer) == os.fstat(inner).st_ino
+        assert read_path(outer) == a / "inner/outer"
+
+
+def test_lock_follows_the_directory(any_mounts: list[Path]) -> None:
+    a, b = any_mounts
+    (b / "old").mkdir()
+    with open_descriptor(a / "old", os.O_DIRECTORY) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        (b / "old").rename(b / "new")
+        with open_descriptor(a / "new", os.O_DIRECTORY) as other, pytest.raises(BlockingIOError):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@requires_root
+def test_mount_survives_lookups_of_the_old_name(mounts: list[Path], tmp_path: Path) -> None:
+    a, b = mounts
+    (b / "0/cache").mkdir(parents=True)
+    (tmp_path / "frame").touch()
+    subprocess.run(["mount", "--bind", tmp_path, a / "0/cache"], check=True)
+    with open_descriptor(a / "0", os.O_DIRECTORY) as descriptor:
+        try:
+            for index in range(ROUND_COUNT):
+                with repeat_in_background((a / str(index)).exists):
+                    (b / str(index)).rename(b / str(index + 1))
+                    (b / str(index)).mkdir()
+                    assert os.listdir(a / str(index)) == []
+                assert os.listdir(a / f"{index + 1}/cache") == ["frame"]
+        finally:
+            subprocess.run(["umount", "--lazy", read_path(descriptor) / "cache"], check=False)
+
+
+@pytest.mark.parametrize("target_parent", [".", "running"])
+def test_each_directory_is_renamed_once(any_mounts: list[Path], target_parent: str) -> None:
+    (any_mounts[0] / "running").mkdir()
+    for index in range(ROUND_COUNT):
+        (any_mounts[0] / str(index)).mkdir()
+
+    def claim_jobs(root: Path) -> int:
+        claim_count = 0
+        for index in range(ROUND_COUNT):
+            try:
+                (root / str(index)).rename(root / target_parent / f"job{index}")
+                claim_count += 1
+            except OSError as error:
+                assert error.errno == errno.ENOENT
+        return claim_count
+
+    assert sum(run_in_parallel(claim_jobs, any_mounts)) == ROUND_COUNT
