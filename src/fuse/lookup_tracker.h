@@ -29,6 +29,8 @@ class LookupTracker {
     // Zero unless it referred to another type of inode, in the current call.
     uint64_t file_id = 0;
     TimePoint reply_time;
+    // Of that file, in nanoseconds modulo 2^64.
+    uint64_t change_time = 0;
   };
 
   void record_lookup(pid_t thread_id, Lookup lookup) {
@@ -67,19 +69,18 @@ class LookupTracker {
     }
   }
 
-  // Returns the lookup of another name that has found `file_id` since the
-  // thread's last GETATTR, or null.
-  const Lookup* find_other_name(pid_t thread_id, uint64_t parent_id,
-                                const std::string& name,
-                                uint64_t file_id) const {
+  // Returns the thread's last lookup of another name if it has found a file
+  // since the last GETATTR, or null. In a rename, that is the source.
+  const Lookup* find_other_file(pid_t thread_id, uint64_t parent_id,
+                                const std::string& name) const {
     for (const auto* lookups : {&recent_lookups_, &older_lookups_}) {
       const auto found = lookups->find(thread_id);
       if (found == lookups->end()) continue;
       for (const Lookup& lookup : found->second) {
-        if (lookup.file_id == file_id &&
+        if (lookup.parent_id != 0 &&
             (get_inode_id(lookup.parent_id) != get_inode_id(parent_id) ||
              lookup.name != name)) {
-          return &lookup;
+          return lookup.file_id == 0 ? nullptr : &lookup;
         }
       }
     }

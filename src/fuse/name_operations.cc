@@ -148,7 +148,8 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   file_system.lookups.record_lookup(
       thread_id, {parent, std::move(lookup.name),
                   lookup.is_directory ? to_integer(lookup.inode_id) : 0,
-                  is_file ? entry.ino : 0, file_system.runtime.get_time()});
+                  is_file ? entry.ino : 0, file_system.runtime.get_time(),
+                  is_file ? encode_change_time(result.get_value()) : 0});
   if (result.has_error(ErrorCode::kStaleInode)) {
     // As before the reclaim. mkdir and symlink would not retry after ESTALE.
     co_return make_error(ErrorCode::kNotFound, "the directory was removed");

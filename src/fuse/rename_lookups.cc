@@ -1,8 +1,13 @@
 #include "fuse/rename_lookups.h"
 
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdio>
+#include <filesystem>
 
 #include "base/counter.h"
 
@@ -38,10 +43,8 @@ Task<NameState> check_name(Client& client, const Location& location,
     co_return NameState::kChanged;
   }
   // Each change of a link advances the change time.
-  const proto::Timestamp& time = current.get_value().change_time();
   co_return current.get_value().inode_id() == file.inode_id() &&
-          time.seconds() == file.change_time().seconds() &&
-          time.nanoseconds() == file.change_time().nanoseconds()
+          encode_change_time(current.get_value()) == encode_change_time(file)
       ? NameState::kHardLink
       : NameState::kChanged;
 }
@@ -94,15 +97,63 @@ Task<bool> retire_names(FileSystem& file_system, InodeId inode_id,
   co_return true;
 }
 
+// Returns the last component of the path at `address` in the thread's memory.
+std::string read_last_component(pid_t thread_id, uint64_t address) {
+  std::array<char, PATH_MAX + 1> path{};
+  const iovec local{path.data(), PATH_MAX};
+  const iovec remote{reinterpret_cast<void*>(address), PATH_MAX};
+  process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
+  return std::filesystem::path(path.data()).filename();
+}
+
+// The names exclude a symbolic link that precedes the source in the walk.
+bool is_exclusive_rename(pid_t thread_id, const SystemCall& call,
+                         const std::string& source, const std::string& target) {
+  enum Argument { kSource = 1, kTarget = 3, kFlags = 4 };
+  return call.retention == Retention::kNone && call.number == SYS_renameat2 &&
+         (call.arguments[kFlags] & RENAME_NOREPLACE) != 0 &&
+         read_last_component(thread_id, call.arguments[kSource]) == source &&
+         read_last_component(thread_id, call.arguments[kTarget]) == target;
+}
+
+// The kernel refuses RENAME_NOREPLACE if both lookups have found a file. That
+// is right only if `source` has not changed while the target was read.
+Task<LookupReply> choose_target_reply(Request request,
+                                      const LookupTracker::Lookup& source,
+                                      const Location& target) {
+  FileSystem& file_system = request.get_file_system();
+  const Result<proto::Attributes> current = co_await file_system.client.look_up(
+      get_inode_id(source.parent_id), source.name);
+  if (!current.has_error() &&
+      current.get_value().inode_id() == source.file_id &&
+      encode_change_time(current.get_value()) == source.change_time) {
+    co_return LookupReply::kNode;
+  }
+  const pid_t thread_id = request.get_context().pid;
+  const SystemCall call = co_await file_system.inspector.try_wait_for_call(
+      thread_id, kInspectionTimeout);
+  bool is_no_replace = false;
+  const auto inspect = [&] {
+    is_no_replace =
+        is_exclusive_rename(thread_id, call, source.name, target.second);
+  };
+  co_await file_system.runtime.run_blocking(inspect);
+  co_return is_no_replace ? LookupReply::kAbsent : LookupReply::kNode;
+}
+
 Task<LookupReply> choose_tracked_reply(Request request,
                                        const Location& location,
                                        const proto::Attributes& file) {
-  const LookupTracker::Lookup* source =
-      request.get_file_system().lookups.find_other_name(
-          request.get_context().pid, location.first, location.second,
-          file.inode_id());
-  if (source == nullptr) co_return LookupReply::kNode;
-  const Location source_location{source->parent_id, source->name};
+  const LookupTracker::Lookup* found =
+      request.get_file_system().lookups.find_other_file(
+          request.get_context().pid, location.first, location.second);
+  if (found == nullptr) co_return LookupReply::kNode;
+  const LookupTracker::Lookup source = *found;
+  if (source.file_id != file.inode_id()) {
+    if (!can_inspect_calls()) co_return LookupReply::kNode;
+    co_return co_await choose_target_reply(request, source, location);
+  }
+  const Location source_location{source.parent_id, source.name};
   const NameState state =
       co_await check_name(request.get_client(), source_location, file);
   if (state == NameState::kHardLink) co_return LookupReply::kNode;
@@ -136,6 +187,11 @@ Task<LookupReply> choose_untracked_reply(Request request,
 }
 
 }  // namespace
+
+uint64_t encode_change_time(const proto::Attributes& file) {
+  return static_cast<uint64_t>(file.change_time().seconds()) * std::nano::den +
+         file.change_time().nanoseconds();
+}
 
 Task<LookupReply> choose_lookup_reply(Request request, const Location& location,
                                       const proto::Attributes& file) {

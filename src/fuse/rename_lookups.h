@@ -15,10 +15,13 @@ enum class LookupReply {
   kNode,
   // An alias of the inode, without a timeout.
   kAlias,
-  // Nothing. The caller renames a name that is absent by now, so the store has
-  // to decide, also with RENAME_NOREPLACE.
+  // Nothing. The caller renames a name that has changed since its lookup, so
+  // the store has to decide, also with RENAME_NOREPLACE.
   kAbsent,
 };
+
+// Returns the value for LookupTracker::Lookup::change_time.
+uint64_t encode_change_time(const proto::Attributes& file);
 
 // Call it when `location` has resolved to `file`, which is no directory.
 Task<LookupReply> choose_lookup_reply(Request request,
