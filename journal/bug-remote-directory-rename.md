@@ -23,7 +23,7 @@ Nothing moved the kernel's entry. `follow_dotdot` and `getcwd` read `d_parent`, 
 - A LOOKUP of the new name returns the same node, and the kernel moves it. A rename gets an alias instead: it holds the mutex that
   the move needs, and would succeed without a request if both names gave one node.
 
-A directory now keeps its node, so its file handles stay valid (N19).
+A directory now keeps its node, so its file handles stay valid (N19), except those of such an alias.
 
 ## Rejected
 
@@ -35,7 +35,8 @@ A directory now keeps its node, so its file handles stay valid (N19).
 
 ## What remains
 
-- `getcwd` sends no request (`fs/d_path.c`), and neither does `..` at the root of another file system. They are stale until the move.
+- `getcwd` sends no request (`fs/d_path.c`), and neither does `..` at the root of another file system. They are stale until the move
+  (`names/getcwd_lags_remote_rename`).
 - A mount below the directory is still detached if the kernel invalidates the old name before the move: a `rename` or `rmdir` on A that
   loses the race gets ENOENT (`fuse_rename_common`, `fuse_rmdir`), a second rename follows before the first is verified, or the daemon
   cannot read the stack of a caller that races with the rename.

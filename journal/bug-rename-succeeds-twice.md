@@ -32,10 +32,14 @@ The model no longer has the exemption, and takes a path call that fails with EST
 ## Not covered
 
 A rename by the kernel's NFS server checks permissions between its lookups, so the first rule does not match it. This was read, not run.
+A draft kept the source across a GETATTR, and gave an alias if the caller's stack had `nfsd_rename`. It was dropped untested, because the
+kernel of the tests has no NFS server, and it reads a stack whenever a thread uses a file that it has just renamed.
 
 `RENAME_NOREPLACE` can give EEXIST although the source was gone before another file took the target's name: the kernel refuses by
-its two lookups. A tester saw it about once in 2,000 to 25,000 calls of a preempted caller. Replying "absent" whenever the source has
-vanished was not tried. It would invalidate the entry of a target that exists.
+its two lookups. A tester saw it about once in 2,000 to 25,000 calls of a preempted caller. The lookup of the target now reads the source
+again (N152). If its inode or change time differs, and `/proc` shows `RENAME_NOREPLACE` with these two names, the reply is "absent", and
+the store decides. A rename onto an existing file therefore resolves one more name. Directories are not covered, because that reply would
+detach the mounts below the target, and neither are callers without the first rule. The test is `regressions/no_replace_gives_false_eexist`.
 
 ## Tests and cost
 
