@@ -31,6 +31,11 @@ or ESTALE for a positional write at the old end of a file that another mount has
 An inspection takes a clock tick there, so only requests from 512 KiB on were inspected, and an append of over 64 buffers could interleave. Every kernel now has
 the same threshold of 256 bytes, which `small_vectored_append_is_split` covers. The cost on those kernels, up to a tick for each such append, was not measured.
 
+## N80 (open): a reused io_uring entry
+
+An independent test of the mounts, by a model, showed EINTR for a write at a stale size whose submission entry the program had reused (`reused_submission_entry_gives_eintr`). That entry is the only
+copy of the call's flags outside the kernel, so the daemon cannot tell an append from a positional write, and either guess could overwrite or misplace data. No fix was tried.
+
 ## N23 (open): the offset after an append
 
 No reply can correct it. In Linux 6.12, `fuse_direct_write_iter` (fs/fuse/file.c) calls `generic_write_checks`, which sets `ki_pos` from the cached `i_size`, before it

@@ -1,0 +1,29 @@
+"""A caller outside the daemon's PID namespace changes the mode through a fenced descriptor."""
+
+import os
+import sys
+from pathlib import Path
+
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from file_agent import FileAgent
+
+sys.path.append(str(Path(__file__).parents[2] / "posix"))
+from pid_namespace import restart_mounts_in_pid_namespaces  # noqa: E402
+
+
+def run_case() -> bool:
+    """In the control, the daemon shares the caller's namespace."""
+    with start_cluster(mounts=1, size="64M") as cluster:
+        if not IS_CONTROL:
+            restart_mounts_in_pid_namespaces(cluster)
+        job = FileAgent(cluster)
+        descriptor = job.create_file(cluster.get_mount_path(0) / "frame", "frame", 1)
+        cluster.run_command("fence", "mount-0")
+        cluster.wait_until_writable(0)
+        error_number = job.try_call("fchmod", descriptor, 0o400).error_number
+    print(f"fchmod: {os.strerror(error_number)}")
+    return error_number == 0
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
