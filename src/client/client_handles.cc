@@ -62,6 +62,11 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   // A release would wait for the next part of a synchronous append.
   const bool release = is_closing || (!writer.is_release_deferred() &&
                                       !std::exchange(handle.was_synced, true));
+  // Another writable handle keeps the file open.
+  const auto& counts = handle.inode->writable_handle_counts;
+  if (is_closing && counts.size() == 1 && counts.begin()->second == 1) {
+    writer.set_file_open(false);
+  }
   writer.request_commit(release);
   CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(handle));
   const TimePoint start_time = client.runtime.get_time();
@@ -185,6 +190,7 @@ Task<Result<void>> Client::close_file(FileHandle* handle) {
   auto& counts = handle->inode->writable_handle_counts;
   if (handle->is_writable && --counts[handle->failure_count] == 0) {
     counts.erase(handle->failure_count);
+    if (counts.empty()) handle->inode->writer->set_file_open(false);
   }
   client.handles.erase(handle);
   co_return std::move(result);

@@ -212,6 +212,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     if (lease_) mutation.mutable_set_attributes()->clear_acquire_write_lease();
   } else {
     CO_RETURN_IF_ERROR(co_await acquire_lease(operation));
+    is_file_open_ |= mutation.has_copy_range();
     const uint64_t epoch = to_integer(lease_->epoch);
     mutation.has_commit()
         ? mutation.mutable_commit()->set_lease_epoch(epoch)
@@ -554,6 +555,7 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
     lease->log.append(file_offset, data.size());
   }
   lease->size = std::max(lease->size, file_offset + data.size());
+  is_file_open_ = true;
   if (options.clear_privileges) lease->unprivileged_end = lease->log.get_end();
   lease->write_times.record_write(lease->log.get_end(),
                                   context_.runtime.get_wall_time_ns());
@@ -629,6 +631,8 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     commit.set_inode_id(to_integer(inode_id_));
     commit.set_lease_epoch(to_integer(lease->epoch));
     commit.set_release_write_lease(release);
+    commit.set_is_file_open(release && is_file_open_);
+    if (commit.is_file_open()) open_release_epoch_ = lease->epoch;
     if (!commit.slices().empty()) {
       *commit.mutable_modification_time() =
           make_timestamp(lease->write_times.take_commit_time_ns(end));
@@ -659,6 +663,20 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     lease->uploader.pop_extents(end);
     release ? end_lease() : changed_->notify_all();
   }
+  report_close_if_due();
+}
+
+void FileWriter::set_file_open(bool is_open) {
+  is_file_open_ = is_open;
+  report_close_if_due();
+}
+
+void FileWriter::report_close_if_due() {
+  if (is_file_open_ || !open_release_epoch_ || lease_ || is_committing_) return;
+  proto::Mutation mutation = make_empty_commit(inode_id_, *open_release_epoch_);
+  mutation.mutable_commit()->set_is_close_report(true);
+  open_release_epoch_.reset();
+  context_.metadata.spawn_mutation(std::move(mutation));
 }
 
 Task<void> FileWriter::release_unknown_lease(

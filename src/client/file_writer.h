@@ -76,6 +76,9 @@ class FileWriter {
   // Commits and releases the lease with `epoch`, even if its acquisition was
   // never acknowledged.
   void hand_over(LeaseEpoch epoch);
+  // Records whether a program may still be writing the file. A write sets it.
+  // See metadata/open_writers.h.
+  void set_file_open(bool is_open);
   // Drops the lease and the uncommitted data.
   void fail(const Error& error);
   // Records that the file lacks accepted data at or above `first_offset`.
@@ -163,6 +166,7 @@ class FileWriter {
   Task<void> release_unknown_lease(std::shared_ptr<void> owner,
                                    LeaseEpoch epoch);
   void end_lease();
+  void report_close_if_due();
 
   WriterContext& context_;
   InodeId inode_id_;
@@ -171,6 +175,9 @@ class FileWriter {
   std::shared_ptr<Lease> lease_;
   bool is_locked_ = false;
   bool is_committing_ = false;
+  bool is_file_open_ = false;
+  // Of the last lease that was released with Commit.is_file_open.
+  std::optional<LeaseEpoch> open_release_epoch_;
   // Of the last call that waited for the lease. Other calls queue behind it.
   TimePoint lease_wait_deadline_ = TimePoint::min();
   uint64_t failure_count_ = 0;

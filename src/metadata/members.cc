@@ -55,6 +55,8 @@ void begin_fence(Context& context, Generation generation) {
   member.fence_index = context.log_index;
   member.retry_record_count = 0;
   state.retry_records.erase_range({generation, 0}, {generation, kMaxUint64});
+  state.open_writers.erase_range({generation, InodeId{0}},
+                                 {generation, InodeId{kMaxUint64}});
   for (const uint64_t arena_address :
        list_member_values(state.indexes.open_grants, generation)) {
     revoke_grant(context, arena_address);

@@ -32,6 +32,16 @@ struct GrantableArena {
   auto operator<=>(const GrantableArena&) const = default;
 };
 
+struct OpenWriterKey {
+  Generation generation{};
+  InodeId inode_id{};
+
+  auto operator<=>(const OpenWriterKey&) const = default;
+  static constexpr auto get_fields() {
+    return std::tuple(&OpenWriterKey::generation, &OpenWriterKey::inode_id);
+  }
+};
+
 // NOLINTEND(modernize-use-nullptr)
 
 // A function of the tables. Snapshots omit it.
@@ -92,6 +102,8 @@ struct State {
   // Serialized proto::RetryRecord.
   Table<RetryKey, std::string> retry_records;
   Table<InodeId, WriteLeaseRow> write_leases;
+  // The epoch of the last released lease. See open_writers.h.
+  Table<OpenWriterKey, LeaseEpoch> open_writers;
   Table<LockKey, LockRow> locks;
   // Serialized proto::Event, by ascending event id.
   Table<uint64_t, std::string> events;
@@ -134,6 +146,7 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.scrub_violations);
   // Since version 5.
   visit(state.pending_holes);
+  visit(state.open_writers);
 }
 
 // Adds one row to the indexes. It reads only tables that precede the row's own

@@ -115,7 +115,8 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
   }
   AppliedCommand applied{.log_index = log_index,
                          .result = std::move(outcome.result),
-                         .barrier = std::move(barrier),
+                         .barrier = watermark_waits.extend_barrier(
+                             log_index, command, std::move(barrier)),
                          .is_retry = effects.is_retry};
   if (direct_mutations.is_next(log_index)) {
     direct_mutations.complete_call(std::move(applied));

@@ -16,6 +16,7 @@
 #include "metadata_server/proposer.h"
 #include "metadata_server/reclaim_tracker.h"
 #include "metadata_server/space_arbiter.h"
+#include "metadata_server/watermark_waits.h"
 #include "metadata_server/write_lease_queue.h"
 #include "net/credentials.h"
 #include "raft/replica.h"
@@ -73,6 +74,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   LunFeed lun_feed;
   NewExtentQueue new_extents;
   LockWaitGraph lock_waits;
+  WatermarkWaits watermark_waits{*this};
 
   // The owner of each live generation.
   absl::flat_hash_map<Generation, Principal> member_principals;

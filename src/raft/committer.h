@@ -28,6 +28,7 @@ class Committer {
 
   void advance_state();
   TimePoint get_next_deadline() const;
+  uint64_t get_raised_index() const { return raised_index_; }
   void complete_watermark_request(const WatermarkRequest& request,
                                   const WatermarkResponse& response);
 

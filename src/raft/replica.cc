@@ -300,6 +300,13 @@ bool Replica::is_log_verified() const {
   return core && !core->get_state().unverified_position;
 }
 
+uint64_t Replica::get_watermark_index() const {
+  if (!is_leader()) return 0;
+  return implementation_->context.core->get_leadership()
+      ->get_committer()
+      .get_raised_index();
+}
+
 uint64_t Replica::get_backlog_size() const {
   const std::optional<Core>& core = implementation_->context.core;
   return core ? core->get_backlog_size() : 0;

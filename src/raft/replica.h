@@ -101,6 +101,10 @@ class Replica {
   // store epoch, so the leader must serve only what restores the witnesses.
   bool is_log_verified() const;
 
+  // The last index of this leadership that the watermark holds durably, or a
+  // lower one. It can be below the commit index. Zero unless is_leader().
+  uint64_t get_watermark_index() const;
+
   // The bytes of the entries that are not yet both applied and durable here.
   uint64_t get_backlog_size() const;
   uint64_t get_applied_index() const;

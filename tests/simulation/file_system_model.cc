@@ -267,7 +267,9 @@ void FileSystemModel::apply_mutation(uint64_t log_index,
     resolve_tag(tag);
     set_number({Kind::kExtendedAttribute, InodeId{request.inode_id()}}, tag);
   } else if (mutation.has_commit()) {
-    apply_commit(mutation.commit(), result);
+    if (!mutation.commit().is_close_report()) {
+      apply_commit(mutation.commit(), result);
+    }
   } else if (mutation.has_copy_range()) {
     apply_copy(mutation.copy_range(), result.copied_length());
   }

@@ -7,6 +7,7 @@
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
+#include "metadata/open_writers.h"
 #include "metadata/operations/operations.h"
 #include "metadata/pending_holes.h"
 #include "metadata/space.h"
@@ -126,6 +127,7 @@ Result<void> change_file(Context& context, const InodeRow* inode,
     erase_file_capabilities(context.state, inode_id, row);
   }
   if (request.release_write_lease()) release_write_lease(context, inode_id);
+  update_open_writer(context, request);
   return {};
 }
 
@@ -151,6 +153,10 @@ MutationOutcome punch_hole(Context& context, const InodeRow* inode,
 }  // namespace
 
 MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
+  if (request.is_close_report()) {
+    update_open_writer(context, request);
+    return proto::MutationResult();
+  }
   const InodeId inode_id{request.inode_id()};
   ASSIGN_OR_RETURN(const InodeRow* inode, read_regular_file(context, inode_id));
   if (request.replaced_slices().empty()) {

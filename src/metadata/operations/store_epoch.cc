@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "metadata/members.h"
+#include "metadata/open_writers.h"
 #include "metadata/operations/operations.h"
 
 namespace arenafs::metadata {
@@ -40,6 +41,7 @@ Result<void> apply_begin_store_epoch(Context& context) {
     lun.incarnation = 0;
     lun.awaits_adoption = true;
   }
+  report_open_writers(context, "it was open for writing during the backup");
   for (const Generation generation : list_keys(state.members)) {
     if (find_live_member(state, generation) != nullptr) {
       fence_member(context, generation, "metadata was restored from a backup");

@@ -1,0 +1,30 @@
+"""A mkdir succeeds while the replicas reach no block server, and a rollback of two replicas then
+loses it (P2).
+"""
+
+import time
+
+from case_replicas import copy_majority, insert_watermark_proxies, roll_back_majority
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from tcp_proxy import BLACK_HOLE
+
+
+def run_case() -> bool:
+    """--control keeps the block servers reachable."""
+    with start_cluster(mounts=2, size="64M") as cluster:
+        a, b = cluster.get_mount_paths()
+        proxies = insert_watermark_proxies(cluster)
+        if not IS_CONTROL:
+            proxies.set_policy(BLACK_HOLE)
+        copy_majority(cluster)
+        (a / "shot").mkdir()
+        roll_back_majority(cluster)
+        # The intact replica takes longer to boot.
+        time.sleep(2)
+        cluster.start_process(cluster.get_names("metadata-")[2])
+        cluster.wait_until_writable(1)
+        return not (b / "shot").exists()
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
