@@ -18,8 +18,11 @@ Found by independent tests of limits, tools and suspected bugs, by a model.
 The class is in the two highest bits of the row's key, and snapshot 4 has three counters. By calculation, 65,536 lost writes take about
 10 MB with ordinary paths and 300 MB with the longest.
 
-## Still open: N113
+## N113: a synced file was restored truncated, with no event
 
-A file that is open and synced at the time of a backup has no write lease, so a restore lists no event for it. No fix was built.
-Keeping the lease until the close would cost one mutation per frame, would list intact files after each crash, and would still miss a lease
-that was handed over. A complete fix needs a replicated table of open writers.
+A writer releases its write lease at its first `fsync` and at a handover, and a restore listed only leased files. Keeping the lease until the close
+would list intact files after each crash, and would still miss a handover. Instead, a release now says whether the file is still open, and the store keeps
+such files in the table `open_writers`. The close removes the row in the background, and a fence removes all of its member. A restore records an event for each row.
+A file counts as open from a write until the `close` of its last writable handle on that mount. The close of a duplicated descriptor cannot be told from the last one, so it ends that too, until the next write.
+
+Tests: `operator/restore_omits_event_for_open_file`, `StoreEpochTest.ReportsOnlyFilesThatAreStillOpen`. Cost: one more mutation, which nobody waits for, per file that is synced and then closed, and one more table in snapshot 5.

@@ -24,6 +24,18 @@ The Spin model is now safe with any rollback while the witnesses answer (`-DWITN
 | Wait some seconds for the last replica | It hides the reproducer and depends on a clock |
 | Write every LUN for each raise | Synchronous writes would grow with the LUN count. Two LUNs take each raise, and the others follow every 100 ms |
 
+**Second fix.** The reply to a commit of file data waits for the durable watermark, also if the entry has committed without it. So no
+acknowledged `fsync` or `close` of data, and nothing before it in the log, depends on the replicas alone. Its sender needs the array in any case.
+`store/rollback_loses_file_closed_without_watermark` lost the file before, and keeps it now. Cost: a close on a slow array waits for the watermark's write,
+and fails after 60 s if the mount reaches a block server and the leader none.
+
+**Why names cannot have the same guarantee for free.** Take replicas A, B and C, and two runs. In the first, the array goes silent, all three commit a `mkdir`, A dies, and B and C
+roll back. In the second, nothing is committed, and all three lose power, which A does not survive. B, C and the array are then in the same state in both. The first run must wait for A, and
+the second must not, or three replicas do not tolerate the loss of one. So either that, or metadata calls during an outage of the whole array, or this
+guarantee has to go. Dropping the condition on slices in `WatermarkWaits::extend_barrier` would choose the second. That was not tried, because it would break the promise that
+metadata works without the array, in an ordinary fault, to cover three simultaneous ones. `store/rollback_loses_name_created_without_watermark` shows the remainder.
+The same two runs, with one rollback, show why a commit needs a block server while a replica is down, and why an election of restarted replicas reads all of them.
+
 **What remains.** With no block server answering, the store can either stop or commit on its replicas alone. It commits, and a
 later rollback of a majority, with the other replica absent, loses those entries. If every replica has lost an entry and only a
 block server that lacks its position answers, the loss is reported only by LUNs that have seen a later index, until the log is as long.

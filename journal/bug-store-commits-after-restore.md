@@ -18,6 +18,10 @@ restart and reach no block server cannot tell whether they were superseded, so t
 would then lapse every lease, although the store has its majority. So all replicas that keep running behind a partition from every
 block server still serve the mounts on their side.
 
+They no longer acknowledge file data, whose commit waits for the watermark. For names, the old replicas cannot tell a dead array from a partition with a restore behind it, and `restore` cannot tell
+them from stopped ones. So they would have to stop serving after some time without the array, and each restore would have to wait that long. That was not built: the time
+must exceed an ordinary restart of the array, and it would still not cover a block server on their side. `operator/partitioned_store_outlives_restore` shows the remainder.
+
 **Tests.** `operator/old_store_commits_after_restore`, `CoreTest.RestoreEndsIdleGroupForGood`.
 
 **Cost.** After a restart of all replicas, mounts wait for the first block server.

@@ -15,8 +15,9 @@ copies the bytes.
 **What remains.** A commit is atomic, so it still erases every slice under its data. Millions of separate tiny writes into one
 range can create as many.
 
-`store/copy_burst_lapses_all_leases` still failed in its one run after this change, with one election, at a load average of 130 on
-32 cores. The cause was not found.
+**Second fix.** `store/copy_burst_lapses_all_leases` still failed, also at a load average of 30. After each batch the applier only yielded, and the event loop
+runs 64 tasks between two polls of the network. So each hop of a heartbeat or a renewal could wait for 64 batches of 10 ms. After a batch of over 1 ms, the applier now
+waits for a timer, which fires only in a poll. The script then passed 5 of 5 runs at a load average above 100. Another mount's mutation waited for up to 13 s in the first of them.
 
 **Test.** `store/copy_burst_lapses_all_leases`, `store/lock_waiters_depose_leader`, `limits/overwrite_blocks_store`.
 

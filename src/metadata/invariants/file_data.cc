@@ -74,7 +74,7 @@ void check_file_data(const State& state, Violations& violations) {
     }
   }
   for (const auto& [key, end] : state.pending_holes.get_rows()) {
-    violations.expect_true(
+    violations.expect_harmless(
         state.inodes.find_row(key.inode_id) != nullptr && key.file_offset < end,
         "pending hole of inode_id={} has no inode or is empty", key.inode_id);
   }

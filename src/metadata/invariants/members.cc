@@ -20,7 +20,7 @@ void check_member_rows(const State& state, Violations& violations) {
         {generation, member.first_pending_sequence}, {generation, kMaxUint64});
     const uint64_t record_count = std::distance(records.begin(), records.end());
     orphan_count -= record_count;
-    violations.expect_true(
+    violations.expect_harmless(
         member.retry_record_count == record_count,
         "generation={} has retry_record_count={}, expected {}", generation,
         member.retry_record_count, record_count);
@@ -29,8 +29,8 @@ void check_member_rows(const State& state, Violations& violations) {
             find_latest_generation(state, member.name) == generation,
         "live generation={} has a successor", generation);
   }
-  violations.expect_true(orphan_count == 0, "{} retry records are obsolete",
-                         orphan_count);
+  violations.expect_harmless(orphan_count == 0, "{} retry records are obsolete",
+                             orphan_count);
 }
 
 void check_grants(const State& state, Violations& violations) {

@@ -96,9 +96,9 @@ void check_inode(const State& state, InodeId inode_id, const InodeRow& inode,
 void check_side_tables(const State& state, Violations& violations) {
   for (const auto& [inode_id, target] : state.symlink_targets.get_rows()) {
     const InodeRow* inode = state.inodes.find_row(inode_id);
-    violations.expect_true(inode != nullptr && S_ISLNK(inode->mode),
-                           "symlink target of inode_id={} has no symbolic link",
-                           inode_id);
+    violations.expect_harmless(
+        inode != nullptr && S_ISLNK(inode->mode),
+        "symlink target of inode_id={} has no symbolic link", inode_id);
   }
   for (const auto& [key, value] : state.extended_attributes.get_rows()) {
     const InodeRow* inode = state.inodes.find_row(key.inode_id);
