@@ -89,6 +89,7 @@ class BlockServer::Implementation {
       if (!result.has_error(ErrorCode::kAlreadyExists)) co_return result;
       spdlog::error("{}", result.get_error().message);
     }
+    leave_out_superseded_luns();
     if (luns_.empty()) co_return result;
     server_.add_service<proto::BlockRequest, proto::BlockResponse>(
         ServiceId::kBlock,
@@ -142,9 +143,9 @@ class BlockServer::Implementation {
   // that it belongs to another store.
   Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count,
                               TimePoint store_deadline) {
-    const Lun::Context context{runtime_,           config_,
-                               server_config_,     leader_,
-                               watermark_written_, disk_calls_};
+    const Lun::Context context{
+        runtime_,           config_,     server_config_, leader_,
+        watermark_written_, disk_calls_, served_uuids_};
     const uint64_t max_call_count =
         std::max(kMaxDiskCallCount / lun_count, kMinDiskCallCountPerLun);
     std::map<LunId, Lun> opened_luns;
@@ -162,6 +163,24 @@ class BlockServer::Implementation {
     retired_names_.add_lun(config);
     luns_.merge(opened_luns);
     co_return {};
+  }
+
+  // Without a leader, the watermark of such a LUN would block elections.
+  void leave_out_superseded_luns() {
+    std::erase_if(luns_, [&](const auto& entry) {
+      const block::ReservedArea& area = entry.second.get_reserved_area();
+      const bool is_superseded =
+          std::ranges::any_of(luns_, [&](const auto& other) {
+            return area.is_superseded_by(other.second.get_reserved_area());
+          });
+      if (is_superseded) {
+        spdlog::error(
+            "LUN {0} belongs to an earlier format, and is left out. "
+            "`arenafs format --lun {0} --force` erases it",
+            entry.first);
+      }
+      return is_superseded;
+    });
   }
 
   // Only the server's own file can assign a LUN, so a restart serves it too.
@@ -377,6 +396,7 @@ class BlockServer::Implementation {
   LeaderChannel leader_;
   Condition watermark_written_;
   block::CallTracker disk_calls_;
+  std::set<uint64_t> served_uuids_;
   Semaphore attachment_mutex_;
   // As at the start.
   BlockServerConfig server_config_;

@@ -75,6 +75,21 @@ Result<proto::LunLabel> make_label(const Config& config, LunId lun_id,
   return label;
 }
 
+Task<void> record_replaced_uuids(FormatPlan& plan) {
+  constexpr int kMaxCount = 16;
+  const Buffer block = Buffer::allocate(kBlockSize);
+  const Result<void> result =
+      co_await plan.file->read(block::kLabelOffset, block.get_span());
+  if (result.has_error()) co_return;
+  const Result<proto::LunLabel> old = block::decode_label(block.get_span());
+  if (old.has_error() || old.get_value().lun_id() != plan.label.lun_id())
+    co_return;
+  auto& uuids = *plan.label.mutable_replaced_uuids();
+  uuids.Add(old.get_value().uuid());
+  uuids.MergeFrom(old.get_value().replaced_uuids());
+  uuids.Truncate(std::min(uuids.size(), kMaxCount));
+}
+
 Task<Result<FormatPlan>> plan_format(Runtime& runtime, const Config& config,
                                      const LunConfig& lun, bool force) {
   FormatPlan plan;
@@ -89,6 +104,7 @@ Task<Result<FormatPlan>> plan_format(Runtime& runtime, const Config& config,
   const uint64_t size = lun.size > 0 ? lun.size : plan.current_size;
   CO_ASSIGN_OR_RETURN(
       plan.label, make_label(config, lun.id, size, runtime.get_random() | 1));
+  if (plan.file != nullptr) co_await record_replaced_uuids(plan);
   co_return std::move(plan);
 }
 

@@ -32,7 +32,7 @@ Lun::Lun(const Context& context, const LunConfig& config,
       config_(config),
       disk_(context.runtime, context.disk_calls, config, max_call_count),
       reserved_area_(context.runtime, context.server, config,
-                     context.watermark_written),
+                     context.watermark_written, context.served_uuids),
       follower_(context.runtime, context.leader, context.server, reserved_area_,
                 disk_) {}
 

@@ -21,6 +21,7 @@ class Lun {
     LeaderChannel& leader;
     Condition& watermark_written;
     CallTracker& disk_calls;
+    std::set<uint64_t>& served_uuids;
   };
 
   Lun(const Context& context, const LunConfig& config, uint64_t max_call_count);

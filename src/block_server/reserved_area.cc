@@ -13,15 +13,18 @@ constexpr Duration kSeenIndexWriteInterval = 1s;
 constexpr Duration kWriteRetryInterval = 1s;
 constexpr Duration kOwnershipRetryInterval = 100ms;
 constexpr Duration kVerificationInterval = 5s;
+constexpr int kMaxPeerCount = 16;
 
 }  // namespace
 
 ReservedArea::ReservedArea(Runtime& runtime, const BlockServerConfig& server,
-                           LunConfig config, Condition& write_completed)
+                           LunConfig config, Condition& write_completed,
+                           std::set<uint64_t>& served_uuids)
     : runtime_(runtime),
       config_(std::move(config)),
       server_address_(server.address),
       write_completed_(write_completed),
+      served_uuids_(served_uuids),
       watermark_raised_(runtime),
       label_copies_(record_file_, config_.id),
       ownership_(runtime, server, record_file_) {}
@@ -138,7 +141,12 @@ Task<void> ReservedArea::run_writer() {
     progress.set_watermark_term(watermark_.position.term);
     progress.set_watermark_index(watermark_.position.index);
     progress.set_highest_seen_index(highest_seen_index_);
-    if (is_serving_) progress.set_served_index(watermark_.position.index);
+    if (is_serving_) {
+      progress.set_served_index(watermark_.position.index);
+      auto& peers = *progress.mutable_peer_uuids();
+      peers.Assign(served_uuids_.begin(), served_uuids_.end());
+      peers.Truncate(std::min(peers.size(), kMaxPeerCount));
+    }
     const Result<void> result = co_await write_progress(progress);
     has_write_error_ = result.has_error();
     if (!has_write_error_) durable_progress_ = progress;
@@ -193,6 +201,18 @@ Watermark ReservedArea::get_durable_watermark() const {
 
 void ReservedArea::raise_seen_index(uint64_t index) {
   highest_seen_index_ = std::max(highest_seen_index_, index);
+}
+
+void ReservedArea::set_serving(bool is_serving) {
+  is_serving_ = is_serving;
+  if (is_serving) served_uuids_.insert(get_label().uuid());
+}
+
+bool ReservedArea::is_superseded_by(const ReservedArea& other) const {
+  const auto& peers = durable_progress_.peer_uuids();
+  return other.get_highest_seen_index() > 0 &&
+         std::ranges::find_first_of(
+             peers, other.get_label().replaced_uuids()) != peers.end();
 }
 
 uint64_t ReservedArea::get_complete_index() const {

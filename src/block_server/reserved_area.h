@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "block_server/label_copies.h"
 #include "block_server/ownership.h"
@@ -20,8 +21,10 @@ using raft::Watermark;
 class ReservedArea {
  public:
   // `write_completed` is notified after each attempt to write the progress.
+  // `served_uuids` collects the LUNs of the server that have been open.
   ReservedArea(Runtime& runtime, const BlockServerConfig& server,
-               LunConfig config, Condition& write_completed);
+               LunConfig config, Condition& write_completed,
+               std::set<uint64_t>& served_uuids);
 
   // Reads and checks the records. The caller holds the LUN's lock.
   Task<Result<void>> open(std::string volume_id);
@@ -51,9 +54,13 @@ class ReservedArea {
   uint64_t get_highest_seen_index() const { return highest_seen_index_; }
 
   // While it is set, the watermark also raises the served index.
-  void set_serving(bool is_serving) { is_serving_ = is_serving; }
+  void set_serving(bool is_serving);
   // The storage has received every extent that was committed up to this index.
   uint64_t get_complete_index() const;
+  // Whether `other` was formatted over a LUN of this LUN's store, and has been
+  // in use since. No store accepts a second uuid for one LUN id, so `other`
+  // belongs to a later store.
+  bool is_superseded_by(const ReservedArea& other) const;
 
   // Returns the highest store epoch of the watermark and the seen index.
   uint64_t get_reserved_epoch() const;
@@ -70,6 +77,7 @@ class ReservedArea {
   const LunConfig config_;
   const std::string server_address_;
   Condition& write_completed_;
+  std::set<uint64_t>& served_uuids_;
   Condition watermark_raised_;
   RecordFile record_file_;
   LabelCopies label_copies_;
