@@ -24,6 +24,22 @@ class StoreEpochTest : public StateTest {
   }
 };
 
+TEST_F(StoreEpochTest, ReportsOnlyFilesThatAreStillOpen) {
+  for (const std::string name : {"open", "closed", "closed_earlier"}) {
+    const LeasedFile file = create_leased_file(name);
+    get_result(
+        "commit {inode_id: $ lease_epoch: $ release_write_lease: true "
+        "is_file_open: true}",
+        file.inode_id, file.lease_epoch);
+    if (name == "open") continue;
+    get_result("commit {inode_id: $ lease_epoch: $ is_close_report: true}",
+               file.inode_id, file.lease_epoch - (name == "closed" ? 0 : 1));
+  }
+  begin_epoch(1);
+  EXPECT_EQ(get_state().globals.event_summary.failed_close_count, 2);
+  EXPECT_TRUE(get_state().open_writers.get_rows().empty());
+}
+
 TEST_F(StoreEpochTest, FencesEveryMemberAndReusesNoIdentifier) {
   const LeasedFile file = create_leased_file("frame");
   const proto::Grant grant = acquire_grant();
