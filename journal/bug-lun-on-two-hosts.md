@@ -44,3 +44,6 @@ counted as foreign, so it stored no watermark, and its registration could not co
 withholds the granted arenas, as a move does (rules version 2). The late write then lands only in its own range. A release that only the owner record holds counts too, because the
 replicas are often gone first when all machines shut down. The test is `test_reboot_without_release_withholds_granted_arenas`. It checks the withholding, and
 `suspects/paused_server_writes_after_lun_move` that withholding protects files. After a crash of a block server's host, up to one arena per grant is unavailable until `lun move --reuse-space`.
+
+An independent review, by a model, measured that cost: with 4 mounts on 1 GiB, each crash withheld 128 MiB, and after 7 an empty volume gave ENOSPC. It stays, because a timer or a shortage of space proves
+nothing about a paused clone. `status`, the metric `arenafs_withheld_bytes` and the runbook's section on a full disk name the space and its remedy.

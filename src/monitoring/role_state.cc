@@ -57,6 +57,9 @@ void add_volume_metrics(const proto::ClusterStatus& cluster,
                     cluster.usage().capacity_bytes());
   metrics.add_gauge("arenafs_free_bytes", "The capacity less all extents.",
                     cluster.usage().free_bytes());
+  metrics.add_gauge("arenafs_withheld_bytes",
+                    "Unused space that an earlier block server can write.",
+                    cluster.usage().withheld_bytes());
   metrics.add_gauge("arenafs_inodes", "Files and directories.",
                     cluster.usage().inode_count());
   metrics.add_counter("arenafs_fences_total",
