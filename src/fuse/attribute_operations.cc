@@ -223,17 +223,31 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
                                                          file);
 }
 
+// Returns false if the truncation can be the rollback of a failed write, and
+// would change nothing. Fails if such a one would change the size.
+Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
+                                    uint64_t size, bool has_handle) {
+  FileSystem& file_system = request.get_file_system();
+  // A rollback has the size that the kernel has cached.
+  if (file_system.truncations.consume_check(inode_id,
+                                            request.get_context().pid) ||
+      !has_handle ||
+      !file_system.kernel_inodes.was_size(to_integer(inode_id), size)) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await file_system.client.get_attributes(inode_id));
+  if (attributes.size() == size) co_return false;
+  co_return make_error(ErrorCode::kNotPermitted,
+                       "the rollback of a failed write is refused");
+}
+
 // Completes once the client has the stores that a change of `fields` follows.
 Task<Result<void>> prepare_data_update(Request request, InodeId inode_id,
-                                       int fields, bool has_handle) {
+                                       int fields, uint64_t size) {
   FileSystem& file_system = request.get_file_system();
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    if (!file_system.truncations.consume_check(inode_id,
-                                               request.get_context().pid) &&
-        has_handle) {
-      co_return make_error(ErrorCode::kNotPermitted,
-                           "the rollback of a failed write is refused");
-    }
+    co_await file_system.page_writer.prepare_partial_page(inode_id, size);
     // The kernel blocks writeback during a truncation.
     co_return co_await file_system.page_writer.wait_for_deferred_pages(
         inode_id);
@@ -256,26 +270,32 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   }
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
+  bool must_apply = true;
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     CO_RETURN_IF_ERROR(co_await reject_fenced_descriptor(request, inode_id));
+  } else {
+    CO_ASSIGN_OR_RETURN(
+        must_apply, co_await check_truncation(request, inode_id, values.st_size,
+                                              /*has_handle=*/file != nullptr));
   }
   CO_RETURN_IF_ERROR(
-      co_await prepare_data_update(request, inode_id, fields,
-                                   /*has_handle=*/file != nullptr));
+      co_await prepare_data_update(request, inode_id, fields, values.st_size));
   const bool can_keep_kernel_size =
       file_system.kernel_inodes.was_size(node, values.st_size);
   InodeOverwrite overwrite(request, node);
-  CO_ASSIGN_OR_RETURN(
-      const proto::Attributes attributes,
-      co_await overwrite.run_mutation(
-          apply_update(request, node, make_update(node, values, fields), file),
-          (fields & kTrackedFields) != 0));
+  Task<Result<proto::Attributes>> updating =
+      must_apply
+          ? apply_update(request, node, make_update(node, values, fields), file)
+          : file_system.client.get_attributes(inode_id);
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await overwrite.run_mutation(
+                          std::move(updating), (fields & kTrackedFields) != 0));
   const pid_t thread_id = request.get_context().pid;
   BufferedIo& buffered_io = file_system.buffered_io;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     buffered_io.record_truncation(attributes, thread_id);
     file_system.pages.record_truncation(attributes, !can_keep_kernel_size);
-    file_system.page_writer.record_truncation(inode_id, values.st_size);
+    file_system.page_writer.record_truncation(inode_id, attributes.size());
   } else {
     co_await buffered_io.prepare_attributes(attributes, thread_id);
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -99,6 +100,13 @@ Task<void> BufferedIo::prepare_attributes(const proto::Attributes& attributes,
   const std::shared_ptr<OpenFile> file = record_size(attributes);
   if (!file) co_return;
   const InodeId inode_id{attributes.inode_id()};
+  if (file->locked_refresh_id && thread_id != 0 &&
+      *file->locked_refresh_id == thread_id) {
+    // A running probe can have read the size before the last write set it.
+    file->update_size(
+        &SizeRange::add_size,
+        std::max(attributes.size(), std::exchange(file->direct_write_end, 0)));
+  }
   const bool is_discarded =
       co_await prepare_size(inode_id, *file, attributes.size(), thread_id);
   if (!is_discarded) co_return;
@@ -134,6 +142,8 @@ Task<Result<void>> BufferedIo::prepare_read(const proto::Attributes& attributes,
 void BufferedIo::record_truncation(const proto::Attributes& attributes,
                                    pid_t thread_id) {
   const std::shared_ptr<OpenFile> file = record_size(attributes);
+  // The caller holds the inode's lock.
+  if (file) file->direct_write_end = 0;
   if (file && pages_.can_have_pages(InodeId{attributes.inode_id()})) {
     file->record_reply(attributes.size(), thread_id);
     file->zero_fill_offset = attributes.size();
@@ -180,16 +190,28 @@ Task<void> BufferedIo::run_invalidation(InodeId inode_id,
   completed->notify_all();
 }
 
-void BufferedIo::record_page_read(InodeId inode_id, uint64_t offset,
-                                  uint64_t length, pid_t thread_id) {
+uint64_t BufferedIo::begin_page_read(InodeId inode_id, uint64_t offset,
+                                     uint64_t length, pid_t thread_id) {
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  if (!file) return;
+  if (!file) return 0;
   file->callers.add_thread(thread_id);
   PageReads& reads = file->page_reads;
   reads.offsets.add_size(offset);
   reads.offsets.add_size(offset + length);
   reads.thread_id =
       reads.thread_id.value_or(thread_id) == thread_id ? thread_id : 0;
+  file->active_reads[++file->last_read_id] = {offset, offset + length - 1};
+  return file->last_read_id;
+}
+
+void BufferedIo::end_page_read(InodeId inode_id, uint64_t read_id,
+                               uint64_t data_end) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file) return;
+  file->active_reads.erase(read_id);
+  if (data_end == 0) return;
+  file->loaded_end = std::max(file->loaded_end, data_end);
+  file->dropped_page_offset = kNoOffset;
 }
 
 // A dirty page would later overwrite the direct write.
@@ -202,13 +224,19 @@ Task<void> BufferedIo::complete_direct_write(InodeId inode_id, uint64_t offset,
                                              uint64_t length, pid_t thread_id) {
   if (length == 0) co_return;
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  if (file) file->record_write(offset + length, thread_id);
+  if (file) {
+    file->record_write(offset + length, thread_id);
+    if (!has_write_above(*file, offset + length))
+      file->direct_write_end = offset + length;
+    file->direct_write_deadline = runtime_.get_time() + kWriteReplyTimeout;
+  }
   // A page can have been read again during the write. Only some kernels drop
   // it.
   co_await pages_.invalidate_pages(inode_id, offset, length);
   if (!file || !pages_.can_have_pages(inode_id)) co_return;
   co_await remove_zero_fill(inode_id, *file, offset + length);
   file->update_size(&SizeRange::raise_size, offset + length);
+  file->direct_write_deadline = runtime_.get_time() + kWriteReplyTimeout;
 }
 
 bool BufferedIo::accept_short_read(InodeId inode_id, uint64_t end_offset,
@@ -217,20 +245,33 @@ bool BufferedIo::accept_short_read(InodeId inode_id, uint64_t end_offset,
   if (!file) return true;
   // A probe cannot see the reply to a write that is still in flight.
   if (file->kernel_size.max_size > end_offset ||
-      file->size_lowering_time >= start_time) {
+      file->size_lowering_time >= start_time ||
+      has_write_above(*file, end_offset)) {
     return false;
   }
   file->zero_fill_offset = std::min(file->zero_fill_offset, end_offset);
   return true;
 }
 
-Task<Result<void>> BufferedIo::lower_size(InodeId inode_id, int attempt_index) {
+Task<Result<void>> BufferedIo::lower_size(InodeId inode_id, uint64_t end_offset,
+                                          int attempt_index) {
   // Usually the file has only grown during the read.
   if (attempt_index == 0) co_return {};
   // The kernel sets the size, and then waits for the pages that the caller's
   // READ has locked. So the GETATTR cannot be awaited.
   const Duration refresh_time = kMinPollInterval * (1 << attempt_index);
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (has_write_above(*file, end_offset)) {
+    // Each append would raise the size again after an unlocked refresh.
+    if (!file->locked_refresh_id ||
+        *file->locked_refresh_id == kEndedRefreshId) {
+      COUNT_EVENT("fuse.size_refreshed_under_lock");
+      file->locked_refresh_id = std::make_shared<std::atomic<pid_t>>(0);
+      start_locked_refresh(mount_, inode_id, file->locked_refresh_id);
+    }
+    co_await runtime_.sleep_for(refresh_time);
+    co_return {};
+  }
   CO_RETURN_IF_ERROR(co_await probe_size(inode_id, *file, refresh_time));
   co_return {};
 }
@@ -275,6 +316,11 @@ Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
   bool is_discarded = false;
   if (pages_.can_have_pages(inode_id)) {
     is_discarded = co_await remove_zero_fill(inode_id, file, /*min_size=*/0);
+    const bool is_dropped = co_await drop_cut_page(inode_id, file, size);
+    // Another reply can have replaced `latest_size` with a lower size.
+    is_discarded |= is_dropped || size > std::min({file.zero_fill_offset,
+                                                   file.invalidation_offset,
+                                                   file.truncation_offset});
   }
   file.update_size(&SizeRange::add_size, size);
   if (file.writer_id == thread_id) file.writer_id.reset();
@@ -343,6 +389,28 @@ Task<bool> BufferedIo::remove_zero_fill(InodeId inode_id, OpenFile& file,
   }
 }
 
+Task<bool> BufferedIo::drop_cut_page(InodeId inode_id, OpenFile& file,
+                                     uint64_t size) {
+  const uint64_t page_offset = round_down(size, getpagesize());
+  const auto is_locked_by = [&](const auto& entry) {
+    return entry.second.min_size <= size && size <= entry.second.max_size;
+  };
+  if (size == page_offset || page_offset == file.dropped_page_offset ||
+      size >= std::min(file.loaded_end, file.kernel_size.max_size) ||
+      std::ranges::any_of(file.active_reads, is_locked_by)) {
+    co_return false;
+  }
+  COUNT_EVENT("fuse.cut_page_dropped");
+  co_await pages_.invalidate_pages(inode_id, size, /*length=*/1);
+  file.dropped_page_offset = page_offset;
+  co_return true;
+}
+
+bool BufferedIo::has_write_above(const OpenFile& file, uint64_t size) const {
+  return file.direct_write_end > size &&
+         runtime_.get_time() < file.direct_write_deadline;
+}
+
 Task<Result<void>> BufferedIo::refresh_attributes(InodeId inode_id,
                                                   OpenFile& file,
                                                   uint64_t size) {
@@ -390,6 +458,7 @@ Task<Result<ProbedSize>> BufferedIo::probe_size(
     file.size_lowering_time = runtime_.get_time();
   }
   file.kernel_size = new_sizes;
+  file.loaded_end = std::min(file.loaded_end, new_sizes.max_size);
   // A reply with a lower size was discarded.
   file.truncation_offset = std::max(file.truncation_offset, new_sizes.min_size);
   co_return probed;

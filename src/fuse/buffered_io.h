@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -64,9 +65,11 @@ class BufferedIo {
   // with one that lacks the data.
   Task<void> invalidate_replaced_pages(InodeId inode_id, uint64_t offset,
                                        uint64_t length, pid_t thread_id);
-  // Call it at the start of a READ that fills pages.
-  void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
-                        pid_t thread_id);
+  // Call them around a READ that fills pages. The second takes the result of
+  // the first, and the end of the data in the reply, or zero.
+  uint64_t begin_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
+                           pid_t thread_id);
+  void end_page_read(InodeId inode_id, uint64_t read_id, uint64_t data_end);
   // Call them before and after a change that bypasses the page cache.
   Task<void> prepare_direct_write(InodeId inode_id, uint64_t offset,
                                   uint64_t length);
@@ -79,7 +82,8 @@ class BufferedIo {
   // and read again.
   bool accept_short_read(InodeId inode_id, uint64_t end_offset,
                          TimePoint start_time);
-  Task<Result<void>> lower_size(InodeId inode_id, int attempt_index);
+  Task<Result<void>> lower_size(InodeId inode_id, uint64_t end_offset,
+                                int attempt_index);
   // Call it instead if the reply is sent anyway. Lowers the size afterwards.
   void force_short_read(InodeId inode_id, uint64_t end_offset);
 
@@ -145,8 +149,22 @@ class BufferedIo {
     // The same for the last write that extended the file, until a refresh.
     std::optional<pid_t> extender_id;
     TimePoint buffered_write_deadline = TimePoint::min();
+    // The highest end of the direct writes whose replies the kernel may not
+    // have applied, until that deadline. An append ends above the file if its
+    // offset is a stale size.
+    uint64_t direct_write_end = 0;
+    TimePoint direct_write_deadline = TimePoint::min();
+    // See start_locked_refresh().
+    std::shared_ptr<std::atomic<pid_t>> locked_refresh_id;
     // The READ requests since the last buffered write.
     PageReads page_reads;
+    // The first and last offset of each READ in progress, by its ID.
+    std::map<uint64_t, SizeRange> active_reads;
+    uint64_t last_read_id = 0;
+    // No page has data above it.
+    uint64_t loaded_end = 0;
+    // A page that has been dropped since the last READ.
+    uint64_t dropped_page_offset = kNoOffset;
     CallerSet callers;
     Semaphore zero_fill_mutex;
   };
@@ -163,6 +181,11 @@ class BufferedIo {
   // Returns whether that needed an invalidation.
   Task<bool> remove_zero_fill(InodeId inode_id, OpenFile& file,
                               uint64_t min_size);
+  // The kernel zeroes the page at a lower `size` in place, although a pipe can
+  // hold its old bytes. Drops that page first, and returns whether it did.
+  Task<bool> drop_cut_page(InodeId inode_id, OpenFile& file, uint64_t size);
+  // Whether a reply in flight can raise the kernel's size above `size`.
+  bool has_write_above(const OpenFile& file, uint64_t size) const;
   // Notifies `completed` at the end.
   Task<void> run_invalidation(InodeId inode_id, std::shared_ptr<OpenFile> file,
                               uint64_t offset, uint64_t length,

@@ -122,17 +122,30 @@ std::vector<Destination> find_destinations(const MappedReads::Read& read,
   return destinations;
 }
 
+// Returns an empty vector on failure. Requires clear_descriptor_table().
+std::vector<std::byte> read_back(pid_t thread_id, uint64_t address,
+                                 size_t length) {
+  std::vector<std::byte> bytes =
+      read_memory<std::byte>(thread_id, address, length);
+  if (!bytes.empty()) return bytes;
+  // Only this file reads a mapping without PROT_READ.
+  const int file = open_path(fmt::format("/proc/{}/mem", thread_id), O_RDONLY);
+  bytes.resize(length);
+  if (syscall(SYS_pread64, file, bytes.data(), length, address) !=
+      static_cast<int64_t>(length)) {
+    bytes.clear();
+  }
+  syscall(SYS_close, file);
+  return bytes;
+}
+
 // A store pins its pages too, so it counts only once it has been read back.
 // Each page is dirty by then, and no invalidation can discard it.
 Result<void> store_bytes(pid_t thread_id, uint64_t address,
                          MutableByteSpan bytes) {
   for (int index = 0; index < kMaxStoreAttemptCount; ++index) {
-    errno = 0;
     const std::vector<std::byte> stored =
-        read_memory<std::byte>(thread_id, address, bytes.size());
-    // A security module can forbid this access, although it shows the call.
-    if (stored.empty() && errno == EPERM) return {};
-    if (stored.empty()) break;
+        read_back(thread_id, address, bytes.size());
     const size_t equal_length =
         std::ranges::mismatch(bytes, stored).in1 - bytes.begin();
     if (equal_length == bytes.size()) return {};
@@ -140,7 +153,13 @@ Result<void> store_bytes(pid_t thread_id, uint64_t address,
     bytes = bytes.subspan(equal_length);
     const iovec local{bytes.data(), bytes.size()};
     const iovec remote{reinterpret_cast<void*>(address), bytes.size()};
-    process_vm_writev(thread_id, &local, 1, &remote, 1, 0);
+    const ssize_t length =
+        process_vm_writev(thread_id, &local, 1, &remote, 1, 0);
+    // A security module can forbid either access, although it shows the call.
+    if (length < 0 && errno == EPERM) return {};
+    if (stored.empty() && length == static_cast<ssize_t>(bytes.size()))
+      return {};
+    if (length < 0) break;
   }
   return make_error(
       ErrorCode::kIoError,
@@ -163,7 +182,18 @@ Result<void> store_parts(pid_t thread_id, const BufferList& data,
   return {};
 }
 
+Task<void> run_with_permit(SystemRuntime& runtime, Semaphore& permits,
+                           absl::FunctionRef<void()> function) {
+  const Semaphore::Permit permit = co_await permits.acquire();
+  co_await runtime.run_blocking(function);
+}
+
 }  // namespace
+
+Task<void> MappedReads::stop() {
+  is_stopped_ = true;
+  while (store_count_ > 0) co_await store_ended_.wait();
+}
 
 Task<Result<void>> MappedReads::store_reply(CallInspector& inspector, Read read,
                                             const BufferList& data) {
@@ -172,20 +202,28 @@ Task<Result<void>> MappedReads::store_reply(CallInspector& inspector, Read read,
   if (mappings.empty()) co_return {};
   const SystemCall call =
       co_await inspector.try_wait_for_call(read.thread_id, kInspectionTimeout);
-  Result<void> result;
   std::vector<Destination> destinations;
-  const auto store_data = [&] {
+  const auto decode_call = [&] {
     destinations =
         find_destinations(read, get_total_size(data), call, mappings);
-    if (destinations.empty()) return;
-    result = make_error(ErrorCode::kIoError,
-                        "cannot start a thread for a read into a mapping");
+  };
+  co_await run_with_permit(runtime_, inspection_permits_, decode_call);
+  if (destinations.empty()) co_return {};
+  if (is_stopped_) {
+    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+  }
+  COUNT_EVENT("fuse.read_stored_in_mapping");
+  Result<void> result = make_error(
+      ErrorCode::kIoError, "cannot start a thread for a read into a mapping");
+  const auto store_data = [&] {
     // Its page faults are requests to this daemon.
     run_on_isolated_thread(
         [&] { result = store_parts(read.thread_id, data, destinations); });
   };
-  co_await runtime_.run_blocking(store_data);
-  if (!destinations.empty()) COUNT_EVENT("fuse.read_stored_in_mapping");
+  ++store_count_;
+  co_await run_with_permit(runtime_, store_permits_, store_data);
+  --store_count_;
+  store_ended_.notify_all();
   co_return std::move(result);
 }
 
@@ -202,7 +240,7 @@ Task<std::vector<Mapping>> MappedReads::find_mappings(Read read) {
     const auto read_mappings = [&] {
       new_space->mappings = read_shared_mappings(read.thread_id);
     };
-    co_await runtime_.run_blocking(read_mappings);
+    co_await run_with_permit(runtime_, inspection_permits_, read_mappings);
     space = new_space;
     address_spaces_.insert(
         read.thread_id, space,

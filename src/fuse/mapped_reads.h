@@ -41,6 +41,10 @@ class MappedReads {
   MappedReads(SystemRuntime& runtime, std::function<bool(InodeId)> is_mappable)
       : runtime_(runtime), is_mappable_(std::move(is_mappable)) {}
 
+  // Fails later stores, and waits for the others. Requests must still be
+  // served.
+  Task<void> stop();
+
   // Call it whenever such an inode gets pages.
   void record_page_load() { ++page_load_count_; }
   // Call it before `data` is the reply to `read`. Does nothing for a caller
@@ -61,6 +65,12 @@ class MappedReads {
   SystemRuntime& runtime_;
   const std::function<bool(InodeId)> is_mappable_;
   const bool can_inspect_calls_ = can_inspect_calls();
+  // Each blocks one of the runtime's threads, which its page faults need too.
+  Semaphore store_permits_{runtime_, 6};
+  Semaphore inspection_permits_{runtime_, 6};
+  uint64_t store_count_ = 0;
+  Condition store_ended_{runtime_};
+  bool is_stopped_ = false;
   uint64_t page_load_count_ = 0;
   // By thread.
   LruCache<pid_t, std::shared_ptr<const AddressSpace>> address_spaces_{kMiB};

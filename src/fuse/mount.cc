@@ -124,6 +124,7 @@ class Mount {
       co_await wait_for_store(kNoDeadline);
       stop_deadline_ = runtime_.get_time() + operation_timeout_;
     }
+    co_await page_writer.stop_mapped_reads();
     co_await file_system_.kernel_inodes.stop();
     co_await file_system_.barrier.stop();
     co_await file_system_.writeback.stop();

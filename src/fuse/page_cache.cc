@@ -13,8 +13,8 @@ namespace {
 
 constexpr Duration kRevalidationInterval = 1s;
 constexpr Duration kLeasePollInterval = 100ms;
-constexpr Duration kMinExpiryPollInterval = 500us;
-constexpr Duration kExpiryBlockingInterval = 16ms;
+constexpr Duration kMinThreadPollInterval = 500us;
+constexpr Duration kBlockedThreadInterval = 16ms;
 constexpr Duration kPageFaultTimeout = 60s;
 // Covers the polling and the reply.
 constexpr Duration kCallFailureMargin = 300ms;
@@ -36,7 +36,6 @@ void PageCache::add_inode(const proto::Attributes& attributes) {
   if (!file) {
     file = std::make_shared<OpenFile>(runtime_);
     file->data_version = attributes.data_version();
-    file->size = attributes.size();
   }
   ++file->reference_count;
   if (!std::exchange(is_revalidation_running_, true)) {
@@ -99,7 +98,14 @@ void PageCache::record_truncation(const proto::Attributes& attributes,
         std::max(file->data_version, attributes.data_version());
     // That version can include another member's writes, and no request shows
     // when the kernel has dropped the older pages.
-    if (file->can_have_pages && is_newer) ++file->requested_drop_count;
+    file->needs_drop_at_lock |= file->can_have_pages && is_newer;
+  }
+}
+
+void PageCache::record_lock(InodeId inode_id) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (file && std::exchange(file->needs_drop_at_lock, false)) {
+    ++file->requested_drop_count;
   }
 }
 
@@ -128,7 +134,10 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   CO_ASSIGN_OR_RETURN(const uint64_t data_version,
                       co_await client_.get_remote_data_version(inode_id));
   co_await complete_drops(inode_id);
-  if (file->data_version >= data_version) co_return {};
+  const bool is_current = file->data_version >= data_version;
+  // The last opener can have exited. A lock makes its caller the opener.
+  if (is_current && !(file->has_unverified_size && file->opener_id != 0))
+    co_return {};
   // An access to a mapping past the kernel's size raises SIGBUS, and writeback
   // ends there.
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
@@ -137,11 +146,8 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   CO_RETURN_IF_ERROR(co_await inodes_.update_inode(
       to_integer(inode_id), attributes, KernelInodes::Usage::kDescriptor,
       file->opener_id));
-  if (attributes.size() != file->size &&
-      inodes_.is_unverified(to_integer(inode_id))) {
-    CO_RETURN_IF_ERROR(co_await store_last_byte(inode_id, attributes.size()));
-  }
-  file->size = attributes.size();
+  file->has_unverified_size = inodes_.is_unverified(to_integer(inode_id));
+  if (is_current) co_return {};
   co_await invalidate_pages(inode_id);
   file->data_version = std::max(file->data_version, data_version);
   co_return {};
@@ -172,7 +178,7 @@ Task<void> PageCache::wait_for_lease(InodeId inode_id, bool is_page_fault,
     co_await runtime_.sleep_for(kLeasePollInterval);
     // An invalidation stops at the page that this READ has locked.
     if (file->expiry_count > 0 && end_offset) {
-      runtime_.spawn(send_expiry(inode_id, *end_offset));
+      runtime_.spawn(send_invalidation(inode_id, *end_offset, /*length=*/0));
       end_offset.reset();
     }
   }
@@ -213,7 +219,14 @@ std::vector<InodeId> PageCache::list_inodes() const {
 
 Task<void> PageCache::send_invalidation(InodeId inode_id, uint64_t offset,
                                         uint64_t length) {
-  const Semaphore::Permit permit = co_await invalidation_permits_.acquire();
+  std::optional<Semaphore::Permit> permit = invalidation_permits_.try_acquire();
+  if (!permit) co_return co_await send_on_new_thread(inode_id, offset, length);
+  co_await send_on_runtime_thread(inode_id, offset, length, std::move(*permit));
+}
+
+Task<void> PageCache::send_on_runtime_thread(
+    InodeId inode_id, uint64_t offset, uint64_t length,
+    [[maybe_unused]] Semaphore::Permit permit) {
   if (session_ == nullptr) co_return;
   COUNT_EVENT("fuse.pages_invalidated");
   // Fails only if the kernel has no such inode or no such mount any more.
@@ -227,55 +240,29 @@ Task<void> PageCache::send_invalidation(InodeId inode_id, uint64_t offset,
   invalidation_ended_.notify_all();
 }
 
-Task<Result<void>> PageCache::store_last_byte(InodeId inode_id, uint64_t size) {
-  if (size == 0) co_return {};
-  // The byte must not replace a store that has not been written back.
-  co_await invalidate_pages(inode_id, size - 1, /*length=*/1);
-  CO_ASSIGN_OR_RETURN(const OpenedFile opened,
-                      co_await client_.open_file(inode_id, OpenMode()));
-  const Result<BufferList> data =
-      co_await client_.read(opened.handle, size - 1, /*length=*/1);
-  std::ignore = co_await client_.close_file(opened.handle);
-  if (data.has_error()) co_return data.get_error();
-  // The file has shrunk again.
-  if (get_total_size(data.get_value()) == 0) co_return {};
-  const Semaphore::Permit permit = co_await invalidation_permits_.acquire();
-  if (session_ == nullptr) co_return {};
-  COUNT_EVENT("fuse.size_stored");
-  // A byte at the start of a page makes that page valid.
-  record_page_use(inode_id);
-  fuse_bufvec vector{.count = 1};
-  vector.buf[0] = {.size = 1, .mem = data.get_value().back().data()};
-  const auto store = [&] {
-    fuse_lowlevel_notify_store(session_, to_integer(inode_id), size - 1,
-                               &vector, FUSE_BUF_NO_SPLICE);
-  };
-  const auto position = invalidating_inode_ids_.insert(inode_id);
-  co_await runtime_.run_blocking(store);
-  invalidating_inode_ids_.erase(position);
-  invalidation_ended_.notify_all();
-  co_return {};
-}
-
-Task<void> PageCache::send_expiry(InodeId inode_id, uint64_t offset) {
-  std::optional<Semaphore::Permit> permit = co_await expiry_permits_.acquire();
+Task<void> PageCache::send_on_new_thread(InodeId inode_id, uint64_t offset,
+                                         uint64_t length) {
+  std::optional<Semaphore::Permit> permit =
+      co_await new_thread_permits_.acquire();
   if (session_ == nullptr) co_return;
   std::future<int> sending;
   try {
     sending = std::async(std::launch::async, fuse_lowlevel_notify_inval_inode,
-                         session_, to_integer(inode_id), offset, /*len=*/0);
+                         session_, to_integer(inode_id), offset, length);
   } catch (const std::system_error& error) {
     spdlog::warn("cannot start a thread for an invalidation: {}", error.what());
   }
   if (!sending.valid()) {
-    co_return co_await send_invalidation(inode_id, offset, /*length=*/0);
+    Semaphore::Permit runtime_permit = co_await invalidation_permits_.acquire();
+    co_return co_await send_on_runtime_thread(inode_id, offset, length,
+                                              std::move(runtime_permit));
   }
   const auto position = invalidating_inode_ids_.insert(inode_id);
-  for (Duration interval = kMinExpiryPollInterval;
+  for (Duration interval = kMinThreadPollInterval;
        sending.wait_for(0s) != std::future_status::ready;
        interval = std::min(2 * interval, kLeasePollInterval)) {
     // The other files must not wait for a page that a fault has locked.
-    if (interval >= kExpiryBlockingInterval) permit.reset();
+    if (interval >= kBlockedThreadInterval) permit.reset();
     co_await runtime_.sleep_for(interval);
   }
   invalidating_inode_ids_.erase(position);
@@ -345,7 +332,8 @@ Task<void> PageCache::expire_pages(InodeId inode_id,
                                    std::shared_ptr<OpenFile> file) {
   COUNT_EVENT("fuse.pages_expired");
   ++file->expiry_count;
-  co_await send_expiry(inode_id, /*offset=*/0);
+  // The file's mutex can wait for a page that a fault has locked.
+  co_await send_invalidation(inode_id, /*offset=*/0, /*length=*/0);
   --file->expiry_count;
 }
 

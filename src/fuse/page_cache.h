@@ -47,6 +47,11 @@ class PageCache {
   // can have pinned them.
   Task<void> prepare_open(const proto::Attributes& attributes,
                           bool must_drop_pages);
+  // Whether the kernel can have missed another member's resize.
+  bool has_unverified_size(InodeId inode_id) const {
+    const std::shared_ptr<OpenFile> file = find_file(inode_id);
+    return file && file->has_unverified_size;
+  }
   // Whether the daemon is making the kernel drop pages of the inode.
   bool is_invalidating(InodeId inode_id) const {
     return invalidating_inode_ids_.contains(inode_id) ||
@@ -60,6 +65,8 @@ class PageCache {
   void record_truncation(const proto::Attributes& attributes,
                          bool changes_kernel_size);
 
+  // Call it before revalidate_pages() for a lock that has been granted.
+  void record_lock(InodeId inode_id);
   // Starts to drop all pages, for a caller that cannot wait for that.
   void request_drop(InodeId inode_id);
   // Completes once the drops that have been requested so far are done.
@@ -101,10 +108,12 @@ class PageCache {
     // One for all handles, and one for each prepare_open().
     uint64_t reference_count = 0;
     uint64_t data_version = 0;
-    // At the open or the last revalidation.
-    uint64_t size = 0;
+    // The last revalidation could not reach the kernel's inode.
+    bool has_unverified_size = false;
     pid_t opener_id = 0;
     bool can_have_pages = false;
+    // After a truncation. A drop for each stat(2) would detach pinned pages.
+    bool needs_drop_at_lock = false;
     bool is_revalidating = false;
     // The invalidations for the end of a lease that have not completed.
     uint64_t expiry_count = 0;
@@ -125,12 +134,12 @@ class PageCache {
   std::vector<InodeId> list_inodes() const;
   Task<void> send_invalidation(InodeId inode_id, uint64_t offset,
                                uint64_t length);
-  // Raises the kernel's size to `size` without a call on the mount. The pages
-  // must be invalidated afterwards.
-  Task<Result<void>> store_last_byte(InodeId inode_id, uint64_t size);
-  // Drops the pages from `offset` on, for the end of a lease. It can block for
-  // as long as a page fault waits, so it takes no thread of the runtime.
-  Task<void> send_expiry(InodeId inode_id, uint64_t offset);
+  // As send_invalidation(), which blocked invalidations cannot delay. It can
+  // block for as long as a READ waits, so it takes no thread of the runtime.
+  Task<void> send_on_new_thread(InodeId inode_id, uint64_t offset,
+                                uint64_t length);
+  Task<void> send_on_runtime_thread(InodeId inode_id, uint64_t offset,
+                                    uint64_t length, Semaphore::Permit permit);
   Task<void> run_revalidation();
   Task<void> revalidate_file(InodeId inode_id, std::shared_ptr<OpenFile> file);
   Task<void> run_lease_watch();
@@ -148,7 +157,7 @@ class PageCache {
   // these flags, which are never cleared.
   std::vector<bool> page_use_flags_ = std::vector<bool>(4 * kMiB);
   Semaphore invalidation_permits_{runtime_, kMaxInvalidationCount};
-  Semaphore expiry_permits_{runtime_, kMaxInvalidationCount};
+  Semaphore new_thread_permits_{runtime_, kMaxInvalidationCount};
   std::multiset<InodeId> invalidating_inode_ids_;
   Condition invalidation_ended_{runtime_};
   // When run_lease_watch() last saw a live lease.

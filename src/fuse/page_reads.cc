@@ -1,7 +1,10 @@
 #include "fuse/page_reads.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+
+#include <algorithm>
 
 #include "base/counter.h"
 #include "client/membership.h"
@@ -31,19 +34,46 @@ Task<std::optional<SystemCall>> find_waiting_call(Request request) {
   co_return std::nullopt;
 }
 
-enum class Origin { kPageFault, kSystemCall, kUnknown };
+// kOther includes a call that only has a pointer into a mapping.
+enum class Origin { kPageFault, kReadingCall, kOther };
+
+// The calls that read pages as a file's data. The second ones do so only
+// through a buffered handle.
+constexpr auto kSpliceCalls = std::to_array<int64_t>(
+    {SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_io_uring_enter});
+constexpr auto kReadCalls = std::to_array<int64_t>(
+    {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2, SYS_io_submit});
 
 // A handle that was opened for execution has no descriptor, so it serves only
 // page faults.
 Task<Origin> find_origin(Request request, int open_flags) {
   if ((open_flags & kExecutionFlag) != 0) co_return Origin::kPageFault;
   const std::optional<SystemCall> call = co_await find_waiting_call(request);
-  if (!call) co_return Origin::kUnknown;
-  co_return call->number < 0 ? Origin::kPageFault : Origin::kSystemCall;
+  if (!call) co_return Origin::kOther;
+  if (call->number < 0) co_return Origin::kPageFault;
+  const bool is_reading =
+      std::ranges::count(kSpliceCalls, call->number) > 0 ||
+      (request.get_file_system().buffered_io.is_buffered(open_flags) &&
+       std::ranges::count(kReadCalls, call->number) > 0);
+  co_return is_reading ? Origin::kReadingCall : Origin::kOther;
 }
 
 bool is_single_page(uint64_t length) {
   return length <= static_cast<uint64_t>(getpagesize());
+}
+
+// Delays a READ whose failure can raise SIGBUS. Returns true if the lease had
+// lapsed, and has returned.
+Task<bool> wait_for_lease(Request request, InodeId inode_id, uint64_t offset,
+                          uint64_t length, int open_flags) {
+  FileSystem& file_system = request.get_file_system();
+  const Membership& membership = file_system.client.get_membership();
+  if (membership.is_live() || !is_single_page(length)) co_return false;
+  const Origin origin = co_await find_origin(request, open_flags);
+  if (origin == Origin::kReadingCall) co_return false;
+  co_await file_system.pages.wait_for_lease(
+      inode_id, origin == Origin::kPageFault, offset + length);
+  co_return membership.is_live();
 }
 
 // Whether the READ may get a short reply although the kernel's size can
@@ -65,16 +95,13 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
   const InodeId inode_id = handle.inode_id;
   BufferedIo& buffered_io = file_system.buffered_io;
   file_system.pages.record_page_use(inode_id);
-  buffered_io.record_page_read(inode_id, offset, length,
-                               request.get_context().pid);
-  if (!file_system.client.get_membership().is_live() &&
-      is_single_page(length)) {
-    const Origin origin = co_await find_origin(request, open_flags);
-    if (origin != Origin::kSystemCall) {
-      co_await file_system.pages.wait_for_lease(
-          inode_id, origin == Origin::kPageFault, offset + length);
-    }
-  }
+  const uint64_t read_id = buffered_io.begin_page_read(
+      inode_id, offset, length, request.get_context().pid);
+  uint64_t data_end = 0;
+  const absl::Cleanup read_ender = [&] {
+    buffered_io.end_page_read(inode_id, read_id, data_end);
+  };
+  co_await wait_for_lease(request, inode_id, offset, length, open_flags);
   CO_RETURN_IF_ERROR(
       co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
   const bool is_readahead = !is_single_page(length);
@@ -88,8 +115,18 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
       is_readahead ? kReadaheadLoweringTimeout : kPageLoweringTimeout;
   for (int attempt_index = 0;; ++attempt_index) {
     const TimePoint start_time = file_system.runtime.get_time();
-    CO_ASSIGN_OR_RETURN(BufferList buffers, co_await file_system.client.read(
-                                                handle.file, offset, length));
+    Result<BufferList> result =
+        co_await file_system.client.read(handle.file, offset, length);
+    if (result.has_error()) {
+      const bool has_resumed = co_await wait_for_lease(
+          request, inode_id, offset, length, open_flags);
+      if (!has_resumed) co_return result.get_error();
+      CO_RETURN_IF_ERROR(
+          co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
+      --attempt_index;
+      continue;
+    }
+    BufferList& buffers = result.get_value();
     const uint64_t size = get_total_size(buffers);
     if (size < length &&
         !buffered_io.accept_short_read(inode_id, offset + size, start_time)) {
@@ -98,7 +135,8 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
       if (remaining_time > Duration::zero()) {
         const TimePoint lowering_time = file_system.runtime.get_time();
         // After a lazy unmount, it fails unless a caller has a descriptor.
-        lowered = co_await buffered_io.lower_size(inode_id, attempt_index);
+        lowered = co_await buffered_io.lower_size(inode_id, offset + size,
+                                                  attempt_index);
         remaining_time -= file_system.runtime.get_time() - lowering_time;
         if (!lowered.has_error()) continue;
       }
@@ -112,6 +150,7 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
                                                   offset + size);
     }
     file_system.page_writer.record_page_read(inode_id, offset, length, buffers);
+    if (size > 0) data_end = offset + size;
     co_return std::move(buffers);
   }
 }

@@ -54,6 +54,7 @@ class PageWriter {
   Task<Result<void>> prepare_direct_read(CallInspector& inspector,
                                          MappedReads::Read read,
                                          const BufferList& data);
+  Task<void> stop_mapped_reads() { return mapped_reads_.stop(); }
   // Call it before a change that the kernel applies to its pages itself, with
   // each `offset` at which it begins or ends.
   Task<void> prepare_partial_page(InodeId inode_id, uint64_t offset);
@@ -161,7 +162,8 @@ class PageWriter {
                                      uint64_t offset, Buffer data);
   // Returns the bytes to write for `pages`. Requires the write lease.
   Task<Result<Buffer>> merge_pages(File& file, FileHandle* handle,
-                                   uint64_t offset, Buffer pages);
+                                   uint64_t offset, Buffer pages,
+                                   uint64_t file_size);
   // Fails if neither the memory nor the spool can hold `data`.
   Result<void> defer_pages(const std::shared_ptr<File>& file,
                            FileHandle* handle, uint64_t offset, ByteSpan data);

@@ -75,9 +75,28 @@ std::future<Result<ProbedSize>> start_size_probe(
   return future;
 }
 
+void start_locked_refresh(const MountLocation& mount, InodeId inode_id,
+                          std::shared_ptr<std::atomic<pid_t>> thread_id) {
+  const auto seek_to_end = [mount, inode_id, thread_id] {
+    const int file =
+        clear_descriptor_table()
+            ? open_node(mount, to_integer(inode_id), /*generation=*/0,
+                        O_RDONLY | O_NONBLOCK | O_DIRECT)
+            : -1;
+    *thread_id = gettid();
+    lseek(file, 0, SEEK_END);
+    *thread_id = kEndedRefreshId;
+    clear_descriptor_table();
+  };
+  try {
+    std::thread(seek_to_end).detach();
+  } catch (const std::system_error&) {
+    *thread_id = kEndedRefreshId;
+  }
+}
+
 bool can_probe_sizes() {
-  return read_caller(gettid(), geteuid(), getegid())
-      .has_capability(CAP_DAC_READ_SEARCH);
+  return read_capability(gettid(), geteuid(), CAP_DAC_READ_SEARCH);
 }
 
 }  // namespace arenafs::fuse

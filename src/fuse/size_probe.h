@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <future>
+#include <memory>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -23,6 +25,13 @@ struct ProbedSize {
 std::future<Result<ProbedSize>> start_size_probe(
     const MountLocation& mount, InodeId inode_id,
     const std::vector<pid_t>& caller_ids, bool should_refresh);
+
+// Starts a detached thread that makes the kernel send a GETATTR under the
+// inode's lock, and so while no write is in flight. `thread_id` gets the
+// thread's ID for that request, and kEndedRefreshId afterwards.
+inline constexpr pid_t kEndedRefreshId = -1;
+void start_locked_refresh(const MountLocation& mount, InodeId inode_id,
+                          std::shared_ptr<std::atomic<pid_t>> thread_id);
 
 // Returns whether the process has the privilege for start_size_probe().
 bool can_probe_sizes();

@@ -198,3 +198,31 @@ def test_owner_of_shared_memory_ends_with_its_last_close(paths):
             fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 1)
             assert not try_nested_lock()
         wait_until(try_nested_lock, "the first mount has closed the file")
+
+
+def test_truncation_of_a_page_without_a_copy_keeps_a_remote_write(paths):
+    size = 48 * MIB
+    paths[0].write_bytes(b"." * 10)
+    os.truncate(paths[0], size)
+    with map_file(paths[0]) as (descriptor, data):
+        assert data[:].count(b".") == 10
+        data[0] = b"a"
+        write_at_offset(paths[1], b"b", 1)
+        os.ftruncate(descriptor, 3)
+        expected_data = b"ab."
+        try:
+            os.fsync(descriptor)
+        except OSError:
+            expected_data = b".b."
+    assert paths[1].read_bytes() == expected_data
+
+
+def test_truncation_of_a_page_without_a_copy_keeps_its_stores(paths):
+    paths[0].write_bytes(b"." * 10)
+    os.truncate(paths[0], 48 * MIB)
+    with map_file(paths[0]) as (descriptor, data):
+        assert data[:].count(b".") == 10
+        data[0] = b"a"
+        os.ftruncate(descriptor, 3)
+        os.fsync(descriptor)
+    assert paths[1].read_bytes() == b"a.."
