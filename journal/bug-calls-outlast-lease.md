@@ -10,13 +10,13 @@ waited behind a held page kept one of 24 permits.
 
 **Fix.**
 
-- Only a certain page fault waits 60 s: its thread is outside any call, or its handle was opened for execution. A caller in a system call fails at once. One that the daemon
-  cannot inspect waits until one lease period after the lapse.
+- Only a certain page fault waits 60 s: its thread is outside any call, or its handle was opened for execution. A call that reads the file fails at once. Any other
+  caller waits until one lease period after the lapse. A READ that is in flight at the lapse follows the same rule; it raised SIGBUS in 4 of 20 runs before.
 - Dirty pages above the budget go to an unlinked file in `/var/tmp`. If that fails, they wait for one lease period.
-- The invalidations for a lapse have threads of their own, and one that blocks gives its permit back.
+- An invalidation that finds no free permit gets a thread of its own.
 
 **Tests.** The cases `calls_outlast_lease_period`, `buffered_read_outlasts_lease` and `blocked_faults_keep_stale_pages`.
 
-**Cost.** With a daemon that cannot inspect it, a program gets SIGBUS for a library or a data file in a lapse of over 6 s. A call whose buffer is an unloaded page gives EFAULT in a lapse.
+**Cost.** With a daemon that cannot inspect it, a program gets SIGBUS for a library or a data file in a lapse of over 6 s. A call whose buffer is an unloaded page gives EFAULT in such a lapse.
 
 **What remains.** A call that needs the very page for which a fault waits sleeps on its lock (`filemap_update_page`), without a request.

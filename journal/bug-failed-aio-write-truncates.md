@@ -20,3 +20,6 @@ the write of another fails at that moment.
 
 **Without `O_DIRECT`.** An independent test of mounts, by a model, lost 1,024,000 closed bytes to an io_uring append that exceeded a quota. Linux 7.3 sends every
 asynchronous call on a handle that bypasses the page cache through `fuse_direct_IO`. The filter now covers each such writable handle. The case is `failed_io_uring_append_truncates`.
+
+That made the shared record of hidden callers matter in plain use: 157 of 163 truncations beside a failing writer got EPERM (the case `container_truncation_gives_eperm`). Only a truncation to
+a size that the kernel can have is suspected now. If the file has that size, it succeeds without a mutation.

@@ -35,3 +35,9 @@ writer. Neither was measured. The refused copies share no extents.
 
 **What remains.** Without a lock, a store of the value that a stale page already has is invisible, so another mount's write of
 that byte in the preceding second wins. A copy can still discard a store if the file's first `O_RDWR` open and that store both happen during the copy.
+
+## Partial updates of a page without a copy
+
+A truncation or a buffered write inside such a page made its checksum match anything, so the writeback undid another mount's bytes. The daemon now reads the page
+first, and takes it as the copy if it matches the checksum. Otherwise the conflict stays, and the writeback gives EIO. That costs one read. The tests are in
+`page_bases_test.cc`, and those named `without_a_copy` in `tests/posix/test_shared_mappings.py`.

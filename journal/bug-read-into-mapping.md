@@ -34,3 +34,16 @@ Rejected on paper: failing the READ if a page was written back meanwhile. That W
 
 **What remains.** Asynchronous reads, reads from another mount or with `O_DIRECT` from another file system, and callers that the daemon cannot inspect.
 The daemon cannot see which pages are pinned.
+
+The case `remote_read_into_mapping_is_lost` shows that. `fuse_file_mmap` (`fs/fuse/file.c`, Linux 6.12) invalidates without a request, and such a read never reaches this daemon.
+
+**Regressions**, found by an independent test of this fix, by a model:
+
+| Symptom | Fix | Case |
+|---|---|---|
+| 64 such reads took every thread of the runtime, and deadlocked | At most 6 stores and 6 inspections run at once | `parallel_reads_into_mapping_deadlock` |
+| EIO for a mapping without `PROT_READ` | The bytes are read back through `/proc/TID/mem` | `read_into_write_only_mapping_fails` |
+| SIGTERM during a store hung the daemon | The stop waits for the stores first | `sigterm_during_read_into_mapping` |
+| 24 blocked drops delayed the opens of all other files | Without a free permit, an invalidation gets its own thread | `blocked_faults_delay_other_opens` |
+
+That test also saw direct reads run up to 10 times slower beside another process's page faults. That cost remains.

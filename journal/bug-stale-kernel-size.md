@@ -27,3 +27,9 @@ during a lapse.
 
 **What remains.** For up to 1 s, and without a lock, those calls still end at the old size, and a store above it is not written.
 A stopped daemon invalidates nothing.
+
+The case `unlocked_store_above_stale_size` shows the lost store. `fuse_send_writepage` cuts the page at the kernel's size, and `fuse_retrieve` does too (Linux 6.12), so the
+daemon never sees those bytes. Only a recall of the size before the other mount's commit would help. That was not attempted.
+
+A pause of the daemon could hide a whole lapse from the watch that drops the pages. It now compares the start times of the lease. A write lease that was revoked without notice
+still hides later writes, because `get_remote_data_version` trusts it.

@@ -10,3 +10,17 @@
 
 Not tried: `lseek(SEEK_END)` sends its GETATTR under the inode's lock, so a probe could use it to lower the size while no append is
 in flight, without a SETATTR.
+
+## Second attempt
+
+| Cause | Change | Result of the change, added to the preceding ones |
+|---|---|---|
+| An append at a stale size raises the kernel's size after a probe | A short READ waits for a GETATTR of the daemon's `lseek(SEEK_END)`, which holds the inode's lock | `sendfile_zeros_after_log_rotation`: zeros in 7 of 305 calls |
+| `truncate_pagecache` zeroes the page at a lower size in place, while that page is in the pipe of the `sendfile` whose READ is waiting | The daemon drops that page before it reports the size | 0 in 23 runs |
+| The daemon cannot wait for hidden callers | A delay of 100 ms instead | `reads_return_unwritten_zeros` still failed 3 of 3 runs. Removed |
+| Pages were dropped up to the latest size, which a slower reply can have lowered | The kernel discards a reply whose size exceeds a zero fill | That case passed its one run |
+
+All runs were at a load average above 80, with only 80 to 234 calls per run of the first case. Both cases therefore stay expected failures. Nothing waits for a hidden caller that is
+preempted between the page and the size.
+
+**Cost.** Beside truncations every 50 ms, a `sendfile` took 65 to 190 ms on that machine.
