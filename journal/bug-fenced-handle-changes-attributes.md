@@ -25,6 +25,9 @@ The copy came second. Before it, an inherited fenced descriptor passed, and a pr
 **Failed attempt.** The first version also refused callers that had opened no live handle, and all callers with the ID 0. An independent
 test, by a model, showed that this failed `tool > frame` and, with the daemon in a container, every `chmod` by path.
 
-**Tests.** `fenced_handle_changes_attributes`, `fenced_lock_holder_keeps_reading`, `fenced_handle_blocks_new_jobs` and `tests/faults/test_fenced_descriptors.py`.
+**Set-group-ID.** A write through a fenced descriptor failed, but first cleared that bit, as an independent test of the mounts, by a model, showed. The
+handle is now checked before the change.
+
+**Tests.** `fenced_write_clears_set_group_id`, `fenced_handle_changes_attributes`, `fenced_lock_holder_keeps_reading`, `fenced_handle_blocks_new_jobs` and `tests/faults/test_fenced_descriptors.py`.
 
 **Cost.** None without a fenced handle.

@@ -107,7 +107,8 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   if (!handle.is_buffered && inodes.is_refreshing(node)) {
     co_await inodes.wait_until_idle(node);
   }
-  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node));
+  CO_RETURN_IF_ERROR(
+      co_await clear_foreign_set_group_id(request, node, handle.file));
   WriteOptions options = co_await make_append_options(
       request, info, kernel_offset, data.get_span());
   Buffer page_data;
@@ -215,7 +216,7 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
     CO_RETURN_IF_ERROR(co_await client.check_space(file, offset, length));
   }
-  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node));
+  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node, file));
   const bool clears_privileges = request.must_clear_privileges();
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(
@@ -311,7 +312,8 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(
       get_handle(source).inode_id));
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(target_id));
-  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, target_node));
+  CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(
+      request, target_node, get_handle(target).file));
   Result<uint64_t> copied = co_await file_system.client.copy_range(
       get_handle(source).file, source_offset, get_handle(target).file,
       target_offset, length, request.must_clear_privileges());

@@ -9,8 +9,8 @@ bool has_plain_set_group_id(uint32_t mode) {
 
 }  // namespace
 
-Task<Result<void>> clear_foreign_set_group_id(Request request,
-                                              fuse_ino_t node) {
+Task<Result<void>> clear_foreign_set_group_id(Request request, fuse_ino_t node,
+                                              const FileHandle* file) {
   KernelInodes& inodes = request.get_file_system().kernel_inodes;
   if (!has_plain_set_group_id(inodes.get_permissions(node).mode)) co_return {};
   Client& client = request.get_client();
@@ -20,6 +20,7 @@ Task<Result<void>> clear_foreign_set_group_id(Request request,
   const Caller caller = co_await request.read_caller();
   // The bit grants nothing, so a possible member keeps it, as before Linux 6.2.
   if (!caller.is_complete || caller.may_set_group_id(inode)) co_return {};
+  if (file != nullptr) CO_RETURN_IF_ERROR(client.check_generation(file));
   proto::SetAttributes update;
   update.set_inode_id(inode.inode_id());
   update.set_clear_set_group_id(true);

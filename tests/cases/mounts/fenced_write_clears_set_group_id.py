@@ -1,0 +1,35 @@
+"""A write through a fenced descriptor gives EIO, but still clears set-group-ID (R4).
+
+The control makes no write.
+"""
+
+import os
+import stat
+
+from case_calls import libc, try_call
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+MODE = 0o2666
+FOREIGN_UID = 1000
+
+
+def run_case():
+    with start_cluster(mounts=2) as cluster:
+        a, b = (path / "file" for path in cluster.get_mount_paths())
+        a.touch()
+        os.chown(a, 2000, 2000)
+        a.chmod(MODE)
+        descriptor = os.open(a, os.O_WRONLY)
+        cluster.run_command("fence", "mount-0")
+        cluster.wait_until_writable(0)
+        os.seteuid(FOREIGN_UID)
+        outcome = "none" if IS_CONTROL else try_call(os.write, descriptor, b"x")
+        os.seteuid(0)
+        libc.close(descriptor)
+        mode = stat.S_IMODE(b.stat().st_mode)
+    print(f"fenced write: {outcome}; mode on B: {mode:o}; expected: {MODE:o}")
+    return mode != MODE
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
