@@ -13,6 +13,12 @@ never reveals them. Commands of 0.1.0 replay as before.
 **Holes** proceeded in such steps too, from the end. Now the first command enters the rest of the hole in the table `pending_holes`, and reads, copies and
 compactions omit its slices. The same commands as above erase them. The table is new in snapshot version 5.
 
-**Tests.** `truncate_is_not_atomic` and `src/metadata/tests/truncation_test.cc`.
+The first version erased that row in the destructor of `FileEditor`, which in a reclaim read the inode after its erasure. An independent review, by a model, found it. The reclaim
+now erases the row itself.
 
-**Cost.** After such a crash, the remaining slices keep their space and count against quotas until the file is written, resized or deleted.
+**Abandoned steps.** Two independent tests, by models, showed that after the sender's death the slices kept their space and their quota charge until the next write. The
+leader now scans the inodes, 4,096 every 25 ms, and erases such slices of a file without a write lease.
+
+**Tests.** `interrupted_truncation_keeps_space`, `truncate_is_not_atomic` and `src/metadata/tests/truncation_test.cc`.
+
+**Cost.** After such a crash, the remaining slices keep their space and count against quotas until the scan reaches the file: at most 10 minutes for 100 million inodes, by its pacing.

@@ -143,11 +143,6 @@ FileEditor::FileEditor(Context& context, InodeId inode_id)
 
 FileEditor::~FileEditor() {
   add_file_bytes(context_.state, inode_id_, added_bytes_);
-  // Also precedes the end of a reclaim.
-  if (inode_.mapped_bytes == 0) {
-    context_.state.pending_holes.erase_range({inode_id_, 0},
-                                             {inode_id_, kMaxUint64});
-  }
 }
 
 void FileEditor::erase_range(uint64_t start, uint64_t end) {

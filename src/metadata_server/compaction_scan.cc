@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "metadata/compaction.h"
 #include "metadata/extent_map.h"
+#include "metadata_server/hidden_slice_scan.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -75,6 +76,7 @@ void send_to_random_mount(LeaderTerm& term, proto::Notice::FileRange range) {
 }  // namespace
 
 Task<void> run_compaction_scan(std::shared_ptr<LeaderTerm> term) {
+  term->runtime.spawn(run_hidden_slice_scan(term));
   while (term->is_active()) {
     const uint64_t max_data_version =
         term->state.get_state()->globals.applied_index;

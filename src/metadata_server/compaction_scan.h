@@ -10,6 +10,7 @@ namespace arenafs::metadata_server {
 
 // Runs until `term` ends. Scans all extents in passes, and asks a mount
 // to compact the files that have not changed since the previous pass.
+// Also starts the scan for the other kind of unused space, hidden slices.
 Task<void> run_compaction_scan(std::shared_ptr<LeaderTerm> term);
 
 }  // namespace arenafs::metadata_server

@@ -23,6 +23,7 @@ size_t erase_inode(Context& context, InodeId inode_id) {
   }
   row_count += erase_extended_attributes(state, inode_id);
   state.symlink_targets.erase_row(inode_id);
+  state.pending_holes.erase_range({inode_id, 0}, {inode_id, kMaxUint64});
   state.inodes.erase_row(inode_id);
   state.indexes.unlinked_inode_ids.erase(inode_id);
   context.effects.reclaimed_inode_ids.push_back(inode_id);

@@ -8,15 +8,24 @@
 #include "metadata/write_leases.h"
 
 namespace arenafs::metadata {
+namespace {
+
+// Takes one step of an unfinished hole or truncation. Returns false if more
+// remain.
+bool erase_unreachable_slices(Context& context, InodeId inode_id) {
+  return erase_hidden_slices(context, inode_id) &&
+         (!has_truncated_slices(context.state.inodes.get_row(inode_id)) ||
+          erase_truncated_slices(context, inode_id));
+}
+
+}  // namespace
 
 MutationOutcome apply_acquire_write_lease(
     Context& context, const proto::AcquireWriteLease& request) {
   const InodeId inode_id{request.inode_id()};
-  ASSIGN_OR_RETURN(const InodeRow* inode, read_regular_file(context, inode_id));
+  RETURN_IF_ERROR(read_regular_file(context, inode_id));
   RETURN_IF_ERROR(check_lease_available(context, inode_id));
-  const bool is_partial = !erase_hidden_slices(context, inode_id) ||
-                          (has_truncated_slices(*inode) &&
-                           !erase_truncated_slices(context, inode_id));
+  const bool is_partial = !erase_unreachable_slices(context, inode_id);
   proto::MutationResult result = make_inode_result(context.state, inode_id);
   result.set_is_partial(is_partial);
   if (!is_partial) {
@@ -29,6 +38,11 @@ void apply_revoke_write_lease(Context& context,
                               const proto::RevokeWriteLease& request) {
   const InodeId inode_id{request.inode_id()};
   const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
+  if (lease == nullptr && request.lease_epoch() == 0 &&
+      context.rules_version >= 2 &&
+      !read_regular_file(context, inode_id).has_error()) {
+    erase_unreachable_slices(context, inode_id);
+  }
   if (lease == nullptr || lease->epoch != LeaseEpoch{request.lease_epoch()}) {
     return;
   }

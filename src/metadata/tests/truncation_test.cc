@@ -136,11 +136,26 @@ TEST_F(TruncationTest, AbandonedHoleHidesNoLaterWrite) {
 
 TEST_F(TruncationTest, ReclaimErasesThePendingHole) {
   start_hole();
+  // Its row takes the place of the erased one.
+  const LeasedFile next = create_leased_file("next");
+  ASSERT_EQ(commit_slices(next, 5,
+                          {make_slice(0, 5, acquire_grant().arena_address())}),
+            kSuccess);
   get_result("remove {parent_id: 1 name: 'f'}");
   while (machine.get_state()->inodes.find_row(InodeId{file.inode_id}) !=
          nullptr) {
     ASSERT_EQ(run_command("reclaim {inode_ids: $}", file.inode_id), kSuccess);
   }
+  EXPECT_THAT(machine.check_invariants(), IsEmpty());
+}
+
+TEST_F(TruncationTest, LeaderFinishesAnAbandonedTruncation) {
+  abandon_truncation();
+  for (int step = 0; step < 2; ++step) {
+    ASSERT_EQ(run_command("revoke_write_lease {inode_id: $}", file.inode_id),
+              kSuccess);
+  }
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), 1);
   EXPECT_THAT(machine.check_invariants(), IsEmpty());
 }
 
