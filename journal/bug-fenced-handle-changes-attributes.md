@@ -17,6 +17,7 @@ inspects the caller of each attribute change:
 | Unknown, or the copy fails | If the caller's process opened a fenced handle of the inode |
 
 The copy came second. Before it, an inherited fenced descriptor passed, and a process with both kinds of handle got EIO through either.
+Its first version blocked a thread of the event loop for each copy, so 64 concurrent calls deadlocked the daemon, as an independent test, by a model, showed.
 
 **Still open.** A call from outside the daemon's PID namespace passes, as does one through an inherited descriptor if the daemon lacks `CAP_SYS_PTRACE`. In Linux 6.12,
 `fuse_do_setattr` (fs/fuse/dir.c) names a handle only with `ATTR_FILE`, which `fchmod`, `fchown` and `futimens` do not set, and such a caller has the ID 0. Its request equals that of a

@@ -9,6 +9,9 @@ From a reading of the code, by a model.
 **Fix.** The leader scans all extents, 4,096 every 25 ms, with 5 s between passes. For a mostly unused one whose only file has not changed since the previous pass, it
 sends a random mount a notice with the range. It skips damaged extents, and files for which a plan would be empty.
 
+**Regression.** A restore raises every data version, so the scan moved files that the restored backup still names, and a second restore of it damaged them, as an independent
+test, by a model, showed. A restore now counts as a backup for the compaction.
+
 **Test.** `test_space_is_freed_without_a_later_change`.
 
 **Cost.** An idle mount can read and write in the background. The scan was not measured. An extent that two files still share is not rewritten, by design.

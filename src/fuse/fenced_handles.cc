@@ -12,6 +12,7 @@ namespace arenafs::fuse {
 namespace {
 
 constexpr Duration kInspectionTimeout = 1s;
+constexpr Duration kProbePollInterval = 1ms;
 
 // Returns nothing if the call is unknown, or can name either a descriptor or a
 // path, as those with AT_EMPTY_PATH and those of io_uring can.
@@ -92,17 +93,21 @@ Task<Result<void>> reject_fenced_descriptor(Request request, InodeId inode_id) {
   const std::optional<bool> is_descriptor_call = names_descriptor(call);
   if (is_descriptor_call == false) co_return {};
   bool is_refused = is_descriptor_call == true && !has_live_handle;
-  if (!is_refused) {
+  std::optional<bool> is_fenced;
+  if (!is_refused && has_descriptor_argument(call)) {
+    auto probe = start_descriptor_probe(
+        caller_id, static_cast<int>(call.arguments[0]), inode_id);
+    // A blocking wait would take a thread that the probe's request needs.
+    while (probe.wait_for(0s) != std::future_status::ready) {
+      co_await file_system.runtime.sleep_for(kProbePollInterval);
+    }
+    is_fenced = probe.get();
+  }
+  if (is_fenced) {
+    is_refused = *is_fenced;
+  } else if (!is_refused) {
     const auto identify_caller = [&] {
-      std::optional<bool> is_fenced;
-      if (has_descriptor_argument(call)) {
-        is_fenced =
-            start_descriptor_probe(
-                caller_id, static_cast<int>(call.arguments[0]), inode_id)
-                .get();
-      }
-      is_refused = is_fenced ? *is_fenced
-                             : contains_caller(fenced_opener_ids, caller_id);
+      is_refused = contains_caller(fenced_opener_ids, caller_id);
     };
     co_await file_system.runtime.run_blocking(identify_caller);
   }

@@ -32,6 +32,8 @@ Result<void> apply_begin_store_epoch(Context& context) {
                       context.log_index);
   }
   state.globals.last_inode_id = base_inode_id;
+  // The restored backup still names the blocks of every file.
+  state.globals.event_summary.last_backup_index = context.log_index + 1;
   // A running mount can cache the pages of a later version, which is lost.
   for (const InodeId inode_id : list_keys(state.inodes)) {
     state.inodes.edit_row(inode_id).data_version = context.log_index;
