@@ -62,7 +62,9 @@ Task<Result<void>> check_loaded_state(Runtime& runtime, SnapshotSink& sink) {
   }
   const std::vector<Result<void>> results =
       co_await collect_all(runtime, std::move(tasks));
-  for (const Result<void>& result : results) CO_RETURN_IF_ERROR(result);
+  for (const Result<void>& result : results) {
+    if (result.has_error()) co_return result;
+  }
   co_return {};
 }
 
