@@ -22,6 +22,10 @@ files' own writes would not do: a program could fill the quota, unlink the file,
 `rm` must still free room at once. So before a mount refuses, it polls the leader until every file that was unlinked earlier is
 reclaimed or known to be open (`wait_for_quota_reclaim`).
 
+The first version then asked the store again. An independent test of this fix, by a model, got false EDQUOT beside jobs that kept
+deleting files (`regressions/deleted_files_give_false_edquot`). The leader now reports the room beside the earlier files that are still open.
+A copy, which the store checks itself, is repeated while it would fit that room.
+
 A `link` or `rename` that brings a name into a quota without its charge is checked as if the charge followed. The charge itself
 moves as before. `test_nested_inode_limits_renames_and_copies` and `HardLinkedFileIsChargedOnce` had asserted the bypass.
 

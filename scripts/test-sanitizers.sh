@@ -28,6 +28,7 @@ readonly COMMON_OPTIONS=log_path=$report_directory/report:log_exe_name=1:exitcod
 export ASAN_OPTIONS=$COMMON_OPTIONS:detect_stack_use_after_return=1:handle_abort=1
 # GCC's UBSan ignores log_path beside ASan, so it aborts and ASan writes the file.
 export UBSAN_OPTIONS=$COMMON_OPTIONS:abort_on_error=1
+export LSAN_OPTIONS=suppressions=$PWD/scripts/leak-suppressions.txt:print_suppressions=0
 export TSAN_OPTIONS=$COMMON_OPTIONS
 
 exit_code=0

@@ -206,10 +206,14 @@ Task<Result<uint64_t>> Client::copy_range(
   FileWriter& writer = *target->inode->writer;
   Result<proto::MutationResult> result =
       co_await writer.run_exclusive_mutation(operation, mutation);
-  if (result.has_error(ErrorCode::kQuotaExceeded)) {
-    CO_RETURN_IF_ERROR(co_await wait_for_quota_reclaim(
-        client.runtime, client.metadata, operation, target->inode->id));
+  while (result.has_error(ErrorCode::kQuotaExceeded)) {
+    CO_ASSIGN_OR_RETURN(
+        const uint64_t remaining_bytes,
+        co_await wait_for_quota_reclaim(client.runtime, client.metadata,
+                                        operation, target->inode->id));
     result = co_await writer.run_exclusive_mutation(operation, mutation);
+    // If the copy fits, only files that were deleted meanwhile have refused it.
+    if (remaining_bytes < length) break;
   }
   if (result.has_error()) co_return result.get_error();
   co_return result.get_value().copied_length();

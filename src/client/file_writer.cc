@@ -533,9 +533,12 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
     CO_RETURN_IF_ERROR(co_await refresh_quota(operation, *lease));
   }
   if (!lease->has_quota_for(file_offset, data.size())) {
-    CO_RETURN_IF_ERROR(co_await wait_for_quota_reclaim(
-        context_.runtime, context_.metadata, operation, inode_id_));
-    CO_RETURN_IF_ERROR(co_await refresh_quota(operation, *lease));
+    CO_ASSIGN_OR_RETURN(
+        const uint64_t remaining_bytes,
+        co_await wait_for_quota_reclaim(context_.runtime, context_.metadata,
+                                        operation, inode_id_));
+    if (lease->failure) co_return *lease->failure;
+    lease->quota.set_limit(remaining_bytes);
     if (!lease->has_quota_for(file_offset, data.size())) {
       COUNT_EVENT("client.quota_exceeded");
       co_return make_error(ErrorCode::kQuotaExceeded,

@@ -24,6 +24,9 @@ class QuotaAllowance {
     return std::min(length, file_size - mapped_bytes_) <= remaining_bytes_;
   }
 
+  void set_limit(uint64_t remaining_bytes) {
+    remaining_bytes_ = remaining_bytes;
+  }
   void lower_limit(uint64_t remaining_bytes) {
     remaining_bytes_ = std::min(remaining_bytes_, remaining_bytes);
   }

@@ -1,5 +1,7 @@
 #include "client/quota_reclaim.h"
 
+#include "protocol/quota.h"
+
 namespace arenafs {
 namespace {
 
@@ -7,10 +9,10 @@ constexpr Duration kPollInterval = 20ms;
 
 }  // namespace
 
-Task<Result<void>> wait_for_quota_reclaim(Runtime& runtime,
-                                          MetadataClient& metadata,
-                                          Operation operation,
-                                          InodeId inode_id) {
+Task<Result<uint64_t>> wait_for_quota_reclaim(Runtime& runtime,
+                                              MetadataClient& metadata,
+                                              Operation operation,
+                                              InodeId inode_id) {
   const TimePoint start_time = runtime.get_time();
   proto::Query query;
   query.set_usage_inode_id(to_integer(inode_id));
@@ -20,7 +22,11 @@ Task<Result<void>> wait_for_quota_reclaim(Runtime& runtime,
         static_cast<uint32_t>((runtime.get_time() - start_time) / 1ms));
     CO_ASSIGN_OR_RETURN(const proto::QueryResult result,
                         co_await metadata.run_query(operation, query));
-    if (!result.usage().is_reclaim_pending()) co_return {};
+    const proto::Usage& usage = result.usage();
+    if (!usage.is_reclaim_pending()) {
+      co_return usage.has_byte_quota() ? get_remaining(usage.byte_quota())
+                                       : kNoQuotaLimit;
+    }
     co_await runtime.sleep_for(kPollInterval);
   }
 }

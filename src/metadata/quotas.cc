@@ -63,6 +63,22 @@ void keep_tighter_limit(uint64_t used, uint64_t limit,
   }
 }
 
+// get_unlinked_bytes(quota_id, totals) adds to the use of each quota.
+template <typename Getter>
+std::optional<uint64_t> find_least_room(const State& state, InodeId inode_id,
+                                        Getter get_unlinked_bytes) {
+  if (state.quotas.get_rows().empty()) return std::nullopt;
+  std::optional<proto::QuotaLimit> tightest;
+  visit_quotas(
+      state, find_charged_directory(state, inode_id),
+      [&](InodeId quota_id, const Totals& used, const QuotaRow& quota) {
+        keep_tighter_limit(used.used_bytes + get_unlinked_bytes(quota_id, used),
+                           quota.byte_limit, tightest);
+      });
+  if (!tightest) return std::nullopt;
+  return get_remaining(*tightest);
+}
+
 // Requires a known inode. Returns the size of the addition.
 size_t append_usage(const State& state, InodeId inode_id,
                     proto::QuotaList& list) {
@@ -118,15 +134,29 @@ Result<void> check_transfers(const State& state,
 
 std::optional<uint64_t> find_remaining_bytes(const State& state,
                                              InodeId inode_id) {
-  if (state.quotas.get_rows().empty()) return std::nullopt;
-  std::optional<proto::QuotaLimit> tightest;
-  visit_quotas(state, find_charged_directory(state, inode_id),
-               [&](InodeId, const Totals& used, const QuotaRow& quota) {
-                 keep_tighter_limit(used.used_bytes + used.unlinked_bytes,
-                                    quota.byte_limit, tightest);
-               });
-  if (!tightest) return std::nullopt;
-  return get_remaining(*tightest);
+  return find_least_room(state, inode_id, [](InodeId, const Totals& used) {
+    return used.unlinked_bytes;
+  });
+}
+
+std::optional<uint64_t> find_remaining_bytes(
+    const State& state, InodeId inode_id,
+    const absl::btree_set<InodeId>& held_ids) {
+  absl::btree_map<InodeId, uint64_t> charged_bytes;
+  for (const InodeId held_id : held_ids) {
+    charged_bytes[find_charged_directory(state, held_id)] +=
+        state.inodes.get_row(held_id).mapped_bytes;
+  }
+  absl::btree_map<InodeId, uint64_t> held_bytes;
+  for (const auto& charge : charged_bytes) {
+    visit_quotas(state, charge.first,
+                 [&](InodeId quota_id, const Totals&, const QuotaRow&) {
+                   held_bytes[quota_id] += charge.second;
+                 });
+  }
+  return find_least_room(state, inode_id, [&](InodeId quota_id, const Totals&) {
+    return held_bytes[quota_id];
+  });
 }
 
 void store_tightest_limits(const State& state, InodeId inode_id,

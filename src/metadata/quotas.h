@@ -23,6 +23,11 @@ Result<void> check_transfers(const State& state,
 std::optional<uint64_t> find_remaining_bytes(const State& state,
                                              InodeId inode_id);
 
+// As find_remaining_bytes(), but counts only the unlinked files `held_ids`.
+std::optional<uint64_t> find_remaining_bytes(
+    const State& state, InodeId inode_id,
+    const absl::btree_set<InodeId>& held_ids);
+
 // Adds the limits with the least room among those that cover the inode, or for
 // a directory its contents.
 void store_tightest_limits(const State& state, InodeId inode_id,

@@ -225,11 +225,7 @@ void record_query_outcome(LeaderTerm& term, const proto::Query& request,
                                InodeId{result.attributes().inode_id()});
   }
   if (result.usage().has_unlinked_bytes()) {
-    const Duration wait = std::chrono::milliseconds(request.reclaim_wait_ms());
-    result.mutable_usage()->set_is_reclaim_pending(
-        wait < SpaceArbiter::kCloseReportDelay ||
-        term.reclaim.has_pending_inode(term.runtime.get_time() - wait));
-    end_fence_holds(term, Shortage::kQuota, wait, term.runtime.get_time());
+    describe_quota_reclaim(term, request, *result.mutable_usage());
   }
   if (is_session_current) {
     lease_result(term, request, outcome.read_keys, digests, result);

@@ -16,6 +16,11 @@ constexpr Duration kCheckInterval = 200ms;
 
 // A block server that reaches the leader repeats a long poll.
 constexpr Duration kBlockServerSilence = kMaxServerWait + 1s;
+// Exceeds the time in which a mount that reaches a new leader sends its join.
+constexpr Duration kJoinSilence = 3s;
+// For this long, block servers attract no handover to a replica that the mounts
+// did not reach.
+constexpr Duration kHandoverBackoff = 60s;
 
 // Returns an empty status if the replica at `address` does not answer in time.
 Task<proto::ReplicaStatus> query_status(Runtime& runtime,
@@ -32,10 +37,16 @@ Task<proto::ReplicaStatus> query_status(Runtime& runtime,
 }
 
 // Returns the number of mounts that renew, unless they are at least half.
-std::optional<size_t> count_remaining_mounts(const LeaderTerm& term) {
-  const size_t silent_count =
-      term.fences.count_silent_mounts(term.runtime.get_time());
+std::optional<size_t> count_remaining_mounts(const LeaderTerm& term,
+                                             const Reachability& reachability) {
+  const TimePoint now = term.runtime.get_time();
+  const size_t silent_count = term.fences.count_silent_mounts(now);
   const size_t live_count = term.fences.count_live_mounts();
+  if (live_count == 0 &&
+      term.health.get_healthy_duration(reachability.last_join_time, now) >=
+          kJoinSilence) {
+    return 0;
+  }
   if (2 * silent_count <= live_count) return std::nullopt;
   return live_count - silent_count;
 }
@@ -60,23 +71,15 @@ std::optional<size_t> count_remaining_block_servers(const LeaderTerm& term) {
       [&](const auto& entry) { return !is_silent(entry.second); });
 }
 
-// Returns why the replica with `status` is the better leader, or nothing.
+// Returns why the replica that `searching_count` processes reach is the better
+// leader, or nothing.
 std::optional<std::string> find_handover_cause(
-    const LeaderTerm& term, const proto::ReplicaStatus& status) {
-  const auto compare_counts =
-      [](std::string_view kind, size_t searching_count,
-         std::optional<size_t> remaining_count) -> std::optional<std::string> {
-    if (!remaining_count || searching_count <= *remaining_count)
-      return std::nullopt;
-    return fmt::format("{} {} reach it, and {} reach this leader",
-                       searching_count, kind, *remaining_count);
-  };
-  const auto cause = compare_counts("mounts", status.searching_mount_count(),
-                                    count_remaining_mounts(term));
-  return cause ? cause
-               : compare_counts("block servers",
-                                status.searching_block_server_count(),
-                                count_remaining_block_servers(term));
+    std::string_view kind, size_t searching_count,
+    std::optional<size_t> remaining_count) {
+  if (!remaining_count || searching_count <= *remaining_count)
+    return std::nullopt;
+  return fmt::format("{} {} reach it, and {} reach this leader",
+                     searching_count, kind, *remaining_count);
 }
 
 }  // namespace
@@ -95,13 +98,24 @@ size_t SearchTracker::count_searches(TimePoint now) const {
   });
 }
 
+void Reachability::describe_searches(TimePoint now,
+                                     proto::ReplicaStatus& status) const {
+  status.set_searching_mount_count(mount_searches.count_searches(now));
+  if (now >= mount_handover_time + kHandoverBackoff) {
+    status.set_searching_block_server_count(
+        block_server_searches.count_searches(now));
+  }
+}
+
 Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
                                   Credentials credentials,
-                                  AddressOverrides addresses) {
+                                  AddressOverrides addresses,
+                                  Reachability& reachability) {
   while (true) {
     co_await term->runtime.sleep_for(kCheckInterval);
     if (!term->is_active()) co_return;
-    if (!count_remaining_mounts(*term) && !count_remaining_block_servers(*term))
+    if (!count_remaining_mounts(*term, reachability) &&
+        !count_remaining_block_servers(*term))
       continue;
     const raft::Configuration group = term->replica.get_configuration();
     for (int index = 0; index < group.replicas_size(); ++index) {
@@ -114,11 +128,20 @@ Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
           addresses.resolve_replica_address(group.replicas(index)));
       if (!term->is_active()) co_return;
       if (!term->replica.is_leader()) co_return;
+      const std::optional<std::string> mount_cause =
+          find_handover_cause("mounts", status.searching_mount_count(),
+                              count_remaining_mounts(*term, reachability));
       const std::optional<std::string> cause =
-          find_handover_cause(*term, status);
+          mount_cause
+              ? mount_cause
+              : find_handover_cause("block servers",
+                                    status.searching_block_server_count(),
+                                    count_remaining_block_servers(*term));
       if (!cause || term->replica.transfer_leadership(name).has_error()) {
         continue;
       }
+      if (mount_cause)
+        reachability.mount_handover_time = term->runtime.get_time();
       COUNT_EVENT("metadata_server.isolated_leader_handed_over");
       spdlog::warn("handing over to {}: {}", name, *cause);
       co_await term->runtime.sleep_for(term->timers.membership_renewal);

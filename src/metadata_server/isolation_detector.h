@@ -27,10 +27,24 @@ class SearchTracker {
   std::map<std::string, Search> searches_;
 };
 
-// Runs until `term` ends. While most mounts or any block server is silent, it
-// hands over to a follower that more of them reach than this leader.
+// What a replica knows, in every term, about the processes that reach it.
+struct Reachability {
+  // Sets the counts of searches.
+  void describe_searches(TimePoint now, proto::ReplicaStatus& status) const;
+
+  SearchTracker mount_searches;
+  SearchTracker block_server_searches;
+  TimePoint last_join_time = TimePoint::min();
+  // When it last handed over because the mounts did not reach it.
+  TimePoint mount_handover_time = TimePoint::min();
+};
+
+// Runs until `term` ends. While most mounts or any block server is silent, or
+// no mount is a member, it hands over to a follower that more of them reach
+// than this leader.
 Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
                                   Credentials credentials,
-                                  AddressOverrides addresses);
+                                  AddressOverrides addresses,
+                                  Reachability& reachability);
 
 }  // namespace arenafs::metadata_server

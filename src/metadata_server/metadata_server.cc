@@ -183,7 +183,8 @@ class MetadataServer::Implementation final : public raft::Application {
     runtime_.spawn(metadata_server::run_retired_name_updates(
         term_, credentials, AddressOverrides(config_.block_servers)));
     runtime_.spawn(metadata_server::run_isolation_detector(
-        term_, credentials, AddressOverrides(config_.metadata_servers)));
+        term_, credentials, AddressOverrides(config_.metadata_servers),
+        reachability_));
   }
 
   void on_leadership_lost() override {
@@ -217,13 +218,17 @@ class MetadataServer::Implementation final : public raft::Application {
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
       if (principal.role == Role::kMount) {
-        mount_searches_.record_probe(principal.name, runtime_.get_time());
+        reachability_.mount_searches.record_probe(principal.name,
+                                                  runtime_.get_time());
       } else if (principal.role == Role::kBlockServer) {
-        block_server_searches_.record_probe(principal.name,
-                                            runtime_.get_time());
+        reachability_.block_server_searches.record_probe(principal.name,
+                                                         runtime_.get_time());
       }
       *reply.message.mutable_replica_status() = describe_replica(principal);
       co_return std::move(reply);
+    }
+    if (request.has_join() && principal.role == Role::kMount) {
+      reachability_.last_join_time = runtime_.get_time();
     }
     // Joins, and the reads of a scrubber, name no generation.
     if (request.has_join() || request.has_scrub() ||
@@ -275,10 +280,7 @@ class MetadataServer::Implementation final : public raft::Application {
     status.set_applied_index(replica_status.applied_index);
     *status.mutable_group() = replica_->get_configuration();
     if (principal.role == Role::kMetadataServer) {
-      status.set_searching_mount_count(
-          mount_searches_.count_searches(runtime_.get_time()));
-      status.set_searching_block_server_count(
-          block_server_searches_.count_searches(runtime_.get_time()));
+      reachability_.describe_searches(runtime_.get_time(), status);
     }
     // Every search for the leader sends this request.
     if (principal.role != Role::kAdministrator) return status;
@@ -296,8 +298,7 @@ class MetadataServer::Implementation final : public raft::Application {
   const MetadataServerOptions options_;
   metadata::StateMachine state_;
   metadata_server::CheckpointTable checkpoints_{runtime_, state_};
-  metadata_server::SearchTracker mount_searches_;
-  metadata_server::SearchTracker block_server_searches_;
+  metadata_server::Reachability reachability_;
   Server server_;
   metadata_server::QueryBatcher queries_{runtime_,
                                          options_.min_parallel_query_count};

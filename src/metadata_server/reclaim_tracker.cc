@@ -116,6 +116,20 @@ bool ReclaimTracker::has_pending_inode(TimePoint time) const {
   return false;
 }
 
+std::optional<absl::btree_set<InodeId>> ReclaimTracker::list_held_inodes(
+    TimePoint time) const {
+  absl::btree_set<InodeId> inode_ids;
+  size_t visited_count = 0;
+  for (const auto& [generation, holder] : holders_) {
+    visited_count += holder.inode_ids.size();
+    if (visited_count > kMaxRequestInodeCount) return std::nullopt;
+    for (const InodeId inode_id : holder.inode_ids) {
+      if (inodes_.at(inode_id).unlink_time <= time) inode_ids.insert(inode_id);
+    }
+  }
+  return inode_ids;
+}
+
 bool ReclaimTracker::is_waiting_for(Generation generation) const {
   return holders_.contains(generation) ||
          (!grace_inodes_.empty() && !sessions_.has_active_session(generation));

@@ -60,6 +60,10 @@ class ReclaimTracker {
   // Whether an inode that lost its last link at or before `time` can still be
   // reclaimed without a close by an application.
   bool has_pending_inode(TimePoint time) const;
+  // Returns the inodes that lost their last link at or before `time` and wait
+  // for a close, or nothing if the members hold too many to list.
+  std::optional<absl::btree_set<InodeId>> list_held_inodes(
+      TimePoint time) const;
   // Whether an inode waits for the member's report, or for its session.
   bool is_waiting_for(Generation generation) const;
 

@@ -11,4 +11,11 @@ enum class Shortage { kArray, kQuota };
 void end_fence_holds(LeaderTerm& term, Shortage shortage, Duration wait,
                      TimePoint now);
 
+// Completes the `usage` of a member that waits for the reclaim of deleted
+// files. Once that wait is over, `byte_quota` gives the room beside the files
+// that are still open. Later deletions do not count, or they could extend the
+// wait for ever.
+void describe_quota_reclaim(LeaderTerm& term, const proto::Query& request,
+                            proto::Usage& usage);
+
 }  // namespace arenafs::metadata_server
