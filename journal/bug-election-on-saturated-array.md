@@ -30,3 +30,6 @@ longer change the limit at all. An array that only reads saturate can again dela
 **Reads alone.** `store/reads_delay_election` reproduced that: behind 32 reads of 125 ms, a leader answered 6.4 s after the kill, and leases lapsed. The watermark already bypasses the server's own queue, and
 waited in the device's. The read of the owner record, twice a second, now serves as a probe of that queue and sets a second limit. A slow region of data does not affect it. A leader then answered after 1.5 s.
 The limit follows one probe late, so an election in the first seconds of a sudden saturation still waits for the queue that has formed.
+
+An independent review, by a model, found that a device with a constant read latency of 0.8 s then got one call per LUN: 300 parallel reads took 30 s instead of 13 s. The latency of probes on an idle
+server is now subtracted (`ConcurrencyLimitTest.ConstantLatencyKeepsLimit`). A latency that rises while the server is never idle still lowers the limit.

@@ -13,6 +13,7 @@ CallTracker::Call::Call(CallTracker& tracker, LunId lun_id)
 CallTracker::Call::~Call() {
   if (tracker_ == nullptr) return;
   record_progress();
+  tracker_->completion_time_ = position_->progress_time;
   tracker_->calls_.erase(position_);
 }
 

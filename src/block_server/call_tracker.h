@@ -40,11 +40,16 @@ class CallTracker {
 
   // No other running call of `lun_id` has an earlier `progress_time`.
   std::optional<CallTimes> find_oldest_call(LunId lun_id) const;
+  // Whether no call of any LUN has run since `start_time`.
+  bool is_idle_since(TimePoint start_time) const {
+    return calls_.empty() && completion_time_ <= start_time;
+  }
 
  private:
   Scheduler& scheduler_;
   // In order of `start_time`.
   std::list<CallTimes> calls_;
+  TimePoint completion_time_ = TimePoint::min();
 };
 
 }  // namespace arenafs::block

@@ -40,13 +40,17 @@ void ConcurrencyLimit::record_call(TimePoint start_time) {
   change_time_ = now;
 }
 
-void ConcurrencyLimit::record_probe(Duration latency) {
-  if (latency > kMaxCallLatency) {
+void ConcurrencyLimit::record_probe(Duration latency, bool is_idle) {
+  // One slow idle probe can be a stall, so raising the base latency takes two.
+  if (is_idle) base_latency_ = std::exchange(idle_latency_, latency);
+  base_latency_ = std::min(base_latency_, latency);
+  const Duration queue_delay = latency - base_latency_;
+  if (queue_delay > kMaxCallLatency) {
     COUNT_EVENT("block.slow_probe");
     // The time in the queue is proportional to its depth.
     probe_limit_ = std::max<uint64_t>(
-        static_cast<int64_t>(probe_limit_) * kMaxCallLatency / latency, 1);
-  } else if (2 * latency <= kMaxCallLatency) {
+        static_cast<int64_t>(probe_limit_) * kMaxCallLatency / queue_delay, 1);
+  } else if (2 * queue_delay <= kMaxCallLatency) {
     probe_limit_ = std::min(2 * probe_limit_, max_count_);
   }
   raise_limit();

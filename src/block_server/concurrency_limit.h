@@ -24,7 +24,8 @@ class ConcurrencyLimit {
   void record_call(TimePoint start_time);
   // Call periodically with the latency of a small read that needed no permit.
   // Unlike a slow read of data, a slow probe shows a queue in the device.
-  void record_probe(Duration latency);
+  // `is_idle` means that no call ran meanwhile, so it shows the base latency.
+  void record_probe(Duration latency, bool is_idle);
 
  private:
   uint64_t get_limit() const { return std::min(limit_, probe_limit_); }
@@ -35,6 +36,9 @@ class ConcurrencyLimit {
   // The limits that record_call() and record_probe() set. The lower applies.
   uint64_t limit_;
   uint64_t probe_limit_;
+  // The latency without a queue, and that of the last idle probe.
+  Duration base_latency_{};
+  Duration idle_latency_{};
   TimePoint change_time_{};
   // The latest start of a call that has completed within kMaxCallLatency.
   TimePoint fast_call_start_time_{};

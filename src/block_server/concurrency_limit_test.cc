@@ -77,7 +77,7 @@ TEST_F(ConcurrencyLimitTest, IntervalsDuringSlowCallRaiseLimit) {
 }
 
 TEST_F(ConcurrencyLimitTest, SlowProbeLowersLimitUntilNextProbe) {
-  limit_.record_probe(1600ms);
+  limit_.record_probe(1600ms, /*is_idle=*/false);
   simulation_.advance_clock(5s);
   record_calls(3, scheduler_.get_time());
   EXPECT_EQ(count_permits(), kMaxCount / 4);
@@ -85,9 +85,22 @@ TEST_F(ConcurrencyLimitTest, SlowProbeLowersLimitUntilNextProbe) {
 
 TEST_F(ConcurrencyLimitTest, FastProbeDoublesLimit) {
   for (const Duration latency : {10000ms, 300ms, 1ms, 1ms}) {
-    limit_.record_probe(latency);
+    limit_.record_probe(latency, /*is_idle=*/false);
   }
   EXPECT_EQ(count_permits(), 4);
+}
+
+TEST_F(ConcurrencyLimitTest, ConstantLatencyKeepsLimit) {
+  for (const bool is_idle : {true, true, false, false, false}) {
+    limit_.record_probe(800ms, is_idle);
+  }
+  EXPECT_EQ(count_permits(), kMaxCount);
+}
+
+TEST_F(ConcurrencyLimitTest, IdleStallDoesNotHideLaterQueue) {
+  limit_.record_probe(10s, /*is_idle=*/true);
+  limit_.record_probe(4s, /*is_idle=*/false);
+  EXPECT_EQ(count_permits(), 1);
 }
 
 }  // namespace

@@ -39,7 +39,10 @@ class Disk {
   // of joining a queue whose calls have not advanced for kMaxServerWait.
   Task<Result<Permit>> acquire_permit();
   // As ConcurrencyLimit::record_probe().
-  void record_probe(Duration latency) { permits_.record_probe(latency); }
+  void record_probe(Duration latency) {
+    permits_.record_probe(latency,
+                          calls_.is_idle_since(runtime_.get_time() - latency));
+  }
 
   // Both fail with kIoError beyond the end of the file, which never grows.
   // `destination` must be aligned to kBlockSize.
