@@ -1,6 +1,7 @@
 // The client's operations that track where directories are.
 #include "client/client.h"
 #include "client/components.h"
+#include "protocol/own_entry_cookie.h"
 
 namespace arenafs {
 
@@ -15,27 +16,19 @@ bool Client::is_entry_leased(InodeId parent_id, const std::string& name,
 }
 
 Task<Result<DirectoryLocation>> Client::locate_directory(InodeId inode_id) {
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const DirectoryPage own_page,
-                        co_await list_directory(inode_id, UINT64_MAX));
-    if (own_page.parent_id == inode_id) {
-      co_return make_error(ErrorCode::kStaleInode, "inode_id={} was removed",
-                           inode_id);
-    }
-    for (uint64_t cookie = 0;;) {
-      Result<DirectoryPage> page =
-          co_await list_directory(own_page.parent_id, cookie);
-      if (page.has_error(ErrorCode::kStaleInode)) break;
-      if (page.has_error()) co_return page.get_error();
-      if (page.get_value().entries.empty()) break;
-      for (const proto::DirectoryEntry& entry : page.get_value().entries) {
-        if (InodeId{entry.inode_id()} == inode_id) {
-          co_return DirectoryLocation{own_page.parent_id, entry.name()};
-        }
-        cookie = entry.cookie();
-      }
-    }
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      components_->membership.begin_operation());
+  proto::Query query;
+  query.mutable_list_directory()->set_inode_id(to_integer(inode_id));
+  query.mutable_list_directory()->set_after_cookie(kOwnEntryCookie);
+  CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
+                      co_await components_->session.fetch(operation, query));
+  if (result->entries().empty()) {
+    co_return make_error(ErrorCode::kStaleInode, "inode_id={} was removed",
+                         inode_id);
   }
+  co_return DirectoryLocation{InodeId{result->parent_id()},
+                              result->entries(0).name()};
 }
 
 }  // namespace arenafs

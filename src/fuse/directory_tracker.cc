@@ -12,6 +12,10 @@ constexpr Duration kSweepInterval = 500ms;
 constexpr size_t kMaxSweepCount = 200;
 // Bounds the time between a caller's use of an entry and its LOOKUP.
 constexpr Duration kMoveRecordTime = 10s;
+// With more displaced nodes, a walk waits for no move of a subdirectory.
+constexpr size_t kMaxAwaitedMoveCount = 32;
+// A walk checks no more subdirectories than these, besides recalled ones.
+constexpr int kMaxChildCheckCount = 64;
 // Ends a cycle of outdated records.
 constexpr int kMaxAncestorCount = 4096;
 
@@ -130,7 +134,20 @@ DirectoryTracker::check_directory(fuse_ino_t directory, uint64_t version) {
     add_move(node);
     node = record->location.first;
   }
-  std::ranges::for_each(list_nodes(displaced_children_, inode_id), add_move);
+  // These moves go first. The queue can have a node twice.
+  for (const PendingMove& move : moves) {
+    if (move_queue_.size() > 1 && move_queue_.front() != move.node) {
+      move_queue_.push_front(move.node);
+    }
+  }
+  const bool can_wait = displacements_.size() <= kMaxAwaitedMoveCount;
+  for (const fuse_ino_t child : list_nodes(displaced_children_, inode_id)) {
+    if (!can_wait) reveal_move(child);
+    const auto position = displacements_.find(child);
+    if (position != displacements_.end() && !position->second.is_revealed) {
+      add_move(child);
+    }
+  }
   co_return moves;
 }
 
@@ -161,7 +178,7 @@ fuse_ino_t DirectoryTracker::find_former_node(const Location& location) const {
 void DirectoryTracker::reveal_move(fuse_ino_t node) {
   const auto position = displacements_.find(node);
   if (position == displacements_.end()) return;
-  COUNT_EVENT("fuse.directory_move_revealed");
+  position->second.is_revealed = true;
   find_record(node)->is_verified = false;
   for (const Location& source : position->second.sources) {
     former_nodes_.erase(source);
@@ -294,7 +311,9 @@ Task<Result<void>> DirectoryTracker::check_node(fuse_ino_t node) {
     mark_displaced(node);
     co_return {};
   }
-  current->is_verified = true;
+  const auto displaced = displacements_.find(node);
+  current->is_verified =
+      displaced == displacements_.end() || !displaced->second.is_revealed;
   if (client_.is_entry_leased(parent_id, name, inode_id)) {
     unleased_children_.erase({parent_id, node});
   }
@@ -311,8 +330,16 @@ Task<Result<void>> DirectoryTracker::check_children(InodeId parent_id,
   const uint64_t start_sequence = sequence_;
   const ChildSet& children =
       client_.has_cache_lease() ? unleased_children_ : children_;
+  int check_count = 0;
   for (const fuse_ino_t node : list_nodes(children, parent_id)) {
-    if (!is_current(node)) CO_RETURN_IF_ERROR(co_await check_node(node));
+    if (displacements_.contains(node) || is_current(node)) continue;
+    if (recalled_nodes_.contains(node) ||
+        ++check_count <= kMaxChildCheckCount) {
+      CO_RETURN_IF_ERROR(co_await check_node(node));
+    } else {
+      // Its LOOKUP then gets the store's result.
+      find_record(node)->is_verified = false;
+    }
   }
   if (last_unchecked_sequence_ <= start_sequence &&
       has_nodes(children_, parent_id)) {
@@ -347,6 +374,7 @@ Task<void> DirectoryTracker::run_sweep() {
       const auto next = unleased_children_.upper_bound(cursor);
       cursor = next == unleased_children_.end() ? *unleased_children_.begin()
                                                 : *next;
+      if (displacements_.contains(cursor.second)) continue;
       const auto checked = co_await check_node(cursor.second);
       if (checked.has_error()) break;
     }

@@ -104,6 +104,8 @@ class DirectoryTracker : public EntryObserver {
     uint64_t completed_sequence = 0;
     // Where the kernel can still have the node, after begin_move().
     std::vector<Location> sources;
+    // Walks in its parent no longer wait for the move.
+    bool is_revealed = false;
   };
 
   struct FormerNode {

@@ -10,12 +10,17 @@ namespace {
 using Location = NodeTable::Location;
 using PendingMove = DirectoryTracker::PendingMove;
 
-// For a caller in a path walk, which holds no lock that a move needs.
-constexpr Duration kWalkTimeout = 10s;
-// For a caller that can hold one: the waits for the move of a subdirectory, and
-// for that of the directory or an ancestor.
-constexpr Duration kChildTimeout = 150ms;
-constexpr Duration kLockedTimeout = 1s;
+struct MoveTimeouts {
+  // For the move of the directory itself, and for any other.
+  Duration own;
+  Duration other;
+};
+// For a caller in a path walk, which holds no lock that a move needs, and for a
+// caller that can hold one.
+constexpr MoveTimeouts kWalkTimeouts{60s, 1s};
+constexpr MoveTimeouts kLockedTimeouts{1s, 150ms};
+// A move that has taken this long waits for a rename that is itself blocked.
+constexpr Duration kBlockedMoveTime = 500ms;
 // A caller that lost a race for the kernel's locks retries within this time.
 constexpr Duration kRetryInterval = 1s;
 
@@ -61,10 +66,10 @@ Task<Result<bool>> wait_for_moves(Request request, fuse_ino_t directory,
     });
     if (moves.empty()) co_return false;
     const bool is_displaced = std::ranges::any_of(moves, is_own_move);
-    const Duration locked_timeout =
-        is_displaced ? kLockedTimeout : kChildTimeout;
+    const MoveTimeouts timeouts =
+        phase.is_in_walk ? kWalkTimeouts : kLockedTimeouts;
     const TimePoint deadline =
-        start_time + (phase.is_in_walk ? kWalkTimeout : locked_timeout);
+        start_time + (is_displaced ? timeouts.own : timeouts.other);
     if (file_system.runtime.get_time() < deadline &&
         !file_system.is_draining()) {
       co_await tracker.wait_for_move(deadline);
@@ -135,10 +140,13 @@ Task<Result<bool>> choose_directory_node(Request request, Location location,
     // A rename holds the locks that a move needs. It would also succeed without
     // a request if its two lookups gave one node.
     const CallPhase phase = co_await read_call_phase(request);
-    const bool may_be_rename = source.first == location.first ||
-                               file_system.runtime.get_time() - kRetryInterval <
-                                   tracker.get_move_time(node);
-    if (phase.is_known ? phase.is_in_rename : may_be_rename) {
+    const TimePoint now = file_system.runtime.get_time();
+    const TimePoint move_time = tracker.get_move_time(node);
+    const bool may_be_rename =
+        source.first == location.first || now - kRetryInterval < move_time;
+    const bool is_blocked =
+        tracker.is_moving(node) && move_time < now - kBlockedMoveTime;
+    if (is_blocked || (phase.is_known ? phase.is_in_rename : may_be_rename)) {
       COUNT_EVENT("fuse.directory_alias");
       tracker.mark_displaced(node);
       file_system.nodes.add_alias(location, node);

@@ -14,6 +14,7 @@
 #include "metadata/state_machine.h"
 #include "metadata/write_leases.h"
 #include "protocol/limits.h"
+#include "protocol/own_entry_cookie.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -84,6 +85,14 @@ Result<proto::QueryResult> query_entry(const State& state,
   return query_inode(state, inode_request, read_keys);
 }
 
+void store_entry(const EntryKey& key, const EntryRow& row,
+                 proto::DirectoryEntry& entry) {
+  entry.set_name(std::string(row.name.get_text()));
+  entry.set_inode_id(to_integer(row.inode_id));
+  entry.set_mode(row.file_type);
+  entry.set_cookie(key.cookie);
+}
+
 Result<proto::QueryResult> query_directory(
     const State& state, const proto::Query::ListDirectory& request,
     CacheKeyList& read_keys) {
@@ -94,17 +103,16 @@ Result<proto::QueryResult> query_directory(
   store_attributes(inode_id, *inode, *result.mutable_attributes());
   const std::optional<EntryKey> link = find_first_link(state, inode_id);
   result.set_parent_id(to_integer(link ? link->parent_id : inode_id));
+  if (link && request.after_cookie() == kOwnEntryCookie) {
+    store_entry(*link, state.entries.get_row(*link), *result.add_entries());
+  }
 
   const auto& rows = state.entries.get_rows();
   for (auto iterator = rows.upper_bound({inode_id, request.after_cookie()});
        iterator != rows.end() && iterator->first.parent_id == inode_id;
        ++iterator) {
     if (result.entries_size() == kEntriesPerPage) return result;
-    proto::DirectoryEntry& entry = *result.add_entries();
-    entry.set_name(std::string(iterator->second.name.get_text()));
-    entry.set_inode_id(to_integer(iterator->second.inode_id));
-    entry.set_mode(iterator->second.file_type);
-    entry.set_cookie(iterator->first.cookie);
+    store_entry(iterator->first, iterator->second, *result.add_entries());
   }
   result.set_is_last_page(true);
   return result;

@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -95,6 +96,44 @@ def test_parent_is_current_beside_local_renames(mounts: list[Path]) -> None:
             for index in range(1, ROUND_COUNT):
                 (b / f"{(index - 1) % 2}/shot").rename(b / f"{index % 2}/shot")
                 assert get_parent_inode(descriptor) == inodes[index % 2]
+
+
+def test_awaited_move_precedes_the_others(mounts: list[Path]) -> None:
+    a, b = mounts
+    (b / "done").mkdir()
+    names = [str(index) for index in range(100)]
+    for name in names:
+        (b / name).mkdir()
+        (a / name).stat()
+    with open_descriptor(a / names[-1], os.O_DIRECTORY) as descriptor:
+        for name in names:
+            (b / name).rename(b / "done" / name)
+        assert get_parent_inode(descriptor) == (b / "done").stat().st_ino
+    assert not any((a / name).exists() for name in names)
+    assert all((a / "done" / name).exists() for name in names)
+
+
+def test_blocked_rename_fails_no_other_call(cluster: FaultCluster) -> None:
+    a, b = cluster.get_mount_paths()
+    for name in ("tmp", "out", "queue/job", "done"):
+        (b / name).mkdir(parents=True)
+    with (open_descriptor(a / "queue/job", os.O_DIRECTORY) as job,
+          open_descriptor(a / "tmp/frame", os.O_CREAT | os.O_WRONLY) as output,
+          ThreadPoolExecutor() as executor):
+        cluster.pause(*cluster.get_names("block"))
+        try:
+            os.write(output, b"pixels")
+            # Holds the kernel's mutex for renames until the data is committed.
+            rename = executor.submit((a / "tmp/frame").rename, a / "out/frame")
+            time.sleep(0.5)
+            (b / "queue/job").rename(b / "done/job")
+            parent_inode = executor.submit(get_parent_inode, job)
+            assert (a / "done/job").is_dir()
+            assert not (a / "queue/job").exists()
+        finally:
+            cluster.resume(*cluster.get_names("block"))
+        rename.result()
+        assert parent_inode.result() == (b / "done").stat().st_ino
 
 
 def test_path_follows_without_a_request(mounts: list[Path]) -> None:
