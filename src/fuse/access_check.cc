@@ -26,6 +26,13 @@ ExpectedInode make_expected_inode(uint64_t inode_id,
   return inode;
 }
 
+bool is_equivalent(const ExpectedInode& left, const ExpectedInode& right) {
+  return left.inode_id() == right.inode_id() && left.uid() == right.uid() &&
+         left.gid() == right.gid() &&
+         left.acl_version() == right.acl_version() &&
+         has_same_writers(left.mode(), right.mode(), left.acl_version());
+}
+
 Task<Result<void>> check_caller(Client& client, const Caller& caller,
                                 const proto::Attributes& inode,
                                 uint32_t access) {
@@ -144,8 +151,7 @@ Task<Result<void>> AccessCheck::check_requirement(
     co_return permitted;
   }
   // The kernel knows this caller's credentials better.
-  if (requirement.checked &&
-      requirement.checked->SerializeAsString() == current.SerializeAsString()) {
+  if (requirement.checked && is_equivalent(*requirement.checked, current)) {
     co_return {};
   }
   if (!is_name_change) {

@@ -1,10 +1,13 @@
 #include "fuse/kernel_inodes.h"
 
+#include <sys/xattr.h>
+
 #include <algorithm>
+#include <cerrno>
 
 #include "base/counter.h"
 #include "fuse/caller_set.h"
-#include "protocol/file_mode.h"
+#include "fuse/permissions.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -13,6 +16,17 @@ namespace {
 constexpr Duration kWakeUpTimeout = 5s;
 // Bounds a refresh by path, which can need a lock that the caller holds.
 constexpr Duration kPathRefreshTimeout = 2s;
+
+// The caller of the current request can hold the inode's lock.
+constexpr Duration kLockTimeout = 100ms;
+
+// Takes the kernel's lock of the inode, in a call that changes nothing: no
+// attribute has a name without a namespace. Returns whether it got that far.
+bool pass_inode_lock(int descriptor) {
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", descriptor);
+  return removexattr(path.c_str(), "#") != 0 &&
+         (errno == EOPNOTSUPP || errno == ENODATA || errno == EACCES);
+}
 
 KernelInodes::Permissions extract_permissions(
     const proto::Attributes& attributes) {
@@ -35,7 +49,7 @@ void KernelInodes::Inode::observe_attributes(
         permissions.gid != attributes.gid()) {
       is_owner_certain = is_access_certain = false;
     }
-    if (((permissions.mode ^ attributes.mode()) & kWriteAccessBits) != 0 ||
+    if (!has_same_writers(permissions.mode, attributes.mode(), acl_version) ||
         acl_version != attributes.acl_version()) {
       is_access_certain = false;
     }
@@ -197,6 +211,15 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
     Inode& inode = inodes_.at(node);
     inode.refreshed_version = version;
     inode.is_unverified = outcome == RefreshOutcome::kUnverified;
+  }
+  // Only the kernel can check a caller outside the daemon's PID namespace. Once
+  // the lock is free, no mutation remains that was checked by the old owner.
+  if (caller_id == 0 && outcome == RefreshOutcome::kVerified &&
+      !inodes_.at(node).is_owner_certain) {
+    const LockBarrier::Outcome lock_outcome =
+        co_await barrier_.run_in_directory(node, pass_inode_lock, kLockTimeout);
+    if (lock_outcome == LockBarrier::Outcome::kPassed)
+      confirm_permissions(node);
   }
   forget_lookups(node, 1);
   refreshing_nodes_.erase(node);

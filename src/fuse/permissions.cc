@@ -17,6 +17,8 @@
 #include <sstream>
 #include <utility>
 
+#include "protocol/file_mode.h"
+
 namespace arenafs::fuse {
 namespace {
 
@@ -139,6 +141,17 @@ bool has_access(const Caller& caller, const proto::Attributes& attributes,
     }
   }
   return !has_matching_group && includes_access(mode, access);
+}
+
+bool has_same_writers(uint32_t mode, uint32_t other_mode,
+                      uint64_t acl_version) {
+  uint32_t differing_bits = (mode ^ other_mode) & kWriteAccessBits;
+  // Search permission matters only beside write permission. With an ACL, the
+  // kernel also tests whether the group has any bit.
+  if (acl_version == 0) {
+    differing_bits &= ~((~mode & (S_IWUSR | S_IWGRP | S_IWOTH)) >> 1);
+  }
+  return differing_bits == 0;
 }
 
 }  // namespace arenafs::fuse

@@ -60,4 +60,8 @@ bool read_capability(pid_t thread_id, uint32_t uid, int capability);
 bool has_access(const Caller& caller, const proto::Attributes& attributes,
                 std::string_view acl, uint32_t access);
 
+// Whether two modes of an inode with `acl_version` let the same callers change
+// it and its entries.
+bool has_same_writers(uint32_t mode, uint32_t other_mode, uint64_t acl_version);
+
 }  // namespace arenafs::fuse

@@ -61,5 +61,13 @@ TEST(PermissionsTest, AclEntriesApplyUnderTheMask) {
   EXPECT_TRUE(may_write({13, {}}, 0666, entries));
 }
 
+TEST(PermissionsTest, SearchPermissionAloneChangesNoWriter) {
+  EXPECT_TRUE(has_same_writers(0770, 0775, /*acl_version=*/0));
+  EXPECT_FALSE(has_same_writers(0770, 0775, /*acl_version=*/1));
+  EXPECT_FALSE(has_same_writers(0770, 0760, /*acl_version=*/0));
+  EXPECT_FALSE(has_same_writers(0750, 0770, /*acl_version=*/0));
+  EXPECT_FALSE(has_same_writers(0770, 01770, /*acl_version=*/0));
+}
+
 }  // namespace
 }  // namespace arenafs::fuse
