@@ -19,7 +19,8 @@ with more user time, which take such a process seconds.
 
 ## What remains
 
-A thread that a cgroup starves, or whose priority is lowered after its lookup of a directory, can still delay a change of that entry.
+A thread that a cgroup starves, or whose priority is lowered after its lookup of a directory, can still delay a change of that entry
+(`names/low_priority_process_blocks_directory_entry`).
 `kernel_cache = "all"` is still stale for up to 250 ms after a pause of the machine: no request reaches the daemon.
 
 ## Tests and cost

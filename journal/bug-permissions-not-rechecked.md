@@ -45,3 +45,16 @@ for a caller outside the daemon's PID namespace that has capabilities and a uid 
 without the capabilities. If the refresh has completed, such a denial is now ESTALE, as for names, and the kernel repeats the call
 and decides. It repeats no call on a descriptor, so that first `fchmod`, `fchown` or `futimens` (`touch` without `-c`) still
 fails, with ESTALE instead of EPERM or EACCES. `regressions/capable_caller_gets_eperm` tests only the calls by path.
+
+## Two more ESTALE results outside the daemon's PID namespace (N153, N157)
+
+Both were found by independent tests, by models.
+
+| Id | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| N153 | `rename` failed beside a `chmod` between 0770 and 0775 | Any change of a search bit made the kernel's check uncertain | `has_same_writers` ignores the search bit of a class that cannot write, unless the directory has had an ACL | `regressions/harmless_chmod_fails_rename` |
+| N157 | The first `futimens` after a remote `chown` failed | The kernel could have checked the old owner | After a refresh for such a caller, a daemon thread takes the inode's lock, in a `removexattr` that fails. Every later mutation was checked against the new owner | `regressions/capable_caller_fails_on_descriptor` |
+
+The second fix waits for at most 100 ms, because the caller can hold that lock. The old result remains in that case, and if no request
+of such a caller has caused the refresh. The kernel's own EPERM for a new owner (N17) comes from `setattr_prepare` in `fuse_do_setattr`,
+before any request (`fs/fuse/dir.c`, Linux commit 006ff7498fe8). Only a mount without `default_permissions` skips it.

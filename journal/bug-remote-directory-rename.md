@@ -16,14 +16,25 @@ Nothing moved the kernel's entry. `follow_dotdot` and `getcwd` read `d_parent`, 
   Ancestors move first. A live directory at the target first moves to a temporary name, which also covers an exchange.
 - The kernel reads a directory's attributes before each step in it. That reply waits for the moves of the directory, its ancestors
   and its subdirectories. The same request is sent under the locks that a move needs, so the caller's kernel stack decides: a walk
-  waits for up to 10 s, and a later phase not at all. Without a stack the limit is 150 ms, or 1 s for the directory's own move. If
-  that one is still missing, the call gets ESTALE.
+  waits for up to 60 s for the directory's own move and 1 s for the others, and a later phase not at all. Without a stack the limits are
+  1 s and 150 ms. If the directory's own move is still missing, the call gets ESTALE.
 - A LOOKUP of the old name that races with the rename returns the old directory. That is linearizable only if the caller's check of
   the parent preceded the rename, so the node must have been verified at that location, and no walk may have stopped waiting for it.
 - A LOOKUP of the new name returns the same node, and the kernel moves it. A rename gets an alias instead: it holds the mutex that
   the move needs, and would succeed without a request if both names gave one node.
 
 A directory now keeps its node, so its file handles stay valid (N19), except those of such an alias.
+
+## Three regressions
+
+An independent test of names, by a model, found them in the first version. In its 13,000 random calls no `..` was wrong, against
+922 of 10,600 before the fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After 1,500 moves into a directory of 20,000 entries, walks took 10 s, and a job got ESTALE | Each move listed the new parent, in one FIFO queue, and a walk waited for all subdirectories | One query returns the name. Awaited moves go first. With over 32 moves, no walk waits for a subdirectory |
+| While a local rename waited for the array, walks through both parents took 10 s, and the new path gave ESTALE | That rename holds `s_vfs_rename_mutex` | Walks in a parent wait for 1 s, once per move. The new name gets an alias while the move is blocked. Walks in the directory itself wait, because they can use `..` |
+| After an election, the first walk through 20,000 cached subdirectories took 1.2 s | It checked each one | It checks 64, and leaves the others to the sweep |
 
 ## Rejected
 
@@ -40,10 +51,14 @@ A directory now keeps its node, so its file handles stay valid (N19), except tho
 - A mount below the directory is still detached if the kernel invalidates the old name before the move: a `rename` or `rmdir` on A that
   loses the race gets ENOENT (`fuse_rename_common`, `fuse_rmdir`), a second rename follows before the first is verified, or the daemon
   cannot read the stack of a caller that races with the rename.
+- So it is after a walk has stopped waiting, as described above.
+- Between the two steps of an exchange, `getcwd` gives the temporary name. During a move, the daemon's thread makes `umount` give EBUSY.
+- `fuse_dir_operations` has no `flock` or `lock` (`fs/fuse/dir.c`, Linux commit 006ff7498fe8), so the kernel locks a directory locally and
+  sends no request that could wait or fail (N24).
 - A daemon that cannot reach the new parent, after a lazy unmount or without search permission, gives up after three attempts.
 
 ## Tests and cost
 
 `cluster/stale_parent_after_rename`, `names/remote_rename_detaches_submount`, `programs/rename_detaches_submounts` and
 `tests/posix/test_moved_directories.py`. Each directory in the kernel's cache has a second record, with two more copies of its name.
-A move starts two threads, and lists the new parent until it finds the name. The workloads of `bench/` were not measured.
+A move takes two queries or more, and starts two threads. The workloads of `bench/` were not measured.
