@@ -1,8 +1,12 @@
 #include "fuse/call_phase.h"
 
 #include <absl/strings/match.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
 
 #include "fuse/timeout_tracker.h"
+#include "system/descriptor.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -10,6 +14,14 @@ namespace {
 // A caller sleeps within microseconds of its request, unless it is preempted.
 constexpr Duration kFirstRetryDelay = 50us;
 constexpr Duration kMaxRetryDelay = 100ms;
+
+// Reading another user's stack also needs CAP_SYS_PTRACE.
+bool is_stack_refused(pid_t thread_id) {
+  const std::string path = fmt::format("/proc/{0}/task/{0}/stack", thread_id);
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  char byte = 0;
+  return read(file.get(), &byte, sizeof(byte)) < 0;
+}
 
 }  // namespace
 
@@ -31,12 +43,14 @@ CallPhase parse_call_phase(const std::string& stack) {
 
 Task<CallPhase> read_call_phase(SystemRuntime& runtime, pid_t thread_id) {
   CallPhase phase;
+  bool is_refused = false;
   const auto read_stack = [&] {
     phase = parse_call_phase(read_thread_file(thread_id, "stack"));
+    is_refused = !phase.is_known && is_stack_refused(thread_id);
   };
   for (Duration delay = kFirstRetryDelay;; delay *= 2) {
     co_await runtime.run_blocking(read_stack);
-    if (phase.is_known || delay > kMaxRetryDelay) co_return phase;
+    if (phase.is_known || is_refused || delay > kMaxRetryDelay) co_return phase;
     co_await runtime.sleep_for(delay);
   }
 }

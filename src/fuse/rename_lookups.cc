@@ -116,18 +116,32 @@ bool is_exclusive_rename(pid_t thread_id, const SystemCall& call,
          read_last_component(thread_id, call.arguments[kTarget]) == target;
 }
 
+bool is_same_version(const Result<proto::Attributes>& found, uint64_t inode_id,
+                     uint64_t change_time) {
+  return !found.has_error() && found.get_value().inode_id() == inode_id &&
+         encode_change_time(found.get_value()) == change_time;
+}
+
 // The kernel refuses RENAME_NOREPLACE if both lookups have found a file. That
-// is right only if `source` has not changed while the target was read.
+// is right only if one name has not changed while the other was read.
 Task<LookupReply> choose_target_reply(Request request,
                                       const LookupTracker::Lookup& source,
-                                      const Location& target) {
+                                      const Location& target,
+                                      const proto::Attributes& file) {
   FileSystem& file_system = request.get_file_system();
   const Result<proto::Attributes> current = co_await file_system.client.look_up(
       get_inode_id(source.parent_id), source.name);
-  if (!current.has_error() &&
-      current.get_value().inode_id() == source.file_id &&
-      encode_change_time(current.get_value()) == source.change_time) {
+  if (is_same_version(current, source.file_id, source.change_time)) {
     co_return LookupReply::kNode;
+  }
+  if (!current.has_error()) {
+    const Result<proto::Attributes> current_target =
+        co_await file_system.client.look_up(get_inode_id(target.first),
+                                            target.second);
+    if (is_same_version(current_target, file.inode_id(),
+                        encode_change_time(file))) {
+      co_return LookupReply::kNode;
+    }
   }
   const pid_t thread_id = request.get_context().pid;
   const SystemCall call = co_await file_system.inspector.try_wait_for_call(
@@ -151,7 +165,7 @@ Task<LookupReply> choose_tracked_reply(Request request,
   const LookupTracker::Lookup source = *found;
   if (source.file_id != file.inode_id()) {
     if (!can_inspect_calls()) co_return LookupReply::kNode;
-    co_return co_await choose_target_reply(request, source, location);
+    co_return co_await choose_target_reply(request, source, location, file);
   }
   const Location source_location{source.parent_id, source.name};
   const NameState state =
