@@ -41,6 +41,10 @@ again (N152). If its inode or change time differs, and `/proc` shows `RENAME_NOR
 the store decides. A rename onto an existing file therefore resolves one more name. Directories are not covered, because that reply would
 detach the mounts below the target, and neither are callers without the first rule. The test is `regressions/no_replace_gives_false_eexist`.
 
+An independent test of names, by a model, found that a mere `touch` of the source then detached a bind mount on the target
+(`names/refused_rename_detaches_target_mount`). If the source exists, the daemon now also reads the target again, and keeps it unless that
+has changed too. A mount on the target is still lost if the source vanishes during the call.
+
 ## Tests and cost
 
 `names/rename_succeeds_on_two_mounts`, `tests/posix/test_rename_races.py` (each kind of caller), and two cases of `checker_test.cc`.
