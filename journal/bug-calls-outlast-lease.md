@@ -11,7 +11,7 @@ waited behind a held page kept one of 24 permits.
 **Fix.**
 
 - Only a certain page fault waits 60 s: its thread is outside any call, or its handle was opened for execution. A call that reads the file fails at once. Any other
-  caller waits until one lease period after the lapse. A READ that is in flight at the lapse follows the same rule; it raised SIGBUS in 4 of 20 runs before.
+  caller waits until one lease period after the lapse. A READ that is in flight at the lapse follows the same rule.
 - Dirty pages above the budget go to an unlinked file in `/var/tmp`. If that fails, they wait for one lease period.
 - An invalidation that finds no free permit gets a thread of its own.
 

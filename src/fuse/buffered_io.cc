@@ -150,6 +150,18 @@ void BufferedIo::record_truncation(const proto::Attributes& attributes,
   }
 }
 
+Task<bool> BufferedIo::pass_inode_lock(InodeId inode_id) {
+  if (!can_probe_ || pages_.is_stopped()) co_return false;
+  const auto thread_id = std::make_shared<std::atomic<pid_t>>(0);
+  start_locked_refresh(mount_, inode_id, thread_id);
+  for (Duration interval = kMinPollInterval;
+       *thread_id >= 0 && !pages_.is_stopped();
+       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
+    co_await runtime_.sleep_for(interval);
+  }
+  co_return *thread_id == kEndedRefreshId;
+}
+
 void BufferedIo::record_buffered_write(InodeId inode_id, uint64_t end_offset,
                                        pid_t thread_id) {
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
@@ -263,8 +275,7 @@ Task<Result<void>> BufferedIo::lower_size(InodeId inode_id, uint64_t end_offset,
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
   if (has_write_above(*file, end_offset)) {
     // Each append would raise the size again after an unlocked refresh.
-    if (!file->locked_refresh_id ||
-        *file->locked_refresh_id == kEndedRefreshId) {
+    if (!file->locked_refresh_id || *file->locked_refresh_id < 0) {
       COUNT_EVENT("fuse.size_refreshed_under_lock");
       file->locked_refresh_id = std::make_shared<std::atomic<pid_t>>(0);
       start_locked_refresh(mount_, inode_id, file->locked_refresh_id);

@@ -54,6 +54,10 @@ class BufferedIo {
   // and so an invalidation.
   void record_truncation(const proto::Attributes& attributes, pid_t thread_id);
 
+  // Waits for the current holder of the inode's lock. Returns false if the
+  // daemon cannot open the inode.
+  Task<bool> pass_inode_lock(InodeId inode_id);
+
   // The following methods require an open handle of `inode_id`.
 
   // Call it before the reply to a change that the kernel applies to its pages

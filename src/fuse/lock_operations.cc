@@ -102,7 +102,9 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
     file_system.mapping_owner.record_lock(handle.inode_id, lock);
   }
   if (result.has_error() || is_unlock) co_return std::move(result);
-  file_system.pages.record_lock(handle.inode_id);
+  co_await file_system.pages.complete_truncations(
+      handle.inode_id,
+      file_system.buffered_io.pass_inode_lock(handle.inode_id));
   file_system.pages.record_opener(handle.inode_id, request.get_context().pid);
   co_return co_await file_system.pages.revalidate_pages(handle.inode_id);
 }

@@ -98,15 +98,20 @@ void PageCache::record_truncation(const proto::Attributes& attributes,
         std::max(file->data_version, attributes.data_version());
     // That version can include another member's writes, and no request shows
     // when the kernel has dropped the older pages.
-    file->needs_drop_at_lock |= file->can_have_pages && is_newer;
+    if (file->can_have_pages && is_newer) ++file->truncation_count;
   }
 }
 
-void PageCache::record_lock(InodeId inode_id) {
+Task<void> PageCache::complete_truncations(InodeId inode_id,
+                                           Task<bool> passing_inode_lock) {
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  if (file && std::exchange(file->needs_drop_at_lock, false)) {
-    ++file->requested_drop_count;
-  }
+  if (!file || file->completed_truncation_count == file->truncation_count)
+    co_return;
+  const uint64_t count = file->truncation_count;
+  const bool has_passed = co_await passing_inode_lock;
+  if (!has_passed) ++file->requested_drop_count;
+  file->completed_truncation_count =
+      std::max(file->completed_truncation_count, count);
 }
 
 void PageCache::request_drop(InodeId inode_id) {

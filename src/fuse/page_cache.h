@@ -66,7 +66,10 @@ class PageCache {
                          bool changes_kernel_size);
 
   // Call it before revalidate_pages() for a lock that has been granted.
-  void record_lock(InodeId inode_id);
+  // A truncation drops the pages under the inode's lock. They are dropped again
+  // only if `passing_inode_lock` fails, because a read can have pinned them.
+  Task<void> complete_truncations(InodeId inode_id,
+                                  Task<bool> passing_inode_lock);
   // Starts to drop all pages, for a caller that cannot wait for that.
   void request_drop(InodeId inode_id);
   // Completes once the drops that have been requested so far are done.
@@ -112,8 +115,10 @@ class PageCache {
     bool has_unverified_size = false;
     pid_t opener_id = 0;
     bool can_have_pages = false;
-    // After a truncation. A drop for each stat(2) would detach pinned pages.
-    bool needs_drop_at_lock = false;
+    // The truncations that drop the pages, and those that have certainly done
+    // so.
+    uint64_t truncation_count = 0;
+    uint64_t completed_truncation_count = 0;
     bool is_revalidating = false;
     // The invalidations for the end of a lease that have not completed.
     uint64_t expiry_count = 0;

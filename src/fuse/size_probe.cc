@@ -84,14 +84,14 @@ void start_locked_refresh(const MountLocation& mount, InodeId inode_id,
                         O_RDONLY | O_NONBLOCK | O_DIRECT)
             : -1;
     *thread_id = gettid();
-    lseek(file, 0, SEEK_END);
-    *thread_id = kEndedRefreshId;
+    *thread_id =
+        lseek(file, 0, SEEK_END) < 0 ? kFailedRefreshId : kEndedRefreshId;
     clear_descriptor_table();
   };
   try {
     std::thread(seek_to_end).detach();
   } catch (const std::system_error&) {
-    *thread_id = kEndedRefreshId;
+    *thread_id = kFailedRefreshId;
   }
 }
 

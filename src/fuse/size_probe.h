@@ -28,8 +28,9 @@ std::future<Result<ProbedSize>> start_size_probe(
 
 // Starts a detached thread that makes the kernel send a GETATTR under the
 // inode's lock, and so while no write is in flight. `thread_id` gets the
-// thread's ID for that request, and kEndedRefreshId afterwards.
+// thread's ID for that request, and one of these afterwards.
 inline constexpr pid_t kEndedRefreshId = -1;
+inline constexpr pid_t kFailedRefreshId = -2;
 void start_locked_refresh(const MountLocation& mount, InodeId inode_id,
                           std::shared_ptr<std::atomic<pid_t>> thread_id);
 
