@@ -41,3 +41,8 @@ that byte in the preceding second wins. A copy can still discard a store if the 
 A truncation or a buffered write inside such a page made its checksum match anything, so the writeback undid another mount's bytes. The daemon now reads the page
 first, and takes it as the copy if it matches the checksum. Otherwise the conflict stays, and the writeback gives EIO. That costs one read. The tests are in
 `page_bases_test.cc`, and those named `without_a_copy` in `tests/posix/test_shared_mappings.py`.
+
+## Open: buffered writes beside stores
+
+An independent test, by a model, lost updates under byte-range locks when two mounts changed one page by both `pwrite` and stores, only in the mode of kernels before 6.6, and also in 0.2.0. The case is
+`buffered_write_beside_store_breaks_locks`. The cause is not established, and no fix was attempted. A suspect: the kernel changes the page before the WRITE, and the base changes only after it.
