@@ -4,11 +4,12 @@
 
 **Cause.** Such a daemon refreshes an inode through a descriptor of its last opener. If that process had exited or was invisible, nothing was refreshed, and writeback ended at the old size.
 
-**Fix.** After an unverified refresh, the next lock repeats it through its caller's descriptor. If that caller is invisible too, a writeback that the kernel has cut at a stale size gives EIO.
+**Fix.** After an unverified refresh, the next lock repeats it through its caller's descriptor.
 
-**A failed attempt.** The daemon raised the size by sending the last byte with `FUSE_NOTIFY_STORE`. An independent test, by a model, showed that this overwrote a concurrent store to that
-byte, and made locks depend on the array. An empty notification leaves the size.
+**Failed attempts.** The daemon raised the size by sending the last byte with `FUSE_NOTIFY_STORE`. An independent test, by a model, showed that this overwrote a concurrent store to that
+byte, and made locks depend on the array. An empty notification leaves the size. Then a writeback that the kernel had cut at a stale size gave EIO. That dropped valid stores below
+the old size, and was removed too.
 
 **Tests.** The cases `exited_opener_keeps_old_size` and `container_mount_keeps_old_size`.
 
-**Cost.** A daemon without the capability in its own PID namespace gives that EIO, or SIGBUS above the old last page, unless the program calls `fstat` after its lock.
+**What remains.** If the lock's caller is outside the daemon's PID namespace, the store is still lost unless the program calls `fstat` after its lock. The second case shows that.

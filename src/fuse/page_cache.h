@@ -47,11 +47,6 @@ class PageCache {
   // can have pinned them.
   Task<void> prepare_open(const proto::Attributes& attributes,
                           bool must_drop_pages);
-  // Whether the kernel can have missed another member's resize.
-  bool has_unverified_size(InodeId inode_id) const {
-    const std::shared_ptr<OpenFile> file = find_file(inode_id);
-    return file && file->has_unverified_size;
-  }
   // Whether the daemon is making the kernel drop pages of the inode.
   bool is_invalidating(InodeId inode_id) const {
     return invalidating_inode_ids_.contains(inode_id) ||

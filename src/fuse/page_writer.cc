@@ -382,8 +382,7 @@ Task<Result<bool>> PageWriter::write_to_client(File& file, FileHandle* handle,
     // Another member's truncation discards the stores above it.
     merged_length =
         std::min(pages.size(), file_size - std::min(file_size, offset));
-    return merge_pages(file, handle, offset, pages.get_slice(0, merged_length),
-                       file_size);
+    return merge_pages(file, handle, offset, pages.get_slice(0, merged_length));
   };
   const Result<uint64_t> written =
       co_await client_.write(handle, offset, data, std::move(options));
@@ -398,19 +397,10 @@ Task<Result<bool>> PageWriter::write_to_client(File& file, FileHandle* handle,
 }
 
 Task<Result<Buffer>> PageWriter::merge_pages(File& file, FileHandle* handle,
-                                             uint64_t offset, Buffer pages,
-                                             uint64_t file_size) {
+                                             uint64_t offset, Buffer pages) {
   // A fence can have happened during the wait for the write lease.
   CO_RETURN_IF_ERROR(check_handles(file));
   if (pages.empty()) co_return Buffer();
-  // The kernel has cut the last page at its own size, with any stores above it.
-  if (pages.size() % page_size_ != 0 && offset + pages.size() < file_size &&
-      pages_.has_unverified_size(file.inode_id)) {
-    co_return make_error(ErrorCode::kIoError,
-                         "writeback ends at the stale size={} of inode_id={}; "
-                         "a refresh needs CAP_DAC_READ_SEARCH",
-                         offset + pages.size(), file.inode_id);
-  }
   CO_ASSIGN_OR_RETURN(const uint64_t data_version,
                       co_await client_.get_remote_data_version(file.inode_id));
   Buffer merged = pages;

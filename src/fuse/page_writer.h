@@ -162,8 +162,7 @@ class PageWriter {
                                      uint64_t offset, Buffer data);
   // Returns the bytes to write for `pages`. Requires the write lease.
   Task<Result<Buffer>> merge_pages(File& file, FileHandle* handle,
-                                   uint64_t offset, Buffer pages,
-                                   uint64_t file_size);
+                                   uint64_t offset, Buffer pages);
   // Fails if neither the memory nor the spool can hold `data`.
   Result<void> defer_pages(const std::shared_ptr<File>& file,
                            FileHandle* handle, uint64_t offset, ByteSpan data);

@@ -8,7 +8,7 @@ import fcntl
 import os
 import time
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
+from case_calls import libc, map_shared, read_file, write_file
 from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
@@ -24,17 +24,17 @@ def append_record(path):
     time.sleep(2.5)
 
 
-def is_kept_or_reported(a, b):
+def is_store_kept(a, b):
     write_file(b, OLD_RECORD)
     descriptor = os.open(a, os.O_RDWR)
     address = map_shared(descriptor, MAPPING_SIZE)
     append_record(b)
     fcntl.lockf(descriptor, fcntl.LOCK_EX)
     ctypes.memmove(address + len(OLD_RECORD), UPDATE, len(UPDATE))
-    outcome = try_call(os.fsync, descriptor)
+    os.fsync(descriptor)
     libc.munmap(address, MAPPING_SIZE)
-    libc.close(descriptor)
-    return (outcome != "ok" and not IS_CONTROL) or read_file(b) == OLD_RECORD + UPDATE
+    os.close(descriptor)
+    return read_file(b) == OLD_RECORD + UPDATE
 
 
 def run_case():
@@ -42,8 +42,8 @@ def run_case():
         restriction = [] if IS_CONTROL else ["setpriv", "--bounding-set", "-dac_read_search"]
         restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
                                   *restriction)
-        is_kept = is_kept_or_reported(*(path / "table" for path in cluster.get_mount_paths()))
-    print(f"B reads the store, or fsync has failed: {is_kept}")
+        is_kept = is_store_kept(*(path / "table" for path in cluster.get_mount_paths()))
+    print(f"B reads the synced store: {is_kept}")
     return not is_kept
 
 
