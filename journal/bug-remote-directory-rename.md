@@ -36,6 +36,14 @@ An independent test of names, by a model, found them in the first version. In it
 | While a local rename waited for the array, walks through both parents took 10 s, and the new path gave ESTALE | That rename holds `s_vfs_rename_mutex` | Walks in a parent wait for 1 s, once per move. The new name gets an alias while the move is blocked. Walks in the directory itself wait, because they can use `..` |
 | After an election, the first walk through 20,000 cached subdirectories took 1.2 s | It checked each one | It checks 64, and leaves the others to the sweep |
 
+The fix for the first row skipped the check of a subdirectory that was already displaced. After a second rename, its old name then
+returned it although that rename was acknowledged. The same tester's history check found this. A walk now either checks a
+subdirectory or withdraws its verification (`names/old_name_returns_moved_directory`).
+
+With about 40 renames per second of four directories, that check also showed an outdated `..` twice in 160,000 calls of all kinds. One
+possible cause was a delayed LOOKUP that moved the node back, so the name is now resolved again before such a reply. It still showed once
+in 104,000 calls. The next suspect is a delayed reply that retains a node: if the kernel's entry was invalidated, that moves it back too.
+
 ## Rejected
 
 - A log of moves in the store, with a leased counter that each mount polls. In a prototype, `job-start` was three times slower.

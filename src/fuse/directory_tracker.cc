@@ -142,10 +142,12 @@ DirectoryTracker::check_directory(fuse_ino_t directory, uint64_t version) {
   }
   const bool can_wait = displacements_.size() <= kMaxAwaitedMoveCount;
   for (const fuse_ino_t child : list_nodes(displaced_children_, inode_id)) {
-    if (!can_wait) reveal_move(child);
     const auto position = displacements_.find(child);
-    if (position != displacements_.end() && !position->second.is_revealed) {
+    if (position == displacements_.end()) continue;
+    if (can_wait && !position->second.is_revealed) {
       add_move(child);
+    } else {
+      reveal_move(child);
     }
   }
   co_return moves;
@@ -179,6 +181,7 @@ void DirectoryTracker::reveal_move(fuse_ino_t node) {
   const auto position = displacements_.find(node);
   if (position == displacements_.end()) return;
   position->second.is_revealed = true;
+  last_unchecked_sequence_ = ++sequence_;
   find_record(node)->is_verified = false;
   for (const Location& source : position->second.sources) {
     former_nodes_.erase(source);
@@ -292,6 +295,7 @@ void DirectoryTracker::mark_displaced(fuse_ino_t node) {
 Task<Result<void>> DirectoryTracker::check_node(fuse_ino_t node) {
   const Record* record = find_record(node);
   if (record == nullptr) co_return {};
+  const uint64_t start_sequence = sequence_;
   const uint64_t location_sequence = record->location_sequence;
   const InodeId parent_id = get_parent_id(record->location);
   const std::string name = record->location.second;
@@ -312,9 +316,14 @@ Task<Result<void>> DirectoryTracker::check_node(fuse_ino_t node) {
     co_return {};
   }
   const auto displaced = displacements_.find(node);
-  current->is_verified =
-      displaced == displacements_.end() || !displaced->second.is_revealed;
-  if (client_.is_entry_leased(parent_id, name, inode_id)) {
+  const bool is_revealed =
+      displaced != displacements_.end() && displaced->second.is_revealed;
+  const bool is_leased = client_.is_entry_leased(parent_id, name, inode_id);
+  if (!is_revealed &&
+      (is_leased || last_unchecked_sequence_ <= start_sequence)) {
+    current->is_verified = true;
+  }
+  if (is_leased) {
     unleased_children_.erase({parent_id, node});
   }
   co_return {};
@@ -332,13 +341,19 @@ Task<Result<void>> DirectoryTracker::check_children(InodeId parent_id,
       client_.has_cache_lease() ? unleased_children_ : children_;
   int check_count = 0;
   for (const fuse_ino_t node : list_nodes(children, parent_id)) {
-    if (displacements_.contains(node) || is_current(node)) continue;
-    if (recalled_nodes_.contains(node) ||
-        ++check_count <= kMaxChildCheckCount) {
+    if (is_current(node)) continue;
+    // A displaced node can have moved again, which the walk must also await.
+    const auto displaced = displacements_.find(node);
+    const bool must_check = displaced != displacements_.end()
+                                ? !displaced->second.is_revealed
+                                : recalled_nodes_.contains(node) ||
+                                      ++check_count <= kMaxChildCheckCount;
+    if (must_check) {
       CO_RETURN_IF_ERROR(co_await check_node(node));
     } else {
-      // Its LOOKUP then gets the store's result.
+      // Its LOOKUP then gets the store's result, despite a check in flight.
       find_record(node)->is_verified = false;
+      last_unchecked_sequence_ = ++sequence_;
     }
   }
   if (last_unchecked_sequence_ <= start_sequence &&

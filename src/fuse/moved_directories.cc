@@ -157,6 +157,19 @@ Task<Result<bool>> choose_directory_node(Request request, Location location,
   const EntryCache::Move move(file_system.entry_cache,
                               get_inode_id(source.first), source.second);
   CO_RETURN_IF_ERROR(co_await move.wait_for_expiry());
+  if (!is_own) {
+    // A result that a later move has overtaken would move the node back.
+    const uint64_t sequence = tracker.get_sequence();
+    const Result<InodeId> current = co_await file_system.client.resolve_name(
+        get_inode_id(location.first), location.second);
+    const Location* latest = file_system.nodes.find_location(node);
+    if (current.has_error() || current.get_value() != directory_id ||
+        (tracker.has_moved_since(directory_id, sequence) && latest != nullptr &&
+         *latest != location)) {
+      file_system.nodes.add_alias(location, node);
+      co_return false;
+    }
+  }
   tracker.begin_move(
       node, location,
       is_own && file_system.mover.find_target(location) == directory_id);
