@@ -31,7 +31,7 @@ or ESTALE for a positional write at the old end of a file that another mount has
 An inspection takes a clock tick there, so only requests from 512 KiB on were inspected, and an append of over 64 buffers could interleave. Every kernel now has
 the same threshold of 256 bytes, which `small_vectored_append_is_split` covers. The cost on those kernels, up to a tick for each such append, was not measured.
 
-## N80 (open): a reused io_uring entry
+## N164 (open): a reused io_uring entry
 
 An independent test of the mounts, by a model, showed EINTR for a write at a stale size whose submission entry the program had reused (`reused_submission_entry_gives_eintr`). That entry is the only
 copy of the call's flags outside the kernel, so the daemon cannot tell an append from a positional write, and either guess could overwrite or misplace data. No fix was tried.

@@ -47,3 +47,6 @@ replicas are often gone first when all machines shut down. The test is `test_reb
 
 An independent review, by a model, measured that cost: with 4 mounts on 1 GiB, each crash withheld 128 MiB, and after 7 an empty volume gave ENOSPC. It stays, because a timer or a shortage of space proves
 nothing about a paused clone. `status`, the metric `arenafs_withheld_bytes` and the runbook's section on a full disk name the space and its remedy.
+
+**Its cost is open as N165.** An independent test of this fix, by a model, measured 128 MiB per crash with four mounts on a volume of 1 GiB,
+and ENOSPC after seven (`regressions/reboot_withholds_free_space`). The fix stays, because a late write into another file is worse.

@@ -46,3 +46,6 @@ block server that lacks its position answers, the loss is reported only by LUNs 
 **Cost.** Each commit waits for one watermark write and one heartbeat round, as it did with a replica down. When all block servers
 go silent, commits pause once for 500 ms.
 An independent test measured 32 sequential `mkdir` calls per second instead of about 200 on a busy array whose queue stayed below 100 ms.
+
+An independent test of that fix, by a model, found that hole punching then hung while no block server answered. Only a commit with an
+extent waits now (`regressions/hole_punch_waits_for_block_servers`), so a hole counts as a change of attributes in N8.

@@ -208,7 +208,8 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   const bool is_chown = update.has_uid() || update.has_gid();
   const bool is_derived = co_await is_derived_mode(request, node, update);
   if (update.has_size()) {
-    CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node));
+    CO_RETURN_IF_ERROR(
+        co_await clear_foreign_set_group_id(request, node, file));
   }
   if (is_derived) update.clear_mode();
   update.set_clear_privileges(

@@ -1,5 +1,8 @@
 #include "metadata_server/watermark_waits.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "base/counter.h"
 #include "metadata_server/leader_term.h"
 
@@ -13,7 +16,10 @@ constexpr Duration kPollInterval = 2ms;
 BarrierPointer WatermarkWaits::extend_barrier(uint64_t log_index,
                                               const proto::Command& command,
                                               BarrierPointer barrier) {
-  if (command.mutation().commit().slices().empty() ||
+  const auto& slices = command.mutation().commit().slices();
+  // A hole needs no block server, like any other change of metadata.
+  if (std::none_of(slices.begin(), slices.end(),
+                   std::mem_fn(&proto::Slice::has_extent)) ||
       log_index <= term_.replica.get_watermark_index()) {
     return barrier;
   }

@@ -98,7 +98,10 @@ def test_failed_rename_does_not_take_effect_after_recovery(start_cluster, is_fen
     if is_fenced:
         cluster.wait_for_confirmed_fences(["mount-0"])
 
-    network.store.set_policy(FORWARD, include_open_connections=False)
+    # Mounts that reached a follower first would attract the leadership, and the held rename would
+    # then not reach the state machine.
+    leader_index = cluster.get_names("metadata-").index(cluster.get_leader())
+    network.store[leader_index].set_policy(FORWARD, include_open_connections=False)
     cluster.wait_until_writable(0)
     assert (mount_path / "source").exists()
     counter_name = "metadata_server.fenced_request" if is_fenced else "metadata.sequence_aborted"

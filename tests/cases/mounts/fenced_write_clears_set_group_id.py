@@ -1,6 +1,6 @@
-"""A write through a fenced descriptor gives EIO, but still clears set-group-ID (R4).
+"""A write or truncation through a fenced descriptor gives EIO, but clears set-group-ID (R4).
 
-The control makes no write.
+The control makes neither call.
 """
 
 import os
@@ -23,11 +23,12 @@ def run_case():
         cluster.run_command("fence", "mount-0")
         cluster.wait_until_writable(0)
         os.seteuid(FOREIGN_UID)
-        outcome = "none" if IS_CONTROL else try_call(os.write, descriptor, b"x")
+        outcome = "none" if IS_CONTROL else (try_call(os.write, descriptor, b"x"),
+                                             try_call(os.ftruncate, descriptor, 1))
         os.seteuid(0)
         libc.close(descriptor)
         mode = stat.S_IMODE(b.stat().st_mode)
-    print(f"fenced write: {outcome}; mode on B: {mode:o}; expected: {MODE:o}")
+    print(f"fenced calls: {outcome}; mode on B: {mode:o}; expected: {MODE:o}")
     return mode != MODE
 
 
