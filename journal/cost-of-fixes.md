@@ -1,4 +1,6 @@
-# What the fixes of 0.2.0 cost
+# What the fixes cost
+
+## 0.2.0
 
 `bench/compare.py --repeats 1 --warmup 1 --duration 4` ran alternately on `fbe121d` and `780d6aa`, three times each, on an idle
 32-core EPYC virtual machine with Linux 6.18.44 and the array on a tmpfs. No run had an error, a wrong byte or a stale result.
@@ -19,3 +21,20 @@ The fixes were not timed one by one. `hot-directory` had already fallen to 0.91 
 On a block server that was limited to 50 MB/s and kept busy, an independent test by a model measured 31 to 34 sequential `mkdir` calls/s,
 against 170 to 238 for `fbe121d`. The machine's load average was near 150. To try: answer a raise as pending after about 5 ms if
 every replica holds its entries.
+
+## 0.3.0
+
+The same command on a machine of the same type, at `6f2291a`. No run had an error, a wrong byte or a stale result. There was no separate
+warm-up run, so the first run of `fbe121d` met cold memory.
+
+| Workload | `fbe121d` | `6f2291a` | Ratio of medians |
+|---|---|---|--:|
+| `farm`, frames/s | 115, 142, 135 | 139, 132, 136 | 1.01 |
+| `job-start`, jobs/s | 208, 206, 208 | 198, 195, 202 | 0.95 |
+| `hot-directory`, creates/s | 3,225, 3,264, 3,180 | 2,680, 2,583, 2,663 | 0.83 |
+| `stream`, GB/s written | 3.77, 8.06, 8.17 | 7.80, 8.23, 8.41 | 1.02 |
+| `stream`, GB/s read | 12.8, 11.2, 12.6 | 11.9, 12.0, 12.6 | 0.95 |
+| One stream, GB/s written | 1.86, 1.78, 1.77 | 1.96, 1.81, 1.79 | 1.02 |
+| One stream, GB/s read | 2.23, 1.96, 1.99 | 2.28, 1.99, 2.11 | 1.06 |
+
+Only `job-start` and `hot-directory` differ by more than their spread.
