@@ -8,7 +8,7 @@ Found by independent tests of the client and of the store, and by readings of th
 | N28 | A wait for an open file description lock got EDEADLK | Its request equals that for a record lock | After a conflict, the daemon inspects the caller, and the leader omits such waits from its graph, as Linux does | `test_description_lock_is_part_of_no_deadlock` |
 | N138 | With over 4,096 waiters on a mount, its other calls were slow | The waits filled the member's requests at the leader | At most 3,584 are sent. They last 2 s, so the others get their turn | `core/lock_waiters_exhaust_request_limit` |
 
-The earlier script of N87 expected the holder's own ID. No reply can deliver it: `convert_fuse_file_lock` (fs/fuse/file.c, Linux 6.12) passes it through `find_pid_ns`. A local
+`client/lock_holder_pid_is_zero` expects the holder's own ID, and is still expected to fail. No reply can deliver it: `convert_fuse_file_lock` (fs/fuse/file.c, Linux 6.12) passes it through `find_pid_ns`. A local
 file system also reports 0 for a holder outside the caller's PID namespace. The new script checks what can be wrong, which is a nonzero ID.
 
 **Cost.** A blocking record lock that conflicts takes one more refused mutation, and a read of `/proc/TID/syscall`. Above 3,584 waiters, one can notice a release or a signal

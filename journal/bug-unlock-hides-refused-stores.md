@@ -11,3 +11,6 @@ Rejected on paper: accepting writeback beside a fenced handle that has loaded no
 **Test.** The case `unlock_hides_refused_mapped_stores`.
 
 **Cost.** None.
+
+The first version failed an unlock for every loss since the descriptor's open, so a new job's unlock reported the refused store of a
+fenced job, and `history/fenced_mapping_overwrites_confirmed_data` failed. An unlock now reports the losses since its descriptor's first lock.

@@ -115,9 +115,9 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
   const OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
   PageWriter& page_writer = file_system.page_writer;
-  page_writer.record_lock(handle.inode_id);
+  page_writer.record_lock(handle.inode_id, handle.file);
   if (lock.type() != proto::FileLock::EXCLUSIVE) {
-    // prepare_flush() reports a failure.
+    // complete_unlock() or the next flush reports a failure.
     std::ignore = co_await page_writer.write_back_pages(
         handle.inode_id, /*is_inode_locked=*/false);
     co_await page_writer.settle_deferred_pages(handle.inode_id);
@@ -132,8 +132,8 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
       co_await change_lock(request, handle, std::move(lock), deadline));
   // The next holder does not see the stores that were refused.
   if (is_unlock) {
-    CO_RETURN_IF_ERROR(co_await page_writer.prepare_flush(
-        handle.inode_id, handle.file, /*releases_locks=*/false));
+    CO_RETURN_IF_ERROR(
+        co_await page_writer.complete_unlock(handle.inode_id, handle.file));
   }
   co_await request.reply(fuse_reply_err, 0);
   co_return {};

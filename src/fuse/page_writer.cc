@@ -69,6 +69,7 @@ Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
   }
   while (file->borrowed_handles.contains(handle)) co_await file->changed.wait();
   file->handles.erase(handle);
+  file->locking_handles.erase(handle);
   if (!file->handles.empty()) co_return;
   if (file->base_version) --loaded_file_count_;
   files_.erase(inode_id);
@@ -228,8 +229,20 @@ bool PageWriter::has_deferred_pages() const {
   });
 }
 
-void PageWriter::record_lock(InodeId inode_id) {
-  if (const auto file = find_file(inode_id)) file->has_locks = true;
+void PageWriter::record_lock(InodeId inode_id, FileHandle* handle) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) return;
+  file->has_locks = true;
+  if (file->handles.contains(handle))
+    file->locking_handles.try_emplace(handle, file->failure_count);
+}
+
+Task<Result<void>> PageWriter::complete_unlock(InodeId inode_id,
+                                               FileHandle* handle) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) co_return {};
+  const Result<void> waited = co_await wait_for_deferred_pages(inode_id);
+  co_return check_failures(*file, file->locking_handles, handle, waited);
 }
 
 Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
@@ -242,10 +255,17 @@ Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
     co_await settle_deferred_pages(inode_id);
   }
   const Result<void> waited = co_await wait_for_deferred_pages(inode_id);
-  const auto entry = file->handles.find(handle);
-  if (entry == file->handles.end()) co_return {};
-  if (entry->second != file->failure_count) co_return file->last_failure;
-  co_return waited;
+  co_return check_failures(*file, file->handles, handle, waited);
+}
+
+Result<void> PageWriter::check_failures(const File& file,
+                                        const FailureCounts& initial_counts,
+                                        FileHandle* handle,
+                                        Result<void> waited) {
+  const auto entry = initial_counts.find(handle);
+  if (entry == initial_counts.end()) return {};
+  if (entry->second != file.failure_count) return file.last_failure;
+  return waited;
 }
 
 std::shared_ptr<PageWriter::File> PageWriter::find_file(

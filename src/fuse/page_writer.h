@@ -82,7 +82,10 @@ class PageWriter {
   Task<void> settle_all_deferred_pages();
   bool has_deferred_pages() const;
   // Call it before a lock is requested.
-  void record_lock(InodeId inode_id);
+  void record_lock(InodeId inode_id, FileHandle* handle);
+  // As prepare_flush(), but ignores the losses before the first lock of
+  // `handle`, which no lock of it has protected.
+  Task<Result<void>> complete_unlock(InodeId inode_id, FileHandle* handle);
   // Call it before a flush of any `handle`. Fails if stores can have been lost
   // since a mappable `handle` was opened. With `releases_locks`, no earlier
   // store reaches the client afterwards.
@@ -90,6 +93,8 @@ class PageWriter {
                                    bool releases_locks);
 
  private:
+  using FailureCounts = absl::flat_hash_map<FileHandle*, uint64_t>;
+
   struct DeferredPages {
     FileHandle* handle = nullptr;
     uint64_t offset = 0;
@@ -106,7 +111,9 @@ class PageWriter {
     // For `bases_`.
     uint64_t file_id = 0;
     // Maps each handle to `failure_count` at its open.
-    absl::flat_hash_map<FileHandle*, uint64_t> handles;
+    FailureCounts handles;
+    // The same at its first lock request.
+    FailureCounts locking_handles;
     uint64_t failure_count = 0;
     Error last_failure{};
     bool is_invalidation_pending = false;
@@ -139,6 +146,11 @@ class PageWriter {
   bool can_have_dirty_pages(InodeId inode_id) const {
     return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
   }
+  // For a `handle` of `initial_counts`, returns any failure since its count, or
+  // else `waited`.
+  static Result<void> check_failures(const File& file,
+                                     const FailureCounts& initial_counts,
+                                     FileHandle* handle, Result<void> waited);
   // Fails if a mappable handle has lost writes, as every fenced one has.
   static Result<void> check_handles(const File& file);
   Task<Result<void>> write_or_defer(std::shared_ptr<File> file,

@@ -48,7 +48,7 @@ def run_case():
                                   "IS_AUTOMOUNTED": str(is_automounted)}, check=True, timeout=60)
             try:
                 pid = int(subprocess.check_output(
-                    ["pgrep", "-f", f"arenafs mount .* {mount_point}$"]))
+                    ["pgrep", "--oldest", "-f", f"arenafs mount .* {mount_point}$"]))
                 if (os.getpgid(pid) == os.getpgrp()) != is_automounted:
                     failures.append(f"wrong process group with is_automounted={is_automounted}")
                 if b"HAS_OWN_SCOPE" not in Path(f"/proc/{pid}/environ").read_bytes():

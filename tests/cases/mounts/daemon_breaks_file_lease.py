@@ -1,0 +1,36 @@
+"""The daemon's own open breaks a program's write lease, which sends it SIGIO (D1).
+
+No other process opens the file. The control loads no page, so the daemon needs no writeback.
+"""
+
+import ctypes
+import fcntl
+import os
+import signal
+
+from case_calls import libc, map_shared
+from case_setup import IS_CONTROL, run_and_exit, start_mounts
+
+FILE_SIZE = 4096
+
+
+def run_case():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+    with start_mounts("--size", "256M", mount_count=1) as (_, mount):
+        descriptor = os.open(mount + "/file", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, FILE_SIZE)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        address = map_shared(descriptor, FILE_SIZE)
+        if not IS_CONTROL:
+            ctypes.string_at(address, 1)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        fcntl.lockf(descriptor, fcntl.LOCK_UN)
+        has_signal = signal.SIGIO in signal.sigpending()
+        libc.munmap(address, FILE_SIZE)
+        os.close(descriptor)
+    print(f"SIGIO after the holder's own unlock: {has_signal}")
+    return has_signal
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
