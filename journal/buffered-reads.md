@@ -17,7 +17,7 @@ on Linux 7.3. `fuse_splice_read` of 6.12.124 bypasses the cache for a direct han
 | `filemap_read` takes a page reference, and reads the size afterwards | After the invalidation, wait until each reader has slept or run in user mode |
 | The caller that applies a new size calls `truncate_pagecache` later, and so zeroes newer data in that page | Before a larger size is sent, wait for those callers too |
 | A buffered write cannot wait for them | Make the kernel discard the other replies until the writer has applied its own, for 1 s at most |
-| A buffered write unlocks its page before it is sent, so another thread can replace the page. `sendfile` returned zeros in 4 of 21 runs; the previous row was the wrong guess at the cause | Invalidate the range if another thread has read it since the last write. Wait 20 ms at most, because the page can also be locked by that write |
+| A buffered write unlocks its page before it is sent, so another thread can replace the page. `sendfile` returned zeros in 4 of 21 runs; the previous row was the wrong guess at the cause | Invalidate the range if another thread has read it since the last write. That write can also have locked the page, so after 20 ms the wait continues only for [a page that lacks the data](bug-page-undoes-write.md#buffered-writes-beside-stores) |
 | Any invalidation, write or other reply makes the kernel discard an attribute reply | Track the range of sizes that the kernel can have. If it is not one value, a thread of the daemon calls `statx` on the inode until the cached size is right |
 | After a truncation, a short READ lowers the size only if nothing else touched the inode | Hold the READ until a probe shows that the size is low enough |
 | `AUTO_INVAL_DATA` drops pages in one caller, while others already read them | The daemon invalidates before it answers the GETATTR of a read. This replaces the altered modification time |

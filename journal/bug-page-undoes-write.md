@@ -42,7 +42,21 @@ A truncation or a buffered write inside such a page made its checksum match anyt
 first, and takes it as the copy if it matches the checksum. Otherwise the conflict stays, and the writeback gives EIO. That costs one read. The tests are in
 `page_bases_test.cc`, and those named `without_a_copy` in `tests/posix/test_shared_mappings.py`.
 
-## Open: buffered writes beside stores
+## Buffered writes beside stores
 
-An independent test, by a model, lost updates under byte-range locks when two mounts changed one page by both `pwrite` and stores, only in the mode of kernels before 6.6, and also in 0.2.0. The case is
-`buffered_write_beside_store_breaks_locks`. The cause is not established, and no fix was attempted. A suspect: the kernel changes the page before the WRITE, and the base changes only after it.
+An independent test, by a model, lost updates under byte-range locks when two mounts changed one page by both `pwrite` and stores, only in the mode of kernels before 6.6, and also in 0.2.0.
+
+**Cause.** The kernel unlocks an up-to-date page before it sends a buffered write, so an invalidation and a fault can replace that page with one that lacks the data. The daemon then
+invalidates the range, but waited only 20 ms: it assumed that a longer invalidation was blocked by a page that the write had locked. An invalidation that was merely slow left the old
+bytes in the page and the new ones in its base. The next lock holder read the old bytes, and a writeback took them for stores.
+
+**Fix.** After those 20 ms, the daemon waits for the READs of the range, and compares the kernel's pages with the data (`replaced_pages.cc`). `FUSE_NOTIFY_RETRIEVE` takes no page lock (`fuse_retrieve`
+in `fs/fuse/dev.c`). The write can have locked only its last page, which then has the data. So if that page differs, the daemon awaits the invalidation without a timeout. It found 14 such pages in 30 s of
+six concurrent random model checks on a loaded machine.
+
+**Test.** The case `buffered_write_beside_store_breaks_locks` passed 20 of 20 runs, and 1 of 4 without the fix.
+
+**Cost.** A buffered write that ends during an invalidation of its file retrieves its pages. The time was not measured.
+
+**What remains (from the code).** The wait for a replaced page other than the write's last ends after 1 s, because its invalidation can be queued behind one that the last page blocks. The wait for
+the callers of READs ends after 1 s too, and a retrieval after 5 s. Bytes above the kernel's size of the file cannot be retrieved, so they keep the wait of 20 ms.

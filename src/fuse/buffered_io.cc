@@ -16,9 +16,11 @@ constexpr Duration kMaxPollInterval = 10ms;
 constexpr Duration kRefreshTimeout = 30s;
 // A write that fails late never sets the size.
 constexpr Duration kWriteReplyTimeout = 1s;
-// An invalidation that takes longer waits for a page that the write has locked,
-// and that therefore cannot have been replaced.
+// An invalidation that takes longer can be waiting for a page that the write
+// has locked. See replaced_pages.h.
 constexpr Duration kReplacedPageTimeout = 20ms;
+// A caller can be waiting for that page too.
+constexpr Duration kCallerProgressTimeout = 1s;
 
 }  // namespace
 
@@ -187,7 +189,29 @@ Task<void> BufferedIo::invalidate_replaced_pages(InodeId inode_id,
   }
   const auto completed = std::make_shared<Condition>(runtime_);
   runtime_.spawn(run_invalidation(inode_id, file, offset, length, completed));
-  co_await completed->wait(runtime_.get_time() + kReplacedPageTimeout);
+  const uint64_t last_read_id = file->last_read_id;
+  const bool is_completed =
+      co_await completed->wait(runtime_.get_time() + kReplacedPageTimeout);
+  if (is_completed) co_return;
+  // A page shows its bytes to wait_for_replaced_pages() only once the caller of
+  // its READ has applied the reply.
+  const auto is_earlier_read = [&](const auto& entry) {
+    return entry.first <= last_read_id && entry.second.max_size >= offset &&
+           entry.second.min_size < offset + length;
+  };
+  while (std::ranges::any_of(file->active_reads, is_earlier_read)) {
+    co_await runtime_.sleep_for(kMaxPollInterval);
+  }
+  const TimePoint deadline = runtime_.get_time() + kCallerProgressTimeout;
+  // run_invalidation() has the other reference to `completed`.
+  const std::function<bool()> is_wait_over = [&] {
+    return completed.use_count() == 1 || runtime_.get_time() >= deadline;
+  };
+  co_await file->callers.wait_for_progress(is_wait_over);
+  // That function acts only during an invalidation, and this one can be queued.
+  while (!is_wait_over() && !pages_.is_invalidating(inode_id)) {
+    co_await runtime_.sleep_for(kMinPollInterval);
+  }
 }
 
 Task<void> BufferedIo::run_invalidation(InodeId inode_id,

@@ -11,6 +11,7 @@
 #include "fuse/appends.h"
 #include "fuse/operations.h"
 #include "fuse/page_reads.h"
+#include "fuse/replaced_pages.h"
 #include "fuse/request_reader.h"
 #include "fuse/set_group_id.h"
 
@@ -142,6 +143,9 @@ Task<Result<void>> apply_write(Request request, Buffer data,
                                       thread_id);
     co_await buffered_io.invalidate_replaced_pages(inode_id, kernel_offset,
                                                    length, thread_id);
+    // With the new base, the old bytes of a replaced page would be stores.
+    co_await wait_for_replaced_pages(file_system, inode_id, kernel_offset,
+                                     page_data.get_span());
     page_writer.complete_buffered_write(inode_id, kernel_offset,
                                         page_data.get_span());
   } else {
