@@ -70,3 +70,9 @@ in 104,000 calls. The next suspect is a delayed reply that retains a node: if th
 `cluster/stale_parent_after_rename`, `names/remote_rename_detaches_submount`, `programs/rename_detaches_submounts` and
 `tests/posix/test_moved_directories.py`. Each directory in the kernel's cache has a second record, with two more copies of its name.
 A move takes two queries or more, and starts two threads. The workloads of `bench/` were not measured.
+
+## The last independent test
+
+A further test of names, by a model, found no wrong name or inode in about 190,000 calls, and an outdated `..` five times, against about one call in
+eight before the fix. It found one new error: `open` of a directory that another mount keeps exchanging can give ESTALE beside a local `rename`
+(`regressions/walk_to_moving_directory_gives_estale`, open). The likely cause is that the kernel's attempt to lock the move fails twice.
