@@ -107,6 +107,15 @@ class FileWriter {
     return lease_ || data_version == last_data_version_ ? base_data_version_
                                                         : data_version;
   }
+  // The same while this writer has the lease, and otherwise nothing.
+  std::optional<uint64_t> find_lease_base_version() const {
+    return lease_ ? std::optional(base_data_version_) : std::nullopt;
+  }
+  // Whether another member has caused `write_version`. That can happen while
+  // has_lease() holds, because the lease can be revoked without notice.
+  bool has_later_writer(uint64_t write_version) const {
+    return write_version > write_version_;
+  }
   // Empty if every write is committed.
   std::optional<PendingAttributes> get_pending_attributes() const;
   // Whether the committed file, which was read at `write_version` or earlier,

@@ -131,6 +131,8 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   if (precedes_read) {
     CO_RETURN_IF_ERROR(
         co_await file_system.buffered_io.prepare_read(attributes, thread_id));
+    CO_RETURN_IF_ERROR(
+        file_system.page_writer.check_lost_stores(inode_id, handle->file));
   } else {
     co_await file_system.buffered_io.prepare_attributes(attributes, thread_id);
   }
@@ -256,7 +258,7 @@ Task<Result<void>> prepare_data_update(Request request, InodeId inode_id,
   if ((fields & FUSE_SET_ATTR_MTIME) == 0) co_return {};
   // A later writeback would replace the time.
   co_return co_await file_system.page_writer.write_back_pages(
-      inode_id, /*is_inode_locked=*/true);
+      inode_id, request.get_context().pid, /*is_inode_locked=*/true);
 }
 
 Task<Result<void>> set_attributes(Request request, fuse_ino_t node,

@@ -38,6 +38,8 @@ Task<Result<BufferList>> read_directly(Request request,
       handle.inode_id));
   CO_ASSIGN_OR_RETURN(BufferList data, co_await file_system.client.read(
                                            handle.file, offset, length));
+  CO_RETURN_IF_ERROR(
+      file_system.page_writer.check_lost_stores(handle.inode_id, handle.file));
   const MappedReads::Read read{
       .thread_id = request.get_context().pid,
       .inode_id = handle.inode_id,
@@ -123,7 +125,6 @@ Task<Result<void>> apply_write(Request request, Buffer data,
     co_await page_writer.prepare_partial_page(inode_id, kernel_offset + length);
     page_writer.begin_buffered_write(inode_id, kernel_offset, length);
   } else if (page_writer.has_mappable_handle(inode_id)) {
-    page_writer.record_direct_write(inode_id, kernel_offset, length);
     co_await buffered_io.prepare_direct_write(inode_id, kernel_offset, length);
   }
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(inode_id));
@@ -149,10 +150,8 @@ Task<Result<void>> apply_write(Request request, Buffer data,
     page_writer.complete_buffered_write(inode_id, kernel_offset,
                                         page_data.get_span());
   } else {
-    page_writer.record_direct_write(inode_id, kernel_offset, length);
     co_await buffered_io.complete_direct_write(inode_id, kernel_offset, length,
                                                thread_id);
-    page_writer.record_direct_write(inode_id, kernel_offset, length);
   }
 
   // O_SYNC includes O_DSYNC.
@@ -338,7 +337,8 @@ Task<Result<void>> seek_file(Request request, fuse_ino_t /*inode*/,
                              off_t offset, int whence, fuse_file_info info) {
   CO_RETURN_IF_ERROR(
       co_await request.get_file_system().page_writer.write_back_pages(
-          get_handle(info).inode_id, /*is_inode_locked=*/true));
+          get_handle(info).inode_id, request.get_context().pid,
+          /*is_inode_locked=*/true));
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await request.get_client().seek_file(
                           get_handle(info).file, offset, whence == SEEK_HOLE));

@@ -66,6 +66,7 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   const InodeId inode_id = handle.inode_id;
   if (handle.can_dirty_pages)
     co_await page_writer.remove_handle(inode_id, file);
+  page_writer.forget_locks(inode_id, file);
   const auto inode = open_inodes_.find(inode_id);
   inode->second.handles.erase(&handle);
   listed_pages.erase(&handle);

@@ -79,6 +79,15 @@ Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
   co_return std::move(result);
 }
 
+Task<bool> pass_inode_lock(Request request, InodeId inode_id) {
+  FileSystem& file_system = request.get_file_system();
+  const bool has_lease =
+      co_await file_system.writeback.get_leases().has_write_lease(
+          inode_id, request.get_context().pid);
+  if (has_lease) co_return false;
+  co_return co_await file_system.buffered_io.pass_inode_lock(inode_id);
+}
+
 // Waits for a conflicting lock until `deadline`.
 Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
                                proto::FileLock lock, TimePoint deadline) {
@@ -103,8 +112,7 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
   }
   if (result.has_error() || is_unlock) co_return std::move(result);
   co_await file_system.pages.complete_truncations(
-      handle.inode_id,
-      file_system.buffered_io.pass_inode_lock(handle.inode_id));
+      handle.inode_id, pass_inode_lock(request, handle.inode_id));
   file_system.pages.record_opener(handle.inode_id, request.get_context().pid);
   co_return co_await file_system.pages.revalidate_pages(handle.inode_id);
 }
@@ -115,11 +123,11 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
   const OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
   PageWriter& page_writer = file_system.page_writer;
-  page_writer.record_lock(handle.inode_id, handle.file);
+  page_writer.record_lock(handle.inode_id, handle.file, lock);
   if (lock.type() != proto::FileLock::EXCLUSIVE) {
     // complete_unlock() or the next flush reports a failure.
     std::ignore = co_await page_writer.write_back_pages(
-        handle.inode_id, /*is_inode_locked=*/false);
+        handle.inode_id, request.get_context().pid, /*is_inode_locked=*/false);
     co_await page_writer.settle_deferred_pages(handle.inode_id);
     if (page_writer.has_written_pages(handle.inode_id)) {
       // If another mount is the owner, the next lock fails.
@@ -128,12 +136,11 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
     }
   }
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
-  CO_RETURN_IF_ERROR(
-      co_await change_lock(request, handle, std::move(lock), deadline));
+  CO_RETURN_IF_ERROR(co_await change_lock(request, handle, lock, deadline));
   // The next holder does not see the stores that were refused.
   if (is_unlock) {
-    CO_RETURN_IF_ERROR(
-        co_await page_writer.complete_unlock(handle.inode_id, handle.file));
+    CO_RETURN_IF_ERROR(co_await page_writer.complete_unlock(
+        handle.inode_id, handle.file, lock.owner()));
   }
   co_await request.reply(fuse_reply_err, 0);
   co_return {};

@@ -127,8 +127,8 @@ class Mount {
     co_await page_writer.stop_mapped_reads();
     co_await file_system_.kernel_inodes.stop();
     co_await file_system_.barrier.stop();
-    co_await file_system_.writeback.stop();
     co_await file_system_.pages.stop();
+    co_await file_system_.writeback.stop();
   }
 
   // A live lease is not enough, because it outlasts the start of an outage.

@@ -30,14 +30,6 @@ dev_t get_device(const struct statx& status) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
-int open_root(const MountLocation& mount, int flags) {
-  const int root = open_path(mount.path, flags);
-  // The mount can be detached, or covered by another.
-  if (root < 0 || mount.contains_inode(read_cached_status(root))) return root;
-  errno = EXDEV;
-  return -1;
-}
-
 // Unlike the inode number, a file handle distinguishes aliases.
 bool is_descriptor_of(int descriptor, fuse_ino_t node) {
   NodeHandle handle;
@@ -103,6 +95,14 @@ void run_on_isolated_thread(absl::FunctionRef<void()> function) {
 // syscall() hides the descriptor from ThreadSanitizer, which assumes one table.
 int open_path(const std::string& path, int flags) {
   return syscall(SYS_openat, AT_FDCWD, path.c_str(), flags);
+}
+
+int open_root(const MountLocation& mount, int flags) {
+  const int root = open_path(mount.path, flags);
+  // The mount can be detached, or covered by another.
+  if (root < 0 || mount.contains_inode(read_cached_status(root))) return root;
+  errno = EXDEV;
+  return -1;
 }
 
 int open_node(const MountLocation& mount, fuse_ino_t node, uint32_t generation,

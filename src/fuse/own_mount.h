@@ -42,6 +42,7 @@ void run_on_isolated_thread(absl::FunctionRef<void()> function);
 
 // These require clear_descriptor_table(), and return a descriptor or -1.
 int open_path(const std::string& path, int flags);
+int open_root(const MountLocation& mount, int flags);
 // Needs CAP_DAC_READ_SEARCH. Unlike a path walk, it takes no inode's lock.
 int open_node(const MountLocation& mount, fuse_ino_t node,
               uint32_t generation = 0, int flags = O_PATH);

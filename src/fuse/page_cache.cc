@@ -1,8 +1,11 @@
 #include "fuse/page_cache.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/uio.h>
 
+#include <array>
 #include <future>
 
 #include "base/counter.h"
@@ -19,6 +22,24 @@ constexpr Duration kPageFaultTimeout = 60s;
 // Covers the polling and the reply.
 constexpr Duration kCallFailureMargin = 300ms;
 constexpr Duration kReadaheadStallTimeout = 1s;
+
+// fuse_notify_store() raises the size to the end of a nonempty range, locks the
+// page, and only then copies the data. The null buffer makes that copy fail, so
+// it cannot replace a store or a newer byte.
+void send_minimum_size(fuse_session* session, fuse_ino_t node, uint64_t size) {
+  fuse_notify_store_out store{};
+  store.nodeid = node;
+  store.offset = size - 1;
+  store.size = 1;
+  fuse_out_header header{};
+  header.len = sizeof(header) + sizeof(store) + store.size;
+  header.error = FUSE_NOTIFY_STORE;
+  const std::array<iovec, 3> vectors{{{&header, sizeof(header)},
+                                      {&store, sizeof(store)},
+                                      {nullptr, store.size}}};
+  std::ignore =
+      writev(fuse_session_fd(session), vectors.data(), vectors.size());
+}
 
 }  // namespace
 
@@ -154,7 +175,26 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   file->has_unverified_size = inodes_.is_unverified(to_integer(inode_id));
   if (is_current) co_return {};
   co_await invalidate_pages(inode_id);
+  if (file->has_unverified_size) {
+    CO_RETURN_IF_ERROR(co_await raise_size(inode_id));
+  }
   file->data_version = std::max(file->data_version, data_version);
+  co_return {};
+}
+
+Task<Result<void>> PageCache::raise_size(InodeId inode_id) {
+  const Semaphore::Permit permit = co_await invalidation_permits_.acquire();
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await client_.get_attributes(inode_id));
+  if (session_ == nullptr || attributes.size() == 0 || !find_file(inode_id))
+    co_return {};
+  COUNT_EVENT("fuse.size_raised");
+  const fuse_ino_t node = to_integer(inode_id);
+  inodes_.observe_attributes(node, attributes);
+  const auto send_size = [&] {
+    send_minimum_size(session_, node, attributes.size());
+  };
+  co_await run_notification(inode_id, send_size);
   co_return {};
 }
 
@@ -239,8 +279,13 @@ Task<void> PageCache::send_on_runtime_thread(
     fuse_lowlevel_notify_inval_inode(session_, to_integer(inode_id), offset,
                                      length);
   };
+  co_await run_notification(inode_id, invalidate);
+}
+
+Task<void> PageCache::run_notification(InodeId inode_id,
+                                       absl::FunctionRef<void()> notify) {
   const auto position = invalidating_inode_ids_.insert(inode_id);
-  co_await runtime_.run_blocking(invalidate);
+  co_await runtime_.run_blocking(notify);
   invalidating_inode_ids_.erase(position);
   invalidation_ended_.notify_all();
 }

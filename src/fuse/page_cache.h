@@ -140,6 +140,13 @@ class PageCache {
                                 uint64_t length);
   Task<void> send_on_runtime_thread(InodeId inode_id, uint64_t offset,
                                     uint64_t length, Semaphore::Permit permit);
+  // Runs `notify`, which can wait for a page's lock, on a thread of the
+  // runtime.
+  Task<void> run_notification(InodeId inode_id,
+                              absl::FunctionRef<void()> notify);
+  // For an inode that the daemon cannot refresh. Requires that the pages with
+  // zeros above an earlier size were dropped.
+  Task<Result<void>> raise_size(InodeId inode_id);
   Task<void> run_revalidation();
   Task<void> revalidate_file(InodeId inode_id, std::shared_ptr<OpenFile> file);
   Task<void> run_lease_watch();

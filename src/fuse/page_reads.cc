@@ -86,6 +86,20 @@ Task<bool> can_force_short_read(Request request, uint64_t length,
   co_return origin == Origin::kPageFault;
 }
 
+// A page fault is exempt: its only error ends the program, which can have lost
+// no store of its own, or have handled the failure of its msync(2). After a
+// failed readahead, the kernel reads single pages.
+Task<Result<void>> check_lost_stores(Request request, const OpenHandle& handle,
+                                     uint64_t length, int open_flags) {
+  Result<void> result = request.get_file_system().page_writer.check_lost_stores(
+      handle.inode_id, handle.file);
+  if (result.has_error() && is_single_page(length)) {
+    const Origin origin = co_await find_origin(request, open_flags);
+    if (origin != Origin::kReadingCall) co_return {};
+  }
+  co_return std::move(result);
+}
+
 }  // namespace
 
 Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
@@ -104,6 +118,8 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
   co_await wait_for_lease(request, inode_id, offset, length, open_flags);
   CO_RETURN_IF_ERROR(
       co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
+  CO_RETURN_IF_ERROR(
+      co_await check_lost_stores(request, handle, length, open_flags));
   const bool is_readahead = !is_single_page(length);
   if (is_readahead)
     CO_RETURN_IF_ERROR(co_await file_system.pages.begin_readahead());

@@ -12,11 +12,9 @@ namespace {
 constexpr Duration kLeasePollInterval = 20ms;
 // How long the release of a handle waits for the lease, to save its pages.
 constexpr Duration kReleaseTimeout = 60s;
-// See is_laundering().
-constexpr uint64_t kMinRepeatedPageCount = 8;
-constexpr uint64_t kMinAscendingPageCount = 128;
+// See detect_laundering().
+constexpr uint64_t kLaunderedPageCount = 8;
 constexpr Duration kMaxLaunderingGap = 20ms;
-constexpr Duration kLaunderingCommitDelay = 10ms;
 
 Error make_lapse_error() {
   return make_error(ErrorCode::kSuspended,
@@ -43,8 +41,9 @@ void PageWriter::add_handle(InodeId inode_id, FileHandle* handle) {
     file = std::make_shared<File>(runtime_);
     file->inode_id = inode_id;
     file->file_id = ++last_file_id_;
+    file->has_locks = locking_handles_.contains(inode_id);
   }
-  file->handles[handle] = file->failure_count;
+  file->handles[handle] = failure_count_;
 }
 
 Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
@@ -69,7 +68,6 @@ Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
   }
   while (file->borrowed_handles.contains(handle)) co_await file->changed.wait();
   file->handles.erase(handle);
-  file->locking_handles.erase(handle);
   if (!file->handles.empty()) co_return;
   if (file->base_version) --loaded_file_count_;
   files_.erase(inode_id);
@@ -92,11 +90,19 @@ Task<bool> PageWriter::prepare_open(InodeId inode_id) {
 }
 
 Task<Result<void>> PageWriter::write_back_pages(InodeId inode_id,
+                                                pid_t caller_id,
                                                 bool is_inode_locked) {
   if (!can_have_dirty_pages(inode_id)) co_return {};
-  const bool is_written =
-      co_await barrier_.write_back_pages(inode_id, is_inode_locked);
-  if (!is_written) co_await pages_.invalidate_pages(inode_id);
+  const bool has_lease =
+      co_await barrier_.get_leases().has_write_lease(inode_id, caller_id);
+  bool is_written = false;
+  if (!has_lease) {
+    is_written = co_await barrier_.write_back_pages(inode_id, is_inode_locked);
+  }
+  if (!is_written) {
+    co_await pages_.invalidate_pages(inode_id);
+    co_await barrier_.wait_for_writes(inode_id);
+  }
   co_return co_await wait_for_deferred_pages(inode_id);
 }
 
@@ -137,15 +143,6 @@ Task<void> PageWriter::prepare_partial_page(InodeId inode_id, uint64_t offset) {
 void PageWriter::record_change(InodeId inode_id) {
   if (can_have_dirty_pages(inode_id))
     find_file(inode_id)->has_local_change = true;
-}
-
-void PageWriter::record_direct_write(InodeId inode_id, uint64_t offset,
-                                     uint64_t length) {
-  const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file) return;
-  file->direct_write_offset = offset;
-  file->direct_write_end = offset + length;
-  file->direct_write_time = runtime_.get_time();
 }
 
 void PageWriter::begin_buffered_write(InodeId inode_id, uint64_t offset,
@@ -229,20 +226,53 @@ bool PageWriter::has_deferred_pages() const {
   });
 }
 
-void PageWriter::record_lock(InodeId inode_id, FileHandle* handle) {
-  const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file) return;
-  file->has_locks = true;
-  if (file->handles.contains(handle))
-    file->locking_handles.try_emplace(handle, file->failure_count);
+void PageWriter::record_lock(InodeId inode_id, FileHandle* handle,
+                             const proto::FileLock& lock) {
+  if (const std::shared_ptr<File> file = find_file(inode_id)) {
+    file->has_locks = true;
+  }
+  if (lock.type() == proto::FileLock::UNLOCKED) return;
+  const LockingHandle first_lock{.failure_count = failure_count_};
+  const auto entry =
+      locking_handles_[inode_id].try_emplace(handle, first_lock).first;
+  entry->second.owner = lock.owner();
+}
+
+void PageWriter::forget_locks(InodeId inode_id, FileHandle* handle) {
+  const auto handles = locking_handles_.find(inode_id);
+  if (handles == locking_handles_.end()) return;
+  handles->second.erase(handle);
+  if (handles->second.empty()) locking_handles_.erase(handles);
 }
 
 Task<Result<void>> PageWriter::complete_unlock(InodeId inode_id,
-                                               FileHandle* handle) {
+                                               FileHandle* handle,
+                                               uint64_t owner) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file) co_return {};
+  const auto handles = locking_handles_.find(inode_id);
+  if (!file || handles == locking_handles_.end()) co_return {};
+  uint64_t initial_count = UINT64_MAX;
+  if (handles->second.contains(handle)) {
+    initial_count = handles->second.at(handle).failure_count;
+  } else {
+    for (const auto& [other_handle, record] : handles->second) {
+      if (record.owner != owner) continue;
+      initial_count = std::min(initial_count, record.failure_count);
+    }
+  }
+  if (initial_count == UINT64_MAX) co_return {};
   const Result<void> waited = co_await wait_for_deferred_pages(inode_id);
-  co_return check_failures(*file, file->locking_handles, handle, waited);
+  if (file->failure_count > initial_count) co_return file->last_failure;
+  co_return waited;
+}
+
+Result<void> PageWriter::check_lost_stores(InodeId inode_id,
+                                           FileHandle* handle) const {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file || !file->has_failed_since_open(handle)) return {};
+  return make_error(ErrorCode::kIoError,
+                    "mapped stores to inode_id={} were lost: {}", inode_id,
+                    file->last_failure.message);
 }
 
 Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
@@ -255,17 +285,14 @@ Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
     co_await settle_deferred_pages(inode_id);
   }
   const Result<void> waited = co_await wait_for_deferred_pages(inode_id);
-  co_return check_failures(*file, file->handles, handle, waited);
+  if (!file->handles.contains(handle)) co_return {};
+  if (file->has_failed_since_open(handle)) co_return file->last_failure;
+  co_return waited;
 }
 
-Result<void> PageWriter::check_failures(const File& file,
-                                        const FailureCounts& initial_counts,
-                                        FileHandle* handle,
-                                        Result<void> waited) {
-  const auto entry = initial_counts.find(handle);
-  if (entry == initial_counts.end()) return {};
-  if (entry->second != file.failure_count) return file.last_failure;
-  return waited;
+bool PageWriter::File::has_failed_since_open(FileHandle* handle) const {
+  const auto entry = handles.find(handle);
+  return entry != handles.end() && failure_count > entry->second;
 }
 
 std::shared_ptr<PageWriter::File> PageWriter::find_file(
@@ -317,7 +344,7 @@ void PageWriter::record_failure(const std::shared_ptr<File>& file,
                                 const Error& error) {
   COUNT_EVENT("fuse.page_write_failed");
   client_.record_dropped_pages(handle, offset, error);
-  ++file->failure_count;
+  file->failure_count = ++failure_count_;
   last_failure_ = file->last_failure = error;
   // The bases can have stores that the file lacks.
   file->has_local_change = true;
@@ -335,59 +362,38 @@ Task<void> PageWriter::drop_refused_pages(std::shared_ptr<File> file) {
   file->is_invalidation_pending = false;
 }
 
-// An invalidation writes one page at a time and waits for each reply. Its
-// caller expects no commit, and one for each page would take minutes for a
-// large mapping. munmap(2) sends its requests together. The kernel's own
-// invalidations show only as a series: the pages of a file in ascending order,
-// or the same page for each of several direct writes.
-bool PageWriter::is_laundering(File& file, uint64_t offset,
-                               uint64_t length) const {
-  const TimePoint start_time = runtime_.get_time() - kMaxLaunderingGap;
-  const bool follows_page =
-      offset > file.last_write_offset && file.last_write_time > start_time;
-  const bool follows_direct_write =
-      offset < file.direct_write_end &&
-      file.direct_write_offset < offset + length &&
-      file.direct_write_time > start_time;
-  const bool is_single = length <= page_size_ && file.active_write_count == 0;
-  const bool is_serial = is_single && (follows_page || follows_direct_write);
+// An invalidation writes the pages in ascending order and waits for each reply.
+// A commit for each would take minutes for a large mapping, so concurrent
+// writes must overtake it.
+void PageWriter::detect_laundering(File& file, uint64_t offset,
+                                   uint64_t length) {
+  const bool is_serial =
+      length <= page_size_ && offset > file.last_write_offset &&
+      file.active_write_count == 0 &&
+      file.last_write_time > runtime_.get_time() - kMaxLaunderingGap;
   file.serial_write_count = is_serial ? file.serial_write_count + 1 : 0;
   file.last_write_offset = offset;
-  return (is_single && pages_.is_invalidating(file.inode_id)) ||
-         file.serial_write_count >= (follows_direct_write
-                                         ? kMinRepeatedPageCount
-                                         : kMinAscendingPageCount);
+  if (file.serial_write_count < kLaunderedPageCount) return;
+  file.serial_write_count = 0;
+  barrier_.start_mount_writeback();
 }
 
-Task<void> PageWriter::commit_after_laundering(std::shared_ptr<File> file,
-                                               FileHandle* handle) {
-  co_await runtime_.sleep_for(kLaunderingCommitDelay);
-  file->is_commit_scheduled = false;
-  // A failure reaches the program through its handle.
-  std::ignore = co_await client_.flush_file(handle, /*is_closing=*/false);
-  file->borrowed_handles.erase(file->borrowed_handles.find(handle));
-  file->changed.notify_all();
-}
-
-// munmap(2) sends no request besides its page writes, so they are committed.
+// munmap(2) sends no request besides its page writes, and none for a page that
+// another call has cleaned. So every page write is committed.
 Task<Result<bool>> PageWriter::write_and_commit(std::shared_ptr<File> file,
                                                 FileHandle* handle,
                                                 uint64_t offset, Buffer data) {
-  const bool must_commit = !is_laundering(*file, offset, data.size());
+  detect_laundering(*file, offset, data.size());
   ++file->active_write_count;
   Result<bool> result =
       co_await write_to_client(*file, handle, offset, std::move(data));
-  const bool is_written = !result.has_error() && result.get_value();
-  if (is_written && must_commit) {
+  if (!result.has_error() && result.get_value()) {
     const Result<void> flushed =
         co_await client_.flush_file(handle, /*is_closing=*/false);
     // The client commits the accepted data when the lease returns.
     if (flushed.has_error() && !flushed.has_error(ErrorCode::kSuspended)) {
       result = flushed.get_error();
     }
-  } else if (is_written && !std::exchange(file->is_commit_scheduled, true)) {
-    file->borrowed_handles.insert(handle);
-    runtime_.spawn(commit_after_laundering(file, handle));
   }
   --file->active_write_count;
   file->last_write_time = runtime_.get_time();

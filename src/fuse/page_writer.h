@@ -45,7 +45,8 @@ class PageWriter {
   // keep the inode's pages, which are then current.
   Task<bool> prepare_open(InodeId inode_id);
   // Completes once the client has every earlier store. See WritebackBarrier.
-  Task<Result<void>> write_back_pages(InodeId inode_id, bool is_inode_locked);
+  Task<Result<void>> write_back_pages(InodeId inode_id, pid_t caller_id,
+                                      bool is_inode_locked);
 
   // Call it with the reply to each READ that fills pages.
   void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
@@ -60,9 +61,6 @@ class PageWriter {
   Task<void> prepare_partial_page(InodeId inode_id, uint64_t offset);
   // Call it right after each other change of the data, also a failed one.
   void record_change(InodeId inode_id);
-  // Call it before each invalidation, by the daemon or the kernel, for a
-  // write(2) that bypasses the pages.
-  void record_direct_write(InodeId inode_id, uint64_t offset, uint64_t length);
   // Call them around a write(2) that goes through the pages.
   void begin_buffered_write(InodeId inode_id, uint64_t offset, uint64_t length);
   void complete_buffered_write(InodeId inode_id, uint64_t offset,
@@ -81,11 +79,18 @@ class PageWriter {
   Task<void> settle_deferred_pages(InodeId inode_id);
   Task<void> settle_all_deferred_pages();
   bool has_deferred_pages() const;
-  // Call it before a lock is requested.
-  void record_lock(InodeId inode_id, FileHandle* handle);
-  // As prepare_flush(), but ignores the losses before the first lock of
-  // `handle`, which no lock of it has protected.
-  Task<Result<void>> complete_unlock(InodeId inode_id, FileHandle* handle);
+  // Call it before `lock` is requested through any `handle`.
+  void record_lock(InodeId inode_id, FileHandle* handle,
+                   const proto::FileLock& lock);
+  // Call it before the client closes any `handle`.
+  void forget_locks(InodeId inode_id, FileHandle* handle);
+  // Fails if stores can have been lost since the first lock of `handle` or, if
+  // it has none, of another handle of `owner`.
+  Task<Result<void>> complete_unlock(InodeId inode_id, FileHandle* handle,
+                                     uint64_t owner);
+  // Call it before the reply to a read. Fails if stores have been lost since a
+  // mappable `handle` was opened, because the read would miss them.
+  Result<void> check_lost_stores(InodeId inode_id, FileHandle* handle) const;
   // Call it before a flush of any `handle`. Fails if stores can have been lost
   // since a mappable `handle` was opened. With `releases_locks`, no earlier
   // store reaches the client afterwards.
@@ -93,7 +98,12 @@ class PageWriter {
                                    bool releases_locks);
 
  private:
-  using FailureCounts = absl::flat_hash_map<FileHandle*, uint64_t>;
+  struct LockingHandle {
+    // Of its last lock request.
+    uint64_t owner = 0;
+    // `failure_count_` at its first lock request.
+    uint64_t failure_count = 0;
+  };
 
   struct DeferredPages {
     FileHandle* handle = nullptr;
@@ -106,14 +116,14 @@ class PageWriter {
 
   struct File {
     explicit File(Scheduler& scheduler) : changed(scheduler) {}
+    bool has_failed_since_open(FileHandle* handle) const;
 
     InodeId inode_id{};
     // For `bases_`.
     uint64_t file_id = 0;
-    // Maps each handle to `failure_count` at its open.
-    FailureCounts handles;
-    // The same at its first lock request.
-    FailureCounts locking_handles;
+    // Maps each handle to `failure_count_` at its open.
+    absl::flat_hash_map<FileHandle*, uint64_t> handles;
+    // `failure_count_` after `last_failure`.
     uint64_t failure_count = 0;
     Error last_failure{};
     bool is_invalidation_pending = false;
@@ -127,17 +137,13 @@ class PageWriter {
     bool has_locks = false;
     std::deque<DeferredPages> deferred_pages;
     bool is_writing_deferred_pages = false;
-    // For is_laundering().
+    // For detect_laundering().
     uint64_t active_write_count = 0;
     uint64_t serial_write_count = 0;
     uint64_t last_write_offset = 0;
     TimePoint last_write_time;
-    uint64_t direct_write_offset = 0;
-    uint64_t direct_write_end = 0;
-    TimePoint direct_write_time;
     // The handles that a task uses outside a request of their own.
     std::multiset<FileHandle*> borrowed_handles;
-    bool is_commit_scheduled = false;
     Condition changed;
   };
 
@@ -146,11 +152,6 @@ class PageWriter {
   bool can_have_dirty_pages(InodeId inode_id) const {
     return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
   }
-  // For a `handle` of `initial_counts`, returns any failure since its count, or
-  // else `waited`.
-  static Result<void> check_failures(const File& file,
-                                     const FailureCounts& initial_counts,
-                                     FileHandle* handle, Result<void> waited);
   // Fails if a mappable handle has lost writes, as every fenced one has.
   static Result<void> check_handles(const File& file);
   Task<Result<void>> write_or_defer(std::shared_ptr<File> file,
@@ -161,10 +162,7 @@ class PageWriter {
   void record_failure(const std::shared_ptr<File>& file, FileHandle* handle,
                       uint64_t offset, const Error& error);
   Task<void> drop_refused_pages(std::shared_ptr<File> file);
-  bool is_laundering(File& file, uint64_t offset, uint64_t length) const;
-
-  Task<void> commit_after_laundering(std::shared_ptr<File> file,
-                                     FileHandle* handle);
+  void detect_laundering(File& file, uint64_t offset, uint64_t length);
   // These two return false if the lease has lapsed before the client took the
   // data, which can then be written again.
   Task<Result<bool>> write_and_commit(std::shared_ptr<File> file,
@@ -190,6 +188,9 @@ class PageWriter {
   const uint64_t max_deferred_size_;
   PageBases bases_;
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
+  absl::flat_hash_map<InodeId, absl::flat_hash_map<FileHandle*, LockingHandle>>
+      locking_handles_;
+  uint64_t failure_count_ = 0;
   uint64_t last_file_id_ = 0;
   // The files that have a base.
   uint64_t loaded_file_count_ = 0;

@@ -25,9 +25,8 @@ void WritebackBarrier::end_write(InodeId inode_id) {
 
 Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id,
                                               bool is_inode_locked) {
-  const auto progress =
-      std::make_shared<std::atomic<Progress>>(Progress::kFailed);
-  const auto sync_and_close = [progress, mount = mount_, inode_id] {
+  const auto sync_and_close = [mount = mount_,
+                               inode_id](const SharedProgress& progress) {
     const int file = clear_descriptor_table()
                          ? open_node(mount, to_integer(inode_id),
                                      /*generation=*/0, O_RDONLY | O_NONBLOCK)
@@ -46,26 +45,55 @@ Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id,
     clear_descriptor_table();
     *progress = file >= 0 ? Progress::kClosed : Progress::kFailed;
   };
-  if (!is_stopped_) {
-    *progress = Progress::kRunning;
-    try {
-      std::thread(sync_and_close).detach();
-      ++thread_count_;
-      runtime_.spawn(wait_for_thread(progress));
-    } catch (const std::system_error&) {
-      *progress = Progress::kFailed;
-    }
-  }
+  const SharedProgress progress = start_thread(sync_and_close);
   while (*progress <
          (is_inode_locked ? Progress::kSynced : Progress::kClosed)) {
     co_await thread_polled_.wait();
   }
-  while (write_counts_.contains(inode_id)) co_await write_ended_.wait();
+  co_await wait_for_writes(inode_id);
   co_return *progress != Progress::kFailed;
 }
 
-Task<void> WritebackBarrier::wait_for_thread(
-    std::shared_ptr<std::atomic<Progress>> progress) {
+Task<void> WritebackBarrier::wait_for_writes(InodeId inode_id) {
+  while (write_counts_.contains(inode_id)) co_await write_ended_.wait();
+}
+
+void WritebackBarrier::start_mount_writeback() {
+  is_mount_writeback_due_ = true;
+  if (!std::exchange(is_mount_writeback_running_, true)) {
+    runtime_.spawn(run_mount_writeback());
+  }
+}
+
+Task<void> WritebackBarrier::run_mount_writeback() {
+  const auto sync_mount = [mount = mount_](const SharedProgress& progress) {
+    if (clear_descriptor_table()) syncfs(open_root(mount, O_DIRECTORY));
+    clear_descriptor_table();
+    *progress = Progress::kClosed;
+  };
+  while (std::exchange(is_mount_writeback_due_, false)) {
+    const SharedProgress progress = start_thread(sync_mount);
+    while (*progress < Progress::kClosed) co_await thread_polled_.wait();
+  }
+  is_mount_writeback_running_ = false;
+}
+
+WritebackBarrier::SharedProgress WritebackBarrier::start_thread(
+    std::function<void(SharedProgress)> function) {
+  auto progress = std::make_shared<std::atomic<Progress>>(Progress::kFailed);
+  if (is_stopped_) return progress;
+  *progress = Progress::kRunning;
+  try {
+    std::thread(std::move(function), progress).detach();
+    ++thread_count_;
+    runtime_.spawn(wait_for_thread(progress));
+  } catch (const std::system_error&) {
+    *progress = Progress::kFailed;
+  }
+  return progress;
+}
+
+Task<void> WritebackBarrier::wait_for_thread(SharedProgress progress) {
   for (Duration interval = kMinPollInterval; *progress < Progress::kClosed;
        interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
     co_await runtime_.sleep_for(interval);

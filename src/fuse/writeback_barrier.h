@@ -2,7 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
+#include <functional>
+#include <memory>
+
 #include "base/identifiers.h"
+#include "fuse/file_leases.h"
 #include "fuse/own_mount.h"
 #include "system/system_runtime.h"
 
@@ -15,31 +20,48 @@ class WritebackBarrier {
  public:
   explicit WritebackBarrier(SystemRuntime& runtime) : runtime_(runtime) {}
 
-  void set_mount(MountLocation mount) { mount_ = std::move(mount); }
+  void set_mount(MountLocation mount) {
+    leases_.set_mount(mount);
+    mount_ = std::move(mount);
+  }
+  // write_back_pages() opens the file, so check these first.
+  FileLeases& get_leases() { return leases_; }
   // Ends the calls on the mount. Requests must still be served.
   Task<void> stop();
 
   // Call them around the client's write of each written-back range.
   void begin_write(InodeId inode_id) { ++write_counts_[inode_id]; }
   void end_write(InodeId inode_id);
+  Task<void> wait_for_writes(InodeId inode_id);
 
   // Completes once the client has every earlier store. Returns false if the
   // daemon cannot open the inode, and then covers only the requests already
   // read. `is_inode_locked` says whether the caller's request holds the inode's
   // lock, in which case writes that the kernel still queues are not covered.
   Task<bool> write_back_pages(InodeId inode_id, bool is_inode_locked);
+  // Makes the kernel send the dirty pages of the whole mount in concurrent
+  // requests. Needs no privilege, opens no file and does not wait.
+  void start_mount_writeback();
 
  private:
   enum class Progress { kRunning, kSynced, kClosed, kFailed };
 
-  Task<void> wait_for_thread(std::shared_ptr<std::atomic<Progress>> progress);
+  using SharedProgress = std::shared_ptr<std::atomic<Progress>>;
+
+  // `function` must end with kClosed or kFailed.
+  SharedProgress start_thread(std::function<void(SharedProgress)> function);
+  Task<void> wait_for_thread(SharedProgress progress);
+  Task<void> run_mount_writeback();
 
   SystemRuntime& runtime_;
   MountLocation mount_;
+  FileLeases leases_{runtime_};
   absl::flat_hash_map<InodeId, uint64_t> write_counts_;
   Condition write_ended_{runtime_};
   uint64_t thread_count_ = 0;
   Condition thread_polled_{runtime_};
+  bool is_mount_writeback_due_ = false;
+  bool is_mount_writeback_running_ = false;
   bool is_stopped_ = false;
 };
 

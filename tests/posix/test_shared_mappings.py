@@ -126,6 +126,46 @@ def test_new_mapping_works_beside_a_fenced_write_only_descriptor(cluster, paths)
     assert paths[1].read_bytes() == b"new"
 
 
+@pytest.fixture
+def refused_path(cluster, paths):
+    """A file whose mapped stores A refuses, because a fenced O_RDWR descriptor is open."""
+    paths[0].write_bytes(b"old")
+    fenced_descriptor = os.open(paths[0], os.O_RDWR)
+    try:
+        cluster.run_command("fence", "mount-0")
+        cluster.wait_until_writable(0)
+        yield paths[0]
+    finally:
+        LIBC.close(fenced_descriptor)
+
+
+def test_reads_do_not_miss_a_refused_store(refused_path):
+    with map_file(refused_path) as (descriptor, data), open(os.devnull, "wb") as output:
+        data[:] = b"new"
+        # Another job's close writes the page back, and consumes the kernel's error.
+        LIBC.close(os.open(refused_path, os.O_RDONLY))
+        wait_until(lambda: not is_cached(data), "the page was dropped")
+        with expect_errno(errno.EIO):
+            os.pread(descriptor, 3, 0)
+        with expect_errno(errno.EIO):
+            os.sendfile(output.fileno(), descriptor, 0, 3)
+
+
+def test_any_unlocking_descriptor_reports_a_refused_store(refused_path):
+    with open_descriptor(refused_path, os.O_RDONLY) as read_only_descriptor:
+        fcntl.flock(read_only_descriptor, fcntl.LOCK_EX)
+        with (map_file(refused_path) as (descriptor, data),
+              map_file(refused_path) as (other_descriptor, _)):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            data[:] = b"new"
+            with expect_errno(errno.EIO):
+                os.fsync(descriptor)
+            with expect_errno(errno.EIO):
+                fcntl.lockf(other_descriptor, fcntl.LOCK_UN)
+            with expect_errno(errno.EIO):
+                fcntl.flock(read_only_descriptor, fcntl.LOCK_UN)
+
+
 def test_stores_and_page_faults_outlast_a_lapse_of_the_lease(cluster, paths):
     paths[0].write_bytes(b"old")
     with map_file(paths[0]) as (descriptor, data):

@@ -57,6 +57,11 @@ def run_case():
         time.sleep(10)
 
         try:
+            # The lapse has dropped the page. A loads it again, and B overwrites it again.
+            first_result = read_by_sendfile(descriptor)
+            assert first_result == b"new", first_result
+            with open(b + "/table", "r+b") as file:
+                file.write(b"end")
             fcntl.lockf(descriptor, fcntl.LOCK_EX)
             results = {
                 "mapping": mapping[:3],
@@ -71,8 +76,8 @@ def run_case():
             os.close(descriptor)
         events = run_json_command(directory, "events")
     print("events:", [(event["kind"], event["member"], event["cause"]) for event in events])
-    print(f"10 s after the resume, under a lock, A reads {results}; expected b'new'")
-    return int(any(value != b"new" for value in results.values()))
+    print(f"10 s after the resume, under a lock, A reads {results}; expected b'end'")
+    return int(any(value != b"end" for value in results.values()))
 
 
 if __name__ == "__main__":
