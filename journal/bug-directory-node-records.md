@@ -19,7 +19,8 @@ directories when it sees `name_to_handle_at` or resolves a directory's handle. T
 
 ## What remains
 
-- A handle of an alias gives ESTALE if, after an eviction, a path has reached the directory first. A remote rename rarely makes an
+- A handle of an alias gives ESTALE if, after an eviction, a path has reached the directory first (`names/file_handle_of_alias_gives_estale`).
+  A remote rename rarely makes an
   alias any more: see `bug-remote-directory-rename.md`.
 - A handle that the mount never saw being issued (from a descriptor, or from another mount) and whose directory is cached escapes
   `WalkOrigins`. Recalls still invalidate its attributes, so only the pauses that affect `kernel_cache = "all"` matter.

@@ -16,12 +16,17 @@ with more user time, which take such a process seconds.
   therefore gets no timeout for one. It still uses the timeouts of other threads.
 - N21: a stack with an unresolved frame proves nothing, and the mount sets no timeouts unless `/proc/kallsyms` has the three
   functions by which it recognizes a lookup.
+- A thread whose priority dropped after its lookup of a directory still delayed a change of that entry. `/proc` also has the stack of a thread that
+  waits for a CPU. A complete one without a FUSE function now counts as progress. The delay in
+  `names/low_priority_process_blocks_directory_entry`, whose limit is 2 s, was then 0.13 s.
 
 ## What remains
 
-A thread that a cgroup starves, or whose priority is lowered after its lookup of a directory, can still delay a change of that entry
-(`names/low_priority_process_blocks_directory_entry`).
-`kernel_cache = "all"` is still stale for up to 250 ms after a pause of the machine: no request reaches the daemon.
+- A thread that gets no CPU between the reply and the start of the timeout delays a change until it runs.
+- `kernel_cache = "all"`, which is not the default, is stale for up to 250 ms after a pause of the machine (`names/cache_of_all_outlasts_suspend`).
+  `fuse_dentry_revalidate` and `fuse_update_get_attr` in `fs/fuse/dir.c` compare with `jiffies` and send no request, so no error is possible either.
+- A guest whose clocks were all stopped cannot tell that without a message. `CLOCK_BOOTTIME` has stopped too, and a renewal tells only after the
+  calls that precede it. Only a round trip to a majority in every call would close that. It was not built.
 
 ## Tests and cost
 

@@ -75,4 +75,23 @@ A move takes two queries or more, and starts two threads. The workloads of `benc
 
 A further test of names, by a model, found no wrong name or inode in about 190,000 calls, and an outdated `..` five times, against about one call in
 eight before the fix. It found one new error: `open` of a directory that another mount keeps exchanging can give ESTALE beside a local `rename`
-(`regressions/walk_to_moving_directory_gives_estale`, open). The likely cause is that the kernel's attempt to lock the move fails twice.
+(`regressions/walk_to_moving_directory_gives_estale`).
+
+## Errors that the moves had introduced or left
+
+The tests are that case and `tests/posix/test_directory_aliases.py`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| ESTALE from `open` | `__d_unalias` only tries the locks for a move to another parent, and the kernel repeats a call once | A thread that has not reached the directory of its last such reply gets an alias |
+| The same in 1 of 6 runs after that fix | A lookup without an entry retained the old node, which is a move back | Only a revalidation retains a node |
+| `..` in an alias stayed wrong after a later rename, which the first fix would have made more frequent | One node of a directory was tracked | An alias is tracked once the other node is forgotten. Until then, a walk in it moves it to the right parent under a name that is dropped at once |
+| A temporary name after `mv b c; mv a b` | Each occupant of a target took one | The occupant first moves to its own target. Only a cycle, a failed move or a chain of over 32 needs the name |
+| A false EINVAL from a rename into a former descendant | A walk left ancestors without a lease to the sweep | It checks them |
+
+The costs were not measured: a walk checks each ancestor whose entry has no lease, and a retention reads the caller's stack. In an alias, `getcwd`
+gives ENOENT and `flock` is separate.
+
+`umount` still gives EBUSY during a move (`names/following_a_rename_fails_umount`), although it did in none of 100 calls after or beside single renames.
+Two designs were reasoned about and not built. A clone of the mount from `open_tree` would only shorten that time, because the call itself refers to the mount.
+An exchange by the daemon's own `renameat2` would avoid the temporary name, but needs locks whose holders can be waiting for the move.

@@ -29,11 +29,14 @@ The model no longer has the exemption, and takes a path call that fails with EST
 - ESTALE for the second lookup: a prototype lost twice in exchanges, and the caller saw the error.
 - An alias for every new name of a file: an `O_PATH` descriptor of it could never be reopened, and a FIFO would split in two.
 
-## Not covered
+## The kernel's NFS server
 
-A rename by the kernel's NFS server checks permissions between its lookups, so the first rule does not match it. This was read, not run.
-A draft kept the source across a GETATTR, and gave an alias if the caller's stack had `nfsd_rename`. It was dropped untested, because the
-kernel of the tests has no NFS server, and it reads a stack whenever a thread uses a file that it has just renamed.
+`nfsd_rename` checks permissions between its lookups, so the first rule did not match it. A model found this in the code. A kernel thread,
+which has neither a session nor an address space, now uses `FileNames`, and its stack shows the rename. `names/nfs_rename_succeeds_on_two_mounts`
+speaks NFS 3 to that server. On emulated Linux 6.1.197, 500 jobs were claimed 528 times before the fix and 500 times after it. The case is skipped
+on a kernel without the server. Each lookup of a file costs two calls of `getsid`.
+
+## A false EEXIST (N152)
 
 `RENAME_NOREPLACE` can give EEXIST although the source was gone before another file took the target's name: the kernel refuses by
 its two lookups. A tester saw it about once in 2,000 to 25,000 calls of a preempted caller. The lookup of the target now reads the source
@@ -44,6 +47,9 @@ detach the mounts below the target, and neither are callers without the first ru
 An independent test of names, by a model, found that a mere `touch` of the source then detached a bind mount on the target
 (`names/refused_rename_detaches_target_mount`). If the source exists, the daemon now also reads the target again, and keeps it unless that
 has changed too. A mount on the target is still lost if the source vanishes during the call.
+
+N152 stays open for directories (`names/no_replace_of_directory_gives_false_eexist`), with no further attempt. `do_renameat2` refuses without a request,
+so only the reply to the target's lookup can prevent it, and a cached source or target sends none.
 
 ## Tests and cost
 

@@ -50,3 +50,9 @@ directories, failed before and pass now. ESTALE remains if the second change is 
 Asking the write lease's holder before a reclaim missed read-only creates and revoked leases. A session now says that creates
 are in progress which it cannot list, and the leader asks it about every inode until they end. Delaying the session until
 then needs no new field, but the creates would wait for the old cache leases, which adds 1 s to a failover.
+
+## An `O_PATH` descriptor (N25)
+
+This was reasoned, not built. When the leader asks about an unlinked file that the kernel still has, the mount could send `FUSE_NOTIFY_PRUNE`
+and delay its report until FORGET. That needs Linux 6.18, and a report that takes over 250 ms makes the leader count the file as open,
+which can cause ENOSPC.

@@ -9,7 +9,7 @@ package_path=$(realpath -e "${1:?usage: $0 PACKAGE PYTEST_ARGUMENT...}") || exit
 source "$(dirname "$0")/common.sh"
 shift
 
-readonly MODULES=(virtio_pci virtio_blk 9pnet_virtio 9p crc32c_generic ext4 loop fuse)
+readonly MODULES=(virtio_pci virtio_blk 9pnet_virtio 9p crc32c_generic ext4 loop fuse nfsd)
 
 install_packages kernel
 work_directory=$(mktemp --directory "$PWD/build/kernel.XXXXXX")

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 
@@ -19,6 +20,12 @@ constexpr Duration kOutageRetryDelay = 100ms;
 constexpr int kMaxAttemptCount = 100;
 // A failure can be a race with another move, so only a repeated one counts.
 constexpr int kMaxFailureCount = 3;
+// Limits a chain of directories of which each takes the name of the next.
+constexpr size_t kMaxChainLength = 32;
+
+std::string make_temporary_name(fuse_ino_t node) {
+  return fmt::format(".arenafs-moving-{}", node);
+}
 
 // Returns zero or the error number.
 int look_up_name(int directory, const std::string& name) {
@@ -57,10 +64,32 @@ InodeId DirectoryMover::find_target(const Location& location) const {
              : target_id_;
 }
 
+fuse_ino_t DirectoryMover::find_secondary_node(const Location& location) const {
+  const auto position = secondary_targets_.find(location);
+  return position == secondary_targets_.end() ? 0 : position->second;
+}
+
+Task<Result<void>> DirectoryMover::move_secondary_node(fuse_ino_t node,
+                                                       fuse_ino_t parent) {
+  const Semaphore::Permit permit = co_await secondary_permits_.acquire();
+  const Location target{parent, make_temporary_name(node)};
+  secondary_targets_[target] = node;
+  const Result<void> moved = co_await look_up_location(target);
+  secondary_targets_.erase(target);
+  if (moved.has_error()) co_return moved;
+  COUNT_EVENT("fuse.secondary_node_moved");
+  nodes_.record_move(node, target);
+  nodes_.clear_entry(target);
+  // The name is absent now, so the kernel drops it.
+  std::ignore = co_await look_up_location(target);
+  co_return {};
+}
+
 Task<void> DirectoryMover::run_moves() {
   absl::flat_hash_map<fuse_ino_t, int> failure_counts;
   while (true) {
     const fuse_ino_t node = co_await tracker_.wait_for_displaced_node();
+    moving_nodes_.assign(1, node);
     const Result<void> moved = co_await move_node(node);
     if (moved.has_error(ErrorCode::kNotSupported) &&
         ++failure_counts[node] == kMaxFailureCount) {
@@ -137,17 +166,36 @@ Task<Result<fuse_ino_t>> DirectoryMover::put_directory(InodeId directory_id,
   const InodeId occupant_id = get_inode_id(occupant);
   if (occupant != 0 && occupant_id != directory_id &&
       tracker_.find_node(occupant_id) == occupant) {
-    // Its own target can depend on this move, as in an exchange.
-    const Location temporary{target.first,
-                             fmt::format(".arenafs-moving-{}", occupant)};
-    const Result<DirectoryLocation> location =
-        co_await client_.locate_directory(occupant_id);
-    if (!location.has_error(ErrorCode::kStaleInode)) {
-      if (location.has_error()) co_return location.get_error();
-      CO_RETURN_IF_ERROR(co_await look_up_target(occupant_id, temporary));
-    }
+    CO_RETURN_IF_ERROR(co_await vacate_name(occupant, target));
   }
   co_return co_await look_up_target(directory_id, std::move(target));
+}
+
+Task<Result<void>> DirectoryMover::vacate_name(fuse_ino_t node,
+                                               Location source) {
+  if (moving_nodes_.size() < kMaxChainLength &&
+      std::ranges::count(moving_nodes_, node) == 0) {
+    const uint64_t start_sequence = start_sequence_;
+    moving_nodes_.push_back(node);
+    tracker_.mark_displaced(node);
+    // After a failure, the node stays displaced and takes the temporary name.
+    std::ignore = co_await move_node(node);
+    moving_nodes_.pop_back();
+    start_sequence_ = start_sequence;
+  }
+  const InodeId directory_id = get_inode_id(node);
+  if (tracker_.find_node(directory_id) != node ||
+      (nodes_.find_last_node(source) != node && !tracker_.is_moving(node))) {
+    co_return {};
+  }
+  // Its own target depends on the current move, as in an exchange.
+  const Result<DirectoryLocation> location =
+      co_await client_.locate_directory(directory_id);
+  if (location.has_error(ErrorCode::kStaleInode)) co_return {};
+  if (location.has_error()) co_return location.get_error();
+  const Location temporary{source.first, make_temporary_name(node)};
+  CO_RETURN_IF_ERROR(co_await look_up_target(directory_id, temporary));
+  co_return {};
 }
 
 Task<Result<fuse_ino_t>> DirectoryMover::look_up_target(InodeId directory_id,

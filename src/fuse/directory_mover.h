@@ -22,13 +22,21 @@ class DirectoryMover {
   // Returns the directory for a LOOKUP of `location` by a thread of the daemon,
   // or zero. The reply does not depend on the store, so every move completes.
   InodeId find_target(const Location& location) const;
+  // The same for move_secondary_node(). Returns the node, or zero.
+  fuse_ino_t find_secondary_node(const Location& location) const;
+
+  // Moves an untracked node into `parent`. The tracked one has the name, so
+  // getcwd(2) in `node` gives ENOENT afterwards.
+  Task<Result<void>> move_secondary_node(fuse_ino_t node, fuse_ino_t parent);
 
  private:
   Task<void> run_moves();
   Task<Result<void>> move_node(fuse_ino_t node);
   // Gives the kernel the directory at `target`, and returns its node.
   Task<Result<fuse_ino_t>> put_directory(InodeId directory_id, Location target);
-  // The same, but the kernel drops any other directory at `target`.
+  // Moves the tracked `node` away from `source`, unless it was removed.
+  Task<Result<void>> vacate_name(fuse_ino_t node, Location source);
+  // As put_directory(), but the kernel drops any other directory at `target`.
   Task<Result<fuse_ino_t>> look_up_target(InodeId directory_id,
                                           Location target);
 
@@ -45,6 +53,10 @@ class DirectoryMover {
   uint64_t start_sequence_ = 0;
   Location target_;
   InodeId target_id_{};
+  // Each of these waits for the next one to leave a name.
+  std::vector<fuse_ino_t> moving_nodes_;
+  absl::flat_hash_map<Location, fuse_ino_t> secondary_targets_;
+  Semaphore secondary_permits_{runtime_, 1};
 };
 
 }  // namespace arenafs::fuse

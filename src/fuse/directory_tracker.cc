@@ -60,7 +60,12 @@ void DirectoryTracker::record_location(fuse_ino_t node) {
   if (location == nullptr) return;
   Record& record =
       records_.try_emplace(get_inode_id(node), Record{node}).first->second;
-  if (record.node != node || record.location == *location) return;
+  if (record.node != node) {
+    secondary_nodes_.insert(node);
+    return;
+  }
+  if (record.location == *location) return;
+  secondary_nodes_.erase(node);
   remove_location(record);
   record = {node, *location, ++sequence_};
   const InodeId parent_id = get_parent_id(*location);
@@ -77,6 +82,7 @@ void DirectoryTracker::record_location(fuse_ino_t node) {
 }
 
 void DirectoryTracker::remove_node(fuse_ino_t node) {
+  secondary_nodes_.erase(node);
   const Record* record = find_record(node);
   if (record == nullptr) return;
   end_move(node, UINT64_MAX);
@@ -109,6 +115,28 @@ TimePoint DirectoryTracker::get_move_time(fuse_ino_t node) const {
   return position == move_times_.end() ? TimePoint::min() : position->second;
 }
 
+bool DirectoryTracker::check_secondary_node(fuse_ino_t node) {
+  if (!secondary_nodes_.contains(node)) return false;
+  record_location(node);
+  return find_record(node) == nullptr;
+}
+
+void DirectoryTracker::begin_attempt(pid_t thread_id, fuse_ino_t node,
+                                     const Location& target) {
+  attempts_[thread_id] = {node, target, runtime_.get_time()};
+  if (!std::exchange(is_sweep_running_, true)) runtime_.spawn(run_sweep());
+}
+
+void DirectoryTracker::end_attempt(pid_t thread_id, fuse_ino_t directory) {
+  const auto position = attempts_.find(thread_id);
+  if (position == attempts_.end()) return;
+  const Location* location = nodes_.find_location(directory);
+  if (directory == position->second.node ||
+      (location != nullptr && *location == position->second.target)) {
+    attempts_.erase(position);
+  }
+}
+
 Task<Result<std::vector<DirectoryTracker::PendingMove>>>
 DirectoryTracker::check_directory(fuse_ino_t directory, uint64_t version) {
   std::vector<PendingMove> moves;
@@ -117,16 +145,19 @@ DirectoryTracker::check_directory(fuse_ino_t directory, uint64_t version) {
     if (position == displacements_.end()) return;
     moves.push_back({node, position->second.sequence});
   };
-  if (!is_current(directory))
-    CO_RETURN_IF_ERROR(co_await check_node(directory));
+  const bool was_current = is_current(directory);
+  if (!was_current) CO_RETURN_IF_ERROR(co_await check_node(directory));
   const InodeId inode_id = get_inode_id(directory);
   if (has_nodes(children_, inode_id)) {
     CO_RETURN_IF_ERROR(co_await check_children(inode_id, version));
   }
-  if (displacements_.empty() && recalled_nodes_.empty()) co_return moves;
+  if (was_current && displacements_.empty() && recalled_nodes_.empty() &&
+      unleased_children_.empty()) {
+    co_return moves;
+  }
   fuse_ino_t node = directory;
   for (int count = 0; count < kMaxAncestorCount; ++count) {
-    if (recalled_nodes_.contains(node)) {
+    if (recalled_nodes_.contains(node) || (count > 0 && !is_current(node))) {
       CO_RETURN_IF_ERROR(co_await check_node(node));
     }
     const Record* record = find_record(node);
@@ -376,11 +407,15 @@ Task<void> DirectoryTracker::run_checks() {
 
 Task<void> DirectoryTracker::run_sweep() {
   ChildSet::value_type cursor;
-  while (!unleased_children_.empty() || !move_times_.empty()) {
+  while (!unleased_children_.empty() || !move_times_.empty() ||
+         !attempts_.empty()) {
     co_await runtime_.sleep_for(kSweepInterval);
     const TimePoint expiry = runtime_.get_time() - kMoveRecordTime;
     absl::erase_if(former_nodes_, [&](const auto& item) {
       return item.second.move_time < expiry;
+    });
+    absl::erase_if(attempts_, [&](const auto& item) {
+      return item.second.start_time < expiry;
     });
     absl::erase_if(move_times_,
                    [&](const auto& item) { return item.second < expiry; });

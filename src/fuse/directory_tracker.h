@@ -47,6 +47,19 @@ class DirectoryTracker : public EntryObserver {
   bool is_moving(fuse_ino_t node) const;
   TimePoint get_move_time(fuse_ino_t node) const;
 
+  // Whether another node of the directory is tracked. Starts to track `node` if
+  // the kernel has forgotten that one.
+  bool check_secondary_node(fuse_ino_t node);
+
+  // The kernel can refuse a move to another parent, and then repeats the system
+  // call once. Call the first before such a reply to `thread_id`, and the
+  // second for each directory that the thread reaches.
+  void begin_attempt(pid_t thread_id, fuse_ino_t node, const Location& target);
+  void end_attempt(pid_t thread_id, fuse_ino_t directory);
+  bool has_attempt(pid_t thread_id) const {
+    return attempts_.contains(thread_id);
+  }
+
   // Returns the moves that a path walk in `directory` depends on: those of the
   // directory, of its ancestors and of its subdirectories. `version` is its
   // current data version, or zero.
@@ -113,6 +126,12 @@ class DirectoryTracker : public EntryObserver {
     TimePoint move_time;
   };
 
+  struct Attempt {
+    fuse_ino_t node = 0;
+    Location target;
+    TimePoint start_time;
+  };
+
   // Pairs of a parent and a subdirectory.
   using ChildSet = absl::btree_set<std::pair<InodeId, fuse_ino_t>>;
 
@@ -143,6 +162,8 @@ class DirectoryTracker : public EntryObserver {
   ChildSet displaced_children_;
   absl::flat_hash_map<Location, FormerNode> former_nodes_;
   absl::flat_hash_map<fuse_ino_t, TimePoint> move_times_;
+  absl::flat_hash_map<pid_t, Attempt> attempts_;
+  absl::flat_hash_set<fuse_ino_t> secondary_nodes_;
   absl::btree_set<fuse_ino_t> recalled_nodes_;
   std::deque<fuse_ino_t> move_queue_;
   uint64_t sequence_ = 0;

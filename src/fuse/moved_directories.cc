@@ -23,6 +23,7 @@ constexpr MoveTimeouts kLockedTimeouts{1s, 150ms};
 constexpr Duration kBlockedMoveTime = 500ms;
 // A caller that lost a race for the kernel's locks retries within this time.
 constexpr Duration kRetryInterval = 1s;
+constexpr Duration kSecondaryRetryDelay = 1ms;
 
 // Returns nothing if the directory was removed.
 Task<std::optional<FoundEntry>> retain_node(Client& client, fuse_ino_t node) {
@@ -36,19 +37,10 @@ Task<std::optional<FoundEntry>> retain_node(Client& client, fuse_ino_t node) {
   co_return FoundEntry{std::move(attributes), node};
 }
 
-}  // namespace
-
-Task<CallPhase> read_call_phase(Request request) {
-  if (!request.can_grant_timeout()) co_return CallPhase();
-  co_return co_await read_call_phase(request.get_file_system().runtime,
-                                     request.get_context().pid);
-}
-
-Task<Result<bool>> wait_for_moves(Request request, fuse_ino_t directory,
-                                  uint64_t version) {
+Task<Result<bool>> wait_for_tracked_moves(Request request, fuse_ino_t directory,
+                                          uint64_t version) {
   FileSystem& file_system = request.get_file_system();
   DirectoryTracker& tracker = file_system.directories;
-  if (is_own_thread(request.get_context().pid)) co_return false;
   CO_ASSIGN_OR_RETURN(std::vector<PendingMove> moves,
                       co_await tracker.check_directory(directory, version));
   if (moves.empty()) co_return true;
@@ -83,6 +75,87 @@ Task<Result<bool>> wait_for_moves(Request request, fuse_ino_t directory,
   }
 }
 
+// Whether ".." or getcwd(2) would be wrong in the untracked `node`.
+Task<Result<bool>> is_location_outdated(FileSystem& file_system,
+                                        fuse_ino_t node) {
+  const Location* recorded = file_system.nodes.find_location(node);
+  if (recorded == nullptr) co_return false;
+  const Location location = *recorded;
+  DirectoryLocation current;
+  if (const Location* leased =
+          file_system.directories.find_leased_location(get_inode_id(node))) {
+    current.parent_id = get_inode_id(leased->first);
+    current.name = leased->second;
+  } else {
+    Result<DirectoryLocation> found =
+        co_await file_system.client.locate_directory(get_inode_id(node));
+    if (found.has_error(ErrorCode::kStaleInode)) co_return false;
+    CO_ASSIGN_OR_RETURN(current, std::move(found));
+  }
+  co_return current.parent_id != get_inode_id(location.first) ||
+      (current.name != location.second &&
+       file_system.nodes.find_last_node(location) == node);
+}
+
+// Brings an untracked `node` to the parent of the directory's tracked one.
+Task<Result<void>> follow_tracked_node(Request request, fuse_ino_t node) {
+  FileSystem& file_system = request.get_file_system();
+  DirectoryTracker& tracker = file_system.directories;
+  CO_ASSIGN_OR_RETURN(const bool is_outdated,
+                      co_await is_location_outdated(file_system, node));
+  if (!is_outdated) co_return {};
+  const CallPhase phase = co_await read_call_phase(request);
+  if (phase.is_after_walk) co_return {};
+  const TimePoint deadline =
+      file_system.runtime.get_time() +
+      (phase.is_in_walk ? kWalkTimeouts : kLockedTimeouts).own;
+  while (tracker.check_secondary_node(node)) {
+    const fuse_ino_t tracked_node = tracker.find_node(get_inode_id(node));
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_tracked_moves(request, tracked_node, /*version=*/0));
+    if (const Location* target =
+            file_system.nodes.find_location(tracked_node)) {
+      const fuse_ino_t parent = target->first;
+      const Result<void> moved =
+          co_await file_system.mover.move_secondary_node(node, parent);
+      if (!moved.has_error()) break;
+    }
+    if (file_system.runtime.get_time() >= deadline ||
+        file_system.is_draining()) {
+      co_return make_error(ErrorCode::kStaleInode,
+                           "the kernel has not moved the untracked node={}",
+                           node);
+    }
+    // If the parent is unreachable, the mover gives up on each node in turn.
+    tracker.mark_displaced(tracked_node);
+    co_await file_system.runtime.sleep_for(kSecondaryRetryDelay);
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<CallPhase> read_call_phase(Request request) {
+  if (!request.can_grant_timeout()) co_return CallPhase();
+  co_return co_await read_call_phase(request.get_file_system().runtime,
+                                     request.get_context().pid);
+}
+
+Task<Result<bool>> wait_for_moves(Request request, fuse_ino_t directory,
+                                  uint64_t version) {
+  DirectoryTracker& tracker = request.get_file_system().directories;
+  const pid_t thread_id = request.get_context().pid;
+  if (is_own_thread(thread_id)) co_return false;
+  tracker.end_attempt(thread_id, directory);
+  const bool is_secondary = tracker.check_secondary_node(directory);
+  if (is_secondary) {
+    CO_RETURN_IF_ERROR(co_await follow_tracked_node(request, directory));
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_settled, co_await wait_for_tracked_moves(
+                                                 request, directory, version));
+  co_return is_settled && !is_secondary;
+}
+
 Task<FoundEntry> find_entry(Request request, Location location) {
   FileSystem& file_system = request.get_file_system();
   DirectoryTracker& tracker = file_system.directories;
@@ -92,6 +165,12 @@ Task<FoundEntry> find_entry(Request request, Location location) {
     Result<proto::Attributes> target =
         co_await file_system.client.get_attributes(target_id);
     co_return FoundEntry{std::move(target)};
+  }
+  if (const fuse_ino_t node = file_system.mover.find_secondary_node(location);
+      node != 0 && is_own_thread(thread_id)) {
+    std::optional<FoundEntry> entry =
+        co_await retain_node(file_system.client, node);
+    if (entry) co_return std::move(*entry);
   }
   Result<proto::Attributes> found = co_await file_system.client.look_up(
       get_inode_id(location.first), location.second);
@@ -108,8 +187,16 @@ Task<FoundEntry> find_entry(Request request, Location location) {
       has_left(node)) {
     // The daemon's threads need the tree that the kernel has.
     const bool is_own = is_own_thread(thread_id);
-    if (!is_own) tracker.mark_displaced(node);
-    if (is_own || tracker.find_verified_node(location) == node) {
+    CallPhase phase;
+    if (!is_own) {
+      tracker.mark_displaced(node);
+      if (tracker.find_verified_node(location) != node) {
+        co_return FoundEntry{std::move(found)};
+      }
+      phase = co_await read_call_phase(request);
+    }
+    // Without an entry to revalidate, the kernel would move the node back.
+    if (!phase.is_known || phase.is_in_revalidation) {
       retained = co_await retain_node(file_system.client, node);
     }
   } else if (const fuse_ino_t former = tracker.find_former_node(location);
@@ -135,11 +222,24 @@ Task<Result<bool>> choose_directory_node(Request request, Location location,
     file_system.nodes.record_move(node, location);
     co_return true;
   }
-  const bool is_own = is_own_thread(request.get_context().pid);
+  const pid_t thread_id = request.get_context().pid;
+  const bool is_own = is_own_thread(thread_id);
+  CallPhase phase;
+  // The kernel only tries the locks for a move to another parent (__d_unalias).
+  const auto can_be_refused = [&] {
+    const Location* latest = file_system.nodes.find_location(node);
+    return phase.is_known && !phase.is_in_revalidation && latest != nullptr &&
+           (latest->first != location.first || tracker.is_moving(node));
+  };
   if (!is_own) {
+    // The kernel will drop the parent's name, with the mounts below it.
+    if (source != location && tracker.check_secondary_node(location.first)) {
+      file_system.nodes.add_alias(location, node);
+      co_return false;
+    }
     // A rename holds the locks that a move needs. It would also succeed without
     // a request if its two lookups gave one node.
-    const CallPhase phase = co_await read_call_phase(request);
+    phase = co_await read_call_phase(request);
     const TimePoint now = file_system.runtime.get_time();
     const TimePoint move_time = tracker.get_move_time(node);
     const bool may_be_rename =
@@ -163,12 +263,17 @@ Task<Result<bool>> choose_directory_node(Request request, Location location,
     const Result<InodeId> current = co_await file_system.client.resolve_name(
         get_inode_id(location.first), location.second);
     const Location* latest = file_system.nodes.find_location(node);
-    if (current.has_error() || current.get_value() != directory_id ||
+    // A second refusal would fail the system call with ESTALE.
+    const bool is_retry = can_be_refused() && tracker.has_attempt(thread_id);
+    if (is_retry) tracker.mark_displaced(node);
+    if (is_retry || current.has_error() ||
+        current.get_value() != directory_id ||
         (tracker.has_moved_since(directory_id, sequence) && latest != nullptr &&
          *latest != location)) {
       file_system.nodes.add_alias(location, node);
       co_return false;
     }
+    if (can_be_refused()) tracker.begin_attempt(thread_id, node, location);
   }
   tracker.begin_move(
       node, location,

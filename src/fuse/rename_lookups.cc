@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +11,7 @@
 #include <filesystem>
 
 #include "base/counter.h"
+#include "fuse/moved_directories.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -26,10 +28,18 @@ constexpr size_t kMaxVerifiedNameCount = 16;
 
 enum class NameState { kHardLink, kAbsent, kChanged };
 
+// Such a thread has neither a session nor an address space.
+bool is_kernel_thread(pid_t thread_id) {
+  return getsid(thread_id) == 0 &&
+         read_thread_file(thread_id, "statm").starts_with("0 ");
+}
+
 // Whether each system call sends a GETATTR before its lookups, and a LOOKUP for
 // each file, with the caller's thread ID. LookupTracker then has the source.
+// The kernel's NFS server also sends a GETATTR between the lookups.
 bool is_fully_tracked(Request request) {
-  return request.get_context().pid != 0 &&
+  const pid_t thread_id = request.get_context().pid;
+  return thread_id != 0 && !is_kernel_thread(thread_id) &&
          request.get_file_system().kernel_cache_mode != KernelCacheMode::kAll;
 }
 
@@ -49,8 +59,10 @@ Task<NameState> check_name(Client& client, const Location& location,
       : NameState::kChanged;
 }
 
-// Returns nothing if /proc does not identify the caller's system call.
+// Returns nothing if /proc shows neither the caller's stack nor its call.
 Task<std::optional<bool>> is_in_rename(Request request) {
+  const CallPhase phase = co_await read_call_phase(request);
+  if (phase.is_known) co_return phase.is_in_rename;
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
   if (thread_id == 0 || !can_inspect_calls()) co_return std::nullopt;

@@ -129,6 +129,10 @@ bool is_stack_outside_lookup_reply(const std::string& stack) {
   return !is_in_reply && is_stack_complete(stack);
 }
 
+bool is_stack_outside_lookup(const std::string& stack) {
+  return !absl::StrContains(stack, " fuse_") && is_stack_complete(stack);
+}
+
 bool has_lookup_symbols(std::istream& symbols) {
   std::vector<std::string_view> missing_names(kLookupFunctions.begin(),
                                               kLookupFunctions.end());
@@ -181,7 +185,8 @@ std::optional<ThreadSample> sample_thread(pid_t thread_id) {
 bool ProgressDetector::add_sample(const ThreadSample& sample) {
   const ThreadSample last = last_sample_.value_or(sample);
   last_sample_ = sample;
-  if (sample.is_idle || sample.user_tick_count > last.user_tick_count) {
+  if (sample.is_idle || sample.is_preempted ||
+      sample.user_tick_count > last.user_tick_count) {
     ++progress_count_;
   }
   if (sample.is_reclaiming_memory) {
@@ -304,6 +309,9 @@ Task<void> TimeoutTracker::sample_threads() {
   const auto read_samples = [&] {
     for (Target& target : targets) {
       target.sample = sample_thread(target.thread_id);
+      if (!target.sample || target.sample->is_idle) continue;
+      target.sample->is_preempted =
+          is_stack_outside_lookup(read_thread_file(target.thread_id, "stack"));
     }
   };
   co_await runtime_.run_blocking(read_samples);

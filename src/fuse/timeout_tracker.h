@@ -32,6 +32,8 @@ struct ThreadSample {
   bool can_use_pages = false;
   uint64_t system_tick_count = 0;
   bool is_reclaiming_memory = false;
+  // Waits for a CPU, and is not in a lookup.
+  bool is_preempted = false;
 };
 
 // Decides from the samples of a thread that it has processed a reply.
@@ -56,6 +58,10 @@ bool is_stack_complete(const std::string& stack);
 // of a thread that is not processing the reply to a LOOKUP. Reading that file
 // needs CAP_SYS_ADMIN.
 bool is_stack_outside_lookup_reply(const std::string& stack);
+
+// The same for a runnable thread, which can still be in the wait for that
+// reply. The kernel gives no complete trace of a thread that is on a CPU.
+bool is_stack_outside_lookup(const std::string& stack);
 
 // Returns whether `symbols`, the text of /proc/kallsyms, has each function by
 // which is_stack_outside_lookup_reply() recognizes a lookup.

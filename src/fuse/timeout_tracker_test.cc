@@ -32,6 +32,17 @@ TEST(KernelStackTest, ThreadThatWaitsForAnotherReplyIsOutside) {
       kEntryFrames));
 }
 
+TEST(KernelStackTest, RunnableThreadMustHaveLeftTheLookup) {
+  EXPECT_TRUE(is_stack_outside_lookup(
+      "[<0>] irqentry_exit+0x10c/0x1b0\n"
+      "[<0>] asm_sysvec_apic_timer_interrupt+0x1a/0x20\n"));
+  EXPECT_FALSE(
+      is_stack_outside_lookup("[<0>] request_wait_answer+0x14c/0x2a0 [fuse]\n"
+                              "[<0>] fuse_lookup+0x6a/0x190 [fuse]\n" +
+                              kEntryFrames));
+  EXPECT_FALSE(is_stack_outside_lookup(""));
+}
+
 TEST(ProgressDetectorTest, SystemTimeCountsOnlyOutsideMemoryReclaim) {
   for (const bool is_reclaiming : {false, true}) {
     ProgressDetector detector;

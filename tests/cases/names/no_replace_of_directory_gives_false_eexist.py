@@ -1,0 +1,49 @@
+"""RENAME_NOREPLACE of a directory gives EEXIST although source and target never exist together.
+
+--control makes all calls on one mount.
+"""
+
+import contextlib
+import ctypes
+import errno
+import multiprocessing
+import os
+import time
+
+from case_calls import libc
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+AT_FDCWD = -100
+RENAME_NOREPLACE = 1
+DURATION_SECONDS = 10
+
+
+def alternate_names(mount):
+    """At most one of `source` and `target` exists, also after the other process's rename."""
+    while True:
+        os.mkdir(mount / "source")
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(mount / "source", mount / "target")
+        os.rmdir(mount / "target")
+
+
+def run_case():
+    with start_cluster(mounts=2, size="64M") as cluster:
+        a, b = cluster.get_mount_paths()
+        process = multiprocessing.Process(target=alternate_names, args=(a if IS_CONTROL else b,))
+        process.start()
+        try:
+            deadline = time.monotonic() + DURATION_SECONDS
+            while time.monotonic() < deadline:
+                if libc.renameat2(AT_FDCWD, bytes(a / "source"), AT_FDCWD, bytes(a / "target"),
+                                  RENAME_NOREPLACE) and ctypes.get_errno() == errno.EEXIST:
+                    print("renameat2 gave EEXIST")
+                    return True
+        finally:
+            process.kill()
+            process.join()
+    return False
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
