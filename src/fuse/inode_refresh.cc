@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
 
+#include <algorithm>
 #include <thread>
 #include <tuple>
 
@@ -17,9 +18,8 @@ constexpr int kImmediateAttemptCount = 3;
 constexpr int kMaxAttemptCount = 10'000;
 constexpr Duration kRetryDelay = 1ms;
 
-auto get_verified_fields(const struct statx& status) {
-  return std::tuple(status.stx_size, status.stx_mode, status.stx_uid,
-                    status.stx_gid);
+auto get_permission_fields(const struct statx& status) {
+  return std::tuple(status.stx_mode, status.stx_uid, status.stx_gid);
 }
 
 RefreshOutcome verify_on_new_thread(absl::FunctionRef<int()> open_inode) {
@@ -32,6 +32,10 @@ RefreshOutcome verify_on_new_thread(absl::FunctionRef<int()> open_inode) {
 
 // With AT_STATX_FORCE_SYNC, the kernel returns a reply even if it discards it.
 RefreshOutcome verify_inode(int descriptor) {
+  struct statx cached {};
+  // The kernel discards every reply beside a series of extending writes. They
+  // raise its size to that of an earlier reply instead.
+  uint64_t target_size = UINT64_MAX;
   for (int index = 0; descriptor >= 0 && index < kMaxAttemptCount; ++index) {
     if (index >= kImmediateAttemptCount)
       std::this_thread::sleep_for(kRetryDelay);
@@ -40,8 +44,13 @@ RefreshOutcome verify_inode(int descriptor) {
               STATX_BASIC_STATS, &reply) != 0) {
       break;
     }
-    if (get_verified_fields(read_cached_status(descriptor)) ==
-        get_verified_fields(reply)) {
+    target_size =
+        index >= kImmediateAttemptCount && cached.stx_size <= reply.stx_size
+            ? std::min<uint64_t>(target_size, reply.stx_size)
+            : UINT64_MAX;
+    cached = read_cached_status(descriptor);
+    if (get_permission_fields(cached) == get_permission_fields(reply) &&
+        (cached.stx_size == reply.stx_size || cached.stx_size >= target_size)) {
       return RefreshOutcome::kVerified;
     }
   }
