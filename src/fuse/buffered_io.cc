@@ -16,6 +16,7 @@ constexpr Duration kMaxPollInterval = 10ms;
 constexpr Duration kRefreshTimeout = 30s;
 // A write that fails late never sets the size.
 constexpr Duration kWriteReplyTimeout = 1s;
+constexpr Duration kExtensionTimeout = 3s;
 // An invalidation that takes longer can be waiting for a page that the write
 // has locked. See replaced_pages.h.
 constexpr Duration kReplacedPageTimeout = 20ms;
@@ -109,6 +110,10 @@ Task<void> BufferedIo::prepare_attributes(const proto::Attributes& attributes,
         &SizeRange::add_size,
         std::max(attributes.size(), std::exchange(file->direct_write_end, 0)));
   }
+  if (!is_own_thread(thread_id) &&
+      (thread_id == 0 || file->writer_id != thread_id)) {
+    co_await wait_for_extension(inode_id, *file, attributes.size());
+  }
   const bool is_discarded =
       co_await prepare_size(inode_id, *file, attributes.size(), thread_id);
   if (!is_discarded) co_return;
@@ -134,18 +139,20 @@ Task<Result<void>> BufferedIo::prepare_read(const proto::Attributes& attributes,
     file->page_version = version;
   }
   co_await prepare_size(inode_id, *file, attributes.size(), thread_id);
-  if (file->kernel_size.min_size == attributes.size() &&
-      file->kernel_size.max_size == attributes.size()) {
-    co_return {};
+  if (file->kernel_size.min_size != attributes.size() ||
+      file->kernel_size.max_size != attributes.size()) {
+    CO_RETURN_IF_ERROR(
+        co_await refresh_attributes(inode_id, *file, attributes.size()));
   }
-  co_return co_await refresh_attributes(inode_id, *file, attributes.size());
+  co_return co_await preloader_.preload_read(inode_id, attributes.size(),
+                                             thread_id);
 }
 
 void BufferedIo::record_truncation(const proto::Attributes& attributes,
                                    pid_t thread_id) {
   const std::shared_ptr<OpenFile> file = record_size(attributes);
   // The caller holds the inode's lock.
-  if (file) file->direct_write_end = 0;
+  if (file) file->direct_write_end = file->buffered_write_end = 0;
   if (file && pages_.can_have_pages(InodeId{attributes.inode_id()})) {
     file->record_reply(attributes.size(), thread_id);
     file->zero_fill_offset = attributes.size();
@@ -169,8 +176,13 @@ void BufferedIo::record_buffered_write(InodeId inode_id, uint64_t end_offset,
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
   if (!file) return;
   file->record_write(end_offset, thread_id);
-  if (is_buffering_)
+  if (is_buffering_) {
     file->buffered_write_deadline = runtime_.get_time() + kWriteReplyTimeout;
+    // Buffered writes do not wait for a refresh, and would starve it.
+    if (std::exchange(file->extender_id, std::nullopt)) {
+      file->buffered_write_end = end_offset;
+    }
+  }
   // Zeros that precede the write are now a hole.
   file->zero_fill_offset = std::max(file->zero_fill_offset, end_offset);
 }
@@ -360,8 +372,7 @@ Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
   file.update_size(&SizeRange::add_size, size);
   if (file.writer_id == thread_id) file.writer_id.reset();
   // The kernel can discard this reply, and still return its size to the caller.
-  // Buffered writes do not wait for a refresh, and would starve it.
-  if (file.extender_id && !is_buffering_ && !is_own_thread(thread_id)) {
+  if (file.extender_id && !is_own_thread(thread_id)) {
     if (file.extender_id != thread_id || thread_id == 0) {
       inodes_.require_size_refresh(to_integer(inode_id));
     }
@@ -388,6 +399,23 @@ Task<bool> BufferedIo::prepare_size(InodeId inode_id, OpenFile& file,
     file.record_reply(size, thread_id);
   }
   co_return is_discarded;
+}
+
+Task<void> BufferedIo::wait_for_extension(InodeId inode_id, OpenFile& file,
+                                          uint64_t size) {
+  const uint64_t end_offset = file.buffered_write_end;
+  if (end_offset == 0 || size < end_offset) co_return;
+  // A write holds the inode's lock, so the next one follows its new size.
+  const TimePoint deadline = runtime_.get_time() + kExtensionTimeout;
+  while (file.buffered_write_end == end_offset) {
+    const Result<ProbedSize> probed =
+        co_await read_kernel_size(inode_id, file, /*should_refresh=*/false);
+    if (file.buffered_write_end == end_offset &&
+        (probed.has_error() || probed.get_value().size >= end_offset ||
+         runtime_.get_time() >= deadline)) {
+      file.buffered_write_end = 0;
+    }
+  }
 }
 
 Task<bool> BufferedIo::remove_zero_fill(InodeId inode_id, OpenFile& file,
@@ -463,6 +491,22 @@ Task<Result<void>> BufferedIo::refresh_attributes(InodeId inode_id,
                        inode_id);
 }
 
+Task<Result<ProbedSize>> BufferedIo::read_kernel_size(InodeId inode_id,
+                                                      OpenFile& file,
+                                                      bool should_refresh) {
+  std::future<Result<ProbedSize>> probe = start_size_probe(
+      mount_, inode_id, file.callers.list_threads(), should_refresh);
+  for (Duration interval = kMinPollInterval;
+       !pages_.is_stopped() && probe.wait_for(0s) != std::future_status::ready;
+       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
+    co_await runtime_.sleep_for(interval);
+  }
+  if (pages_.is_stopped()) {
+    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+  }
+  co_return probe.get();
+}
+
 // Once the kernel has processed the probe's GETATTR or the invalidation, it
 // discards every older reply.
 Task<Result<ProbedSize>> BufferedIo::probe_size(
@@ -475,19 +519,11 @@ Task<Result<ProbedSize>> BufferedIo::probe_size(
                      /*should_refresh=*/true);
     co_await runtime_.sleep_for(*refresh_time);
   }
-  std::future<Result<ProbedSize>> probe = start_size_probe(
-      mount_, inode_id, file.callers.list_threads(), !refresh_time);
-  for (Duration interval = kMinPollInterval;
-       !pages_.is_stopped() && probe.wait_for(0s) != std::future_status::ready;
-       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
-    co_await runtime_.sleep_for(interval);
-  }
+  Result<ProbedSize> result =
+      co_await read_kernel_size(inode_id, file, !refresh_time);
   SizeRange new_sizes = *position;
   file.probe_sizes.erase(position);
-  if (pages_.is_stopped()) {
-    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
-  }
-  CO_ASSIGN_OR_RETURN(const ProbedSize probed, probe.get());
+  CO_ASSIGN_OR_RETURN(const ProbedSize probed, std::move(result));
   new_sizes.add_size(probed.size);
   if (new_sizes.max_size < file.kernel_size.max_size) {
     file.size_lowering_time = runtime_.get_time();

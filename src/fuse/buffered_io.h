@@ -11,6 +11,7 @@
 #include "fuse/caller_set.h"
 #include "fuse/page_cache.h"
 #include "fuse/page_writer.h"
+#include "fuse/read_preload.h"
 #include "fuse/size_probe.h"
 
 namespace arenafs::fuse {
@@ -152,6 +153,9 @@ class BufferedIo {
     std::optional<pid_t> writer_id;
     // The same for the last write that extended the file, until a refresh.
     std::optional<pid_t> extender_id;
+    // The end of the last buffered write that extended the file, until the
+    // kernel has certainly applied its reply.
+    uint64_t buffered_write_end = 0;
     TimePoint buffered_write_deadline = TimePoint::min();
     // The highest end of the direct writes whose replies the kernel may not
     // have applied, until that deadline. An append ends above the file if its
@@ -181,6 +185,10 @@ class BufferedIo {
   // the reply because of that.
   Task<bool> prepare_size(InodeId inode_id, OpenFile& file, uint64_t size,
                           pid_t thread_id);
+  // Completes once the kernel's size includes the buffered writes that `size`
+  // includes. fstat(2) returns `size` even if the kernel discards the reply.
+  Task<void> wait_for_extension(InodeId inode_id, OpenFile& file,
+                                uint64_t size);
   // Completes once no page has zeros below `min_size` or `file.latest_size`.
   // Returns whether that needed an invalidation.
   Task<bool> remove_zero_fill(InodeId inode_id, OpenFile& file,
@@ -198,6 +206,9 @@ class BufferedIo {
   Task<Result<void>> refresh_attributes(InodeId inode_id, OpenFile& file,
                                         uint64_t size);
   Task<void> run_refresh(InodeId inode_id, std::shared_ptr<OpenFile> file);
+  // Awaits start_size_probe().
+  Task<Result<ProbedSize>> read_kernel_size(InodeId inode_id, OpenFile& file,
+                                            bool should_refresh);
   // Narrows `file.kernel_size`. With `refresh_time`, waits only so long for the
   // probe's GETATTR.
   Task<Result<ProbedSize>> probe_size(InodeId inode_id, OpenFile& file,
@@ -208,6 +219,7 @@ class BufferedIo {
   PageWriter& page_writer_;
   KernelInodes& inodes_;
   MountLocation mount_;
+  ReadPreloader preloader_{runtime_, pages_, mount_};
   const bool can_probe_ = can_probe_sizes();
   bool is_buffering_ = false;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenFile>> open_files_;

@@ -24,8 +24,9 @@ MAPPING_SIZE = 1 << 30
 DURATION = 8
 
 
-def append_pages(path):
-    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+def append_pages(path, open_flags):
+    descriptor = os.open(path, open_flags)
+    os.lseek(descriptor, 0, os.SEEK_END)
     for _ in range(MAPPING_SIZE // PAGE_SIZE // 4):
         os.write(descriptor, b"x" * PAGE_SIZE)
 
@@ -44,7 +45,7 @@ def read_last_byte(path):
         ctypes.string_at(address + os.fstat(descriptor).st_size - 1, 1)
 
 
-def run_case():
+def run_case(open_flags=os.O_WRONLY | os.O_APPEND):
     """The file only grows. The control runs the appender on the other mount."""
     signal_count = 0
     with start_mounts("--size", "1G") as (_, mount_a, mount_b):
@@ -52,7 +53,7 @@ def run_case():
         write_file(path, b"x" * PAGE_SIZE)
         appended_path = mount_b + "/cache" if IS_CONTROL else path
         processes = [
-            multiprocessing.Process(target=append_pages, args=(appended_path,)),
+            multiprocessing.Process(target=append_pages, args=(appended_path, open_flags)),
             multiprocessing.Process(target=poll_status, args=(path,)),
         ]
         try:

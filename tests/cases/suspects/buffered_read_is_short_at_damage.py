@@ -2,8 +2,10 @@
 instead of EIO (P4).
 """
 
+import errno
 import os
 
+from case_calls import try_call
 from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
@@ -20,17 +22,19 @@ def run_case():
         extent = cluster.run_json_command("info", "/frame")["extents"][0]
         with open(cluster.get_lun_paths()[extent["lun_id"]], "r+b", 0) as lun:
             os.pwrite(lun.fileno(), bytes(100), extent["lun_offset"] + 512 * KIB)
+        outcomes = {}
         with open(a / "frame", "rb", 0) as file:
-            try:
-                result = os.pread(file.fileno(), MIB, 0)
-            except OSError as error:
-                print(f"pread failed: {error.strerror}")
-                return False
-        print(
-            f"pread returned {len(result)} of {MIB} bytes; they are correct:"
-            f" {data.startswith(result)}"
-        )
-        return result != data
+            descriptor = file.fileno()
+            outcomes["pread"] = try_call(os.pread, descriptor, MIB, 0)
+            # The intact part stays readable, and the following calls begin in cached pages.
+            assert os.pread(descriptor, 256 * KIB, 0) == data[:256 * KIB]
+            assert os.readv(descriptor, [bytearray(64 * KIB)] * 2) == 128 * KIB
+            buffers = [bytearray(256 * KIB)] * 2
+            outcomes["read"] = try_call(os.read, descriptor, 512 * KIB)
+            outcomes["readv"] = try_call(os.readv, descriptor, buffers)
+            outcomes["preadv"] = try_call(os.preadv, descriptor, buffers, 128 * KIB)
+        print(f"outcomes: {outcomes}")
+        return set(outcomes.values()) != {os.strerror(errno.EIO)}
 
 
 if __name__ == "__main__":
