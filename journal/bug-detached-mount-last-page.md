@@ -9,3 +9,6 @@
 **Test.** The case `detached_mount_fails_last_page`.
 
 **Cost.** None.
+
+**The rest of N42** has no reproducer: the 6.12 kernels in Debian 12's package lists, 6.12.122 and 6.12.124, have the scheduler's fix. By a reading of
+the code, `find_waiting_call` in `page_reads.cc` awaits `/proc/TID/syscall` on the affected kernels without a timeout.
