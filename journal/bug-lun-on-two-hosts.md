@@ -50,3 +50,8 @@ nothing about a paused clone. `status`, the metric `arenafs_withheld_bytes` and 
 
 **Its cost is open as N165.** An independent test of this fix, by a model, measured 128 MiB per crash with four mounts on a volume of 1 GiB,
 and ENOSPC after seven (`regressions/reboot_withholds_free_space`). The fix stays, because a late write into another file is worse.
+
+**N165, narrowed.** Nothing is withheld where the earlier boot cannot be a paused clone. A LUN file on a local file system has one kernel at a time, or that file system is corrupt
+anyway. A physical machine, identified by its permanent adapter address, runs one kernel at a time. Only x86 states the absence of a hypervisor, and one that hides itself defeats this.
+`regressions/reboot_withholds_free_space` passes now. `test_reboot_without_release_withholds_granted_arenas` uses loop devices, and simulates a virtual and a physical machine.
+A virtual machine with a shared device gives no such evidence, [as with a move](bug-paused-server-after-move.md), and stays open (`regressions/virtual_machine_reboot_withholds_free_space`).

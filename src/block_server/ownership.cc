@@ -27,6 +27,7 @@ Task<void> Ownership::open(uint64_t uuid, HostIdentity host) {
   own_record_.mutable_host()->set_machine_id(host.machine_id);
   own_record_.mutable_host()->set_boot_id(host.boot_id);
   own_record_.mutable_host()->set_lock_id(host.lock_id);
+  excludes_other_boots_ = host.excludes_other_boots;
   co_await read_record();
   monitor_time_ = runtime_.get_time();
 }

@@ -33,8 +33,11 @@ class Ownership {
   bool has_other_owner() const { return is_foreign_ || has_other_host_; }
   // Whether it has named this server, in this boot of its machine.
   bool is_recorded() const { return is_recorded_; }
-  // Whether it stated a release when it was last read.
-  bool is_released() const { return is_released_ && !is_recorded_; }
+  // Whether no earlier boot of this machine can still write: the host excludes
+  // that, or the record stated a release when it was last read.
+  bool is_earlier_boot_drained() const {
+    return excludes_other_boots_ || (is_released_ && !is_recorded_);
+  }
   // kUnavailable if it is foreign, if no read has completed since a pause of
   // this process, or after abandon(). That suffices to write the other records,
   // which an election can need before the store can confirm anything.
@@ -83,6 +86,7 @@ class Ownership {
   bool is_foreign_ = false;
   bool has_other_host_ = false;
   bool is_released_ = false;
+  bool excludes_other_boots_ = false;
   // The LUN may have had an owner that the lock does not exclude.
   bool needs_takeover_delay_ = false;
   bool is_record_invalid_ = false;

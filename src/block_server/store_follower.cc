@@ -243,7 +243,7 @@ proto::RegisterLun StoreFollower::make_registration() const {
   lun.set_server_name(server_.name);
   lun.set_server_address(server_.address);
   *lun.mutable_host() = reserved_area_.get_ownership().get_host();
-  lun.set_is_released(reserved_area_.get_ownership().is_released());
+  lun.set_is_released(reserved_area_.get_ownership().is_earlier_boot_drained());
   return registration;
 }
 

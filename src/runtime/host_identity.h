@@ -13,6 +13,9 @@ struct HostIdentity {
   uint64_t boot_id = 0;
   // Of the file or device in that kernel.
   uint64_t lock_id = 0;
+  // No other boot with this `machine_id`, such as that of a paused clone, can
+  // still write the file.
+  bool excludes_other_boots = false;
 };
 
 }  // namespace arenafs

@@ -1,6 +1,8 @@
 #include "system/host_identity.h"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <filesystem>
 #include <fstream>
@@ -54,6 +56,28 @@ std::string describe_machine(const std::string& ip_address) {
                      read_adapter_address(), ip_address);
 }
 
+// False unless the processor is known to run without a hypervisor.
+bool is_physical_machine() {
+  std::ifstream file("/proc/cpuinfo");
+  for (std::string line; std::getline(file, line);) {
+    if (!line.starts_with("flags")) continue;
+    return line.find(" hypervisor") == std::string::npos &&
+           read_first_line("/sys/hypervisor/type").empty();
+  }
+  return false;
+}
+
+// Whether only one kernel at a time can mount the file system of `path`.
+bool is_on_local_file_system(const std::string& path) {
+  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+  const std::set<uint32_t> local_types{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,
+                                       BTRFS_SUPER_MAGIC, TMPFS_MAGIC,
+                                       kZfsMagic};
+  struct statfs status {};
+  return statfs(path.c_str(), &status) == 0 &&
+         local_types.contains(static_cast<uint32_t>(status.f_type));
+}
+
 bool is_loopback_literal(const std::string& address,
                          const std::string& ip_address) {
   return address.starts_with("[::1]:") ||
@@ -85,8 +109,13 @@ Result<HostIdentity> read_host_identity(const std::string& address,
       S_ISBLK(status.st_mode)
           ? fmt::format("device {}", status.st_rdev)
           : fmt::format("file {} {}", status.st_dev, status.st_ino);
+  // Only a hypervisor gives two machines the same permanent adapter address.
+  const bool excludes_other_boots =
+      (S_ISREG(status.st_mode) && is_on_local_file_system(path)) ||
+      (is_physical_machine() && !read_adapter_address().empty());
   return HostIdentity{compute_id(describe_machine(ip_address)),
-                      compute_id(boot_id), compute_id(locked_object)};
+                      compute_id(boot_id), compute_id(locked_object),
+                      excludes_other_boots};
 }
 
 uint64_t read_pid_namespace_id() {

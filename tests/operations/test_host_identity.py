@@ -1,5 +1,6 @@
 """A block server whose host name stays the same while its boot or its machine changes."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import uuid
 
 import pytest
 from administration import edit_config, expect_refusal
+from case_faults import attach_loop_devices
 from harness import ARENAFS, wait_until
 
 BOOT_ID_PATH = "/proc/sys/kernel/random/boot_id"
@@ -25,20 +27,27 @@ def boot_server():
             process.kill()
             process.wait()
 
-    def boot(cluster, machine_id):
+    def boot(cluster, machine_id, is_virtual=True):
         stop_servers()
         boot_id_path = cluster.directory / f"boot-{len(processes)}"
         boot_id_path.write_text(f"{uuid.uuid4()}\n")
         machine_id_path = cluster.directory / f"machine-{len(processes)}"
         machine_id_path.write_text(f"{machine_id}\n")
+        cpuinfo_path = cluster.directory / "cpuinfo"
+        cpuinfo_path.write_text(f"flags\t\t: fpu{' hypervisor' if is_virtual else ''}\n")
+        adapter_path = cluster.directory / "adapters/eth0"
+        (adapter_path / "device").mkdir(parents=True, exist_ok=True)
+        (adapter_path / "addr_assign_type").write_text("0\n")
+        (adapter_path / "address").write_text("00:00:5e:00:53:01\n")
         # The namespace's copy of a mount would keep its daemon alive after the unmount.
         script = ("umount --all --lazy --no-canonicalize --types fuse.arenafs; "
                   f'mount --bind "$1" {BOOT_ID_PATH} && mount --bind "$2" /etc/machine-id && '
-                  'shift 2 && exec "$@"')
+                  'mount --bind "$3" /proc/cpuinfo && mount --bind "$4" /sys/class/net && '
+                  'shift 4 && exec "$@"')
         processes.append(subprocess.Popen(
             ["unshare", "--mount", "--propagation", "private", "sh", "-c", script, "sh",
-             boot_id_path, machine_id_path, ARENAFS, "block-server", "--config",
-             cluster.config_path, "--name", "block-0"]))
+             boot_id_path, machine_id_path, cpuinfo_path, adapter_path.parent, ARENAFS,
+             "block-server", "--config", cluster.config_path, "--name", "block-0"]))
         return processes[-1]
 
     yield boot
@@ -74,12 +83,24 @@ def test_reboot_needs_no_attestation_but_another_machine_does(start_cluster, boo
     assert (cluster.get_mount_path(1) / "frame").read_bytes() == data
 
 
-@pytest.mark.parametrize("is_released", [False, True])
-def test_reboot_without_release_withholds_granted_arenas(start_cluster, boot_server, is_released):
-    """The earlier boot can be a paused clone of the machine, with a pending write."""
+@pytest.fixture
+def exit_stack():
+    with contextlib.ExitStack() as stack:
+        yield stack
+
+
+@pytest.mark.parametrize(("is_released", "is_virtual"),
+                         [(False, True), (True, True), (False, False)])
+def test_reboot_without_release_withholds_granted_arenas(exit_stack, start_cluster, boot_server,
+                                                         is_released, is_virtual):
+    """The earlier boot can be a paused clone of a virtual machine, with a write to its device."""
     cluster = start_cluster(block_servers=1, size="256M")
     lun_ids = name_server_by_host(cluster)
-    process = boot_server(cluster, "first")
+    devices = exit_stack.enter_context(attach_loop_devices(cluster.get_lun_paths()))
+    with edit_config(cluster) as config:
+        for lun in config["block_servers"][0]["luns"]:
+            lun["path"] = devices[lun["id"]]
+    process = boot_server(cluster, "first", is_virtual)
     cluster.run_command("wait-healthy")
     (cluster.get_mount_path(0) / "frame").write_bytes(b"data")
     free_bytes = cluster.get_status()["free_bytes"]
@@ -91,10 +112,11 @@ def test_reboot_without_release_withholds_granted_arenas(start_cluster, boot_ser
         process.wait()
         for name in replica_names:
             cluster.start_process(name)
-    boot_server(cluster, "first")
+    boot_server(cluster, "first", is_virtual)
     cluster.run_command("wait-healthy")
     cluster.run_command("fence", "mount-0")
-    assert (cluster.get_status()["free_bytes"] == free_bytes) == is_released
-    assert ("Withheld:" in cluster.run_command("status").stdout) != is_released
+    is_withheld = is_virtual and not is_released
+    assert (cluster.get_status()["free_bytes"] != free_bytes) == is_withheld
+    assert ("Withheld:" in cluster.run_command("status").stdout) == is_withheld
     cluster.run_command("lun", "move", *lun_ids, "--reuse-space")
     assert cluster.get_status()["free_bytes"] == free_bytes

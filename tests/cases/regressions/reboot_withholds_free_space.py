@@ -7,6 +7,7 @@ import uuid
 
 from administration import edit_config
 from case_calls import try_call, write_file
+from case_faults import attach_loop_devices
 from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_cluster
 
 BOOT_SCRIPT = ("umount --all --lazy --no-canonicalize --types fuse.arenafs; "
@@ -26,13 +27,17 @@ def boot_server(cluster, boot_id):
     return process
 
 
-def run_case():
+def run_case(uses_devices=False):
     """--control restarts the block server in the same boot."""
-    with start_cluster(mounts=4, block_servers=1, size="1G") as cluster:
+    with start_cluster(mounts=4, block_servers=1, size="1G") as cluster, attach_loop_devices(
+        cluster.get_lun_paths() if uses_devices else []
+    ) as devices:
         cluster.kill("block-0", signal_number=signal.SIGTERM)
         with edit_config(cluster) as config:
             server = config["block_servers"][0]
             server["address"] = server["address"].replace("127.0.0.1", "localhost")
+            for lun, device in zip(server["luns"], devices):
+                lun["path"] = device
         boot_id = uuid.uuid4()
         process = boot_server(cluster, boot_id)
         for round_index in range(9):
