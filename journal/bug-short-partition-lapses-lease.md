@@ -1,4 +1,4 @@
-# N45 (open): a partition of under 4 s lapses an idle mount's lease
+# N45: a partition of under 4 s lapses an idle mount's lease
 
 Seen in a test on separate machines, by a model: partitions of 3.7 s lapsed the lease in 4 of 14 cases.
 
@@ -7,5 +7,10 @@ Seen in a test on separate machines, by a model: partitions of 3.7 s lapsed the 
 **Attempt.** A script dropped the packets to the store with routing rules, in a network namespace on Linux 7.3, with 6 to 16 mounts whose renewals were spread over the interval.
 Partitions of 3.9 s lapsed no lease in 11 runs, whether they dropped the requests or the replies. One of 4.6 s lapsed 1 of 6, and one of 7 s all. So loopback does not show the bug, and the script was not kept.
 
-**Why it stays.** No reconnection can be instant, so only a shorter default `membership_renewal` covers a full 4 s. The design sets 2 s, and the tests of mass expiry
-run at that interval. The documented bound is 2.5 s.
+**Reproduction.** A socket filter on a proxy drops the packets at the receiver, so the sender gets no error and TCP's timers apply. A partition of 3.9 s then gave EIO on one of three
+mounts, whose lease was 1.7 s old (`core/short_partition_lapses_lease`).
+
+**Fix.** No reconnection can be instant, so a renewal starts after three quarters of `membership_renewal`. At least 4.5 s of the lease remain then. The renewal times out after 3 s
+and the first probe after 1 s more, so the second probe is in time.
+
+**Cost.** An idle mount renews every 1.5 s instead of every 2 s.

@@ -24,8 +24,12 @@ Found by an independent history test, by a model.
   handed over for the mounts' sake now reports no searching block servers for 60 s (`core/leadership_alternates`). The cycle remains, with
   one stall of about 4 s per minute, because only a new term shows whether the mounts reach that replica again.
 
-## Lost replies (N163, open)
+## Lost replies (N163)
 
 If only the leader's replies are lost, one more renewal of each mount arrives, so the handover takes up to 5 s, and an idle mount's
 lease can end after 4 s (`core/leader_without_replies_lapses_leases`). Handing over as soon as most mounts probe a follower would be
 early enough. It was not built: they also probe while a healthy leader is overloaded, where a handover makes the load worse.
+
+**Fix.** A mount's probe now states that the follower has answered three probes while its renewal was waiting and the leader has answered nothing. That is a count, so a slow network
+does not meet it, and neither does an overloaded leader that still answers. The leader counts these mounts as silent once any mount has been silent for half a lease. Its cost: while one mount
+is silent, the leader probes its followers five times a second. The test's phases follow the renewal interval of 1.5 s.

@@ -202,8 +202,10 @@ Task<Result<TimePoint>> Membership::renew() {
   const Duration shortest_lease = renewed.cache_lease_ns() == 0
                                       ? membership_lease
                                       : Duration(renewed.cache_lease_ns());
+  // The last quarter of the interval is for the reconnection after a partition,
+  // so that one shorter than the rest of the lease does not lapse it.
   co_return send_time +
-      std::min(timers_.membership_renewal, shortest_lease / 3);
+      std::min(timers_.membership_renewal * 3 / 4, shortest_lease / 3);
 }
 
 }  // namespace arenafs

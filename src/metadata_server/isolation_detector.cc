@@ -37,11 +37,19 @@ Task<proto::ReplicaStatus> query_status(Runtime& runtime,
 }
 
 // Returns the number of mounts that renew, unless they are at least half.
+// If only replies are lost, one more renewal of each mount arrives, so the
+// first lease would end before most mounts are silent. From the first silent
+// mount on, the `unanswered_count` mounts that report the loss therefore count
+// as silent.
 std::optional<size_t> count_remaining_mounts(const LeaderTerm& term,
-                                             const Reachability& reachability) {
+                                             const Reachability& reachability,
+                                             size_t unanswered_count) {
   const TimePoint now = term.runtime.get_time();
-  const size_t silent_count = term.fences.count_silent_mounts(now);
   const size_t live_count = term.fences.count_live_mounts();
+  size_t silent_count = term.fences.count_silent_mounts(now);
+  if (silent_count > 0) {
+    silent_count = std::clamp(unanswered_count, silent_count, live_count);
+  }
   if (live_count == 0 &&
       term.health.get_healthy_duration(reachability.last_join_time, now) >=
           kJoinSilence) {
@@ -84,23 +92,36 @@ std::optional<std::string> find_handover_cause(
 
 }  // namespace
 
-void SearchTracker::record_probe(const std::string& name, TimePoint now) {
+void SearchTracker::record_probe(const std::string& name, TimePoint now,
+                                 bool is_leader_silent) {
   Search& search = searches_[name];
   if (search.last_probe_time + kMaxProbeInterval < now) search.start_time = now;
   search.last_probe_time = now;
+  search.is_leader_silent = is_leader_silent;
+}
+
+bool SearchTracker::Search::is_active(TimePoint now) const {
+  return now - last_probe_time <= kMaxProbeInterval &&
+         last_probe_time - start_time >= kMinSearchDuration;
 }
 
 size_t SearchTracker::count_searches(TimePoint now) const {
   return std::ranges::count_if(searches_, [now](const auto& entry) {
-    const Search& search = entry.second;
-    return now - search.last_probe_time <= kMaxProbeInterval &&
-           search.last_probe_time - search.start_time >= kMinSearchDuration;
+    return entry.second.is_active(now);
+  });
+}
+
+size_t SearchTracker::count_unanswered_searches(TimePoint now) const {
+  return std::ranges::count_if(searches_, [now](const auto& entry) {
+    return entry.second.is_active(now) && entry.second.is_leader_silent;
   });
 }
 
 void Reachability::describe_searches(TimePoint now,
                                      proto::ReplicaStatus& status) const {
   status.set_searching_mount_count(mount_searches.count_searches(now));
+  status.set_unanswered_mount_count(
+      mount_searches.count_unanswered_searches(now));
   if (now >= mount_handover_time + kHandoverBackoff) {
     status.set_searching_block_server_count(
         block_server_searches.count_searches(now));
@@ -114,7 +135,8 @@ Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
   while (true) {
     co_await term->runtime.sleep_for(kCheckInterval);
     if (!term->is_active()) co_return;
-    if (!count_remaining_mounts(*term, reachability) &&
+    if (!count_remaining_mounts(*term, reachability,
+                                /*unanswered_count=*/SIZE_MAX) &&
         !count_remaining_block_servers(*term))
       continue;
     const raft::Configuration group = term->replica.get_configuration();
@@ -128,9 +150,10 @@ Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
           addresses.resolve_replica_address(group.replicas(index)));
       if (!term->is_active()) co_return;
       if (!term->replica.is_leader()) co_return;
-      const std::optional<std::string> mount_cause =
-          find_handover_cause("mounts", status.searching_mount_count(),
-                              count_remaining_mounts(*term, reachability));
+      const std::optional<std::string> mount_cause = find_handover_cause(
+          "mounts", status.searching_mount_count(),
+          count_remaining_mounts(*term, reachability,
+                                 status.unanswered_mount_count()));
       const std::optional<std::string> cause =
           mount_cause
               ? mount_cause

@@ -15,13 +15,19 @@ namespace arenafs::metadata_server {
 // the leader does not answer them at once.
 class SearchTracker {
  public:
-  void record_probe(const std::string& name, TimePoint now);
+  void record_probe(const std::string& name, TimePoint now,
+                    bool is_leader_silent = false);
   size_t count_searches(TimePoint now) const;
+  // Counts only the searches whose last probe had `is_leader_silent`.
+  size_t count_unanswered_searches(TimePoint now) const;
 
  private:
   struct Search {
+    bool is_active(TimePoint now) const;
+
     TimePoint start_time = TimePoint::min();
     TimePoint last_probe_time = TimePoint::min();
+    bool is_leader_silent = false;
   };
 
   std::map<std::string, Search> searches_;
@@ -41,7 +47,8 @@ struct Reachability {
 
 // Runs until `term` ends. While most mounts or any block server is silent, or
 // no mount is a member, it hands over to a follower that more of them reach
-// than this leader.
+// than this leader. While any mount is silent, it also hands over to one to
+// which most mounts report that this leader does not answer them.
 Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
                                   Credentials credentials,
                                   AddressOverrides addresses,

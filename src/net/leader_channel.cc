@@ -34,6 +34,11 @@ constexpr Duration kOutageDelay = 10s;
 // a restored store has a legitimate one.
 constexpr Duration kLowerTermDelay = 3s;
 
+// The leader is silent once another replica has answered this many probes while
+// a renewal was waiting, and the leader has answered nothing. A count, unlike a
+// timeout, does not mistake a slow network for that.
+constexpr uint64_t kSilenceProbeCount = 3;
+
 constexpr size_t kLaneCount = 2;
 // Bounds the current and former replicas that one channel knows.
 constexpr size_t kMaxReplicaCount = 256;
@@ -76,6 +81,9 @@ struct Replica {
   Probe slow_probe;
   // Whether the last `probe` has timed out.
   bool is_slow = false;
+  // Its replies to probes during the current wait of a renewal, since the
+  // leader's last reply.
+  uint64_t overtaking_reply_count = 0;
   // Why the last probe did not find a leader.
   Error probe_error{ErrorCode::kTimeout, "no reply"};
 };
@@ -112,9 +120,14 @@ class LeaderChannel::Implementation
     const absl::Cleanup unregister = [&] {
       self->overdue_times_.erase(position);
     };
+    self->is_renewal_unanswered_ |= request.has_renew();
     Result<Reply<proto::MetadataResponse>> reply =
         co_await self->leader_->lanes[lane].call<proto::MetadataResponse>(
             ServiceId::kMetadata, request, deadline);
+    if (!reply.has_error() || !is_transport_error(reply.get_error())) {
+      self->reset_overtaking_replies();
+      if (request.has_renew()) self->is_renewal_unanswered_ = false;
+    }
     if (!reply.has_error()) {
       if (reply.get_value().message.group_version() != self->group_version_ &&
           leader_epoch == self->leader_epoch_) {
@@ -168,6 +181,10 @@ class LeaderChannel::Implementation
   }
 
  private:
+  void reset_overtaking_replies() {
+    for (Replica& replica : replicas_) replica.overtaking_reply_count = 0;
+  }
+
   void add_replica(const MetadataServerConfig& server, bool is_current) {
     const auto known = std::find_if(replicas_.begin(), replicas_.end(),
                                     [&](const Replica& replica) {
@@ -283,7 +300,8 @@ class LeaderChannel::Implementation
                                   Replica& replica, Probe& probe) {
     COUNT_EVENT("net.leader_probe");
     proto::MetadataRequest request;
-    request.mutable_get_replica_status();
+    request.mutable_get_replica_status()->set_is_leader_silent(
+        replica.overtaking_reply_count >= kSilenceProbeCount);
     const Result<Reply<proto::MetadataResponse>> reply =
         co_await probe.channel.call<proto::MetadataResponse>(
             ServiceId::kMetadata, request, self->get_time() + probe.timeout);
@@ -294,6 +312,7 @@ class LeaderChannel::Implementation
       co_return;
     }
     if (!reply.has_error()) {
+      if (self->is_renewal_unanswered_) ++replica.overtaking_reply_count;
       self->apply_status(replica, reply.get_value().message.replica_status());
       co_return;
     }
@@ -338,6 +357,7 @@ class LeaderChannel::Implementation
     COUNT_EVENT("net.leader_found");
     leader_term_ = status.term();
     set_leader(&replica);
+    reset_overtaking_replies();
     for (Replica& other : replicas_) {
       if (&other != &replica) other.disconnect_lanes();
     }
@@ -376,6 +396,7 @@ class LeaderChannel::Implementation
   TimePoint next_round_time_ = TimePoint::min();
   TimePoint prober_wake_time_ = kNoDeadline;
   Condition probe_due_;
+  bool is_renewal_unanswered_ = false;
   bool is_prober_started_ = false;
   bool is_stopped_ = false;
 };

@@ -12,7 +12,7 @@ from fault_cluster import sleep_until
 from tcp_proxy import BLACK_HOLE, FORWARD, Direction
 
 MOUNT_COUNT = 3
-RENEWAL_SECONDS = 2
+RENEWAL_SECONDS = 1.5
 
 
 def run_case():
@@ -27,9 +27,9 @@ def run_case():
         time.sleep(RENEWAL_SECONDS)
         start_time = time.monotonic()
         cluster.resume("mount-0")
-        sleep_until(start_time + 1.4)
+        sleep_until(start_time + RENEWAL_SECONDS - 0.2)
         cluster.resume("mount-1", "mount-2")
-        sleep_until(start_time + 3.7)
+        sleep_until(start_time + 2 * RENEWAL_SECONDS - 0.1)
         assert not cluster.get_fences()
         proxy.set_policy(BLACK_HOLE, Direction.BOTH if IS_CONTROL else Direction.REPLIES)
         start_time = time.monotonic()
