@@ -19,3 +19,5 @@ is in use has replaced a recorded peer, it belongs to a later store, because no 
 
 It stays open where that proof is missing: the LUN was last used by version 0.2.0 or earlier or by another server, or the new volume has never had a leader (`tools/old_lun_blocks_first_election`). The last
 case looks the same as erased replicas beside partly erased LUNs, which the watermark must block. Choosing by time stamps or by the majority of LUNs was rejected by reasoning, because a wrong choice drops the protection against rollback.
+
+A block server cannot settle the last case by trusting an unused LUN's list of replaced uuids: after `format --lun` of one LUN of a live volume, it would leave out all the good ones.

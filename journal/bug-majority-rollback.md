@@ -49,3 +49,16 @@ An independent test measured 32 sequential `mkdir` calls per second instead of a
 
 An independent test of that fix, by a model, found that hole punching then hung while no block server answered. Only a commit with an
 extent waits now (`regressions/hole_punch_waits_for_block_servers`), so a hole counts as a change of attributes in N8.
+
+## Third fix: names and attributes
+
+The choice above is reversed, because a wait is better than a lost `rename`. Every mutation that an application can observe now waits for the durable watermark, and so
+does every reply that would reveal it: the wait is part of the barrier of the changed keys. Membership, grants and administration still commit without the array, so
+no lease lapses and `lun move` can replace the only block server. The other way out, that restarted replicas wait for the last one, would need an administrator after a
+power loss, and would not cover [a restore](bug-store-commits-after-restore.md).
+
+**Test.** `store/rollback_loses_name_created_without_watermark` lost the name before, and keeps it now. It also fails if another mount sees the name early.
+
+**Cost.** While no block server answers the leader or can write, mutations wait, and give EIO after 60 s. On a saturated array, a mutation and the readers of its keys wait for
+the whole write of the watermark instead of at most 100 ms. A mount that alone is cut off from the array still has its metadata. Five tests had paused every block server to
+delay one mount's data, and now hold that mount's connections to the array instead.

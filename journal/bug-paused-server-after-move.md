@@ -22,3 +22,8 @@ also lower one of its copies until the next raise.
 **A false `--reuse-space`.** The command now probes the LUN's former addresses. It refuses if a server there has the LUN attached, or if the kernel accepts a connection for a process that does
 not answer (`test_space_of_a_paused_server_is_not_reused`). That costs up to 6 s per silent address. A paused or cut-off *host* gives no evidence on the network or on the LUN. Only a
 reservation at the array could exclude it, so that case stays open (`operator/reuse_space_beside_unreachable_host`).
+
+**Why no fix is left.** Take two runs. In one the old host is off. In the other it is paused with a write in its kernel, behind every check that a process can make. The network
+and the LUN show the same in both, so `--reuse-space` must do the same in both. If it returns the space, the second run writes into it, and a file or a plain device refuses no write.
+If it does not, the space of a dead host never returns, which is what the administrator gets by leaving the flag out. The late write gives EIO, never wrong bytes. Probing the former IP address
+as well as the former name would pass the reproducer, whose process alone is paused, and would not help with a paused host, so it was not built.

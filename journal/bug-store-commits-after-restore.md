@@ -25,3 +25,14 @@ must exceed an ordinary restart of the array, and it would still not cover a blo
 **Tests.** `operator/old_store_commits_after_restore`, `CoreTest.RestoreEndsIdleGroupForGood`.
 
 **Cost.** After a restart of all replicas, mounts wait for the first block server.
+
+## Replicas behind a partition
+
+They acknowledge no change now, because [every mutation waits for the watermark](bug-majority-rollback.md). For reads, the rejected option was built without its worst cost:
+membership leases are still renewed, and only queries and cache leases end, one membership lease after the start of the last raise that found a block server in the leader's epoch.
+`restore` already waited that long after its reservation. A block server that cannot write its LUNs confirms the epoch through a read.
+A block server that the restore leaves out must be off, as the procedure says.
+
+**Test.** In `operator/partitioned_store_outlives_restore`, the old store answered a `mkdir` and two `stat` calls after the restore, and now answers none.
+
+**Cost.** Once no block server has answered the leader for 6 s, `stat` and listings wait for one, and give EIO after 60 s.

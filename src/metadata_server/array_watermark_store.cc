@@ -1,6 +1,7 @@
 #include "metadata_server/array_watermark_store.h"
 
 #include "base/counter.h"
+#include "base/store_epoch.h"
 #include "raft/watermark_message.h"
 #include "runtime/synchronization.h"
 
@@ -114,11 +115,21 @@ void ArrayWatermarkStore::record_answer(const proto::Watermark& watermark) {
 
 Task<void> ArrayWatermarkStore::raise_on_server(BlockServer& server,
                                                 std::shared_ptr<Raise> raise) {
+  const TimePoint start_time = runtime_.get_time();
   const auto reply = co_await server.channel->call<proto::BlockResponse>(
       ServiceId::kBlock, raise->request, raise->deadline);
-  // The server's watermark tells whether a restore has ended this store epoch.
-  if (reply.has_error(ErrorCode::kFailedPrecondition)) {
-    std::ignore = co_await read_from_server(server, raise->deadline);
+  bool is_epoch_confirmed = !reply.has_error();
+  // The server's watermark tells whether a restore has ended this store epoch,
+  // or its LUNs only fail to write.
+  if (reply.has_error()) {
+    const auto stored = co_await read_from_server(server, raise->deadline);
+    is_epoch_confirmed =
+        !stored.has_error() &&
+        get_store_epoch(stored.get_value().claimed_term) <=
+            get_store_epoch(raise->request.raise_watermark().claimed_term());
+  }
+  if (is_epoch_confirmed) {
+    epoch_confirmation_time_ = std::max(epoch_confirmation_time_, start_time);
   }
   --server.pending_raise_count;
   --raise->pending_count;

@@ -28,6 +28,11 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   raft::WatermarkObservations get_observations() const override {
     return observations_;
   }
+  // Returns the start of the last raise that has found a block server in its
+  // store epoch. No restore had reserved a later epoch on all of them by then.
+  TimePoint get_epoch_confirmation_time() const {
+    return epoch_confirmation_time_;
+  }
 
  private:
   struct BlockServer {
@@ -49,6 +54,7 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   // By name and address.
   std::map<std::pair<std::string, std::string>, BlockServer> servers_;
   raft::WatermarkObservations observations_;
+  TimePoint epoch_confirmation_time_ = TimePoint::min();
 };
 
 }  // namespace arenafs::metadata_server

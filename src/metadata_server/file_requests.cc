@@ -45,6 +45,8 @@ Task<Result<void>> wait_for_lock(LeaderTerm& term, Generation generation,
 
 // Waits for what delays every query alike.
 Task<Result<void>> wait_until_readable(LeaderTerm& term) {
+  CO_RETURN_IF_ERROR(
+      co_await term.watermark_waits.wait_for_epoch_confirmation());
   const Semaphore::Permit permit =
       co_await term.admission.acquire_query_permit();
   COUNT_EVENT("metadata_server.query_confirmed");

@@ -36,6 +36,7 @@ std::vector<Generation> list_inherited_members(
 
 LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
                        raft::Replica& replica,
+                       const ArrayWatermarkStore& watermark_store,
                        const metadata::StateMachine& state,
                        size_t max_keys_per_session)
     : runtime(runtime),
@@ -54,6 +55,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const TimerConfig& timers,
       reclaim(sessions),
       space(runtime, state, sessions, reclaim),
       lun_feed(runtime, state),
+      watermark_waits(*this, watermark_store),
       write_lease_changed(runtime),
       lock_released(runtime),
       fence_confirmed(runtime),
@@ -97,7 +99,8 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
   const metadata::Effects& effects = outcome.effects;
   apply_membership_effects(command, effects);
   BarrierPointer barrier =
-      coherence.apply_changes(effects.changed_keys, effects.read_keys);
+      coherence.apply_changes(effects.changed_keys, effects.read_keys,
+                              watermark_waits.make_barrier(log_index, command));
   if (!outcome.result.has_error()) {
     reveal_result(command, outcome.result.get_value());
     const TimePoint now = runtime.get_time();
@@ -115,8 +118,7 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
   }
   AppliedCommand applied{.log_index = log_index,
                          .result = std::move(outcome.result),
-                         .barrier = watermark_waits.extend_barrier(
-                             log_index, command, std::move(barrier)),
+                         .barrier = std::move(barrier),
                          .is_retry = effects.is_retry};
   if (direct_mutations.is_next(log_index)) {
     direct_mutations.complete_call(std::move(applied));

@@ -31,8 +31,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   // `state` must include every command of earlier terms. The references must
   // outlive the term.
   LeaderTerm(Runtime& runtime, const TimerConfig& timers,
-             raft::Replica& replica, const metadata::StateMachine& state,
-             size_t max_keys_per_session);
+             raft::Replica& replica, const ArrayWatermarkStore& watermark_store,
+             const metadata::StateMachine& state, size_t max_keys_per_session);
 
   // Spawns the tasks that run the timers until the term is abandoned.
   void start_tasks();
@@ -74,7 +74,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   LunFeed lun_feed;
   NewExtentQueue new_extents;
   LockWaitGraph lock_waits;
-  WatermarkWaits watermark_waits{*this};
+  WatermarkWaits watermark_waits;
 
   // The owner of each live generation.
   absl::flat_hash_map<Generation, Principal> member_principals;

@@ -134,9 +134,15 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   proto::Renewed& renewed = *response.mutable_renewed();
   const LeaseDurations leases = get_grantable_leases(term.state, term.timers);
   renewed.set_membership_lease_ns(leases.membership.count());
-  if (term.sessions.is_current(generation, request.session_id())) {
+  // No cache lease may outlast the store epoch. A very short one would only
+  // cause more renewals.
+  const TimePoint now = term.runtime.get_time();
+  const TimePoint expiry =
+      std::min(now + leases.cache, term.watermark_waits.get_epoch_expiry());
+  if (term.sessions.is_current(generation, request.session_id()) &&
+      expiry >= now + leases.cache / 2) {
     term.sessions.renew_cache_lease(generation);
-    renewed.set_cache_lease_ns(leases.cache.count());
+    renewed.set_cache_lease_ns((expiry - now).count());
     term.sessions.get_notices(generation)
         .copy_notices(*renewed.mutable_notices());
   }

@@ -174,7 +174,8 @@ class MetadataServer::Implementation final : public raft::Application {
   void on_leadership_gained(uint64_t /*term*/) override {
     COUNT_EVENT("metadata_server.term_started");
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
-                                         state_, options_.max_keys_per_session);
+                                         watermark_store_, state_,
+                                         options_.max_keys_per_session);
     term_->proposer.set_state_size_limit(options_.state_size_limit);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
@@ -218,8 +219,9 @@ class MetadataServer::Implementation final : public raft::Application {
     Reply<proto::MetadataResponse> reply;
     if (request.has_get_replica_status()) {
       if (principal.role == Role::kMount) {
-        reachability_.mount_searches.record_probe(principal.name,
-                                                  runtime_.get_time());
+        reachability_.mount_searches.record_probe(
+            principal.name, runtime_.get_time(),
+            request.get_replica_status().is_leader_silent());
       } else if (principal.role == Role::kBlockServer) {
         reachability_.block_server_searches.record_probe(principal.name,
                                                          runtime_.get_time());

@@ -11,6 +11,7 @@ Task<Response> serve_quota_request(LeaderTerm& term,
     CO_ASSIGN_OR_RETURN(
         AppliedCommand applied,
         co_await term.proposer.execute_command(std::move(command)));
+    CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
     co_return std::move(applied.result);
   }
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());

@@ -1,37 +1,70 @@
 #include "metadata_server/watermark_waits.h"
 
-#include <algorithm>
-#include <functional>
-
 #include "base/counter.h"
+#include "metadata_server/array_watermark_store.h"
 #include "metadata_server/leader_term.h"
+#include "protocol/limits.h"
 
 namespace arenafs::metadata_server {
 namespace {
 
 constexpr Duration kPollInterval = 2ms;
+constexpr Duration kEpochPollInterval = 50ms;
+
+// Whether an application relies on the effect of `command`.
+bool is_visible_to_applications(const proto::Command& command) {
+  switch (command.mutation().operation_case()) {
+    case proto::Mutation::OPERATION_NOT_SET:
+      return command.has_set_quota();
+    case proto::Mutation::kAcquireGrant:
+    case proto::Mutation::kReleaseGrant:
+    case proto::Mutation::kBarrier:
+    case proto::Mutation::kReportFailedClose:
+    case proto::Mutation::kReportDamage:
+    case proto::Mutation::kReportDataLoss:
+    case proto::Mutation::kLeave:
+    case proto::Mutation::kScrub:
+      return false;
+    default:
+      return true;
+  }
+}
 
 }  // namespace
 
-BarrierPointer WatermarkWaits::extend_barrier(uint64_t log_index,
-                                              const proto::Command& command,
-                                              BarrierPointer barrier) {
-  const auto& slices = command.mutation().commit().slices();
-  // A hole needs no block server, like any other change of metadata.
-  if (std::none_of(slices.begin(), slices.end(),
-                   std::mem_fn(&proto::Slice::has_extent)) ||
-      log_index <= term_.replica.get_watermark_index()) {
-    return barrier;
+BarrierPointer WatermarkWaits::make_barrier(uint64_t log_index,
+                                            const proto::Command& command) {
+  if (log_index <= term_.replica.get_watermark_index() ||
+      !is_visible_to_applications(command)) {
+    return nullptr;
   }
   COUNT_EVENT("metadata_server.commit_awaited_watermark");
-  auto extended = std::make_shared<Barrier>(term_.runtime);
-  extended->increment_count();
-  if (!is_settled(barrier)) barrier->add_dependent(extended);
-  waits_.push_back({log_index, extended});
+  auto barrier = std::make_shared<Barrier>(term_.runtime);
+  barrier->increment_count();
+  waits_.push_back({log_index, barrier});
   if (waits_.size() == 1) {
     term_.runtime.spawn(run_waits(term_.shared_from_this()));
   }
-  return extended;
+  return barrier;
+}
+
+// A restore waits for one membership lease after it has reserved its epoch.
+TimePoint WatermarkWaits::get_epoch_expiry() const {
+  return store_.get_epoch_confirmation_time() + term_.timers.membership_lease;
+}
+
+Task<Result<void>> WatermarkWaits::wait_for_epoch_confirmation() {
+  const TimePoint start_time = term_.runtime.get_time();
+  while (term_.is_active() && term_.runtime.get_time() >= get_epoch_expiry()) {
+    if (term_.runtime.get_time() - start_time >= kMaxServerWait) {
+      COUNT_EVENT("metadata_server.epoch_unconfirmed");
+      co_return Error{ErrorCode::kSuspended,
+                      "no block server confirms the store epoch to the leader"};
+    }
+    co_await term_.runtime.sleep_for(kEpochPollInterval);
+  }
+  if (!term_.is_active()) co_return make_not_leader_error();
+  co_return {};
 }
 
 Task<void> WatermarkWaits::run_waits(std::shared_ptr<LeaderTerm> term) {

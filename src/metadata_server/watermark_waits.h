@@ -3,25 +3,35 @@
 #include <deque>
 #include <memory>
 
+#include "base/result.h"
 #include "metadata/command.pb.h"
 #include "metadata_server/barrier.h"
 
 namespace arenafs::metadata_server {
 
+class ArrayWatermarkStore;
 class LeaderTerm;
 
+// Holds the replies to members that are true only if a block server confirms
+// them. Membership and administration go on without the array.
+//
 // An entry that every replica holds can commit before the watermark has durably
-// reached it, and a rollback of a majority can then lose it. This holds the
-// replies to commits of file data until that is impossible. Their senders
-// depend on the array in any case.
+// reached it, and a rollback of a majority can then lose it. And only a block
+// server can tell that a restore has replaced this store.
 class WatermarkWaits {
  public:
-  explicit WatermarkWaits(LeaderTerm& term) : term_(term) {}
+  WatermarkWaits(LeaderTerm& term, const ArrayWatermarkStore& store)
+      : term_(term), store_(store) {}
 
-  // Returns `barrier`, or one that also waits for the watermark.
-  BarrierPointer extend_barrier(uint64_t log_index,
-                                const proto::Command& command,
-                                BarrierPointer barrier);
+  // Returns what must settle before any reply reveals `command`, or null.
+  BarrierPointer make_barrier(uint64_t log_index,
+                              const proto::Command& command);
+
+  // Returns the time before which no restored store can start.
+  TimePoint get_epoch_expiry() const;
+  // Waits until that time is in the future. After kMaxServerWait it fails with
+  // kSuspended, which members retry. Success implies that the term is active.
+  Task<Result<void>> wait_for_epoch_confirmation();
 
  private:
   struct Wait {
@@ -33,6 +43,7 @@ class WatermarkWaits {
   void settle_waits(uint64_t last_index);
 
   LeaderTerm& term_;
+  const ArrayWatermarkStore& store_;
   // In log order. run_waits() runs while it is not empty.
   std::deque<Wait> waits_;
 };

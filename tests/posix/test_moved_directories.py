@@ -17,6 +17,7 @@ from fault_cluster import FaultCluster
 from pid_namespace import restart_mounts_in_pid_namespaces
 from system_calls import (RENAME_EXCHANGE, open_descriptor, rename_with_flags, requires_root,
                           run_in_parallel)
+from tcp_proxy import FORWARD, HOLD
 
 ROUND_COUNT = 30
 
@@ -114,13 +115,14 @@ def test_awaited_move_precedes_the_others(mounts: list[Path]) -> None:
 
 
 def test_blocked_rename_fails_no_other_call(cluster: FaultCluster) -> None:
+    array = cluster.insert_proxies([0]).array
     a, b = cluster.get_mount_paths()
     for name in ("tmp", "out", "queue/job", "done"):
         (b / name).mkdir(parents=True)
     with (open_descriptor(a / "queue/job", os.O_DIRECTORY) as job,
           open_descriptor(a / "tmp/frame", os.O_CREAT | os.O_WRONLY) as output,
           ThreadPoolExecutor() as executor):
-        cluster.pause(*cluster.get_names("block"))
+        array.set_policy(HOLD)
         try:
             os.write(output, b"pixels")
             # Holds the kernel's mutex for renames until the data is committed.
@@ -131,7 +133,7 @@ def test_blocked_rename_fails_no_other_call(cluster: FaultCluster) -> None:
             assert (a / "done/job").is_dir()
             assert not (a / "queue/job").exists()
         finally:
-            cluster.resume(*cluster.get_names("block"))
+            array.set_policy(FORWARD)
         rename.result()
         assert parent_inode.result() == (b / "done").stat().st_ino
 

@@ -4,13 +4,12 @@ its changes.
 
 import ctypes
 import os
-import signal
 import threading
 import time
 
 from case_calls import read_file
-from case_faults import signal_block_servers
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from tcp_proxy import FORWARD, HOLD
 
 
 OLD_CONTENT = b"obsolete" * 512 + b"retained" * 512
@@ -24,13 +23,15 @@ def run_case():
     """A moves the second half of a file to its start, and truncates. The control truncates after
     the outage.
     """
-    with start_mounts("--size", "256M") as (directory, mount_a, mount_b):
+    with start_cluster(mounts=2, size="256M") as cluster:
+        array = cluster.insert_proxies([0, 1]).array
+        mount_a, mount_b = map(str, cluster.get_mount_paths())
         with open(mount_a + "/queue", "wb") as file:
             file.write(OLD_CONTENT)
         writer = os.open(mount_a + "/queue", os.O_WRONLY)
         other = os.open(mount_b + "/queue", os.O_WRONLY)
-        signal_block_servers(directory, signal.SIGSTOP)
-        timer = threading.Timer(OUTAGE_DURATION, signal_block_servers, (directory, signal.SIGCONT))
+        array.set_policy(HOLD)
+        timer = threading.Timer(OUTAGE_DURATION, array.set_policy, [FORWARD])
         timer.start()
         os.pwrite(writer, NEW_CONTENT, 0)
         # Needs the write lease, and changes no byte.

@@ -11,11 +11,8 @@ import subprocess
 import sys
 import time
 
-from case_setup import run_and_exit, start_mounts
-
-
-def read_pid(directory, name):
-    return int(open(f"{directory}/run/{name}.pid").read())
+from case_setup import run_and_exit, start_cluster
+from tcp_proxy import FORWARD, HOLD
 
 
 def list_blocked_threads(pid):
@@ -33,7 +30,9 @@ READER = (
 
 
 def run_case():
-    with start_mounts("--size", "256M") as (directory, a, b):
+    with start_cluster(mounts=2, size="256M") as cluster:
+        array = cluster.insert_proxies([0]).array
+        a, b = map(str, cluster.get_mount_paths())
         with open(b + "/file", "wb") as file:
             file.write(os.urandom(48 << 20))
         reader = subprocess.Popen(
@@ -43,17 +42,15 @@ def run_case():
             bufsize=0,
         )
         reader.stdout.readline()
-        daemon_pid = read_pid(directory, "mount-0")
+        daemon_pid = cluster.get_pid("mount-0")
         # A slow array keeps the page of the next fault locked.
-        for name in ("block-0", "block-1"):
-            os.kill(read_pid(directory, name), signal.SIGSTOP)
+        array.set_policy(HOLD)
         reader.stdin.write(b"\n")
         time.sleep(0.5)
         subprocess.run(["fallocate", "--punch-hole", "--length", "4096", b + "/file"], check=True)
         time.sleep(3)
         os.kill(daemon_pid, signal.SIGKILL)
-        for name in ("block-0", "block-1"):
-            os.kill(read_pid(directory, name), signal.SIGCONT)
+        array.set_policy(FORWARD)
         caller = subprocess.Popen(["stat", a + "/file"], stderr=subprocess.DEVNULL)
         time.sleep(20)
         blocked_count = len(list_blocked_threads(daemon_pid))

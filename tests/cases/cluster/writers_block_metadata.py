@@ -5,12 +5,11 @@ docs/promises.md says that metadata works on a mount that reaches the store but 
 
 import contextlib
 import os
-import signal
 import threading
 import time
 
-from case_faults import signal_block_servers
-from case_setup import run_and_exit, start_mounts
+from case_setup import run_and_exit, start_cluster
+from tcp_proxy import FORWARD, HOLD
 
 
 WRITER_COUNT = int(os.environ.get("WRITER_COUNT", 500))
@@ -25,15 +24,17 @@ def write_file(descriptor):
 
 
 def run_case():
-    with start_mounts("--size", "3G") as (directory, a, b):
+    with start_cluster(mounts=2, size="3G") as cluster:
+        array = cluster.insert_proxies([0]).array
+        a = cluster.get_mount_path(0)
         threads = [
             threading.Thread(
                 target=write_file, args=(os.open(f"{a}/{index}", os.O_WRONLY | os.O_CREAT),)
             )
             for index in range(WRITER_COUNT)
         ]
-        signal_block_servers(directory, signal.SIGSTOP)
-        threading.Timer(OUTAGE_SECONDS, signal_block_servers, [directory, signal.SIGCONT]).start()
+        array.set_policy(HOLD)
+        threading.Timer(OUTAGE_SECONDS, array.set_policy, [FORWARD]).start()
         for thread in threads:
             thread.start()
         time.sleep(3)

@@ -1,9 +1,11 @@
-"""Replicas that keep running behind a partition from every block server acknowledge a mkdir after
-a restore has replaced them (P2).
+"""Replicas that keep running behind a partition from every block server answer a stat and
+acknowledge a mkdir after a restore has replaced them (P2).
 """
 
 import os
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from administration import edit_config, make_replica_entry
 from case_calls import try_call
@@ -13,12 +15,24 @@ from harness import wait_until
 from tcp_proxy import BLACK_HOLE
 
 
+def repeat_stat(path):
+    """Keeps the cache lease in use until a call fails, and returns the start of each other call."""
+    start_times = [time.monotonic()]
+    while try_call(os.stat, path) == "ok":
+        time.sleep(0.01)
+        start_times.append(time.monotonic())
+    return start_times[:-1]
+
+
 def run_case() -> bool:
     """--control lets the old replicas reach the block servers."""
-    with start_cluster(mounts=1, size="64M") as cluster:
+    with ThreadPoolExecutor() as executor, start_cluster(mounts=1, size="64M") as cluster:
+        root = cluster.get_mount_path(0)
         proxies = insert_watermark_proxies(cluster)
         backup_path = cluster.directory / "metadata.backup"
         cluster.run_command("backup", "create", backup_path)
+        (root / "frame").touch()
+        stats = executor.submit(repeat_stat, root / "frame")
         if not IS_CONTROL:
             proxies.set_policy(BLACK_HOLE)
         with edit_config(cluster) as config:
@@ -29,9 +43,13 @@ def run_case() -> bool:
         arguments = ("backup", "restore", backup_path, "--name", "metadata-3")
         wait_until(lambda: cluster.run_command(*arguments, check=False).returncode == 0,
                    "the restore succeeded")
-        outcome = try_call(os.mkdir, cluster.get_mount_path(0) / "shot")
-        print(f"mkdir through the old store: {outcome}")
-        return outcome == "ok"
+        restore_time = time.monotonic()
+        mkdir = executor.submit(try_call, os.mkdir, root / "shot")
+        wait([mkdir], timeout=3)
+        cluster.kill("mount-0")
+        stale_count = sum(start_time > restore_time for start_time in stats.result())
+        print(f"through the old store: mkdir={mkdir.result()} stat_count={stale_count}")
+        return mkdir.result() == "ok" or stale_count > 0
 
 
 if __name__ == "__main__":

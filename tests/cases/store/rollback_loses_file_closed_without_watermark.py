@@ -18,10 +18,12 @@ def run_case() -> bool:
         a, b = cluster.get_mount_paths()
         proxies = insert_watermark_proxies(cluster)
         (a / "first").write_bytes(b"obtains a grant")
+        file = open(a / "frame", "wb")
+        file.write(b"confirmed")
         proxies.set_policy(BLACK_HOLE)
         copy_majority(cluster)
         with ThreadPoolExecutor() as executor:
-            write = executor.submit(lambda: (a / "frame").write_bytes(b"confirmed"))
+            write = executor.submit(file.close)
             if not wait([write], timeout=3).done:
                 print("the close waits for the watermark")
                 proxies.set_policy(FORWARD)

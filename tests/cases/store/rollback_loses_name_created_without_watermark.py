@@ -1,12 +1,14 @@
-"""A mkdir succeeds while the replicas reach no block server, and a rollback of two replicas then
-loses it (P2).
+"""A mkdir succeeds, or another mount sees it, while the replicas reach no block server. A rollback
+of two replicas then loses it (P2).
 """
 
 import time
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 from case_replicas import copy_majority, insert_watermark_proxies, roll_back_majority
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
-from tcp_proxy import BLACK_HOLE
+from harness import wait_until
+from tcp_proxy import BLACK_HOLE, FORWARD
 
 
 def run_case() -> bool:
@@ -17,7 +19,14 @@ def run_case() -> bool:
         if not IS_CONTROL:
             proxies.set_policy(BLACK_HOLE)
         copy_majority(cluster)
-        (a / "shot").mkdir()
+        with ThreadPoolExecutor() as executor:
+            calls = [executor.submit((a / "shot").mkdir),
+                     executor.submit(wait_until, (b / "shot").exists, "the name appeared")]
+            if not wait(calls, timeout=3, return_when=FIRST_COMPLETED).done:
+                print("the calls wait for the watermark")
+                proxies.set_policy(FORWARD)
+            for call in calls:
+                call.result()
         roll_back_majority(cluster)
         # The intact replica takes longer to boot.
         time.sleep(2)
