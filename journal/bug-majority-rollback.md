@@ -62,3 +62,5 @@ power loss, and would not cover [a restore](bug-store-commits-after-restore.md).
 **Cost.** While no block server answers the leader or can write, mutations wait, and give EIO after 60 s. On a saturated array, a mutation and the readers of its keys wait for
 the whole write of the watermark instead of at most 100 ms. A mount that alone is cut off from the array still has its metadata. Five tests had paused every block server to
 delay one mount's data, and now hold that mount's connections to the array instead.
+
+An independent history test, by a model, found that a synced `copy_file_range` was lost in the same way. This fix covers it (`store/rollback_loses_copy_closed_without_watermark`).

@@ -164,8 +164,10 @@ void LeaderTerm::advance_handover(InodeId inode_id) {
   const std::optional<metadata::WriteLease> lease =
       state.find_write_lease(inode_id);
   if (!lease.has_value()) return;
-  // The holder cannot commit before the leader has found space for its data.
-  if (space.is_waiting_for_reclaim(lease->generation)) {
+  // The holder cannot commit before the leader has found space for its data,
+  // and has answered its previous commit.
+  if (space.is_waiting_for_reclaim(lease->generation) ||
+      watermark_waits.has_overdue_wait()) {
     lease_queue.restart_handover(inode_id, runtime.get_time());
   } else if (space.has_shortage(lease->generation)) {
     lease_queue.extend_handover(inode_id, runtime.get_time());

@@ -41,11 +41,16 @@ BarrierPointer WatermarkWaits::make_barrier(uint64_t log_index,
   COUNT_EVENT("metadata_server.commit_awaited_watermark");
   auto barrier = std::make_shared<Barrier>(term_.runtime);
   barrier->increment_count();
-  waits_.push_back({log_index, barrier});
+  waits_.push_back({log_index, barrier, term_.runtime.get_time()});
   if (waits_.size() == 1) {
     term_.runtime.spawn(run_waits(term_.shared_from_this()));
   }
   return barrier;
+}
+
+bool WatermarkWaits::has_overdue_wait() const {
+  return !waits_.empty() &&
+         term_.runtime.get_time() - waits_.front().start_time >= kMaxServerWait;
 }
 
 // A restore waits for one membership lease after it has reserved its epoch.

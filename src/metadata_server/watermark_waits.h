@@ -26,6 +26,8 @@ class WatermarkWaits {
   // Returns what must settle before any reply reveals `command`, or null.
   BarrierPointer make_barrier(uint64_t log_index,
                               const proto::Command& command);
+  // Whether a reply has waited for kMaxServerWait.
+  bool has_overdue_wait() const;
 
   // Returns the time before which no restored store can start.
   TimePoint get_epoch_expiry() const;
@@ -37,6 +39,7 @@ class WatermarkWaits {
   struct Wait {
     uint64_t log_index = 0;
     BarrierPointer barrier;
+    TimePoint start_time;
   };
 
   Task<void> run_waits(std::shared_ptr<LeaderTerm> term);
