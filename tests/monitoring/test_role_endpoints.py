@@ -116,6 +116,8 @@ def test_stalled_disk_is_unhealthy(start_cluster):
     cluster.enable_disk_stalls("block-0")
     agent = FileAgent(cluster)
     descriptor = agent.create_file(cluster.get_mount_path(0) / "frame", 1, 1000)
+    # Acquires the write lease, which needs the watermark.
+    agent.run_call("write_data", descriptor, 1, 1000)
     with cluster.stall_disks("block-0"):
         agent.run_call("write_data", descriptor, 1, 1000)
         cluster.wait_for_health("block-0", 503, "the disk is stalled")
