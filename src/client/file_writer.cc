@@ -644,13 +644,20 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     proto::Mutation mutation;
     *mutation.mutable_commit() = std::move(commit);
     is_committing_ = true;
-    const Result<proto::MutationResult> result =
-        co_await context_.metadata.run_mutation(lease->operation, mutation);
-    is_committing_ = false;
-    if (!result.has_error()) {
+    Result<proto::MutationResult> result = proto::MutationResult();
+    do {
+      result =
+          co_await context_.metadata.run_mutation(lease->operation, mutation);
+      if (result.has_error()) break;
       context_.compactor.record_mutation(inode_id_, mutation,
                                          result.get_value());
-    }
+      if (!result.get_value().is_partial()) break;
+      // A call that waits for this commit must not time out while it advances.
+      lease_wait_deadline_ =
+          std::max(lease_wait_deadline_, context_.runtime.get_time() +
+                                             context_.timers.operation_timeout);
+    } while (lease_ == lease);
+    is_committing_ = false;
     if (lease_ != lease) {
       changed_->notify_all();
       break;

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "metadata/commit_steps.h"
 #include "metadata/extent_map.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
@@ -134,7 +135,8 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
   const uint64_t capacity = state.globals.capacity_bytes;
   const uint64_t free_bytes = capacity - state.globals.used_bytes;
   const uint64_t limit = std::min(kMaxExtentDataLength, free_bytes / 2);
-  if (limit < kMinPlanLimit || is_unchanged_since_backup(state, inode_id)) {
+  if (limit < kMinPlanLimit || is_unchanged_since_backup(state, inode_id) ||
+      get_partial_commit_length(state, inode_id) > 0) {
     return;
   }
 
@@ -176,7 +178,8 @@ Result<proto::Commit> resolve_compaction(const State& state,
                       kMaxCommitSliceCount);
   }
   const InodeId inode_id{request.inode_id()};
-  const bool is_movable = !is_unchanged_since_backup(state, inode_id);
+  const bool is_movable = !is_unchanged_since_backup(state, inode_id) &&
+                          get_partial_commit_length(state, inode_id) == 0;
   proto::Commit commit;
   commit.set_inode_id(request.inode_id());
   for (int index = 0; index < request.slices_size(); ++index) {

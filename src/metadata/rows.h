@@ -433,12 +433,15 @@ struct WriteLeaseRow {
   LeaseEpoch epoch{};
   // See Attributes.time_update_ns.
   int64_t time_update_ns = 0;
+  // The applied bytes of an unfinished commit. See commit_steps.h.
+  uint64_t partial_commit_length = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&WriteLeaseRow::generation, &WriteLeaseRow::epoch);
   }
   static constexpr auto get_version_5_fields() {
-    return std::tuple(&WriteLeaseRow::time_update_ns);
+    return std::tuple(&WriteLeaseRow::time_update_ns,
+                      &WriteLeaseRow::partial_commit_length);
   }
 };
 

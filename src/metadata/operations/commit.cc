@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/counter.h"
+#include "metadata/commit_steps.h"
 #include "metadata/compaction.h"
 #include "metadata/data_loss.h"
 #include "metadata/extended_attributes.h"
@@ -43,18 +45,39 @@ Result<void> check_slice(const proto::Slice& slice, uint64_t file_size) {
   return {};
 }
 
-// Validates the slices and returns their distinct extents.
-Result<ExtentList> collect_extents(const Context& context,
-                                   const proto::Commit& request,
-                                   uint64_t file_size) {
+Result<void> check_slices(const InodeRow& inode, const proto::Commit& request) {
+  RETURN_IF_ERROR(check_file_range(0, request.minimum_size()));
   if (request.slices_size() > kMaxCommitSliceCount) {
     return make_error(ErrorCode::kInvalidArgument, "slice count={} exceeds {}",
                       request.slices_size(), kMaxCommitSliceCount);
   }
+  for (const proto::Slice& slice : request.slices()) {
+    RETURN_IF_ERROR(
+        check_slice(slice, std::max(inode.size, request.minimum_size())));
+  }
+  return {};
+}
+
+bool is_stored(const State& state, const proto::Extent& extent) {
+  const ExtentRow* row = state.extents.find_row(extent.address());
+  if (row == nullptr) return false;
+  proto::Extent stored;
+  store_extent(extent.address(), *row, stored);
+  return is_same_extent(extent, stored);
+}
+
+// Validates and returns the distinct extents other than `stored_extent`, which
+// may be null.
+Result<ExtentList> collect_extents(const Context& context,
+                                   const proto::Commit& request,
+                                   const proto::Extent* stored_extent) {
   ExtentList extents;
   for (const proto::Slice& slice : request.slices()) {
-    RETURN_IF_ERROR(check_slice(slice, file_size));
-    if (slice.has_extent()) extents.push_back(&slice.extent());
+    if (slice.has_extent() &&
+        (stored_extent == nullptr ||
+         !is_same_extent(slice.extent(), *stored_extent))) {
+      extents.push_back(&slice.extent());
+    }
   }
   std::stable_sort(extents.begin(), extents.end(),
                    [](const proto::Extent* left, const proto::Extent* right) {
@@ -103,19 +126,26 @@ void write_slices(Context& context, const proto::Commit& request,
   }
 }
 
-// Applies `request`, whose sender may change the file `inode`.
+// Applies `request`, which has passed check_slices(), and whose sender may
+// change the file `inode`. Its extents are new, except `stored_extent`.
 Result<void> change_file(Context& context, const InodeRow* inode,
-                         const proto::Commit& request) {
+                         const proto::Commit& request,
+                         const proto::Extent* stored_extent = nullptr) {
   const InodeId inode_id{request.inode_id()};
-  RETURN_IF_ERROR(check_file_range(0, request.minimum_size()));
   ASSIGN_OR_RETURN(const Time modification_time,
                    parse_time(request.modification_time()));
   const uint64_t file_size = std::max(inode->size, request.minimum_size());
   ASSIGN_OR_RETURN(const ExtentList extents,
-                   collect_extents(context, request, file_size));
+                   collect_extents(context, request, stored_extent));
 
   if (!request.slices().empty() || file_size != inode->size) {
+    // The first slice can overwrite every earlier one of that extent.
+    if (stored_extent != nullptr)
+      ++context.state.extents.edit_row(stored_extent->address())
+            .reference_count;
     write_slices(context, request, extents, file_size);
+    if (stored_extent != nullptr)
+      release_extent(context, stored_extent->address());
   }
   if (request.has_modification_time()) {
     InodeRow& row = touch_inode(context, inode_id);
@@ -136,7 +166,6 @@ MutationOutcome punch_hole(Context& context, const InodeRow* inode,
                            proto::Commit request) {
   const InodeId inode_id{request.inode_id()};
   proto::Slice& hole = *request.mutable_slices(0);
-  RETURN_IF_ERROR(check_file_range(hole.file_offset(), hole.length()));
   const uint64_t end = hole.file_offset() + hole.length();
   const uint64_t offset = hole.file_offset();
   const uint64_t start = find_erase_start(context.state, inode_id, offset, end);
@@ -147,6 +176,28 @@ MutationOutcome punch_hole(Context& context, const InodeRow* inode,
     record_hole(context, inode_id, offset, start, end);
   proto::MutationResult result = make_inode_result(context.state, inode_id);
   result.set_is_partial(start != offset);
+  return result;
+}
+
+MutationOutcome apply_step(Context& context, const InodeRow* inode,
+                           const CommitStep& step) {
+  State& state = context.state;
+  const InodeId inode_id{step.commit.inode_id()};
+  if (step.continued_extent != nullptr &&
+      (step.commit.slices().empty() ||
+       !is_stored(state, *step.continued_extent))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "another commit of inode_id={} is unfinished", inode_id);
+  }
+  RETURN_IF_ERROR(
+      change_file(context, inode, step.commit, step.continued_extent));
+  COUNT_EVENT("metadata.commit_step_applied");
+  if (!step.commit.release_write_lease()) {
+    state.write_leases.edit_row(inode_id).partial_commit_length =
+        step.partial_commit_length;
+  }
+  proto::MutationResult result = make_inode_result(state, inode_id);
+  result.set_is_partial(step.partial_commit_length > 0);
   return result;
 }
 
@@ -162,8 +213,13 @@ MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
   if (request.replaced_slices().empty()) {
     RETURN_IF_ERROR(
         check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()}));
+    RETURN_IF_ERROR(check_slices(*inode, request));
     if (request.slices_size() == 1 && !request.slices(0).has_extent()) {
       return punch_hole(context, inode, request);
+    }
+    if (context.rules_version >= 2) {
+      if (const auto step = plan_commit_step(context.state, *inode, request))
+        return apply_step(context, inode, *step);
     }
     RETURN_IF_ERROR(change_file(context, inode, request));
     return make_inode_result(context.state, inode_id);
@@ -171,6 +227,7 @@ MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
   proto::MutationResult result;
   ASSIGN_OR_RETURN(const proto::Commit commit,
                    resolve_compaction(context.state, request, result));
+  RETURN_IF_ERROR(check_slices(*inode, commit));
   RETURN_IF_ERROR(change_file(context, inode, commit));
   result.MergeFrom(make_inode_result(context.state, inode_id));
   return result;

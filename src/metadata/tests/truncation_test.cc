@@ -159,6 +159,80 @@ TEST_F(TruncationTest, LeaderFinishesAnAbandonedTruncation) {
   EXPECT_THAT(machine.check_invariants(), IsEmpty());
 }
 
+class CommitStepTest : public TruncationTest {
+ public:
+  CommitStepTest() {
+    file.lease_epoch =
+        get_result("acquire_write_lease {inode_id: $}", file.inode_id)
+            .lease_epoch();
+  }
+
+  // Returns whether the commit must be repeated.
+  bool send_commit() {
+    EXPECT_EQ(commit_slices(file, kFileSize + 10, slices), kSuccess);
+    EXPECT_THAT(machine.check_invariants(), IsEmpty());
+    return response.mutation_result().is_partial();
+  }
+
+  size_t count_slices() { return get_state().slices.get_rows().size(); }
+
+  const uint64_t address = acquire_grant().arena_address();
+  std::vector<proto::Slice> slices{
+      make_slice(0, kFileSize, address), make_slice(5, 10, address + kMiB),
+      make_slice(kFileSize, 10, address + 2 * kMiB)};
+};
+
+TEST_F(CommitStepTest, EachCommandAppliesABoundedPrefix) {
+  size_t slice_count = count_slices();
+  while (send_commit()) {
+    EXPECT_LE(slice_count, count_slices() + kMaxErasedSliceCount);
+    EXPECT_EQ(get_attributes(file.inode_id).size(), kFileSize);
+    slice_count = count_slices();
+  }
+  EXPECT_LE(slice_count, count_slices() + kMaxErasedSliceCount);
+  EXPECT_EQ(get_attributes(file.inode_id).mapped_bytes(), kFileSize + 10);
+  for (const auto& [key, slice] : get_state().slices.get_rows()) {
+    const proto::Slice& source =
+        slices[(slice.extent_address - address) / kMiB];
+    EXPECT_EQ(key.file_offset, source.file_offset() + slice.extent_offset);
+  }
+}
+
+TEST_F(CommitStepTest, StepOverwritesEveryEarlierSliceOfItsExtent) {
+  constexpr uint64_t kOffset = 3 * kMaxErasedSliceCount;
+  slices = {make_slice(3, kOffset, address), make_slice(0, kOffset, address)};
+  slices[0].mutable_extent()->set_data_length(2 * kOffset);
+  *slices[1].mutable_extent() = slices[0].extent();
+  slices[1].set_length(kOffset + 3);
+  ASSERT_TRUE(send_commit());
+  EXPECT_FALSE(send_commit());
+}
+
+TEST_F(CommitStepTest, CompactionKeepsTheExtentOfAnUnfinishedCommit) {
+  ASSERT_TRUE(send_commit());
+  proto::Slice replaced = slices[0];
+  replaced.set_length(3 * kMaxErasedSliceCount);
+  const proto::MutationResult result = get_result(
+      "commit {inode_id: $ slices {$} replaced_slices {$}}", file.inode_id,
+      make_slice(0, replaced.length(), address + 3 * kMiB).ShortDebugString(),
+      replaced.ShortDebugString());
+  EXPECT_THAT(result.skipped_slice_indexes(), ElementsAre(0));
+  while (send_commit()) continue;
+}
+
+TEST_F(CommitStepTest, OtherCommitIsRefusedBetweenSteps) {
+  ASSERT_TRUE(send_commit());
+  for (const uint64_t length : {uint64_t{1}, kFileSize}) {
+    EXPECT_EQ(write_extent(file, 0, length, address + 3 * kMiB),
+              ErrorCode::kInvalidArgument);
+  }
+}
+
+TEST_F(CommitStepTest, OldLogAppliesTheWholeCommit) {
+  rules_version = 1;
+  EXPECT_FALSE(send_commit());
+}
+
 TEST_F(TruncationTest, OldLogLowersTheSizeInSteps) {
   rules_version = 0;
   const proto::MutationResult first = resize(1);
