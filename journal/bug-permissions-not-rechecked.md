@@ -27,9 +27,6 @@ set-group-ID.
 
 ## What remains
 
-- Within a race with another mount, a caller outside the daemon's PID namespace has all capabilities if its uid is 0, and counts
-  as a member of the inode's group for a touch or a `user.` attribute.
-- Such a caller's write keeps set-group-ID without group execution, as on Linux before 6.2.
 - `truncate` and `open` are checked by the kernel alone. It checks before it takes the inode's lock, so ext4 has that race too.
 - A regular file has no ACL version, so its precondition covers only the ACL's mask.
 
@@ -58,3 +55,29 @@ Both were found by independent tests, by models.
 The second fix waits for at most 100 ms, because the caller can hold that lock. The old result remains in that case, and if no request
 of such a caller has caused the refresh. The kernel's own EPERM for a new owner (N17) comes from `setattr_prepare` in `fuse_do_setattr`,
 before any request (`fs/fuse/dir.c`, Linux commit 006ff7498fe8). Only a mount without `default_permissions` skips it.
+
+## Callers that `/proc` does not show (N32, N153, N157)
+
+Found by a reading of the code, by a model. With the daemon in its own PID namespace, uid 0 without any capability changed the mode of a file that another
+mount had given away, and created entries in a directory that it had protected. The daemon assumed all capabilities for uid 0.
+
+**Fix.** The only evidence is that the kernel has permitted the call. `KernelInodes` lists the permissions that it can have checked, and `is_permission_implied` accepts
+the call if all credentials that pass one of them also pass the current ones. Otherwise the result is ESTALE, and the kernel checks again. An `open(O_CREAT)` that
+finds another mount's file has no such evidence, and gets ESTALE unless the two IDs suffice.
+
+| Symptom | Fix |
+|---|---|
+| The kernel's only retry meets another change (N153) | `RepeatedCall` waits for up to 1 s for permissions that are implied |
+| A visible caller's refresh left the next call on a descriptor uncertain (N157) | Once a hidden caller has been seen, every such refresh passes the inode's lock |
+| A write kept set-group-ID | Only the primary group and uid 0 keep it. POSIX allows any write to clear it |
+| 32-bit listings failed | Unknown callers get offsets below 2^31. Numbers per handle would fail an NFS server, which reopens the directory, so an offset is a prefix of the cookie |
+
+**Tests.** `tests/posix/test_hidden_callers.py` and `ShortOffsetsTest`.
+
+**Cost.** N153 and N157 now also reach real root, where the old permissions needed no capability. A listing of such a caller reads one more page for each page.
+A supplementary member's write clears set-group-ID. Each kernel inode takes 24 more bytes.
+
+**Still open.** N157 has no right answer: `fuse_do_setattr` (fs/fuse/dir.c) sends the same request for a former owner with and without CAP_FOWNER, and
+the kernel repeats no call on a descriptor (`names/hidden_root_gets_estale_on_descriptor`). N153 remains for the same reason once the one retry is used.
+uid 0 still stands for CAP_SYS_ADMIN in LISTXATTR (`names/hidden_root_lists_trusted_names`): omitting the names would make root's backups silently incomplete.
+It also stands for CAP_FSETID in a truncation, and for CAP_FOWNER in the store's check of the sticky bit. No fix of those two was tried.

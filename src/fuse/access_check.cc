@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fuse/hidden_caller.h"
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
 #include "protocol/file_mode.h"
@@ -33,41 +34,42 @@ bool is_equivalent(const ExpectedInode& left, const ExpectedInode& right) {
          has_same_writers(left.mode(), right.mode(), left.acl_version());
 }
 
+// Returns an empty string if the inode has no ACL.
+Task<Result<std::string>> read_acl(Client& client,
+                                   const proto::Attributes& inode) {
+  Result<std::string> acl = co_await read_extended_attribute(
+      client, InodeId{inode.inode_id()}, kAccessAclName);
+  if (acl.has_error(ErrorCode::kNoAttribute)) co_return std::string();
+  co_return std::move(acl);
+}
+
+Result<void> check_mode(const Caller& caller, const proto::Attributes& inode,
+                        std::string_view acl, uint32_t access) {
+  if (has_access(caller, inode, acl, access)) return {};
+  return make_error(ErrorCode::kAccessDenied,
+                    "uid={} lacks access={} to inode_id={}", caller.uid, access,
+                    inode.inode_id());
+}
+
 Task<Result<void>> check_caller(Client& client, const Caller& caller,
                                 const proto::Attributes& inode,
                                 uint32_t access) {
-  const Result<std::string> acl = co_await read_extended_attribute(
-      client, InodeId{inode.inode_id()}, kAccessAclName);
-  if (acl.has_error() && !acl.has_error(ErrorCode::kNoAttribute)) {
-    co_return acl.get_error();
-  }
-  if (has_access(caller, inode, acl.has_error() ? "" : acl.get_value(),
-                 access)) {
-    co_return {};
-  }
-  co_return make_error(ErrorCode::kAccessDenied,
-                       "uid={} lacks access={} to inode_id={}", caller.uid,
-                       access, inode.inode_id());
+  CO_ASSIGN_OR_RETURN(const std::string acl, co_await read_acl(client, inode));
+  co_return check_mode(caller, inode, acl, access);
 }
 
-Task<Result<void>> check_change(Client& client, const Caller& caller,
-                                const proto::Attributes& inode, Access access) {
+Result<void> check_change(const Caller& caller, const proto::Attributes& inode,
+                          std::string_view acl, Access access) {
   const bool is_owner = caller.can_act_as_owner(inode);
-  if (access == Access::kTouch && is_owner) co_return {};
+  if (access == Access::kTouch && is_owner) return {};
   if (access == Access::kSetUserAttribute && !is_owner &&
       S_ISDIR(inode.mode()) && (inode.mode() & S_ISVTX) != 0) {
-    co_return make_error(ErrorCode::kNotPermitted,
-                         "uid={} does not own sticky directory inode_id={}",
-                         caller.uid, inode.inode_id());
+    return make_error(ErrorCode::kNotPermitted,
+                      "uid={} does not own sticky directory inode_id={}",
+                      caller.uid, inode.inode_id());
   }
-  // The kernel does not repeat these calls if they use a descriptor.
-  if ((access == Access::kTouch || access == Access::kSetUserAttribute) &&
-      !caller.is_complete && !is_owner && (inode.mode() & S_IWGRP) != 0) {
-    co_return {};
-  }
-  co_return co_await check_caller(
-      client, caller, inode,
-      access == Access::kChangeEntries ? W_OK | X_OK : W_OK);
+  return check_mode(caller, inode, acl,
+                    access == Access::kChangeEntries ? W_OK | X_OK : W_OK);
 }
 
 }  // namespace
@@ -82,6 +84,8 @@ void AccessCheck::add_node(fuse_ino_t node, Access access) {
                                               inodes.get_permissions(node),
                                               inodes.get_acl_version(node));
   }
+  requirement.checked_states =
+      inodes.list_checked_states(node, request_.get_context().uid);
 }
 
 void AccessCheck::add_moved_entry(const NodeTable::Location& location,
@@ -108,7 +112,7 @@ AccessCheck::get_expected_access(bool is_first) {
   COUNT_EVENT("fuse.access_check_repeated");
   const Caller caller = co_await request_.read_caller();
   Result<void> outcome;
-  if (caller.has_capability(CAP_DAC_OVERRIDE) &&
+  if (!caller.is_hidden && caller.has_capability(CAP_DAC_OVERRIDE) &&
       caller.has_capability(CAP_FOWNER)) {
     expected.reset();
   }
@@ -144,24 +148,33 @@ Task<Result<void>> AccessCheck::check_requirement(
   ExpectedInode& current = *expected.add_inodes() = make_expected_inode(
       inode.inode_id(), {inode.mode(), inode.uid(), inode.gid()},
       inode.acl_version());
-  const Result<void> permitted =
-      co_await check_change(client, caller, inode, requirement.access);
-  if (caller.is_complete || !(permitted.has_error(ErrorCode::kAccessDenied) ||
-                              permitted.has_error(ErrorCode::kNotPermitted))) {
-    co_return permitted;
+  Result<std::string> found_acl = co_await read_acl(client, inode);
+  if (is_name_change) found_acl = convert_stale_to_absent(std::move(found_acl));
+  CO_ASSIGN_OR_RETURN(const std::string acl, std::move(found_acl));
+  const auto is_permitted = [&](const Caller& credentials,
+                                const proto::Attributes& permissions) {
+    return !check_change(credentials, permissions, acl, requirement.access)
+                .has_error();
+  };
+  const bool is_checked_inode =
+      get_inode_id(requirement.node) == InodeId{inode.inode_id()};
+  if (caller.is_hidden) {
+    const PermissionStates states =
+        is_checked_inode ? requirement.checked_states : PermissionStates(1);
+    if (is_permission_implied(caller, states, inode, !acl.empty(),
+                              is_permitted))
+      co_return {};
+  } else if (caller.is_complete || is_permitted(caller, inode)) {
+    co_return check_change(caller, inode, acl, requirement.access);
   }
   // The kernel knows this caller's credentials better.
   if (requirement.checked && is_equivalent(*requirement.checked, current)) {
     co_return {};
   }
-  if (!is_name_change) {
-    // Only the first mutation after a completed refresh gains from a retry.
-    KernelInodes& inodes = request_.get_file_system().kernel_inodes;
-    inodes.confirm_permissions(requirement.node);
-    if (requirement.checked || !inodes.is_access_certain(requirement.node)) {
-      co_return permitted;
-    }
-  } else if (get_inode_id(requirement.node) == InodeId{inode.inode_id()}) {
+  // The kernel does not repeat a call on a descriptor.
+  if (!is_name_change && !caller.is_hidden)
+    co_return check_change(caller, inode, acl, requirement.access);
+  if (is_checked_inode) {
     CO_RETURN_IF_ERROR(co_await request_.update_kernel_inode(
         requirement.node, inode, KernelInodes::Usage::kPermissions));
   }
@@ -173,9 +186,13 @@ Task<Result<void>> AccessCheck::check_requirement(
 Task<Result<void>> check_access(Request request,
                                 const proto::Attributes& attributes,
                                 uint32_t access) {
-  const Caller caller = co_await request.read_caller();
-  co_return co_await check_caller(request.get_client(), caller, attributes,
-                                  access);
+  Caller caller = co_await request.read_caller();
+  if (caller.is_hidden) caller.capabilities = 0;
+  Result<void> checked =
+      co_await check_caller(request.get_client(), caller, attributes, access);
+  if (caller.is_hidden && checked.has_error(ErrorCode::kAccessDenied))
+    co_return Error{ErrorCode::kStaleInode, checked.get_error().message};
+  co_return std::move(checked);
 }
 
 Task<Result<void>> check_unverified_access(Request request, fuse_ino_t node,

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "fuse/repeated_call.h"
 #include "fuse/request.h"
 
 namespace arenafs::fuse {
@@ -37,12 +38,18 @@ class AccessCheck {
 
   // Sets `expected_access` of `message`, and returns the result of the task
   // `apply()`, which sends it. Gives kStaleInode, on which the kernel checks
-  // again, if only the kernel knows the caller's groups.
+  // again, if only the kernel knows the caller's credentials.
   template <typename Message, typename Function>
   auto apply_mutation(Message& message, Function apply) -> decltype(apply()) {
+    RepeatedCall call(request_, message);
     for (bool is_first = true;; is_first = false) {
+      auto checked = co_await get_expected_access(is_first);
+      if (checked.has_error(ErrorCode::kStaleInode)) {
+        const bool must_retry = co_await call.wait_for_retry();
+        if (must_retry) continue;
+      }
       CO_ASSIGN_OR_RETURN(std::optional<proto::ExpectedAccess> expected,
-                          co_await get_expected_access(is_first));
+                          std::move(checked));
       message.clear_expected_access();
       if (expected) *message.mutable_expected_access() = std::move(*expected);
       auto result = co_await apply();
@@ -60,6 +67,8 @@ class AccessCheck {
     NodeTable::Location location;
     // What the kernel has checked, if that is certain.
     std::optional<proto::ExpectedAccess::Inode> checked;
+    // What it can have checked.
+    PermissionStates checked_states;
   };
 
   // Returns nothing if no permissions can deny the caller.
@@ -74,7 +83,8 @@ class AccessCheck {
 };
 
 // Returns kAccessDenied unless the caller of `request` has `access`, a
-// combination of R_OK, W_OK and X_OK.
+// combination of R_OK, W_OK and X_OK. kStaleInode if only the kernel can
+// decide.
 Task<Result<void>> check_access(Request request,
                                 const proto::Attributes& attributes,
                                 uint32_t access);

@@ -1,4 +1,5 @@
-// The listing of directories. An offset is the cookie of the preceding entry.
+// The listing of directories. An offset is the cookie of the preceding entry,
+// or one of short_offsets.h.
 #include "fuse/operations.h"
 
 namespace arenafs::fuse {
@@ -11,21 +12,18 @@ constexpr uint64_t kParentCookie = 2;
 // The kernel's format of a list of entries.
 class EntryBuffer {
  public:
-  EntryBuffer(fuse_req_t request, size_t capacity, ShortOffsets* offsets)
-      : request_(request),
-        offsets_(offsets),
-        buffer_(Buffer::allocate(capacity)) {}
+  EntryBuffer(fuse_req_t request, size_t capacity)
+      : request_(request), buffer_(Buffer::allocate(capacity)) {}
 
   // Returns false if the entry does not fit.
   bool add_entry(const char* name, uint64_t inode_id, mode_t mode,
-                 uint64_t cookie) {
+                 uint64_t offset) {
     struct stat status {};
     status.st_ino = inode_id;
     status.st_mode = mode;
     const size_t free_size = buffer_.size() - size_;
     const size_t entry_size = fuse_add_direntry(
-        request_, data() + size_, free_size, name, &status,
-        offsets_ == nullptr ? cookie : offsets_->get_offset(cookie));
+        request_, data() + size_, free_size, name, &status, offset);
     if (entry_size > free_size) return false;
     size_ += entry_size;
     return true;
@@ -36,7 +34,6 @@ class EntryBuffer {
 
  private:
   fuse_req_t request_;
-  ShortOffsets* offsets_;
   Buffer buffer_;
   size_t size_ = 0;
 };
@@ -68,20 +65,30 @@ Task<Result<std::shared_ptr<const ListedPage>>> read_page(
 
 Task<Result<uint64_t>> convert_offset(Request request, OpenHandle& handle,
                                       uint64_t offset) {
-  if (!std::exchange(handle.is_listed, true) && offset == 0) {
+  FileSystem& file_system = request.get_file_system();
+  if (!std::exchange(handle.is_listed, true)) {
     const pid_t thread_id = request.get_context().pid;
-    bool is_32_bit = false;
-    const auto inspect = [&] { is_32_bit = is_32_bit_process(thread_id); };
-    co_await request.get_file_system().runtime.run_unlocked(/*byte_count=*/0,
-                                                            inspect);
-    if (is_32_bit) handle.short_offsets = std::make_unique<ShortOffsets>();
+    bool can_be_32_bit = false;
+    const auto inspect = [&] {
+      can_be_32_bit = can_be_32_bit_process(thread_id);
+    };
+    co_await file_system.runtime.run_unlocked(/*byte_count=*/0, inspect);
+    handle.has_short_offsets = can_be_32_bit;
   }
-  if (!handle.short_offsets) co_return offset;
+  if (!ShortOffsets::is_short(offset)) co_return offset;
   const std::optional<uint64_t> cookie =
-      handle.short_offsets->find_cookie(offset);
+      file_system.short_offsets.find_cookie(offset);
   if (cookie) co_return *cookie;
   co_return make_error(ErrorCode::kInvalidArgument,
-                       "offset={} is not from this directory handle", offset);
+                       "offset={} is not from a recent listing", offset);
+}
+
+// Returns the cookie of the first entry after `cookie`, or UINT64_MAX.
+Task<Result<uint64_t>> read_next_cookie(Client& client, InodeId inode_id,
+                                        uint64_t cookie) {
+  CO_ASSIGN_OR_RETURN(const DirectoryPage page,
+                      co_await client.list_directory(inode_id, cookie));
+  co_return page.entries.empty() ? UINT64_MAX : page.entries.front().cookie();
 }
 
 // A page can fill several replies. The kernel serializes the reads of a handle.
@@ -95,7 +102,7 @@ Task<Result<void>> read_directory(Request request, fuse_ino_t /*inode*/,
       const std::shared_ptr<const ListedPage> listed,
       co_await read_page(request.get_file_system(), handle, cookie));
 
-  EntryBuffer buffer(request.get(), capacity, handle.short_offsets.get());
+  EntryBuffer buffer(request.get(), capacity);
   if (cookie < kSelfCookie) {
     buffer.add_entry(".", to_integer(handle.inode_id), S_IFDIR, kSelfCookie);
   }
@@ -103,10 +110,24 @@ Task<Result<void>> read_directory(Request request, fuse_ino_t /*inode*/,
     buffer.add_entry("..", to_integer(listed->page.parent_id), S_IFDIR,
                      kParentCookie);
   }
-  for (const proto::DirectoryEntry& entry : listed->page.entries) {
-    if (entry.cookie() > cookie &&
-        !buffer.add_entry(entry.name().c_str(), entry.inode_id(), entry.mode(),
-                          entry.cookie())) {
+  const std::vector<proto::DirectoryEntry>& entries = listed->page.entries;
+  for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
+    if (entry->cookie() <= cookie) continue;
+    uint64_t next_offset = entry->cookie();
+    if (handle.has_short_offsets || ShortOffsets::is_short(next_offset)) {
+      uint64_t next_cookie = 0;
+      if (entry + 1 != entries.end()) {
+        next_cookie = entry[1].cookie();
+      } else {
+        CO_ASSIGN_OR_RETURN(next_cookie, co_await read_next_cookie(
+                                             request.get_client(),
+                                             handle.inode_id, entry->cookie()));
+      }
+      next_offset = request.get_file_system().short_offsets.get_offset(
+          entry->cookie(), next_cookie);
+    }
+    if (!buffer.add_entry(entry->name().c_str(), entry->inode_id(),
+                          entry->mode(), next_offset)) {
       break;
     }
   }

@@ -54,8 +54,7 @@ struct OpenHandle {
   pid_t opener_id = 0;
   // For a directory.
   bool is_listed = false;
-  // Null unless a 32-bit program lists it.
-  std::unique_ptr<ShortOffsets> short_offsets;
+  bool has_short_offsets = false;
   std::list<OpenHandle>::iterator position;
 };
 
@@ -144,7 +143,8 @@ class FileSystem {
   CallInspector inspector{runtime};
   WalkOrigins origins;
   LookupTracker lookups;
-  // For lost_races.h, by the hash of a thread and a name.
+  ShortOffsets short_offsets;
+  // For lost_races.h and repeated_call.h, by the hash of a call.
   LruCache<size_t, TimePoint> race_loss_times{kMiB};
   FileNames file_names;
   // A handle of each open file of O_TMPFILE, until it is linked.

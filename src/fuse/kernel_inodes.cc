@@ -35,6 +35,15 @@ KernelInodes::Permissions extract_permissions(
 
 }  // namespace
 
+void KernelInodes::Inode::record_earlier_state() {
+  constexpr size_t kMaxStateCount = 16;
+  const PermissionState state = get_permission_state();
+  if (std::ranges::count(earlier_states, state) > 0) return;
+  earlier_states.push_back(state);
+  if (earlier_states.size() > kMaxStateCount)
+    earlier_states = {PermissionState()};
+}
+
 void KernelInodes::Inode::observe_attributes(
     const proto::Attributes& attributes) {
   const Permissions new_permissions = extract_permissions(attributes);
@@ -47,11 +56,12 @@ void KernelInodes::Inode::observe_attributes(
     if (permissions != new_permissions) permission_version = ++version;
     if (permissions.uid != attributes.uid() ||
         permissions.gid != attributes.gid()) {
-      is_owner_certain = is_access_certain = false;
+      is_owner_certain = false;
+      record_earlier_state();
     }
     if (!has_same_writers(permissions.mode, attributes.mode(), acl_version) ||
         acl_version != attributes.acl_version()) {
-      is_access_certain = false;
+      record_earlier_state();
     }
   }
   acl_version = attributes.acl_version();
@@ -83,6 +93,7 @@ void KernelInodes::forget_lookups(fuse_ino_t node, uint64_t lookup_count) {
 Task<Result<void>> KernelInodes::update_inode(
     fuse_ino_t node, const proto::Attributes& attributes, Usage usage,
     pid_t caller_id) {
+  has_hidden_callers_ |= caller_id == 0;
   auto position = inodes_.find(node);
   if (position == inodes_.end()) co_return {};
   position->second.observe_attributes(attributes);
@@ -157,10 +168,20 @@ void KernelInodes::record_first_open(fuse_ino_t node) {
   inodes_[node].was_resized = !forget_earlier_sizes(node);
 }
 
+PermissionStates KernelInodes::list_checked_states(fuse_ino_t node,
+                                                   uint32_t uid) {
+  if (uid == 0 && are_permissions_unverified(node)) return {};
+  const Inode& inode = inodes_[node];
+  PermissionStates states = inode.earlier_states;
+  states.push_back(inode.get_permission_state());
+  return states;
+}
+
 void KernelInodes::confirm_permissions(fuse_ino_t node) {
   Inode& inode = inodes_[node];
   if (inode.refreshed_version >= inode.permission_version) {
-    inode.is_owner_certain = inode.is_access_certain = true;
+    inode.is_owner_certain = true;
+    inode.earlier_states = PermissionStates();
   }
 }
 
@@ -214,8 +235,9 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
   }
   // Only the kernel can check a caller outside the daemon's PID namespace. Once
   // the lock is free, no mutation remains that was checked by the old owner.
-  if (caller_id == 0 && outcome == RefreshOutcome::kVerified &&
-      !inodes_.at(node).is_owner_certain) {
+  if (has_hidden_callers_ && outcome == RefreshOutcome::kVerified &&
+      !(S_ISDIR(get_permissions(node).mode) ? is_owner_certain(node)
+                                            : is_access_certain(node))) {
     const LockBarrier::Outcome lock_outcome =
         co_await barrier_.run_in_directory(node, pass_inode_lock, kLockTimeout);
     if (lock_outcome == LockBarrier::Outcome::kPassed)

@@ -7,6 +7,7 @@
 #include "fuse/earlier_sizes.h"
 #include "fuse/inode_refresh.h"
 #include "fuse/lock_barrier.h"
+#include "fuse/permissions.h"
 #include "protocol/types.pb.h"
 #include "system/system_runtime.h"
 
@@ -113,8 +114,12 @@ class KernelInodes {
     return inodes_[node].is_owner_certain;
   }
   bool is_access_certain(fuse_ino_t node) {
-    return inodes_[node].is_access_certain;
+    return inodes_[node].earlier_states.empty();
   }
+  // The kernel has checked the current mutation of `uid` against one of these.
+  // Empty for uid 0 if no refresh can tell, because its first call on a
+  // descriptor would otherwise fail however long ago the change was.
+  PermissionStates list_checked_states(fuse_ino_t node, uint32_t uid);
   // Call it during a mutation. The kernel holds the inode's lock from its check
   // to the reply, so the next one is checked against every completed refresh.
   void confirm_permissions(fuse_ino_t node);
@@ -140,6 +145,8 @@ class KernelInodes {
     // Zero before the first reply.
     Permissions permissions;
     uint64_t acl_version = 0;
+    // Those since the last confirm_permissions().
+    PermissionStates earlier_states;
     // The caller of the last overwrite, until a refresh has waited for it.
     pid_t overwriter_id = 0;
     uint8_t overwrite_count = 0;
@@ -149,8 +156,11 @@ class KernelInodes {
     bool was_resized = false;
     bool has_cached_acl = false;
     bool is_owner_certain = true;
-    bool is_access_certain = true;
 
+    PermissionState get_permission_state() const {
+      return {permissions.mode, permissions.uid, permissions.gid, acl_version};
+    }
+    void record_earlier_state();
     void observe_attributes(const proto::Attributes& attributes);
   };
 
@@ -170,6 +180,8 @@ class KernelInodes {
   Semaphore refresh_permits_{runtime_, kMaxRefreshCount};
   Condition refresh_ended_{runtime_};
   Condition overwrite_ended_{runtime_};
+  // Whether a request has come from outside the daemon's PID namespace.
+  bool has_hidden_callers_ = false;
   bool is_stopped_ = false;
 };
 

@@ -5,14 +5,6 @@
 #include "base/counter.h"
 
 namespace arenafs::fuse {
-namespace {
-
-// A loss within this time of the last one counts as the kernel's retry.
-constexpr Duration kRetryInterval = 5s;
-// The caller holds the kernel's lock of the directory meanwhile.
-constexpr Duration kRetryTimeout = 1s;
-
-}  // namespace
 
 Task<Result<TimePoint>> get_retry_deadline(Request request, fuse_ino_t parent,
                                            std::string_view name) {
@@ -23,11 +15,11 @@ Task<Result<TimePoint>> get_retry_deadline(Request request, fuse_ino_t parent,
   const size_t key = absl::HashOf(request.get_context().pid, parent, name);
   const TimePoint* loss_time = file_system.race_loss_times.find(key);
   const bool is_retry =
-      loss_time != nullptr && now < *loss_time + kRetryInterval;
+      loss_time != nullptr && now < *loss_time + kRaceRetryInterval;
   file_system.race_loss_times.insert(key, now, /*heap_size=*/0);
   if (!is_retry) co_return TimePoint::min();
   COUNT_EVENT("fuse.lost_race_retried");
-  co_return now + kRetryTimeout;
+  co_return now + kRaceRetryTimeout;
 }
 
 }  // namespace arenafs::fuse

@@ -6,6 +6,12 @@
 
 namespace arenafs::fuse {
 
+// A loss within this time of the last one counts as the kernel's retry.
+inline constexpr Duration kRaceRetryInterval = 5s;
+// The caller holds the kernel's lock of the inode meanwhile.
+inline constexpr Duration kRaceRetryTimeout = 1s;
+inline constexpr Duration kRaceRetryDelay = 1ms;
+
 // Returns until when to repeat a mutation in `parent` that gave kStaleInode.
 // That is a past time unless the kernel has already repeated the call.
 // kNotFound if `parent` was reclaimed.
@@ -18,7 +24,6 @@ template <typename Function>
 auto retry_lost_race(Request request, fuse_ino_t parent, std::string_view name,
                      const Function& apply_mutation)
     -> decltype(apply_mutation()) {
-  constexpr Duration kRetryDelay = 1ms;
   Runtime& runtime = request.get_file_system().runtime;
   auto result = co_await apply_mutation();
   if (!result.has_error(ErrorCode::kStaleInode)) co_return std::move(result);
@@ -26,7 +31,7 @@ auto retry_lost_race(Request request, fuse_ino_t parent, std::string_view name,
                       co_await get_retry_deadline(request, parent, name));
   while (result.has_error(ErrorCode::kStaleInode) &&
          runtime.get_time() < deadline) {
-    co_await runtime.sleep_for(kRetryDelay);
+    co_await runtime.sleep_for(kRaceRetryDelay);
     result = co_await apply_mutation();
   }
   co_return std::move(result);

@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fuse/access_check.h"
+#include "fuse/hidden_caller.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -35,11 +36,12 @@ void drop_set_group_id(proto::SetExtendedAttribute& update) {
 }
 
 // Checks `update` against the current owner, and makes it expect that owner.
-// With `can_kernel_decide`, gives kStaleInode if only the kernel knows the
-// caller's capabilities. The kernel then repeats a call by path.
+// Gives kStaleInode if only the kernel knows whether the caller has the
+// capability. The kernel then repeats a call by path.
 template <typename Update>
-Task<Result<void>> repeat_check(Request request, Update& update,
-                                bool can_kernel_decide) {
+Task<Result<void>> repeat_check(Request request, fuse_ino_t node,
+                                Update& update,
+                                PermissionStates checked_states) {
   COUNT_EVENT("fuse.owner_check_repeated");
   const InodeId inode_id{update.inode_id()};
   CO_ASSIGN_OR_RETURN(const proto::Attributes inode,
@@ -52,14 +54,31 @@ Task<Result<void>> repeat_check(Request request, Update& update,
   }
   owner.set_uid(inode.uid());
   owner.set_gid(inode.gid());
-  if (is_permitted(caller, inode, update)) co_return {};
-  if (can_kernel_decide && !caller.is_complete) {
-    co_return make_error(ErrorCode::kStaleInode,
-                         "the owner of inode_id={} has changed", inode_id);
+  KernelInodes& inodes = request.get_file_system().kernel_inodes;
+  // Without a verified refresh, the kernel can have any earlier owner.
+  if (!caller.is_hidden ||
+      (caller.uid != 0 && inodes.are_permissions_unverified(node))) {
+    if (is_permitted(caller, inode, update)) co_return {};
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "uid={} may not change inode_id={}", caller.uid,
+                         inode_id);
   }
-  co_return make_error(ErrorCode::kNotPermitted,
-                       "uid={} may not change inode_id={}", caller.uid,
-                       inode_id);
+  for (PermissionState& state : checked_states) {
+    if (state != PermissionState()) state.acl_version = inode.acl_version();
+  }
+  const auto test_owner = [&](const Caller& credentials,
+                              const proto::Attributes& permissions) {
+    return is_permitted(credentials, permissions, update);
+  };
+  if (is_permission_implied(caller, checked_states, inode, /*has_acl=*/false,
+                            test_owner)) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
+      node, inode, KernelInodes::Usage::kPermissions));
+  inodes.confirm_permissions(node);
+  co_return make_error(ErrorCode::kStaleInode,
+                       "the owner of inode_id={} has changed", inode_id);
 }
 
 auto send_update(Client& client, const proto::SetAttributes& update) {
@@ -81,18 +100,26 @@ template <typename Value, typename Update>
 Task<Result<Value>> apply_update(Request request, fuse_ino_t node,
                                  Update update) {
   KernelInodes& inodes = request.get_file_system().kernel_inodes;
+  RepeatedCall call(request, update);
   const KernelInodes::Permissions permissions = inodes.get_permissions(node);
   update.mutable_expected_owner()->set_uid(permissions.uid);
   update.mutable_expected_owner()->set_gid(permissions.gid);
   bool is_stale = !is_owner_trusted(inodes, node);
+  const PermissionStates checked_states =
+      inodes.list_checked_states(node, request.get_context().uid);
   inodes.confirm_permissions(node);
-  const bool can_kernel_decide = is_stale && is_owner_trusted(inodes, node);
   for (;; is_stale = true) {
+    Update attempt = update;
     if (is_stale) {
-      CO_RETURN_IF_ERROR(
-          co_await repeat_check(request, update, can_kernel_decide));
+      const Result<void> checked =
+          co_await repeat_check(request, node, attempt, checked_states);
+      if (checked.has_error(ErrorCode::kStaleInode)) {
+        const bool must_retry = co_await call.wait_for_retry();
+        if (must_retry) continue;
+      }
+      if (checked.has_error()) co_return checked.get_error();
     }
-    Result<Value> result = co_await send_update(request.get_client(), update);
+    Result<Value> result = co_await send_update(request.get_client(), attempt);
     if (!result.has_error(ErrorCode::kFailedPrecondition)) {
       co_return std::move(result);
     }

@@ -62,7 +62,8 @@ Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
   // with borrowed credentials, such as that of an NFS server.
   std::optional<uint32_t> thread_uid;
   for (uint32_t id = 0; fields["Uid:"] >> id;) thread_uid = id;
-  if (thread_uid != uid) return caller;
+  caller.is_hidden = thread_uid != uid;
+  if (caller.is_hidden) return caller;
 
   for (uint32_t id = 0; fields["Groups:"] >> id;) caller.gids.push_back(id);
   fields["CapEff:"] >> std::hex >> caller.capabilities;

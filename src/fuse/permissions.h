@@ -15,6 +15,17 @@ namespace arenafs::fuse {
 inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
 inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 
+// What the kernel checks a call against. The default value stands for any.
+struct PermissionState {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint64_t acl_version = 0;
+
+  bool operator==(const PermissionState&) const = default;
+};
+using PermissionStates = std::vector<PermissionState>;
+
 struct Caller {
   struct IdRange {
     uint64_t first_id = 0;
@@ -42,6 +53,8 @@ struct Caller {
   uint64_t capabilities = 0;
   // /proc showed the credentials.
   bool is_complete = false;
+  // /proc showed none of them. See hidden_caller.h.
+  bool is_hidden = false;
   // For a caller in another user namespace.
   uint64_t namespace_capabilities = 0;
   std::vector<IdRange> mapped_uids;

@@ -18,8 +18,8 @@ Task<Result<void>> clear_foreign_set_group_id(Request request, fuse_ino_t node,
                       co_await client.get_attributes(get_inode_id(node)));
   if (!has_plain_set_group_id(inode.mode())) co_return {};
   const Caller caller = co_await request.read_caller();
-  // The bit grants nothing, so a possible member keeps it, as before Linux 6.2.
-  if (!caller.is_complete || caller.may_set_group_id(inode)) co_return {};
+  // A hidden caller counts as a member only of its primary group.
+  if (caller.may_set_group_id(inode)) co_return {};
   if (file != nullptr) CO_RETURN_IF_ERROR(client.check_generation(file));
   proto::SetAttributes update;
   update.set_inode_id(inode.inode_id());

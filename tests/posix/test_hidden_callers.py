@@ -1,0 +1,159 @@
+"""Callers outside the daemon's PID namespace, whose credentials only the kernel knows."""
+
+import ctypes
+import errno
+import os
+import stat
+import struct
+import subprocess
+import sys
+import time
+
+import pytest
+
+from pid_namespace import restart_mounts_in_pid_namespaces
+from system_calls import (LIBC, UNPRIVILEGED_ID, open_descriptor, repeat_in_background,
+                          requires_root, switch_user)
+
+pytestmark = requires_root
+
+GROUP_ID = 4400
+WITHOUT_CAPABILITIES = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+AS_USER = ("setpriv", f"--reuid={UNPRIVILEGED_ID}", f"--regid={UNPRIVILEGED_ID}")
+# Opens a file, and runs a statement once its input ends. Exits with the error number.
+DESCRIPTOR_PROGRAM = """
+import os, sys
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+print(flush=True)
+sys.stdin.read()
+try:
+    exec(sys.argv[2])
+except OSError as error:
+    sys.exit(error.errno)
+"""
+
+
+@pytest.fixture
+def paths(cluster):
+    """One absent name on each mount."""
+    restart_mounts_in_pid_namespaces(cluster)
+    return [mount_path / "entry" for mount_path in cluster.get_mount_paths()]
+
+
+def run_after_change(cluster, prefix, path, statement, change_permissions):
+    process = cluster.start_child(*prefix, sys.executable, "-c", DESCRIPTOR_PROGRAM, path,
+                                  statement, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert process.stdout.readline()
+    change_permissions()
+    process.communicate()
+    return process.returncode
+
+
+def test_descriptor_keeps_no_former_permission(cluster, paths):
+    paths[1].touch()
+    for statement in ("os.fchown(descriptor, 0, -1)", "os.fchmod(descriptor, 0o777)",
+                      "os.utime(descriptor)", "os.setxattr(descriptor, 'user.a', b'')"):
+        os.chown(paths[1], 0, GROUP_ID)
+        assert run_after_change(cluster, WITHOUT_CAPABILITIES, paths[0], statement,
+                                lambda: os.chown(paths[1], 1001, -1)
+                                ) in (errno.EPERM, errno.EACCES, errno.ESTALE), statement
+
+
+def test_root_without_capabilities_changes_no_protected_directory(cluster, paths):
+    program = f"""
+import itertools, os, select, sys
+os.chdir(sys.argv[1])
+for index in itertools.count():
+    if select.select([0], [], [], 0)[0]:
+        break
+    try:
+        os.mkdir(str(index))
+    except OSError as error:
+        assert error.errno in ({errno.EACCES}, {errno.ESTALE})
+"""
+    paths[1].mkdir()
+    os.chown(paths[1], 1001, 1001)
+    process = cluster.start_child(*WITHOUT_CAPABILITIES, sys.executable, "-c", program, paths[0],
+                                  stdin=subprocess.PIPE)
+    for _ in range(30):
+        start_time = paths[1].stat().st_mtime_ns
+        paths[1].chmod(0o777)
+        while paths[1].stat().st_mtime_ns == start_time:
+            assert process.poll() is None
+        paths[1].chmod(0o755)
+        protected_time = paths[1].stat().st_mtime_ns
+        # Follows the mutation in progress, which holds the directory's lock.
+        (paths[0] / "absent").unlink(missing_ok=True)
+        assert paths[1].stat().st_mtime_ns == protected_time
+    process.communicate()
+    assert process.returncode == 0
+
+
+def test_root_keeps_its_capabilities_after_a_remote_chown(cluster, paths):
+    paths[0].touch()
+    for command in (("touch",), ("touch", "-d", "2020-01-01"), ("chmod", "644"), ("chown", "0")):
+        os.chown(paths[0], 0, 0)
+        os.chown(paths[1], 1001, 1001)
+        subprocess.run([*command, paths[0]], check=True)
+    os.chown(paths[1], 1001, 1001)
+    assert run_after_change(cluster, (), paths[0], "os.fchmod(descriptor, 0o600)",
+                            lambda: os.chown(paths[1], 1002, -1)) == 0
+
+
+@pytest.mark.parametrize("prefix, modes", [((*AS_USER, f"--groups={GROUP_ID}"), (0o777, 0o770)),
+                                           ((), (0o777, 0o755))], ids=["member", "root"])
+def test_rename_succeeds_beside_changes_of_write_permission(paths, prefix, modes):
+    program = """
+import os, sys
+os.chdir(sys.argv[1])
+os.mkdir("0")
+for index in range(100):
+    os.rename(str(index), str(index + 1))
+"""
+
+    def change_mode(index):
+        paths[1].chmod(modes[index % 2])
+        time.sleep(0.002)
+
+    paths[1].mkdir()
+    os.chown(paths[1], 1001, GROUP_ID)
+    change_mode(1)
+    with repeat_in_background(change_mode):
+        subprocess.run([*prefix, sys.executable, "-c", program, paths[0]], check=True)
+
+
+def test_write_clears_set_group_id_of_a_foreign_group(paths):
+    paths[1].touch()
+    os.chown(paths[1], 0, GROUP_ID)
+    for gid, expected_bits in ((GROUP_ID, stat.S_ISGID), (UNPRIVILEGED_ID, 0)):
+        paths[1].chmod(0o2666)
+        with switch_user(UNPRIVILEGED_ID, [gid]), open(paths[0], "ab") as file:
+            file.write(b"x")
+        assert paths[1].stat().st_mode & stat.S_ISGID == expected_bits
+
+
+def read_entries(path, offset):
+    """Returns the name and the following offset of a few entries, through a new descriptor."""
+    buffer = ctypes.create_string_buffer(256)
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        os.lseek(descriptor, offset, os.SEEK_SET)
+        length = LIBC.getdents64(descriptor, buffer, len(buffer))
+    assert length >= 0
+    entries, position = [], 0
+    while position < length:
+        _, next_offset, record_length = struct.unpack_from("QqH", buffer, position)
+        entries.append((buffer[position + 19:].split(b"\0")[0].decode(), next_offset))
+        position += record_length
+    return entries
+
+
+def test_offsets_fit_32_bits_and_are_valid_for_every_descriptor(paths):
+    paths[1].mkdir()
+    names = [str(index) for index in range(100)]
+    for name in names:
+        (paths[1] / name).symlink_to("target")
+    entries = read_entries(paths[0], 0)
+    while following_entries := read_entries(paths[0], entries[-1][1]):
+        entries += following_entries
+    assert sorted(name for name, _ in entries) == sorted([".", "..", *names])
+    assert max(offset for _, offset in entries) < 1 << 31
