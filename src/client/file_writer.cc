@@ -84,6 +84,8 @@ struct FileWriter::Lease {
   // When the leader last extended its handover, as far as this member knows.
   std::optional<TimePoint> handover_report_time;
   TimePoint handover_start_time;
+  // A write waits for a read or for a quota, until its own deadline.
+  bool is_preparing_write = false;
   std::optional<Error> failure;
 };
 
@@ -283,7 +285,12 @@ void FileWriter::report_handover_progress() {
           kMaxRecoveryLeaseCount * context_.timers.membership_lease &&
       (is_queued_for_space ||
        context_.array.get_write_progress_time() > *report_time);
-  if (!is_recovering && get_upload_progress_time() <= *report_time) return;
+  const bool is_preparing_write =
+      lease_->is_preparing_write && !lease_->uploader.is_failing();
+  if (!is_recovering && !is_preparing_write &&
+      get_upload_progress_time() <= *report_time) {
+    return;
+  }
   COUNT_EVENT("client.handover_extended");
   report_time = now;
   context_.metadata.spawn_mutation(make_empty_commit(inode_id_, lease_->epoch));
@@ -518,6 +525,8 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
     if (is_append.get_value()) offset.reset();
   }
   if (options.prepare_data) {
+    lease->is_preparing_write = true;
+    const absl::Cleanup resetter = [&] { lease->is_preparing_write = false; };
     CO_ASSIGN_OR_RETURN(
         data, co_await options.prepare_data(std::move(data), lease->size));
     if (data.empty()) co_return offset.value_or(lease->size);
@@ -533,6 +542,8 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
     CO_RETURN_IF_ERROR(co_await refresh_quota(operation, *lease));
   }
   if (!lease->has_quota_for(file_offset, data.size())) {
+    lease->is_preparing_write = true;
+    const absl::Cleanup resetter = [&] { lease->is_preparing_write = false; };
     CO_ASSIGN_OR_RETURN(
         const uint64_t remaining_bytes,
         co_await wait_for_quota_reclaim(context_.runtime, context_.metadata,
