@@ -21,4 +21,21 @@ An invalidation writes single pages one after another, and no request tells it f
 
 **Cost.** Writeback waits for commits. On a loaded machine, a tester's 500 pairs of a store and a `pread` took 1.4 s instead of 0.1 s.
 
-**What remains.** A `munmap` that matches a row of the table returns about 10 ms before its commit.
+## Second fix
+
+A `munmap` that matched a row of the table returned before its commit: a crash kept 128 of 200 stores. No rule can be right, because `munmap` sends nothing for a page
+that an invalidation has cleaned. The table is gone, and every page write is committed. After 8 single pages in ascending order, the daemon calls `syncfs` on its
+mount, so that concurrent writes overtake the invalidation. A wrong guess now only writes pages early.
+
+**Test.** `long_munmap_series_is_not_committed`.
+
+**Cost.** One run each, on Linux 7.3 with the array on disk, at a load average of 26:
+
+| Seconds | Before | After |
+|---|--:|--:|
+| A second `mmap` over 32 MiB of dirty pages | 0.9 | 0.14 |
+| 300 pairs of a store and a `pwrite` to one page | 0.2 | 0.98 |
+| `mapped_page_undoes_local_write` | 14 | 77 |
+
+**What remains.** The case fails on Linux 6.1. There and on 6.12, `fuse_writepages_send` ends the writeback once it has queued a copy of the page, so `fuse_vma_close`
+(both in `fs/fuse/file.c`) waits for no reply. It cannot return an error either.

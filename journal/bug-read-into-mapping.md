@@ -47,3 +47,9 @@ The case `remote_read_into_mapping_is_lost` shows that. `fuse_file_mmap` (`fs/fu
 | 24 blocked drops delayed the opens of all other files | Without a free permit, an invalidation gets its own thread | `blocked_faults_delay_other_opens` |
 
 That test also saw direct reads run up to 10 times slower beside another process's page faults. That cost remains.
+
+## The rest
+
+No further fix was found in Linux 6.12's source. `fuse_file_mmap` (`fs/fuse/file.c`) and `fuse_do_setattr` (`fs/fuse/dir.c`) call `invalidate_inode_pages2` and ignore its result.
+The other file system then fills a detached page and returns success. This daemon gets no request that differs from those of a program that only loads from the mapping, so it has no basis for an error.
+Buffered handles avoid the invalidation of `mmap`: the case passed in one run with `ARENAFS_BASELINE_KERNEL=1`. They do not avoid that of a resize, and have their own known issues.

@@ -18,3 +18,15 @@ fenced job, and `history/fenced_mapping_overwrites_confirmed_data` failed. An un
 **Open as N168.** In one of ten runs of a history checker, by a model, a lock holder read wrong bytes twice after its mount's fence and a mapped
 store. Only its `fsync` gave EIO. The run used `ARENAFS_BASELINE_KERNEL=1`, and did not repeat. The likely cause is that stores are refused, and their
 pages dropped, while a fenced descriptor of the file is open.
+
+## Reads, and other descriptors
+
+That cause is confirmed by `test_reads_do_not_miss_a_refused_store`, which failed in both kernel modes. `read`, `sendfile` and `splice` through an `O_RDWR` descriptor now give EIO
+after a loss since its open, as its `fsync` does. The cost is that they also fail for a job whose own stores are intact.
+
+**What remains of N168.** A load through the mapping shows the old bytes (`mapping_misses_refused_store`), as does a `sendfile` of a page that is cached again.
+Failing the page fault was rejected without a trial: SIGBUS would end a program that has handled the failure of its `msync`, which sends no FSYNC then. It would not cover a page that another handle
+has loaded either. Keeping the refused page would show a fenced job's stores to the others.
+
+An unlock ignored losses if its descriptor had never locked, or was not `O_RDWR`. Locks are now recorded for every handle, and one without a lock uses those of its
+owner. The test is `test_any_unlocking_descriptor_reports_a_refused_store`.

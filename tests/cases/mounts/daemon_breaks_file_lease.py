@@ -14,22 +14,27 @@ from case_setup import IS_CONTROL, run_and_exit, start_mounts
 FILE_SIZE = 4096
 
 
-def run_case():
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
-    with start_mounts("--size", "256M", mount_count=1) as (_, mount):
-        descriptor = os.open(mount + "/file", os.O_RDWR | os.O_CREAT)
-        os.ftruncate(descriptor, FILE_SIZE)
-        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        address = map_shared(descriptor, FILE_SIZE)
-        if not IS_CONTROL:
-            ctypes.string_at(address, 1)
-        fcntl.lockf(descriptor, fcntl.LOCK_EX)
-        fcntl.lockf(descriptor, fcntl.LOCK_UN)
-        has_signal = signal.SIGIO in signal.sigpending()
-        libc.munmap(address, FILE_SIZE)
-        os.close(descriptor)
+def is_lease_broken(mount):
+    received_signals = []
+    signal.signal(signal.SIGIO, lambda number, _: received_signals.append(number))
+    descriptor = os.open(f"{mount}/file", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(descriptor, FILE_SIZE)
+    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    address = map_shared(descriptor, FILE_SIZE)
+    if not IS_CONTROL:
+        ctypes.string_at(address, 1)
+    fcntl.lockf(descriptor, fcntl.LOCK_EX)
+    fcntl.lockf(descriptor, fcntl.LOCK_UN)
+    libc.munmap(address, FILE_SIZE)
+    os.close(descriptor)
+    has_signal = bool(received_signals)
     print(f"SIGIO after the holder's own unlock: {has_signal}")
     return has_signal
+
+
+def run_case():
+    with start_mounts("--size", "256M", mount_count=1) as (_, mount):
+        return is_lease_broken(mount)
 
 
 if __name__ == "__main__":
