@@ -7,6 +7,7 @@
 #include "fuse/fenced_handles.h"
 #include "fuse/guarded_reply.h"
 #include "fuse/inode_overwrite.h"
+#include "fuse/link_counts.h"
 #include "fuse/moved_directories.h"
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
@@ -156,9 +157,15 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
     CO_RETURN_IF_ERROR(co_await file_system.entry_cache.check_directory(
         inode_id, attributes.data_version()));
   }
-  const struct stat status = request.make_entry(attributes).attr;
+  struct stat status = request.make_entry(attributes).attr;
+  const bool awaits_decrement = status.st_nlink != attributes.link_count();
+  if (awaits_decrement && handle == nullptr && !is_own_thread(thread_id)) {
+    // stat(2) returns the count in the reply.
+    status.st_nlink = attributes.link_count();
+    co_await discard_pending_replies(file_system, node);
+  }
   AttributeCache::Grant grant;
-  if (is_settled && request.can_grant_timeout() &&
+  if (is_settled && !awaits_decrement && request.can_grant_timeout() &&
       is_cacheable(file_system, node, is_directory)) {
     grant =
         file_system.attribute_cache.grant_timeout(node, attributes, thread_id);
@@ -265,8 +272,6 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
                                   struct stat values, int fields,
                                   fuse_file_info info) {
   FileHandle* file = info.fh == 0 ? nullptr : get_handle(info).file;
-  constexpr int kTrackedFields = FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_MODE |
-                                 FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     CO_RETURN_IF_ERROR(
         co_await reject_file_alias(request.get_file_system(), node));
@@ -290,9 +295,9 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
       must_apply
           ? apply_update(request, node, make_update(node, values, fields), file)
           : file_system.client.get_attributes(inode_id);
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      co_await overwrite.run_mutation(
-                          std::move(updating), (fields & kTrackedFields) != 0));
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await overwrite.run_mutation(std::move(updating), fields));
   const pid_t thread_id = request.get_context().pid;
   BufferedIo& buffered_io = file_system.buffered_io;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {

@@ -22,6 +22,7 @@
 #include "fuse/node_table.h"
 #include "fuse/page_cache.h"
 #include "fuse/page_writer.h"
+#include "fuse/removal_tracker.h"
 #include "fuse/reply_writer.h"
 #include "fuse/short_offsets.h"
 #include "fuse/truncation_filter.h"
@@ -147,6 +148,7 @@ class FileSystem {
   // For lost_races.h and repeated_call.h, by the hash of a call.
   LruCache<size_t, TimePoint> race_loss_times{kMiB};
   FileNames file_names;
+  RemovalTracker removal_tracker;
   // A handle of each open file of O_TMPFILE, until it is linked.
   absl::flat_hash_map<InodeId, FileHandle*> unnamed_files;
   // The targets of the COPY_FILE_RANGE requests in progress.

@@ -3,17 +3,37 @@
 #include "base/counter.h"
 
 namespace arenafs::fuse {
+namespace {
+
+// Records the changes in `attributes` outside `fields`. Another caller can
+// depend on them before the kernel has applied the reply.
+void observe_other_changes(KernelInodes& inodes, fuse_ino_t node,
+                           proto::Attributes attributes, int fields) {
+  const auto [mode, uid, gid] = inodes.get_permissions(node);
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) {
+    attributes.set_mode(mode);
+    attributes.set_acl_version(inodes.get_acl_version(node));
+  }
+  if ((fields & FUSE_SET_ATTR_UID) != 0) attributes.set_uid(uid);
+  if ((fields & FUSE_SET_ATTR_GID) != 0) attributes.set_gid(gid);
+  if ((fields & FUSE_SET_ATTR_SIZE) == 0 || attributes.mode() != mode ||
+      attributes.uid() != uid || attributes.gid() != gid) {
+    inodes.observe_attributes(node, attributes);
+  }
+}
+
+}  // namespace
 
 InodeOverwrite::~InodeOverwrite() {
   if (has_begun_) file_system_.kernel_inodes.end_overwrite(node_);
 }
 
 Task<Result<proto::Attributes>> InodeOverwrite::run_mutation(
-    Task<Result<proto::Attributes>> mutation, bool changes_inode) {
+    Task<Result<proto::Attributes>> mutation, int fields) {
   KernelInodes& inodes = file_system_.kernel_inodes;
   uint64_t version = inodes.get_version(node_);
   CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await mutation);
-  if (!changes_inode) inodes.observe_attributes(node_, attributes);
+  observe_other_changes(inodes, node_, attributes, fields);
   // Another request may have seen newer attributes.
   while (inodes.get_version(node_) != version) {
     COUNT_EVENT("fuse.overwrite_outdated");

@@ -18,9 +18,9 @@ class InodeOverwrite {
   ~InodeOverwrite();
 
   // Awaits `mutation`, and returns the attributes for the reply.
-  // `changes_inode` says whether it sets the size, mode, owner or group.
+  // `fields` has the FUSE_SET_ATTR_ flags of what it sets.
   Task<Result<proto::Attributes>> run_mutation(
-      Task<Result<proto::Attributes>> mutation, bool changes_inode);
+      Task<Result<proto::Attributes>> mutation, int fields);
 
  private:
   FileSystem& file_system_;

@@ -33,6 +33,7 @@ class LockBarrier {
       : runtime_(runtime), nodes_(nodes) {}
 
   void set_mount(MountLocation mount) { mount_ = std::move(mount); }
+  const MountLocation& get_mount() const { return mount_; }
   // Ends all system calls. Requests must still be served.
   Task<void> stop();
 

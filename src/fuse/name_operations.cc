@@ -7,6 +7,7 @@
 #include "fuse/access_check.h"
 #include "fuse/file_handles.h"
 #include "fuse/inode_overwrite.h"
+#include "fuse/link_counts.h"
 #include "fuse/lost_races.h"
 #include "fuse/moved_directories.h"
 #include "fuse/operations.h"
@@ -141,6 +142,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
               request.can_grant_timeout()
           ? file_system.entry_cache.grant_timeout(lookup, thread_id)
           : TimeoutGrant();
+  record_named_node(file_system, location, is_file ? entry.ino : 0);
   if (is_file) record_file_lookup(request, location, lookup.inode_id);
   if ((is_absent || !result.has_error()) && !lookup.is_directory) {
     file_system.nodes.clear_entry(location);
@@ -237,7 +239,7 @@ Task<Result<void>> make_link(Request request, fuse_ino_t inode,
   co_return co_await request.reply_entry(
       parent, std::move(name),
       overwrite.run_mutation(check.apply_mutation(link, apply_link),
-                             /*changes_inode=*/false));
+                             /*fields=*/0));
 }
 
 std::vector<Location> list_removed_names(const proto::Remove& remove) {
@@ -321,9 +323,12 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
     return retry_lost_race(request, parent, remove.name(), apply_remove);
   };
   AccessCheck check(request, parent, Access::kChangeEntries);
+  LinkRemoval removal(request, {parent, remove.name()});
   CO_RETURN_IF_ERROR(co_await check.apply_mutation(remove, retry_remove));
   record_removal(request.get_file_system(), directory);
+  co_await removal.refresh_link_count();
   co_await request.reply(fuse_reply_err, 0);
+  co_await removal.wait_for_decrement();
   co_return {};
 }
 
@@ -384,11 +389,15 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
     check.add_moved_entry(source, source_directory);
     if (rename.exchange()) check.add_moved_entry(target, target_directory);
   }
+  std::optional<LinkRemoval> removal;
+  if (!rename.exchange()) removal.emplace(request, target);
   CO_RETURN_IF_ERROR(co_await check.apply_mutation(rename, retry_rename));
   if (!rename.exchange()) record_removal(file_system, target_directory);
   record_move(file_system, source_directory, target);
   if (moves_target) record_move(file_system, target_directory, source);
+  if (removal) co_await removal->refresh_link_count();
   co_await request.reply(fuse_reply_err, 0);
+  if (removal) co_await removal->wait_for_decrement();
   co_return {};
 }
 

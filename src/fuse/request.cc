@@ -2,6 +2,7 @@
 
 #include "base/counter.h"
 #include "fuse/conversion.h"
+#include "fuse/link_counts.h"
 
 namespace arenafs::fuse {
 
@@ -89,7 +90,9 @@ void Request::start_handler(Task<Result<void>> handler) const {
 fuse_entry_param Request::make_entry(
     const proto::Attributes& attributes) const {
   file_system_.record_attributes(attributes);
-  return {.ino = attributes.inode_id(), .attr = convert_to_stat(attributes)};
+  struct stat status = convert_to_stat(attributes);
+  if (observe_link_count(*this, attributes)) ++status.st_nlink;
+  return {.ino = attributes.inode_id(), .attr = status};
 }
 
 fuse_entry_param Request::make_entry(

@@ -1,0 +1,35 @@
+# `link` gives ENOENT for an existing file (N169)
+
+**Found by** an independent test of the client, by a model. Processes repeated `link(f, name)` and `unlink(name)` while others
+wrote `f`. With no fault, 13 of 96 runs of 3 s got ENOENT.
+
+**Cause.** `vfs_link` (`fs/namei.c`) returns ENOENT without a request if the cached link count is zero. After a reply to UNLINK or
+RENAME, `fuse_entry_unlinked` (`fs/fuse/dir.c`) decrements that count, whatever its origin. It reached zero in two ways:
+
+1. Another reply had already reported the count after the removal, so the removal counted twice.
+2. The removed name came from another mount, and the kernel had discarded the replies with the higher count, as it does beside writes.
+
+The next LOOKUP does not correct it if it loses to a write too, or if `link` already waits for the inode's lock.
+
+**Fix** (`src/fuse/link_counts.cc`). From the start of a removal until its caller has run again, the kernel caches one link more
+than a file with several links has. `stat` returns a reply's count, so its reply stays exact, and an invalidation makes the kernel
+discard it. Before the removal's reply, a daemon thread refreshes the count. The caller's inode lock excludes most writes meanwhile.
+The thread opens the file by its handle or, without `CAP_DAC_READ_SEARCH`, through an opener's descriptor.
+
+A first version without that fallback passed the three workloads of cause 1, and failed 131 of 310 links in that of cause 2.
+So the two causes are separate.
+
+**Tests.** `mounts/link_beside_unlink_gives_enoent` and `mounts/link_without_capability_gives_enoent`. Before the fix, the four
+workloads of the first failed 49 of 195, 27 of 511, 3 of 175 and 105 of 256 links.
+
+**Cost** (not measured). Removing a name of a file that has had several links takes a thread and a GETATTR. Removing an open file
+takes one attribute query. Two tables take up to 1 MiB each. `statx` with `AT_STATX_DONT_SYNC` can show one link too many until the
+next reply.
+
+**Still open.**
+
+- A daemon without the capability that sees no opener's descriptor cannot refresh the count, so cause 2 remains
+  (`mounts/container_link_gives_enoent`).
+- From the code: the daemon assumes that a caller outside its PID namespace runs within 250 ms of the reply. If another mount adds
+  the second link of a closed file between the LOOKUP and the UNLINK of its first name, a local `link` that overlaps the end of that
+  `unlink` can still fail.

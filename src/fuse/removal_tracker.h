@@ -1,0 +1,27 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "base/units.h"
+#include "client/lru_cache.h"
+
+namespace arenafs::fuse {
+
+// The state of link_counts.h.
+struct RemovalTracker {
+  struct Removal {
+    pid_t thread_id = 0;
+    // Another request has received the file's attributes meanwhile.
+    bool was_observed = false;
+    bool is_refreshing = false;
+  };
+
+  // The last file in a reply for each name, by the hash of its location.
+  LruCache<size_t, fuse_ino_t> named_nodes{kMiB};
+  // The files that have had several links.
+  LruCache<fuse_ino_t, bool> linked_nodes{kMiB};
+  // The removals that the kernel may not have counted yet.
+  absl::flat_hash_map<fuse_ino_t, Removal*> removals;
+};
+
+}  // namespace arenafs::fuse
