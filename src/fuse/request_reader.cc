@@ -153,8 +153,9 @@ Task<void> RequestReader::dispatch_spooled_writes(fuse_session* session) {
     if (is_stopping_) break;
     if (size.has_error()) {
       spdlog::error("returning EIO: {}", size.get_error().message);
-      const fuse_out_header reply{sizeof(reply), -EIO, request_id};
-      std::ignore = write(fuse_session_fd(session), &reply, sizeof(reply));
+      fuse_out_header reply{sizeof(reply), -EIO, request_id};
+      const iovec vector{&reply, sizeof(reply)};
+      std::ignore = writev(fuse_session_fd(session), &vector, 1);
     } else {
       dispatch_request(session, std::move(buffer), size.get_value());
     }
