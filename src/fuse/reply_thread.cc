@@ -8,8 +8,10 @@
 #include <csignal>
 #include <cstring>
 #include <optional>
+#include <system_error>
 
 #include "system/descriptor.h"
+#include "system/idle_wait.h"
 #include "system/spinning_mutex.h"
 
 namespace arenafs::fuse {
@@ -70,25 +72,39 @@ bool ReplyThread::is_permitted() {
 ReplyThread::ReplyThread(int device_descriptor)
     : device_descriptor_(device_descriptor) {
   sched_getaffinity(0, sizeof(allowed_cpus_), &allowed_cpus_);
-  thread_ = std::thread([this] { run(); });
+  start_if_exited();
+}
+
+void ReplyThread::start_if_exited() {
+  if (state_ != State::kExited) return;
+  if (thread_.joinable()) thread_.join();
+  pinned_cpu_ = -1;
+  state_ = State::kInactive;
+  try {
+    thread_ = std::thread([this] { run(); });
+  } catch (const std::system_error&) {
+    state_ = State::kExited;
+    throw;
+  }
 }
 
 ReplyThread::~ReplyThread() {
   stop();
-  if (change_state(State::kInactive, State::kBusy)) state_.notify_one();
-  thread_.join();
+  if (change_state(State::kInactive, State::kBusy)) wake_worker(state_);
+  if (thread_.joinable()) thread_.join();
 }
 
 void ReplyThread::stop() {
   is_stopping_ = true;
-  if (thread_id_ != 0) set_policy(SCHED_BATCH);
+  set_policy(SCHED_BATCH);
   while (state_ == State::kWriting) std::this_thread::yield();
 }
 
 void ReplyThread::set_policy(int policy) const {
   // pthread_setschedparam() takes a lock.
   const sched_param parameters{};
-  sched_setscheduler(thread_id_, policy, &parameters);
+  const pid_t thread_id = thread_id_;
+  if (thread_id != 0) sched_setscheduler(thread_id, policy, &parameters);
 }
 
 void ReplyThread::activate(pid_t caller_id) {
@@ -96,7 +112,7 @@ void ReplyThread::activate(pid_t caller_id) {
   if (thread_id_ == 0 || !change_state(State::kInactive, State::kBusy)) return;
   // With any other policy, it would displace the caller on its way to the CPU.
   set_policy(SCHED_IDLE);
-  state_.notify_one();
+  wake_worker(state_);
 }
 
 bool ReplyThread::forward_reply(std::span<const iovec> reply) {
@@ -150,14 +166,15 @@ void ReplyThread::run() {
   sigfillset(&signals);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   thread_id_ = gettid();
-  while (!is_stopping_) {
-    state_.wait(State::kInactive);
+  while (!is_stopping_ &&
+         wait_for_work(state_, State::kInactive, State::kExited)) {
     ++progress_count_;
     is_starved_ = false;
     if (!is_stopping_ && move_to_caller()) forward_replies();
     set_policy(SCHED_BATCH);
     state_ = State::kInactive;
   }
+  thread_id_ = 0;
 }
 
 void ReplyThread::forward_replies() {

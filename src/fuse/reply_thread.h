@@ -34,13 +34,17 @@ class ReplyThread {
   explicit ReplyThread(int device_descriptor);
   ~ReplyThread();
 
+  // Starts the thread again if it has exited after kIdleThreadTimeout. Throws
+  // as the constructor does.
+  void start_if_exited();
+
   // Returns once the thread no longer uses the descriptor. Unlike the
   // destructor, this cannot wait for a caller that waits for the file system.
   void stop();
 
   // Makes the thread follow `caller_id` until its replies stop.
   void activate(pid_t caller_id);
-  bool is_active() const { return state_ != State::kInactive; }
+  bool is_active() const { return state_ > State::kInactive; }
 
   // Returns true if the thread has taken a copy of `reply`, and will write it.
   // Waits a few microseconds at most.
@@ -52,6 +56,7 @@ class ReplyThread {
 
  private:
   enum class State : int {
+    kExited,
     kInactive,
     // Active, but not waiting for a reply.
     kBusy,
@@ -76,7 +81,7 @@ class ReplyThread {
   const int device_descriptor_;
   cpu_set_t allowed_cpus_{};
   int pinned_cpu_ = -1;
-  // Zero until the thread has started.
+  // Zero while no thread runs.
   std::atomic<pid_t> thread_id_ = 0;
   std::atomic<pid_t> caller_id_ = 0;
   std::atomic<bool> is_stopping_ = false;
@@ -89,7 +94,7 @@ class ReplyThread {
   uint64_t checked_progress_count_ = 0;
 
   ABSL_CACHELINE_ALIGNED std::atomic<uint64_t> progress_count_ = 0;
-  ABSL_CACHELINE_ALIGNED std::atomic<State> state_ = State::kInactive;
+  ABSL_CACHELINE_ALIGNED std::atomic<State> state_ = State::kExited;
   size_t reply_size_ = 0;
   ABSL_CACHELINE_ALIGNED std::array<std::byte, kMaxReplySize> reply_;
   std::thread thread_;

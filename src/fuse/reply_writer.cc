@@ -153,6 +153,7 @@ bool ReplyWriter::start_thread(Caller& caller) const {
     if (!caller.thread) {
       caller.thread = std::make_unique<ReplyThread>(device_descriptor_);
     }
+    caller.thread->start_if_exited();
   } catch (const std::system_error&) {
     COUNT_EVENT("fuse.reply_thread_start_failed");
     return false;

@@ -4,6 +4,8 @@
 #include <system_error>
 #include <utility>
 
+#include "system/idle_wait.h"
+
 namespace arenafs {
 
 bool BlockingPool::try_run(std::function<void()> function,
@@ -17,32 +19,22 @@ bool BlockingPool::try_run(std::function<void()> function,
     }
     if (state == State::kSpinning) break;
   }
-  if (idle_worker == nullptr) {
-    idle_worker = &workers_.emplace_back();
-    try {
-      idle_worker->thread = std::thread(&Worker::run_functions, idle_worker);
-    } catch (const std::system_error&) {
-      workers_.pop_back();
-      return false;
-    }
-  }
-  idle_worker->start_function(std::move(function), spin_duration);
-  return true;
+  if (idle_worker == nullptr) idle_worker = &workers_.emplace_back();
+  return idle_worker->start_function(std::move(function), spin_duration);
 }
 
 void BlockingPool::join_threads() {
   for (Worker& worker : workers_) {
     while (worker.state == State::kRunning) std::this_thread::sleep_for(100us);
-    worker.start_function(nullptr, Duration());
-    worker.thread.join();
+    if (worker.state != State::kExited) worker.start_function(nullptr, {});
+    if (worker.thread.joinable()) worker.thread.join();
   }
   workers_.clear();
 }
 
 void BlockingPool::Worker::run_functions() {
   using std::chrono::steady_clock;
-  while (true) {
-    state.wait(State::kSleeping);
+  while (wait_for_work(state, State::kSleeping, State::kExited)) {
     if (function == nullptr) return;
     std::exchange(function, nullptr)();
     const auto deadline = steady_clock::now() + spin_duration;
@@ -55,11 +47,21 @@ void BlockingPool::Worker::run_functions() {
   }
 }
 
-void BlockingPool::Worker::start_function(std::function<void()> next,
+bool BlockingPool::Worker::start_function(std::function<void()> next,
                                           Duration next_spin_duration) {
   function = std::move(next);
   spin_duration = next_spin_duration;
-  if (state.exchange(State::kRunning) == State::kSleeping) state.notify_one();
+  const State previous_state = state.exchange(State::kRunning);
+  if (previous_state == State::kSleeping) wake_worker(state);
+  if (previous_state != State::kExited) return true;
+  if (thread.joinable()) thread.join();
+  try {
+    thread = std::thread(&Worker::run_functions, this);
+  } catch (const std::system_error&) {
+    state = State::kExited;
+    return false;
+  }
+  return true;
 }
 
 }  // namespace arenafs

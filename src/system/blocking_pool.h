@@ -13,7 +13,7 @@ namespace arenafs {
 
 // Runs each function at once on a thread that does nothing else, so that it may
 // block for any time. The caller bounds their number. One thread at a time may
-// call the methods.
+// call the methods. A thread exits after kIdleThreadTimeout.
 class BlockingPool {
  public:
   ~BlockingPool() { join_threads(); }
@@ -26,15 +26,16 @@ class BlockingPool {
   void join_threads();
 
  private:
-  enum class State { kRunning, kSpinning, kSleeping };
+  enum class State { kRunning, kSpinning, kSleeping, kExited };
 
   struct ABSL_CACHELINE_ALIGNED Worker {
     void run_functions();
     // Requires that the worker is not running. An empty function ends it.
-    void start_function(std::function<void()> next,
+    // Returns false if its thread cannot be started.
+    bool start_function(std::function<void()> next,
                         Duration next_spin_duration);
 
-    std::atomic<State> state = State::kSleeping;
+    std::atomic<State> state = State::kExited;
     // In kRunning, only `thread` accesses these two.
     std::function<void()> function;
     Duration spin_duration{};

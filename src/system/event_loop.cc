@@ -4,9 +4,12 @@
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
+#include <algorithm>
 #include <array>
+#include <mutex>
 
 #include "base/counter.h"
+#include "system/idle_wait.h"
 #include "system/system_runtime.h"
 
 namespace arenafs {
@@ -25,6 +28,8 @@ constexpr Duration kMaxHelperSpinDuration = 300us;
 constexpr size_t kMaxSpareHelperCount = 2;
 // The lock holder cannot keep more helpers busy.
 constexpr size_t kMaxHelperCount = 8;
+// This many idle threads never exit, so that a light load starts none.
+constexpr size_t kMinStandbyThreadCount = 2;
 constexpr Duration kTakeoverDelay = 2ms;
 // This many queued calls per thread justify waking another helper.
 constexpr uint64_t kBacklogLimit = 6;
@@ -120,9 +125,10 @@ void EventLoop::run(Task<void> main_task) {
   is_stopping_ = false;
   runtime_.spawn(run_main_task(std::move(main_task)));
   run_worker();
-  // No thread starts after `is_stopping_` is set.
+  // No thread starts or retires after `is_stopping_` is set.
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
+  if (retired_thread_.joinable()) retired_thread_.join();
   blocking_pool_.join_threads();
   calls_.clear();
   runtime_.destroy_tasks();
@@ -175,8 +181,8 @@ void EventLoop::run_worker() {
     const bool has_work = claim_poller_role() && poll();
     if (runtime_.has_ready_task()) {
       run_ready_tasks();
-    } else if (!has_work && !is_stopping_) {
-      stand_by();
+    } else if (!has_work && !is_stopping_ && !stand_by()) {
+      return;
     }
   }
   resign_as_poller();
@@ -355,27 +361,44 @@ void EventLoop::resume_completed_calls() {
   }
 }
 
-void EventLoop::stand_by() {
+bool EventLoop::stand_by() {
   const bool was_poller = is_poller();
   resign_as_poller();
   // A helper that completed a call may have seen this thread as the poller.
-  if (was_poller && calls_.has_completed()) return;
+  if (was_poller && calls_.has_completed()) return true;
   const bool should_arm = was_poller && claim_standby_arming();
   ++standby_thread_count_;
   release_lock();
   if (should_arm) set_standby_events(EPOLL_CTL_MOD, EPOLLIN);
-  if (was_poller) wait_idle();
-  wait_for_poller_role();
+  if (was_poller && !wait_idle() && try_retire_thread()) return false;
+  return wait_for_poller_role();
 }
 
-void EventLoop::wait_for_poller_role() {
+bool EventLoop::wait_for_poller_role() {
   while (!claim_poller_role()) {
     run_helper();
     if (claim_poller_role()) break;
-    wait_idle();
+    if (!wait_idle() && try_retire_thread()) return false;
   }
   mutex_.lock();
   --standby_thread_count_;
+  return true;
+}
+
+bool EventLoop::try_retire_thread() {
+  std::unique_lock lock(mutex_);
+  // run() reads `threads_` without the lock once the loop is stopping.
+  if (is_stopping_ || standby_thread_count_ <= kMinStandbyThreadCount)
+    return false;
+  const auto position = std::ranges::find(threads_, std::this_thread::get_id(),
+                                          &std::thread::get_id);
+  if (position == threads_.end()) return false;
+  --standby_thread_count_;
+  std::thread previous = std::exchange(retired_thread_, std::move(*position));
+  threads_.erase(position);
+  lock.unlock();
+  if (previous.joinable()) previous.join();
+  return true;
 }
 
 void EventLoop::run_helper() {
@@ -394,12 +417,15 @@ void EventLoop::run_helper() {
   --helper_count_;
 }
 
-void EventLoop::wait_idle() {
+bool EventLoop::wait_idle() {
   epoll_event event{};
-  if (epoll_wait(standby_epoll_.get(), &event, 1, -1) <= 0) return;
+  const int event_count =
+      epoll_wait(standby_epoll_.get(), &event, 1, kIdleThreadTimeout / 1ms);
+  if (event_count <= 0) return event_count < 0;
   if (event.data.u64 == kArmedEventId) is_standby_armed_ = false;
   if (event.data.u64 == kWakeEventId) is_wake_pending_ = false;
   if (event.data.u64 == kTakeoverEventId) handle_takeover_timer();
+  return true;
 }
 
 bool EventLoop::claim_standby_arming() {
@@ -420,8 +446,7 @@ void EventLoop::start_thread() {
   try {
     threads_.emplace_back([this] {
       is_wake_pending_ = false;
-      wait_for_poller_role();
-      run_worker();
+      if (wait_for_poller_role()) run_worker();
     });
     ++standby_thread_count_;
   } catch (const std::system_error&) {

@@ -104,6 +104,7 @@ class [[nodiscard]] SubmittedCall {
 //   Helper: makes queued system calls without the lock, spins briefly between
 //           them, and replaces a poller that resigns.
 //   Idle:   sleeps. An event wakes one if there is neither poller nor helper.
+//           It exits after kIdleThreadTimeout, if enough others stand by.
 class EventLoop {
  public:
   // Calls that can block indefinitely must be limited to fewer than this.
@@ -147,7 +148,7 @@ class EventLoop {
   static constexpr uint64_t kTimerEventId = 0;
 
   Task<void> run_main_task(Task<void> main_task);
-  // Requires the lock, and releases it when the loop stops.
+  // Requires the lock, and releases it when the loop or this thread stops.
   void run_worker();
   // Returns after kTasksPerPoll tasks at most.
   void run_ready_tasks();
@@ -177,13 +178,18 @@ class EventLoop {
   void drain_queued_calls();
   void resume_completed_calls();
 
-  // Resigns as the poller, and returns when there may be work.
-  void stand_by();
-  // These three are called without the lock, and the first acquires it.
-  void wait_for_poller_role();
+  // Resigns as the poller, and returns when there may be work, or false if
+  // this thread must exit.
+  bool stand_by();
+  // These four are called without the lock. The first acquires it, unless it
+  // returns false as stand_by() does.
+  bool wait_for_poller_role();
   // Returns when there is no poller, or the spin budget is used up.
   void run_helper();
-  void wait_idle();
+  // Returns false after kIdleThreadTimeout.
+  bool wait_idle();
+  // Removes this thread from the standby threads, unless it is needed.
+  bool try_retire_thread();
   // Returns whether the caller must arm `standby_epoll_`, which it does without
   // the lock, because that can wake a thread.
   bool claim_standby_arming();
@@ -227,6 +233,8 @@ class EventLoop {
   absl::flat_hash_map<uint64_t, WatchedDescriptor*> watched_descriptors_;
   uint64_t last_watch_id_ = kTimerEventId;
   std::vector<std::thread> threads_;
+  // The next thread that retires joins it, or else run() does.
+  std::thread retired_thread_;
   // Threads that are starting, helpers or idle.
   size_t standby_thread_count_ = 0;
   // When the poller ran out of work, if no event has arrived since.
