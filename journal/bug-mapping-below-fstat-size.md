@@ -18,3 +18,16 @@ buffered handles therefore demands no refresh, and keeps this bug.
 
 That removes only the added delay (N156 stays open). At a load average near 150, `regressions/stat_starves_beside_writer` saw 108 to 149
 sizes in 60 s with the demand, and from 199 sizes in 60 s to 400 in 16 s without it. Release 0.1.0 gave 227 in 60 s, and 400 in 4.5 s.
+
+## N156: fixed
+
+`verify_inode` demanded a reply that equals the kernel's size, which a series of extending writes prevents. It now also accepts a size that those writes have raised to that of an earlier reply.
+`stat_starves_beside_writer` took 10 to 15 s in 20 runs, and 41 s in one run before, which is still below its timeout. The slowest `stat` of 8 s took 34, 35 and 34 ms, against 2, 994 and 993 ms before.
+
+## N122 before Linux 6.6: changed, not confirmed
+
+A direct write now demands the refresh there too. After a buffered one, a reply to another thread waits for up to 3 s until the kernel's cached size includes that write (`wait_for_extension`).
+Beside such a writer, a `stat` takes about 15 ms on average, instead of under 2 ms.
+
+The cases `buffered_mapping_beside_append_gets_sigbus` and `buffered_mapping_beside_extension_gets_sigbus` passed 20 runs each. But they also passed 14 runs without the change, and one each
+on 0.2.0. So did a variant whose writer had idle priority on a busy CPU.

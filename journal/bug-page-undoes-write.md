@@ -60,3 +60,6 @@ six concurrent random model checks on a loaded machine.
 
 **What remains (from the code).** The wait for a replaced page other than the write's last ends after 1 s, because its invalidation can be queued behind one that the last page blocks. The wait for
 the callers of READs ends after 1 s too, and a retrieval after 5 s. Bytes above the kernel's size of the file cannot be retrieved, so they keep the wait of 20 ms.
+
+**An attempt to reproduce that.** One process appended 64-byte records through an `O_RDWR` descriptor, two stored to the last page, and one dropped the pages every 0.2 or 3 ms by mapping an `O_DIRECT` descriptor.
+No byte was lost in five runs of 8 s with `ARENAFS_BASELINE_KERNEL=1`, or in one on Linux 6.1. No fix was tried.

@@ -23,3 +23,13 @@ the descriptor with `pidfd_getfd`, and loads the pages with a `sendfile` to `/de
 
 **What remains.** The GETATTR has no range, so asynchronous reads, 32-bit programs and callers that cannot be inspected keep the short count. So does a read whose pages are dropped
 after the load, if their second READ fails.
+
+One sequential reader, in MiB/s, in three alternating runs with `ARENAFS_BASELINE_KERNEL=1` at a load average of 25 to 35:
+
+| Call | Before | After |
+|---|---|---|
+| 4 KiB | 90, 100, 149 | 42, 84, 83 |
+| 16 KiB | 174, 233, 272 | 26, 30, 32 |
+| 1 MiB | 961, 1,008, 902 | 454, 441, 445 |
+
+Not tried: reusing the thread, and skipping the load for a range that is known to be cached.

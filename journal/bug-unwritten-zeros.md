@@ -24,3 +24,7 @@ All runs were at a load average above 80, with only 80 to 234 calls per run of t
 preempted between the page and the size.
 
 **Cost.** Beside truncations every 50 ms, a `sendfile` took 65 to 190 ms on that machine.
+
+## Later runs
+
+`sendfile_zeros_after_log_rotation` passed 20 of 20 runs, and `reads_return_unwritten_zeros` 10 of 10. Still nothing waits for a hidden caller. The short read has [its own entry](bug-short-buffered-read.md).
