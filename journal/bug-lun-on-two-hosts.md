@@ -40,6 +40,13 @@ boot, device number needs `lun move --attest-off`.
 counted as foreign, so it stored no watermark, and its registration could not commit. The owner record now states the release
 (`operator/new_device_with_replica_down`).
 
+**The refusal had no end.** A rerun of the original `two_hosts_serve_one_lun` still failed: while the first host ran, a mount that connected by name reached
+closed LUNs and got EIO. The project's copy had hidden that by stopping the first server, and no longer does. A server now resolves its name once a second
+(`wait_for_host_location`). After three results with neither its initial address nor that of a local interface, it runs the graceful stop and destroys its runtime, which
+closes every socket and lock. When the name returns it starts as a new process would, so the store's rules alone still decide who writes. `operator/host_name_moves_and_returns` tests
+the return, failed lookups and local addresses. The cost is one lookup a second, and an outage while the server's name service gives a wrong address. A release that takes more
+than 10 s is not repeated, and the new host can then need the attestation.
+
 **A paused clone.** A clone with equal ids that is paused with an admitted write looks like a reboot, and no id can tell them apart. So a registration from another boot without a release now
 withholds the granted arenas, as a move does (rules version 2). The late write then lands only in its own range. A release that only the owner record holds counts too, because the
 replicas are often gone first when all machines shut down. The test is `test_reboot_without_release_withholds_granted_arenas`. It checks the withholding, and

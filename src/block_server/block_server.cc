@@ -63,6 +63,18 @@ Task<Result<Config>> reload_config(Storage& storage, std::string path) {
 
 }  // namespace
 
+Result<BlockServerConfig> find_block_server_config(const Config& config,
+                                                   const std::string& name) {
+  const auto server =
+      std::ranges::find(config.block_servers, name, &BlockServerConfig::name);
+  if (server != config.block_servers.end() && !server->luns.empty())
+    return *server;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the configuration has no block server \"{}\" "
+                    "with at least one LUN",
+                    name);
+}
+
 class BlockServer::Implementation {
  public:
   Implementation(Runtime& runtime, const Config& config, std::string name,
@@ -79,7 +91,8 @@ class BlockServer::Implementation {
         server_(runtime, cluster_key, config.volume_id) {}
 
   Task<Result<void>> start() {
-    CO_ASSIGN_OR_RETURN(server_config_, find_server_config(config_));
+    CO_ASSIGN_OR_RETURN(server_config_,
+                        find_block_server_config(config_, name_));
     const TimePoint store_deadline = runtime_.get_time() + kMaxStoreWaitAtStart;
     Result<void> result;
     for (const LunConfig& lun : server_config_.luns) {
@@ -118,8 +131,8 @@ class BlockServer::Implementation {
     return status;
   }
 
-  Task<void> stop() {
-    const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
+  Task<void> stop(Duration timeout) {
+    const TimePoint deadline = runtime_.get_time() + timeout;
     std::vector<Task<void>> releases;
     for (auto& [lun_id, lun] : luns_) {
       releases.push_back(release_lun(lun_id, lun, deadline));
@@ -128,17 +141,6 @@ class BlockServer::Implementation {
   }
 
  private:
-  Result<BlockServerConfig> find_server_config(const Config& config) const {
-    const auto server = std::ranges::find(config.block_servers, name_,
-                                          &BlockServerConfig::name);
-    if (server != config.block_servers.end() && !server->luns.empty())
-      return *server;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the configuration has no block server \"{}\" "
-                      "with at least one LUN",
-                      name_);
-  }
-
   // Requests find the LUN only after its storage is open. kAlreadyExists means
   // that it belongs to another store.
   Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count,
@@ -191,7 +193,7 @@ class BlockServer::Implementation {
         const Config config,
         co_await reload_config(runtime_.get_storage(), config_.path));
     CO_ASSIGN_OR_RETURN(const BlockServerConfig server,
-                        find_server_config(config));
+                        find_block_server_config(config, name_));
     const auto lun = std::ranges::find(server.luns, lun_id, &LunConfig::id);
     if (lun == server.luns.end()) {
       co_return make_error(
@@ -419,6 +421,8 @@ Task<Result<void>> BlockServer::start() { return implementation_->start(); }
 proto::BlockServerStatus BlockServer::get_status() const {
   return implementation_->get_status();
 }
-Task<void> BlockServer::stop() { return implementation_->stop(); }
+Task<void> BlockServer::stop(Duration timeout) {
+  return implementation_->stop(timeout);
+}
 
 }  // namespace arenafs

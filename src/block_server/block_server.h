@@ -7,6 +7,7 @@
 #include "config/config.h"
 #include "net/credentials.h"
 #include "protocol/block.pb.h"
+#include "protocol/limits.h"
 #include "runtime/runtime.h"
 
 namespace arenafs {
@@ -43,6 +44,11 @@ Task<Result<void>> repair_lun_records(Runtime& runtime, const Config& config,
                                       const proto::Lun& registration,
                                       bool force);
 
+// Returns the entry `name` of `config.block_servers`. kInvalidArgument if it is
+// missing or has no LUN.
+Result<BlockServerConfig> find_block_server_config(const Config& config,
+                                                   const std::string& name);
+
 // Serves the LUNs of one entry of `config.block_servers` as
 // protocol/block.proto describes. Must outlive the tasks of `runtime`.
 class BlockServer {
@@ -55,9 +61,9 @@ class BlockServer {
   // metadata store: each LUN opens when it has obtained the current grants.
   // Call it once.
   Task<Result<void>> start();
-  // Drains, flushes and releases each LUN, for at most 2 s. Call it after
-  // start(), before the process exits.
-  Task<void> stop();
+  // Drains, flushes and releases each LUN, for at most `timeout`. Call it after
+  // start(). The object cannot serve again.
+  Task<void> stop(Duration timeout = kMaxServerWait);
 
   proto::BlockServerStatus get_status() const;
 

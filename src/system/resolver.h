@@ -11,6 +11,9 @@
 
 namespace arenafs {
 
+// Debian maps a machine's own name to this address.
+inline constexpr std::string_view kOwnHostNameAddress = "127.0.1.1";
+
 struct SocketAddress {
   const sockaddr* get_pointer() const {
     return reinterpret_cast<const sockaddr*>(&storage);

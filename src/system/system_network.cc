@@ -30,7 +30,7 @@ Error make_socket_error(std::string_view operation, const std::string& address,
 // to which that name means a real address, would not reach the server.
 Result<SocketAddress> choose_listening_address(const std::string& address) {
   ASSIGN_OR_RETURN(const SocketAddresses addresses, resolve_address(address));
-  if (addresses[0].format_host() != "127.0.1.1" ||
+  if (addresses[0].format_host() != kOwnHostNameAddress ||
       !parse_numeric_address(address).has_error()) {
     return addresses[0];
   }

@@ -88,6 +88,8 @@ Task<void> SystemRuntime::wait_for_stop_signal() {
   while (!is_stop_requested) co_await event->input.changed.wait();
 }
 
+bool SystemRuntime::has_stop_signal() { return is_stop_requested; }
+
 TimePoint SystemRuntime::get_time() const {
   return TimePoint(read_clock(CLOCK_BOOTTIME));
 }

@@ -36,6 +36,8 @@ class SystemRuntime final : public Runtime {
   // Completes once the process has received SIGTERM or SIGINT. The signals keep
   // their default action until the first call.
   Task<void> wait_for_stop_signal();
+  // Whether wait_for_stop_signal() would complete at once.
+  static bool has_stop_signal();
 
   // For tasks that serve descriptors of their own.
   EventLoop& get_event_loop() { return *event_loop_; }

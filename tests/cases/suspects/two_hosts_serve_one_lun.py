@@ -15,18 +15,6 @@ from fault_cluster import KIB, MIB
 from harness import wait_until
 
 
-def wait_for_refusal(cluster, lun_count):
-    """Returns whether the store refuses the third start of block-0, or lets it open a LUN."""
-    def is_refused():
-        return cluster.read_log("block-0").count("on another host") >= lun_count
-
-    def has_opened():
-        return cluster.read_log("block-0").count(" is open") > 2 * lun_count
-
-    wait_until(lambda: is_refused() or has_opened(), "the store answered the second host")
-    return is_refused()
-
-
 def run_case():
     enter_mount_namespace()
     with start_cluster(mounts=2, block_servers=1, size="32M") as cluster, attach_loop_devices(
@@ -41,26 +29,21 @@ def run_case():
             config["block_servers"][0]["address"] = f"array-host:{port}"
         cluster.start()
         a, b = cluster.get_mount_paths()
-        (a / "first").write_bytes(os.urandom(4 * MIB))
+        contents = {name: os.urandom(4 * MIB) for name in ("first", "second")}
+        (a / "first").write_bytes(contents["first"])
 
         # The name moves to a second host, which has its own page cache. In the control, the first
         # has stopped.
         old_pid = cluster.get_pid("block-0")
         if IS_CONTROL:
             cluster.kill("block-0", signal_number=signal.SIGTERM)
-        contents = {}
         try:
             hosts_path.write_text("127.0.0.3 array-host\n")
             with edit_config(cluster) as config:
                 for lun in config["block_servers"][0]["luns"]:
                     lun["path"] = devices[lun["id"]]
             cluster.start_process("block-0")
-            if wait_for_refusal(cluster, len(devices)):
-                # The name then leads to closed LUNs, until the first host releases them.
-                contents["second"] = os.urandom(4 * MIB)
-                (a / "second").write_bytes(contents["second"])
-                os.kill(old_pid, signal.SIGTERM)
-                cluster.run_command("wait-healthy")
+            (a / "second").write_bytes(contents["second"])
             # mount-0 keeps its connection to the first host, and mount-1 connects to the second.
             cluster.kill("mount-1", signal_number=signal.SIGTERM)
             cluster.start_process("mount-1")
@@ -82,7 +65,7 @@ def run_case():
             )
             return bool(failures) or reopening_count > len(devices)
         finally:
-            if not IS_CONTROL and not contents:
+            if not IS_CONTROL:
                 os.kill(old_pid, signal.SIGKILL)
 
 
