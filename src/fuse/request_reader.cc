@@ -40,6 +40,12 @@ bool has_queued_request(fuse_session* session) {
   return poll(&device, 1, /*timeout=*/0) > 0;
 }
 
+// Inside a coroutine, GCC 12 with ThreadSanitizer reports a false overread.
+void fail_request(fuse_session* session, uint64_t request_id) {
+  const fuse_out_header reply{sizeof(reply), -EIO, request_id};
+  std::ignore = write(fuse_session_fd(session), &reply, sizeof(reply));
+}
+
 }  // namespace
 
 BorrowedRequest::BorrowedRequest() : buffer_(current_buffer) {}
@@ -153,9 +159,7 @@ Task<void> RequestReader::dispatch_spooled_writes(fuse_session* session) {
     if (is_stopping_) break;
     if (size.has_error()) {
       spdlog::error("returning EIO: {}", size.get_error().message);
-      fuse_out_header reply{sizeof(reply), -EIO, request_id};
-      const iovec vector{&reply, sizeof(reply)};
-      std::ignore = writev(fuse_session_fd(session), &vector, 1);
+      fail_request(session, request_id);
     } else {
       dispatch_request(session, std::move(buffer), size.get_value());
     }
