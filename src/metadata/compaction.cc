@@ -30,8 +30,15 @@ constexpr uint64_t kReserveDivisor = 20;
 // reused, and a restore would damage a file that nobody has changed.
 bool is_unchanged_since_backup(const State& state, InodeId inode_id) {
   const InodeRow* inode = state.inodes.find_row(inode_id);
-  return inode != nullptr &&
-         inode->data_version < state.globals.event_summary.last_backup_index;
+  if (inode == nullptr) return false;
+  const EventSummaryRow& summary = state.globals.event_summary;
+  // Version 0.1.0 recorded only the time of a backup.
+  if (summary.last_backup_index == 0 && summary.last_backup_time.seconds != 0) {
+    return std::min(inode->modification_time.seconds,
+                    inode->change_time.seconds) <=
+           summary.last_backup_time.seconds;
+  }
+  return inode->data_version < summary.last_backup_index;
 }
 
 // Whether a rewrite of one slice would duplicate data that has another owner.

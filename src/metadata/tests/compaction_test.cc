@@ -80,6 +80,15 @@ class CompactionTest : public StateTest {
   LeasedFile file = create_leased_file("f");
 };
 
+TEST_F(CompactionTest, BackupWithOnlyATimeProtectsUnchangedFiles) {
+  write_slices(0, 100, 32);
+  Time& backup_time = get_state().globals.event_summary.last_backup_time;
+  backup_time = get_state().inodes.get_row(InodeId{file.inode_id}).change_time;
+  EXPECT_THAT(make_plan().slices(), SizeIs(0));
+  --backup_time.seconds;
+  EXPECT_THAT(make_plan().slices(), SizeIs(32));
+}
+
 TEST_F(CompactionTest, RunNeeds32AdjacentSlices) {
   write_slices(0, 100, 31);
   write_slices(3101, 100);
