@@ -15,6 +15,7 @@ import time
 
 import harness
 import tcp_proxy
+from administration import edit_config
 from case_calls import read_file
 from case_setup import ARENAFS, KIB, MIB
 from harness import wait_until
@@ -154,6 +155,24 @@ def enter_mount_namespace():
     """Gives this process and its children a private mount namespace."""
     assert ctypes.CDLL(None).unshare(0x20000) == 0, "unshare(CLONE_NEWNS) failed"
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+
+
+def restart_with_host_name(cluster):
+    """Restarts the cluster with block-0 at the name array-host, which resolves to 127.0.0.2.
+
+    Requires enter_mount_namespace(). Returns the path of that namespace's hosts file.
+    """
+    cluster.stop()
+    # The lookup of an unknown name must not reach a name server.
+    texts = {"hosts": "127.0.0.2 array-host\n", "nsswitch.conf": "hosts: files\n"}
+    for name, text in texts.items():
+        (cluster.directory / name).write_text(text)
+        subprocess.run(["mount", "--bind", cluster.directory / name, f"/etc/{name}"], check=True)
+    port = cluster.get_address("block-0").rpartition(":")[2]
+    with edit_config(cluster) as config:
+        config["block_servers"][0]["address"] = f"array-host:{port}"
+    cluster.start()
+    return cluster.directory / "hosts"
 
 
 def restart_mount(directory, index, proxy=None, server_prefix="", command_prefix=()):

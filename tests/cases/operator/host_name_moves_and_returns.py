@@ -4,12 +4,11 @@ name under load damage closed files (P1, P3).
 
 import os
 import signal
-import subprocess
 import time
 
 from administration import edit_config
 from case_calls import list_unreadable_files
-from case_faults import attach_loop_devices, enter_mount_namespace
+from case_faults import attach_loop_devices, enter_mount_namespace, restart_with_host_name
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from fault_cluster import KIB
 
@@ -42,17 +41,7 @@ def run_case():
         def count_messages(message):
             return cluster.read_log("block-0").count(message)
 
-        cluster.stop()
-        hosts_path, sources_path = cluster.directory / "hosts", cluster.directory / "nsswitch.conf"
-        hosts_path.write_text("127.0.0.2 array-host\n")
-        # The lookup of an unknown name must not reach a name server.
-        sources_path.write_text("hosts: files\n")
-        for path in (hosts_path, sources_path):
-            subprocess.run(["mount", "--bind", path, f"/etc/{path.name}"], check=True)
-        port = cluster.get_address("block-0").rpartition(":")[2]
-        with edit_config(cluster) as config:
-            config["block_servers"][0]["address"] = f"array-host:{port}"
-        cluster.start()
+        hosts_path = restart_with_host_name(cluster)
 
         # A failed lookup, the address of a local interface, and Debian's address for its own name.
         for text in ("", "127.0.0.1 array-host\n", "127.0.1.1 array-host\n"):

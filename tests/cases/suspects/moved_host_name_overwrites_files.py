@@ -4,12 +4,11 @@ closed file (P1, P3).
 
 import os
 import signal
-import subprocess
 import time
 
 from administration import edit_config
 from case_calls import fill_volume, list_unreadable_files
-from case_faults import attach_loop_devices, enter_mount_namespace
+from case_faults import attach_loop_devices, enter_mount_namespace, restart_with_host_name
 from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
 from fault_cluster import KIB, MIB
 
@@ -19,14 +18,7 @@ def run_case():
     with start_cluster(mounts=2, block_servers=1, size="64M") as cluster, attach_loop_devices(
         cluster.get_lun_paths()
     ) as devices:
-        cluster.stop()
-        hosts_path = cluster.directory / "hosts"
-        hosts_path.write_text("127.0.0.2 array-host\n")
-        subprocess.run(["mount", "--bind", hosts_path, "/etc/hosts"], check=True)
-        port = cluster.get_address("block-0").rpartition(":")[2]
-        with edit_config(cluster) as config:
-            config["block_servers"][0]["address"] = f"array-host:{port}"
-        cluster.start()
+        hosts_path = restart_with_host_name(cluster)
         cluster.enable_disk_stalls("block-0")
         old_pid = cluster.get_pid("block-0")
         stall_path = cluster.directory / "stalled-disks" / str(old_pid)

@@ -4,12 +4,11 @@ files give EIO (P1).
 
 import os
 import signal
-import subprocess
 import time
 
 from administration import edit_config
 from case_calls import list_unreadable_files
-from case_faults import attach_loop_devices, enter_mount_namespace
+from case_faults import attach_loop_devices, enter_mount_namespace, restart_with_host_name
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
 from harness import wait_until
@@ -20,14 +19,7 @@ def run_case():
     with start_cluster(mounts=2, block_servers=1, size="32M") as cluster, attach_loop_devices(
         cluster.get_lun_paths()
     ) as devices:
-        cluster.stop()
-        hosts_path = cluster.directory / "hosts"
-        hosts_path.write_text("127.0.0.2 array-host\n")
-        subprocess.run(["mount", "--bind", hosts_path, "/etc/hosts"], check=True)
-        port = cluster.get_address("block-0").rpartition(":")[2]
-        with edit_config(cluster) as config:
-            config["block_servers"][0]["address"] = f"array-host:{port}"
-        cluster.start()
+        hosts_path = restart_with_host_name(cluster)
         a, b = cluster.get_mount_paths()
         contents = {name: os.urandom(4 * MIB) for name in ("first", "second")}
         (a / "first").write_bytes(contents["first"])
