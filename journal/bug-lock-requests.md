@@ -19,6 +19,16 @@ file system also reports 0 for a holder outside the caller's PID namespace. The 
 It cannot be provoked. A cookie has 60 bits of a hash whose key is random for each volume, and never leaves the store. Among 10^9 names in one directory, the
 chance that nine share a hash is below 10^-68. The row was deleted.
 
+## N28: `LOCK_NB` beside a slow commit
+
+The 50 ms that `LOCK_NB` waits for a RELEASE included its own first mutation, so a slow store left none. They now start at the refusal, and end with a
+second mutation, which the log orders after an unlock that the leader has received. A refusal costs that mutation. The test is `client/flock_outlives_close_on_slow_store`.
+
+## N28 (open): a false EDEADLK
+
+`fuse_setlk` and `fuse_lk_fill` (fs/fuse/file.c, Linux commit 00793ca5d443) send the handle, a scrambled owner, the range, the type and the process ID, and not
+`FL_OFDLCK`. Without `/proc`, a cycle of description locks equals one of record locks. The daemon returns the error, because the alternative hangs real deadlocks.
+
 ## N28 (open): a lock outlives `close`
 
 `fuse_file_release` (fs/fuse/file.c, Linux 6.12) sends the RELEASE that ends a `flock` or description lock in the background, except on virtio-fs. The FLUSH that `close` waits

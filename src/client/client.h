@@ -189,9 +189,12 @@ class Client {
   // waits for the lock, and returns kInterrupted soon after `is_interrupted`
   // returns true, or kDeadlock if the holder waits for this owner. Unlocking
   // commits the file's writes first, and needs no request if the owner holds no
-  // lock.
+  // lock. It continues in the background after `unlock_deadline`.
   Task<Result<void>> set_lock(FileHandle* handle, proto::FileLock lock,
-                              std::function<bool()> is_interrupted);
+                              std::function<bool()> is_interrupted,
+                              TimePoint unlock_deadline = kNoDeadline);
+  // Returns when an operation that starts now times out.
+  TimePoint get_operation_deadline() const;
 
  private:
   std::unique_ptr<ClientComponents> components_;

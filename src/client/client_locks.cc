@@ -117,15 +117,15 @@ Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
 }
 
 Task<Result<void>> unlock(ClientComponents& client, FileHandle& handle,
-                          const proto::FileLock& lock) {
+                          const proto::FileLock& lock, TimePoint deadline) {
   const OpenInode& inode = *handle.inode;
   const auto owner = inode.lock_owners.find({lock.owner(), lock.is_flock()});
   if (owner == inode.lock_owners.end()) co_return {};
   const uint64_t initial_loss_count =
       std::exchange(owner->second->lock_loss_count, get_loss_count(inode));
   const auto outcome = client.start_unlock(handle.inode, lock);
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      client.begin_operation(handle));
+  CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(handle));
+  operation.deadline = std::min(operation.deadline, deadline);
   CO_RETURN_IF_ERROR(
       co_await wait_for_unlocks(client, operation, *handle.inode));
   // The next holder will not find the writes that the lock protected.
@@ -180,12 +180,18 @@ Task<Result<proto::FileLock>> Client::test_lock(FileHandle* handle,
   co_return co_await find_conflict(client, operation, lock, LockQuery::kTest);
 }
 
+TimePoint Client::get_operation_deadline() const {
+  return components_->runtime.get_time() +
+         components_->timers.operation_timeout;
+}
+
 Task<Result<void>> Client::set_lock(FileHandle* handle, proto::FileLock lock,
-                                    std::function<bool()> is_interrupted) {
+                                    std::function<bool()> is_interrupted,
+                                    TimePoint unlock_deadline) {
   ClientComponents& client = *components_;
   lock.set_inode_id(to_integer(handle->inode->id));
   if (lock.type() == proto::FileLock::UNLOCKED) {
-    co_return co_await unlock(client, *handle, lock);
+    co_return co_await unlock(client, *handle, lock, unlock_deadline);
   }
   Result<void> result = co_await try_lock(client, *handle, lock);
   if (result.has_error(ErrorCode::kWouldBlock) && lock.is_flock()) {

@@ -36,18 +36,22 @@ Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
   co_return {};
 }
 
-// Repeats a refused request until `deadline`. A wait at the leader would end
-// the hold on the fence of the lock's holder, and count in deadlock detection.
+// Repeats a request for `timeout` after its refusal. A wait at the leader would
+// end the hold on the fence of the lock's holder, and count in deadlock
+// detection.
 Task<Result<void>> poll_for_lock(FileSystem& file_system, FileHandle* file,
-                                 proto::FileLock lock, TimePoint deadline) {
+                                 proto::FileLock lock, Duration timeout) {
   Client& client = file_system.client;
   Result<void> result = co_await client.set_lock(file, lock, nullptr);
-  while (result.has_error(ErrorCode::kWouldBlock) &&
-         file_system.runtime.get_time() < deadline) {
+  const TimePoint deadline = file_system.runtime.get_time() + timeout;
+  bool has_expired = timeout == Duration::zero();
+  while (result.has_error(ErrorCode::kWouldBlock) && !has_expired) {
     co_await file_system.runtime.sleep_for(kReleasePollInterval);
     CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
                         co_await client.test_lock(file, lock));
-    if (conflict.type() == proto::FileLock::UNLOCKED) {
+    has_expired = file_system.runtime.get_time() >= deadline;
+    // Unlike a query, a mutation follows an unlock that is not committed yet.
+    if (conflict.type() == proto::FileLock::UNLOCKED || has_expired) {
       result = co_await client.set_lock(file, lock, nullptr);
     }
   }
@@ -88,15 +92,15 @@ Task<bool> pass_inode_lock(Request request, InodeId inode_id) {
   co_return co_await file_system.buffered_io.pass_inode_lock(inode_id);
 }
 
-// Waits for a conflicting lock until `deadline`.
+// Waits up to `timeout` for a conflicting lock.
 Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
-                               proto::FileLock lock, TimePoint deadline) {
+                               proto::FileLock lock, Duration timeout) {
   FileSystem& file_system = request.get_file_system();
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
   Task<Result<void>> locking =
-      deadline == kNoDeadline
+      timeout == Duration::max()
           ? wait_for_lock(request, handle.file, lock)
-          : poll_for_lock(file_system, handle.file, lock, deadline);
+          : poll_for_lock(file_system, handle.file, lock, timeout);
   Result<void> result = co_await locking;
   if (!result.has_error() && !is_unlock) {
     result = co_await file_system.mapping_owner.check_lock(handle.inode_id,
@@ -119,7 +123,7 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
 
 // Locks also order the accesses through shared mappings.
 Task<Result<void>> set_lock(Request request, fuse_file_info info,
-                            proto::FileLock lock, TimePoint deadline) {
+                            proto::FileLock lock, Duration timeout) {
   const OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
   PageWriter& page_writer = file_system.page_writer;
@@ -136,7 +140,7 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
     }
   }
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
-  CO_RETURN_IF_ERROR(co_await change_lock(request, handle, lock, deadline));
+  CO_RETURN_IF_ERROR(co_await change_lock(request, handle, lock, timeout));
   // The next holder does not see the stores that were refused.
   if (is_unlock) {
     CO_RETURN_IF_ERROR(co_await page_writer.complete_unlock(
@@ -150,7 +154,7 @@ Task<Result<void>> set_record_lock(Request request, fuse_ino_t /*inode*/,
                                    fuse_file_info info, struct flock lock,
                                    int is_blocking) {
   return set_lock(request, info, convert_to_file_lock(lock, info.lock_owner),
-                  is_blocking != 0 ? kNoDeadline : TimePoint::min());
+                  is_blocking != 0 ? Duration::max() : Duration::zero());
 }
 
 Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
@@ -161,11 +165,9 @@ Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
   if ((operation & LOCK_EX) != 0) whole_file.l_type = F_WRLCK;
   proto::FileLock lock = convert_to_file_lock(whole_file, info.lock_owner);
   lock.set_is_flock(true);
-  const TimePoint deadline =
-      (operation & LOCK_NB) == 0
-          ? kNoDeadline
-          : request.get_file_system().runtime.get_time() + kReleaseTimeout;
-  return set_lock(request, info, std::move(lock), deadline);
+  const Duration timeout =
+      (operation & LOCK_NB) == 0 ? Duration::max() : kReleaseTimeout;
+  return set_lock(request, info, std::move(lock), timeout);
 }
 
 }  // namespace

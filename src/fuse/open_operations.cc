@@ -196,6 +196,7 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
     co_await request.reply(fuse_reply_err, 0);
     co_return {};
   }
+  const TimePoint deadline = client.get_operation_deadline();
   const Result<void> pages_flushed =
       co_await file_system.page_writer.prepare_flush(
           handle.inode_id, handle.file, /*releases_locks=*/true);
@@ -206,8 +207,10 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
   const proto::FileLock lock =
       convert_to_file_lock(whole_file, info.lock_owner);
   file_system.mapping_owner.record_lock(handle.inode_id, lock);
-  // The client continues a failed unlock in the background.
-  std::ignore = co_await client.set_lock(handle.file, lock, nullptr);
+  // The client continues a failed unlock in the background. A commit that
+  // advances can outlast `deadline`, so its success restarts the timeout.
+  std::ignore = co_await client.set_lock(
+      handle.file, lock, nullptr, flushed.has_error() ? deadline : kNoDeadline);
   if (pages_flushed.has_error()) co_return pages_flushed;
   if (flushed.has_error()) co_return flushed.get_error();
   co_await request.reply(fuse_reply_err, 0);
