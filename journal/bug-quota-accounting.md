@@ -35,6 +35,12 @@ Tests: that script, `test_unlinked_files_take_room_only_while_they_are_open`, `N
 Cost: 16 bytes per directory, snapshot 5 and rules 2. A write at a full quota waits for the grace period of the deleted file,
 which is 100 ms, or 2 s after a replacement.
 
+## An open file that another mount moves into a quota
+
+Its writer kept the old allowance until its next commit, and wrote 4.25 MiB under a limit of 1 MiB (`suspects/moved_open_file_exceeds_quota`).
+After such a rename, the leader now asks for the release of the write leases of the moved file, or of those below a moved directory. The next write
+gets the new allowance with its lease. The rename waits for that for up to 1 s, so a writer that stalls for longer can still overshoot by its uncommitted data.
+
 ## Still open
 
 Several hard links that each fit can exceed a limit once their outside names are removed, and so can a file that grows after its

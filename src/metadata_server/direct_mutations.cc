@@ -5,6 +5,7 @@
 #include <array>
 
 #include "metadata_server/early_recall.h"
+#include "metadata_server/quota_moves.h"
 #include "metadata_server/requests.h"
 #include "metadata_server/time_updates.h"
 
@@ -75,6 +76,7 @@ bool DirectMutations::try_propose(ServerCall& call) {
   const Generation generation{request.mutation().generation()};
   if (!is_plain(request.mutation()) ||
       updates_time_of_leased_file(term_, request.mutation()) ||
+      !list_entering_inodes(term_, request.mutation()).empty() ||
       !is_admissible(term_, call.get_principal(), generation)) {
     return false;
   }

@@ -5,6 +5,7 @@
 #include "metadata/state.h"
 #include "metadata_server/cache_updates.h"
 #include "metadata_server/early_recall.h"
+#include "metadata_server/quota_moves.h"
 #include "metadata_server/requests.h"
 #include "metadata_server/time_updates.h"
 #include "metadata_server/withheld_space.h"
@@ -284,6 +285,7 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   const bool is_cut_off = needs_space && term.is_active() &&
                           excludes_all_luns(term, request.acquire_grant());
   co_await wait_for_earlier_writes(term, request);
+  std::vector<InodeId> entering_ids = list_entering_inodes(term, request);
   const std::optional<InodeId> inode_id = find_contended_inode(term, request);
   Task<Result<AppliedCommand>> execution =
       inode_id.has_value()
@@ -294,6 +296,8 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
     co_await resolve_grant_refusal(term, generation, is_cut_off, applied,
                                    deadline);
   }
+  if (!entering_ids.empty() && !applied.result.has_error())
+    co_await renew_allowances(term, std::move(entering_ids));
   CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
   complete_cache_update(term, update, applied.result);
   co_return std::move(applied.result);

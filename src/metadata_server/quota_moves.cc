@@ -1,0 +1,69 @@
+#include "metadata_server/quota_moves.h"
+
+#include <algorithm>
+
+#include "metadata/directory_totals.h"
+#include "metadata_server/leader_term.h"
+#include "metadata_server/lease_releases.h"
+#include "protocol/quota.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+// Returns the innermost directory with a byte limit, or zero.
+InodeId find_limited_directory(const metadata::State& state,
+                               InodeId directory_id) {
+  while (const auto* directory = state.directories.find_row(directory_id)) {
+    const metadata::QuotaRow* quota = state.quotas.find_row(directory_id);
+    if (quota != nullptr && quota->byte_limit != kNoQuotaLimit)
+      return directory_id;
+    directory_id = directory->parent_id;
+  }
+  return {};
+}
+
+bool is_in_subtree(const metadata::State& state, InodeId inode_id,
+                   InodeId root_id) {
+  while (inode_id != root_id && inode_id != InodeId{})
+    inode_id = metadata::find_charged_directory(state, inode_id);
+  return inode_id == root_id;
+}
+
+}  // namespace
+
+std::vector<InodeId> list_entering_inodes(const LeaderTerm& term,
+                                          const proto::Mutation& request) {
+  const proto::Rename& rename = request.rename();
+  if (rename.source_parent_id() == rename.target_parent_id()) return {};
+  const auto state = term.state.get_state();
+  if (state->quotas.get_rows().empty()) return {};
+  std::vector<InodeId> inode_ids;
+  const auto add_entry = [&](InodeId parent_id, const std::string& name,
+                             InodeId new_parent_id) {
+    const InodeId quota_id = find_limited_directory(*state, new_parent_id);
+    if (quota_id == InodeId{} || is_in_subtree(*state, parent_id, quota_id))
+      return;
+    const auto slot = metadata::find_entry(*state, parent_id, name);
+    if (!slot.has_error() && slot.get_value().is_present())
+      inode_ids.push_back(slot.get_value().inode_id);
+  };
+  const InodeId source_id{rename.source_parent_id()};
+  const InodeId target_id{rename.target_parent_id()};
+  add_entry(source_id, rename.source_name(), target_id);
+  if (rename.exchange()) add_entry(target_id, rename.target_name(), source_id);
+  return inode_ids;
+}
+
+Task<void> renew_allowances(LeaderTerm& term, std::vector<InodeId> inode_ids) {
+  std::vector<InodeId> file_ids = inode_ids;
+  for (const InodeId inode_id : inode_ids) {
+    const auto state = term.state.get_state();
+    if (state->directories.find_row(inode_id) == nullptr) continue;
+    for (const auto& [file_id, lease] : state->write_leases.get_rows()) {
+      if (is_in_subtree(*state, file_id, inode_id)) file_ids.push_back(file_id);
+    }
+  }
+  return request_lease_releases(term, std::move(file_ids));
+}
+
+}  // namespace arenafs::metadata_server
