@@ -40,13 +40,25 @@ which is 100 ms, or 2 s after a replacement.
 Its writer kept the old allowance until its next commit, and wrote 4.25 MiB under a limit of 1 MiB (`suspects/moved_open_file_exceeds_quota`).
 After such a rename, the leader now asks for the release of the write leases of the moved file, or of those below a moved directory. The next write
 gets the new allowance with its lease. The rename waits for that for up to 1 s, so a writer that stalls for longer can still overshoot by its uncommitted data.
+A `link` into a quota does the same.
 
-## Still open
+## Several hard links that each fit
 
-Several hard links that each fit can exceed a limit once their outside names are removed, and so can a file that grows after its
-link (`suspects/hard_links_exceed_quota`). Those bytes were first written with the room of another directory, and the quota then
-refuses all growth. Every exact rule breaks a promise:
+The same test brought 8 MiB into a quota of 1 MiB by eight links, and then removed their outside names (`suspects/hard_links_exceed_quota`). A file
+could also grow after its link. Each link had been checked, but took no room until the charge followed.
 
-- Refusing the removal of the outside name lets one user's link stop another user's deletion.
-- Reserving the bytes for each link counts a file twice if both names are in one quota. Avoiding that needs a scan of the subtree
-  at each rename of a directory.
+From `rules_version` 2 on, a quota limits the distinct inodes with a name in its subtree, so a removal never raises what it limits.
+`quota_links.cc` keeps the difference from the charged totals in two indexes, which snapshots omit. They replace the check "as if the charge followed".
+The model of `random_test.cc` now counts names, and needs no rule for a charge that passes on.
+
+| Rejected option | Reason |
+|---|---|
+| Refusing the removal of the outside name | One user's link would stop another user's deletion |
+| Reserving the bytes for each link | A file with two names in one quota would count twice |
+| EXDEV for a link into another quota | It refuses links that fit, and a directory's rename can still bring them |
+
+Tests: that script, `HardLinkTakesRoomOnceInEachQuota`, `DirectoryBringsItsHardLinksIntoAQuota` and `QuotasRefuseExactlyWhatTheModelDoes`.
+
+Cost: a new quota, and a rename of a directory across a quota's boundary, visit the hard links below it. With 300,000 such files in 1,000 directories,
+they took 226 ms and 296 to 341 ms in the state machine, and the rename of one of those directories 0.5 ms (one run, on a busy machine). Loading a snapshot
+repeats the visit for each quota. A link in a full quota now also stops the file's growth through its other names.

@@ -63,6 +63,7 @@ void recharge_unlinked_files(State& state, const Transfer& removal) {
 Transfer plan_link(const State& state, InodeId inode_id, const InodeRow& inode,
                    InodeId parent_id) {
   Transfer transfer{inode_id, get_totals(state, inode_id, inode)};
+  transfer.new_parent_id = parent_id;
   if (inode_id != InodeId{} && inode.link_count > 0) {
     transfer.source_id = find_charged_directory(state, inode_id);
   }
@@ -77,6 +78,8 @@ Transfer plan_move(const State& state, const EntrySlot& slot,
   const InodeRow& inode = state.inodes.get_row(slot.inode_id);
   Transfer transfer{slot.inode_id, get_totals(state, slot.inode_id, inode),
                     slot.key.parent_id, parent_id};
+  transfer.old_parent_id = slot.key.parent_id;
+  transfer.new_parent_id = parent_id;
   if (S_ISDIR(inode.mode) || inode.link_count == 1) return transfer;
   transfer.has_several_links =
       inode.link_count > 2 || parent_id != kNoDirectory;
@@ -132,6 +135,13 @@ InodeId find_charged_directory(const State& state, InodeId inode_id) {
   }
   const std::optional<EntryKey> link = find_first_link(state, inode_id);
   return link ? link->parent_id : kNoDirectory;
+}
+
+bool is_in_subtree(const State& state, InodeId inode_id, InodeId root_id) {
+  while (inode_id != root_id && inode_id != kNoDirectory) {
+    inode_id = find_charged_directory(state, inode_id);
+  }
+  return inode_id == root_id;
 }
 
 void add_file_bytes(State& state, InodeId inode_id, uint64_t byte_count) {

@@ -20,8 +20,7 @@ struct Transfer {
   InodeId target_id{};
   // Afterwards.
   bool has_several_links = false;
-  // The directories that lose and gain the name, which the charge can follow
-  // later. Only check_transfers() reads them. Zero means none.
+  // The directories that lose and gain the name. Zero means none.
   InodeId old_parent_id{};
   InodeId new_parent_id{};
 };
@@ -43,6 +42,22 @@ void release_unlinked_file(State& state, InodeId inode_id);
 // Returns the directory to which an inode is charged: for a directory its
 // parent. Zero for the root and for an uncharged inode without links.
 InodeId find_charged_directory(const State& state, InodeId inode_id);
+
+// Whether the inode is `root_id`, or is charged to a directory in its subtree.
+bool is_in_subtree(const State& state, InodeId inode_id, InodeId root_id);
+
+// Calls visit(id, totals, quota) for the directory and each of its ancestors
+// that has a quota, from the inside out. `directory_id` may be zero.
+template <typename Visitor>
+void visit_quotas(const State& state, InodeId directory_id, Visitor visit) {
+  while (directory_id != InodeId{}) {
+    const DirectoryRow& directory = state.directories.get_row(directory_id);
+    if (const QuotaRow* quota = state.quotas.find_row(directory_id)) {
+      visit(directory_id, directory.totals, *quota);
+    }
+    directory_id = directory.parent_id;
+  }
+}
 
 // Adds `byte_count`, modulo 2^64, to the charge of a file.
 void add_file_bytes(State& state, InodeId inode_id, uint64_t byte_count);

@@ -7,6 +7,7 @@
 #include "metadata/directory_totals.h"
 #include "metadata/inodes.h"
 #include "metadata/pending_holes.h"
+#include "metadata/quota_links.h"
 #include "metadata/space.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
@@ -143,6 +144,7 @@ FileEditor::FileEditor(Context& context, InodeId inode_id)
 
 FileEditor::~FileEditor() {
   add_file_bytes(context_.state, inode_id_, added_bytes_);
+  add_uncharged_bytes(context_.state, inode_id_, added_bytes_);
 }
 
 void FileEditor::erase_range(uint64_t start, uint64_t end) {

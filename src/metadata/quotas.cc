@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "metadata/inodes.h"
+#include "metadata/state_machine.h"
 #include "protocol/quota.h"
 
 namespace arenafs::metadata {
@@ -15,36 +16,31 @@ namespace {
 
 constexpr size_t kListPageSize = 256 * kKiB;
 
-// Calls visit(id, totals, quota) for the directory and each of its ancestors
-// that has a quota, from the inside out. `directory_id` may be zero.
-template <typename Visitor>
-void visit_quotas(const State& state, InodeId directory_id, Visitor visit) {
-  while (directory_id != InodeId{}) {
-    const DirectoryRow& directory = state.directories.get_row(directory_id);
-    if (const QuotaRow* quota = state.quotas.find_row(directory_id)) {
-      visit(directory_id, directory.totals, *quota);
-    }
-    directory_id = directory.parent_id;
-  }
+// Returns what takes room in a quota, apart from unlinked files.
+Totals get_used_totals(const State& state, InodeId quota_id,
+                       uint32_t rules_version) {
+  Totals used = state.directories.get_row(quota_id).totals;
+  if (rules_version >= 2) used += get_uncharged_totals(state, quota_id);
+  return used;
 }
 
-// Returns the quotas that the name enters, and that do not count its inode.
-absl::btree_set<InodeId> list_uncharged_quotas(const State& state,
-                                               const Transfer& transfer) {
-  absl::btree_set<InodeId> quota_ids;
-  if (!transfer.has_several_links) return quota_ids;
-  visit_quotas(state, transfer.new_parent_id,
-               [&](InodeId quota_id, const Totals&, const QuotaRow&) {
-                 quota_ids.insert(quota_id);
-               });
-  for (const InodeId directory_id :
-       {transfer.old_parent_id, transfer.target_id}) {
-    visit_quotas(state, directory_id,
-                 [&](InodeId quota_id, const Totals&, const QuotaRow&) {
-                   quota_ids.erase(quota_id);
-                 });
+// As visit_quotas(), for the quotas that cover a name of a file or the contents
+// of a directory, and with get_used_totals().
+template <typename Visitor>
+void visit_covering_quotas(const State& state, InodeId inode_id,
+                           uint32_t rules_version, Visitor visit) {
+  const auto visit_quota = [&](InodeId quota_id, const auto&...) {
+    visit(quota_id, get_used_totals(state, quota_id, rules_version),
+          state.quotas.get_row(quota_id));
+  };
+  const bool is_directory = state.directories.find_row(inode_id) != nullptr;
+  visit_quotas(
+      state, is_directory ? inode_id : find_charged_directory(state, inode_id),
+      visit_quota);
+  if (rules_version < 2) return;
+  for (const InodeId quota_id : list_uncharged_quotas(state, inode_id)) {
+    visit_quota(quota_id);
   }
-  return quota_ids;
 }
 
 // `change` is modulo 2^64.
@@ -66,11 +62,12 @@ void keep_tighter_limit(uint64_t used, uint64_t limit,
 // get_unlinked_bytes(quota_id, totals) adds to the use of each quota.
 template <typename Getter>
 std::optional<uint64_t> find_least_room(const State& state, InodeId inode_id,
+                                        uint32_t rules_version,
                                         Getter get_unlinked_bytes) {
   if (state.quotas.get_rows().empty()) return std::nullopt;
   std::optional<proto::QuotaLimit> tightest;
-  visit_quotas(
-      state, find_charged_directory(state, inode_id),
+  visit_covering_quotas(
+      state, inode_id, rules_version,
       [&](InodeId quota_id, const Totals& used, const QuotaRow& quota) {
         keep_tighter_limit(used.used_bytes + get_unlinked_bytes(quota_id, used),
                            quota.byte_limit, tightest);
@@ -90,9 +87,11 @@ size_t append_usage(const State& state, InodeId inode_id,
 
 }  // namespace
 
-Result<void> check_transfers(const State& state,
+Result<void> check_transfers(const Context& context,
                              std::initializer_list<Transfer> transfers,
+                             const LinkChanges& link_changes,
                              const Transfer& forced_transfer) {
+  const State& state = context.state;
   if (state.quotas.get_rows().empty()) return {};
   absl::btree_map<InodeId, Totals> changes;
   const auto add_change = [&](InodeId directory_id, const Totals& change) {
@@ -107,15 +106,17 @@ Result<void> check_transfers(const State& state,
                  changes.erase(quota_id);
                });
   for (const Transfer& transfer : transfers) {
-    for (const InodeId quota_id : list_uncharged_quotas(state, transfer)) {
-      changes[quota_id] += transfer.totals;
-    }
     if (transfer.source_id == transfer.target_id) continue;
     add_change(transfer.source_id, -transfer.totals);
     add_change(transfer.target_id, transfer.totals);
   }
+  if (context.rules_version >= 2) {
+    for (const auto& [quota_id, change] : link_changes.uncharged_totals) {
+      changes[quota_id] += change;
+    }
+  }
   for (const auto& [quota_id, change] : changes) {
-    const Totals& used = state.directories.get_row(quota_id).totals;
+    const Totals used = get_used_totals(state, quota_id, context.rules_version);
     const QuotaRow& quota = state.quotas.get_row(quota_id);
     if (exceeds_limit(used.used_bytes, change.used_bytes, quota.byte_limit)) {
       return make_error(ErrorCode::kQuotaExceeded,
@@ -133,10 +134,11 @@ Result<void> check_transfers(const State& state,
 }
 
 std::optional<uint64_t> find_remaining_bytes(const State& state,
-                                             InodeId inode_id) {
-  return find_least_room(state, inode_id, [](InodeId, const Totals& used) {
-    return used.unlinked_bytes;
-  });
+                                             InodeId inode_id,
+                                             uint32_t rules_version) {
+  return find_least_room(
+      state, inode_id, rules_version,
+      [](InodeId, const Totals& used) { return used.unlinked_bytes; });
 }
 
 std::optional<uint64_t> find_remaining_bytes(
@@ -154,20 +156,18 @@ std::optional<uint64_t> find_remaining_bytes(
                    held_bytes[quota_id] += charge.second;
                  });
   }
-  return find_least_room(state, inode_id, [&](InodeId quota_id, const Totals&) {
-    return held_bytes[quota_id];
-  });
+  return find_least_room(
+      state, inode_id, kRulesVersion,
+      [&](InodeId quota_id, const Totals&) { return held_bytes[quota_id]; });
 }
 
 void store_tightest_limits(const State& state, InodeId inode_id,
                            proto::Usage& usage) {
-  if (state.directories.find_row(inode_id) == nullptr) {
-    inode_id = find_charged_directory(state, inode_id);
-  }
   std::optional<proto::QuotaLimit> bytes;
   std::optional<proto::QuotaLimit> inodes;
-  visit_quotas(
-      state, inode_id, [&](InodeId, const Totals& used, const QuotaRow& quota) {
+  visit_covering_quotas(
+      state, inode_id, kRulesVersion,
+      [&](InodeId, const Totals& used, const QuotaRow& quota) {
         keep_tighter_limit(used.used_bytes, quota.byte_limit, bytes);
         keep_tighter_limit(used.get_inode_count(), quota.inode_limit, inodes);
         if (used.unlinked_bytes > 0 && quota.byte_limit != kNoQuotaLimit)

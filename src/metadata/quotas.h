@@ -5,23 +5,26 @@
 #include <initializer_list>
 #include <optional>
 
-#include "metadata/directory_totals.h"
+#include "metadata/quota_links.h"
 #include "protocol/admin.pb.h"
 #include "protocol/quota.pb.h"
 
 namespace arenafs::metadata {
 
 // kQuotaExceeded if the transfers together raise a total, to above its limit.
-// A name that enters a quota without its charge counts as if the charge
-// followed. `forced_transfer` counts only for the totals that it lowers.
-Result<void> check_transfers(const State& state,
+// `link_changes` is their result of plan_link_changes(). Before rules_version
+// 2, only the charge of a file takes room. `forced_transfer` counts only for
+// the totals that it lowers.
+Result<void> check_transfers(const Context& context,
                              std::initializer_list<Transfer> transfers,
+                             const LinkChanges& link_changes = {},
                              const Transfer& forced_transfer = {});
 
 // Returns the bytes by which a file can grow, if a byte limit covers it.
 // Unlinked files reduce them until their reclaim.
 std::optional<uint64_t> find_remaining_bytes(const State& state,
-                                             InodeId inode_id);
+                                             InodeId inode_id,
+                                             uint32_t rules_version);
 
 // As find_remaining_bytes(), but counts only the unlinked files `held_ids`.
 std::optional<uint64_t> find_remaining_bytes(

@@ -1,10 +1,17 @@
 #include "metadata/state.h"
 
+#include "metadata/quota_links.h"
+
 namespace arenafs::metadata {
 
 void index_row(const State& /*state*/, Indexes& indexes, InodeId inode_id,
                const InodeRow& inode) {
   if (inode.link_count == 0) indexes.unlinked_inode_ids.insert(inode_id);
+}
+
+void index_row(const State& state, Indexes& indexes, InodeId inode_id,
+               const QuotaRow& /*quota*/) {
+  index_quota_links(state, indexes, inode_id);
 }
 
 void index_row(const State& /*state*/, Indexes& indexes, uint64_t address,

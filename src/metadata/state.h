@@ -1,6 +1,7 @@
 // The tables of the state machine and the indexes derived from them.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <compare>
@@ -44,9 +45,18 @@ struct OpenWriterKey {
 
 // NOLINTEND(modernize-use-nullptr)
 
+// A file, and the directory of a quota.
+using QuotaLinkKey = std::pair<InodeId, InodeId>;
+
 // A function of the tables. Snapshots omit it.
 struct Indexes {
   absl::btree_set<InodeId> unlinked_inode_ids;
+
+  // See quota_links.h. Both omit zeros. The first counts the names of a file
+  // under a quota, less one if its charge is there. The second has, by quota,
+  // the files with a name there whose charge is elsewhere.
+  absl::btree_map<QuotaLinkKey, uint64_t> extra_link_counts;
+  absl::btree_map<InodeId, Totals> uncharged_totals;
 
   // Arenas with a row, free bytes and no grant, that are not withheld.
   absl::btree_set<GrantableArena> grantable_arenas;
@@ -153,6 +163,8 @@ void for_each_table(StateType& state, Visitor visit) {
 // in for_each_table(), and they need not be consistent.
 void index_row(const State& state, Indexes& indexes, InodeId inode_id,
                const InodeRow& inode);
+void index_row(const State& state, Indexes& indexes, InodeId inode_id,
+               const QuotaRow& quota);
 void index_row(const State& state, Indexes& indexes, uint64_t address,
                const ArenaRow& arena);
 void index_row(const State& state, Indexes& indexes, uint64_t address,

@@ -1,7 +1,5 @@
 #include "metadata_server/quota_moves.h"
 
-#include <algorithm>
-
 #include "metadata/directory_totals.h"
 #include "metadata_server/leader_term.h"
 #include "metadata_server/lease_releases.h"
@@ -22,11 +20,23 @@ InodeId find_limited_directory(const metadata::State& state,
   return {};
 }
 
-bool is_in_subtree(const metadata::State& state, InodeId inode_id,
-                   InodeId root_id) {
-  while (inode_id != root_id && inode_id != InodeId{})
-    inode_id = metadata::find_charged_directory(state, inode_id);
-  return inode_id == root_id;
+// Whether a name that moves between these parents gets another byte limit.
+// `old_parent_id` is zero for a new name.
+bool enters_quota(const metadata::State& state, InodeId old_parent_id,
+                  InodeId new_parent_id) {
+  const InodeId quota_id = find_limited_directory(state, new_parent_id);
+  return quota_id != InodeId{} &&
+         !metadata::is_in_subtree(state, old_parent_id, quota_id);
+}
+
+bool has_name_in_subtree(const metadata::State& state, InodeId inode_id,
+                         InodeId root_id) {
+  for (const auto& [link, row] : metadata::get_links(state, inode_id)) {
+    if (metadata::is_in_subtree(state, link.entry.parent_id, root_id))
+      return true;
+  }
+  // An unlinked file has only its charge.
+  return metadata::is_in_subtree(state, inode_id, root_id);
 }
 
 }  // namespace
@@ -34,15 +44,25 @@ bool is_in_subtree(const metadata::State& state, InodeId inode_id,
 std::vector<InodeId> list_entering_inodes(const LeaderTerm& term,
                                           const proto::Mutation& request) {
   const proto::Rename& rename = request.rename();
-  if (rename.source_parent_id() == rename.target_parent_id()) return {};
+  // The mount that links an unnamed file is its only writer.
+  const bool is_link = request.has_link() && !request.link().is_unnamed();
+  if (!is_link && rename.source_parent_id() == rename.target_parent_id()) {
+    return {};
+  }
   const auto state = term.state.get_state();
   if (state->quotas.get_rows().empty()) return {};
   std::vector<InodeId> inode_ids;
+  if (is_link) {
+    const InodeId inode_id{request.link().inode_id()};
+    if (enters_quota(*state, metadata::find_charged_directory(*state, inode_id),
+                     InodeId{request.link().parent_id()})) {
+      inode_ids.push_back(inode_id);
+    }
+    return inode_ids;
+  }
   const auto add_entry = [&](InodeId parent_id, const std::string& name,
                              InodeId new_parent_id) {
-    const InodeId quota_id = find_limited_directory(*state, new_parent_id);
-    if (quota_id == InodeId{} || is_in_subtree(*state, parent_id, quota_id))
-      return;
+    if (!enters_quota(*state, parent_id, new_parent_id)) return;
     const auto slot = metadata::find_entry(*state, parent_id, name);
     if (!slot.has_error() && slot.get_value().is_present())
       inode_ids.push_back(slot.get_value().inode_id);
@@ -60,7 +80,8 @@ Task<void> renew_allowances(LeaderTerm& term, std::vector<InodeId> inode_ids) {
     const auto state = term.state.get_state();
     if (state->directories.find_row(inode_id) == nullptr) continue;
     for (const auto& [file_id, lease] : state->write_leases.get_rows()) {
-      if (is_in_subtree(*state, file_id, inode_id)) file_ids.push_back(file_id);
+      if (has_name_in_subtree(*state, file_id, inode_id))
+        file_ids.push_back(file_id);
     }
   }
   return request_lease_releases(term, std::move(file_ids));

@@ -32,7 +32,8 @@ void describe_quota_reclaim(LeaderTerm& term, const proto::Query& request,
   const auto held_ids = term.reclaim.list_held_inodes(now - wait);
   const std::optional<uint64_t> remaining_bytes =
       held_ids ? metadata::find_remaining_bytes(*state, inode_id, *held_ids)
-               : metadata::find_remaining_bytes(*state, inode_id);
+               : metadata::find_remaining_bytes(*state, inode_id,
+                                                metadata::kRulesVersion);
   if (!remaining_bytes) return;
   usage.mutable_byte_quota()->set_limit(*remaining_bytes);
   usage.mutable_byte_quota()->set_used(0);

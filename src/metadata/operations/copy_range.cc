@@ -76,8 +76,8 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
                                         InodeId{request.target_id()},
                                         target_offset, length, slices.size()));
   }
-  const std::optional<uint64_t> remaining_bytes =
-      find_remaining_bytes(context.state, InodeId{request.target_id()});
+  const std::optional<uint64_t> remaining_bytes = find_remaining_bytes(
+      context.state, InodeId{request.target_id()}, context.rules_version);
   const uint64_t added_bytes =
       count_mapped_bytes(slices, source_offset, length);
   const uint64_t erased_bytes =

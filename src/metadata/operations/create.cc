@@ -116,7 +116,7 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
   const InodeRow inode = make_inode(request, parent, default_acl);
   Transfer transfer = plan_link(state, InodeId{}, inode, parent_id);
   if (!request.is_unnamed())
-    RETURN_IF_ERROR(check_transfers(state, {transfer}));
+    RETURN_IF_ERROR(check_transfers(context, {transfer}));
   const InodeId inode_id = transfer.inode_id = insert_inode(context, inode);
   context.effects.changed_keys.push_back({inode_id});
   if (request.is_unnamed()) {

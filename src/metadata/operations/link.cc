@@ -32,11 +32,12 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
   }
   RETURN_IF_ERROR(
       check_publication(context, inode_id, /*replaces_file=*/false));
-  Transfer transfer =
+  const Transfer transfer =
       plan_link(context.state, inode_id, *inode, slot.key.parent_id);
-  if (context.rules_version >= 2) transfer.new_parent_id = slot.key.parent_id;
-  RETURN_IF_ERROR(check_transfers(context.state, {transfer}));
+  const LinkChanges link_changes = plan_link_changes(context.state, {transfer});
+  RETURN_IF_ERROR(check_transfers(context, {transfer}, link_changes));
 
+  apply_link_changes(context.state, link_changes);
   if (inode->link_count == 0) release_unlinked_file(context.state, inode_id);
   apply_transfer(context.state, transfer);
   if (context.state.indexes.unlinked_inode_ids.erase(inode_id) > 0) {
@@ -58,7 +59,10 @@ MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
 
   RETURN_IF_ERROR(check_removed_directory(
       context.state, request.expected_directory_id(), slot.inode_id));
-  apply_transfer(context.state, plan_move(context.state, slot, InodeId{}));
+  const Transfer transfer = plan_move(context.state, slot, InodeId{});
+  apply_link_changes(context.state,
+                     plan_link_changes(context.state, {transfer}));
+  apply_transfer(context.state, transfer);
   unlink_entry(context, slot, /*is_replaced=*/false);
   return make_inode_result(context.state, slot.inode_id);
 }

@@ -65,13 +65,16 @@ MutationOutcome apply_operation(Context& context,
 }
 
 // Tells the holder of a write lease how much the file may grow.
-void store_remaining_bytes(const State& state, proto::MutationResult& result) {
+void store_remaining_bytes(const Context& context,
+                           proto::MutationResult& result) {
+  const State& state = context.state;
   const InodeId inode_id{result.attributes().inode_id()};
   if (state.quotas.get_rows().empty() ||
       state.write_leases.find_row(inode_id) == nullptr) {
     return;
   }
-  if (const auto remaining_bytes = find_remaining_bytes(state, inode_id)) {
+  if (const auto remaining_bytes =
+          find_remaining_bytes(state, inode_id, context.rules_version)) {
     result.set_quota_remaining_bytes(*remaining_bytes);
   }
 }
@@ -176,7 +179,7 @@ MutationOutcome apply_mutation(Context& context,
     range.set_address(context.sparse_start);
     range.set_length(context.sparse_end - context.sparse_start);
   }
-  if (!outcome.has_error()) store_remaining_bytes(state, outcome.get_value());
+  if (!outcome.has_error()) store_remaining_bytes(context, outcome.get_value());
   deduplicate_keys(context.effects);
   // Only Leave erases member rows, and a fenced member has no retry records.
   if (!mutation.has_leave()) {

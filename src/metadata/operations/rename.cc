@@ -86,30 +86,25 @@ Result<void> transfer_charges(Context& context, const proto::Rename& request,
                               const EntrySlot& source,
                               const EntrySlot& target) {
   State& state = context.state;
-  Transfer moved = plan_move(state, source, target.key.parent_id);
+  const Transfer moved = plan_move(state, source, target.key.parent_id);
   Transfer displaced;
   if (target.is_present()) {
     displaced = plan_move(
         state, target, request.exchange() ? source.key.parent_id : InodeId{});
   }
-  if (context.rules_version >= 2) {
-    moved.old_parent_id = source.key.parent_id;
-    moved.new_parent_id = target.key.parent_id;
-    if (request.exchange()) {
-      displaced.old_parent_id = target.key.parent_id;
-      displaced.new_parent_id = source.key.parent_id;
-    }
-  }
+  const LinkChanges link_changes = plan_link_changes(state, {moved, displaced});
   // The charge of a replaced file can pass to its other link, as in a removal,
-  // which no quota refuses.
-  const bool is_checked =
-      request.exchange() || displaced.target_id == InodeId{};
+  // which no quota refuses. From rules_version 2 on, that takes no new room.
+  const bool is_checked = context.rules_version >= 2 || request.exchange() ||
+                          displaced.target_id == InodeId{};
   if (is_checked) {
-    RETURN_IF_ERROR(check_transfers(state, {moved, displaced}));
+    RETURN_IF_ERROR(check_transfers(context, {moved, displaced}, link_changes));
   } else {
-    RETURN_IF_ERROR(check_transfers(
-        state, {moved}, context.rules_version >= 1 ? displaced : Transfer()));
+    RETURN_IF_ERROR(
+        check_transfers(context, {moved}, link_changes,
+                        context.rules_version >= 1 ? displaced : Transfer()));
   }
+  apply_link_changes(state, link_changes);
   apply_transfer(state, moved);
   if (target.is_present()) apply_transfer(state, displaced);
   return {};

@@ -19,8 +19,10 @@ Result<proto::QuotaList> apply_set_quota(Context& context,
   if (request.has_byte_limit()) quota.byte_limit = request.byte_limit();
   if (request.has_inode_limit()) quota.inode_limit = request.inode_limit();
   if (quota.byte_limit == kNoQuotaLimit && quota.inode_limit == kNoQuotaLimit) {
+    if (old_quota != nullptr) erase_quota_links(state.indexes, inode_id);
     state.quotas.erase_row(inode_id);
   } else {
+    if (old_quota == nullptr) index_quota_links(state, state.indexes, inode_id);
     state.quotas.put_row(inode_id, quota);
   }
   return list_covering_quotas(state, inode_id);

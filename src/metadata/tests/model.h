@@ -82,7 +82,6 @@ class Model {
       return false;
     }
     inodes_.at(parent_id).entries[name] = inode_id;
-    new_names_.push_back({inode_id, 0, parent_id});
     return true;
   }
 
@@ -111,11 +110,7 @@ class Model {
     if (is_exchange) inodes_.at(source_parent_id).entries[source_name] = target;
     inodes_.at(target_parent_id).entries[target_name] = source;
     move_charge(source, source_parent_id, target_parent_id);
-    new_names_.push_back({source, source_parent_id, target_parent_id});
-    if (is_exchange) {
-      move_charge(target, target_parent_id, source_parent_id);
-      new_names_.push_back({target, target_parent_id, source_parent_id});
-    }
+    if (is_exchange) move_charge(target, target_parent_id, source_parent_id);
     return true;
   }
 
@@ -128,7 +123,6 @@ class Model {
         }
       }
     }
-    new_names_.clear();
     for (auto& [inode_id, inode] : inodes_) {
       if (count_links(inode_id) > 0 || inode.charged_id == 0) continue;
       if (!std::exchange(inode.is_unlinked, true) ||
@@ -150,19 +144,14 @@ class Model {
     return totals;
   }
 
-  // Whether a total has risen since `before`, to above its limit, both here and
-  // in `settled`, where the charges of removed names have passed on.
-  bool exceeds_quota(Model& before, Model& settled) {
+  // Whether the inodes with a name under a quota have risen since `before`, to
+  // above its limit.
+  bool exceeds_quota(Model& before) {
     return std::ranges::any_of(before.inodes_, [&](const auto& element) {
       const auto& [inode_id, inode] = element;
       if ((inode.byte_limit & inode.inode_limit) == UINT64_MAX) return false;
-      const ModelTotals old = before.compute_totals(inode_id);
-      ModelTotals now =
-          std::min(compute_totals(inode_id), settled.compute_totals(inode_id),
-                   [](const ModelTotals& left, const ModelTotals& right) {
-                     return left.file_count < right.file_count;
-                   });
-      add_uncharged_names(inode_id, now);
+      const ModelTotals old = before.count_named_inodes(inode_id);
+      const ModelTotals now = count_named_inodes(inode_id);
       return now.used_bytes > std::max(old.used_bytes, inode.byte_limit) ||
              now.file_count + now.directory_count >
                  std::max(old.file_count + old.directory_count,
@@ -182,31 +171,22 @@ class Model {
   }
 
  private:
-  struct NewName {
-    uint64_t inode_id = 0;
-    uint64_t old_parent_id = 0;
-    uint64_t new_parent_id = 0;
-  };
-
-  uint64_t count_all_bytes(uint64_t directory_id) {
+  ModelTotals count_named_inodes(uint64_t directory_id) {
     ModelTotals totals;
     for (const auto& [inode_id, inode] : inodes_) {
-      if (contains_inode(directory_id, inode.charged_id))
+      if (inode_id != directory_id && contains_inode(directory_id, inode_id))
+        totals.add_inode(inode);
+    }
+    return totals;
+  }
+
+  uint64_t count_all_bytes(uint64_t directory_id) {
+    ModelTotals totals = count_named_inodes(directory_id);
+    for (const auto& [inode_id, inode] : inodes_) {
+      if (inode.is_unlinked && contains_inode(directory_id, inode.charged_id))
         totals.add_inode(inode);
     }
     return totals.used_bytes;
-  }
-
-  // Adds the files whose new name has entered the directory without its charge.
-  void add_uncharged_names(uint64_t directory_id, ModelTotals& totals) {
-    for (const NewName& name : new_names_) {
-      const ModelInode& inode = inodes_.at(name.inode_id);
-      if (contains_inode(directory_id, name.new_parent_id) &&
-          !contains_inode(directory_id, name.old_parent_id) &&
-          !contains_inode(directory_id, inode.charged_id)) {
-        totals.add_inode(inode);
-      }
-    }
   }
 
   uint64_t find_quota_directory(uint64_t directory_id) {
@@ -256,8 +236,6 @@ class Model {
 
   std::map<uint64_t, ModelInode> inodes_{{1, {.is_directory = true}}};
   uint64_t last_inode_id_ = 1;
-  // Of the change that has not been settled.
-  std::vector<NewName> new_names_;
 };
 
 }  // namespace arenafs::metadata

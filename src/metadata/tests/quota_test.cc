@@ -95,6 +95,31 @@ TEST_F(QuotaTest, NameEntersOnlyIfItsFileFits) {
   EXPECT_EQ(rename_entry(shot, "a", show, "a"), kSuccess);
 }
 
+TEST_F(QuotaTest, HardLinkTakesRoomOnceInEachQuota) {
+  const LeasedFile file = write_file(other, "a", 100);
+  const uint64_t second_id = write_file(other, "b", 100).inode_id;
+  ASSERT_EQ(set_quota(show, "byte_limit: 150"), kSuccess);
+  ASSERT_EQ(link_inode(file.inode_id, shot, "a"), kSuccess);
+  EXPECT_EQ(link_inode(file.inode_id, show, "a"), kSuccess);
+  EXPECT_EQ(link_inode(second_id, shot, "b"), kExceeded);
+  ASSERT_EQ(write_extent(file, 100, 20, next_address += kMiB), kSuccess);
+  EXPECT_EQ(response.mutation_result().quota_remaining_bytes(), 30);
+  const InodeId inode_id{file.inode_id};
+  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id, 1), std::nullopt);
+  EXPECT_EQ(remove_name(other, "a"), kSuccess);
+  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id, rules_version), 30);
+}
+
+TEST_F(QuotaTest, DirectoryBringsItsHardLinksIntoAQuota) {
+  const uint64_t inode_id = write_file(kRoot, "a", 100).inode_id;
+  ASSERT_EQ(link_inode(inode_id, other, "a"), kSuccess);
+  ASSERT_EQ(set_quota(show, "byte_limit: 99"), kSuccess);
+  EXPECT_EQ(rename_entry(kRoot, "other", shot, "other"), kExceeded);
+  ASSERT_EQ(set_quota(show, "byte_limit: 100"), kSuccess);
+  ASSERT_EQ(link_inode(inode_id, show, "a"), kSuccess);
+  EXPECT_EQ(rename_entry(kRoot, "other", shot, "other"), kSuccess);
+}
+
 TEST_F(QuotaTest, UnlinkedFileTakesRoomUntilItsReclaim) {
   ASSERT_EQ(set_quota(show, "byte_limit: 1000"), kSuccess);
   ASSERT_EQ(set_quota(shot, "byte_limit: 900"), kSuccess);
@@ -105,9 +130,9 @@ TEST_F(QuotaTest, UnlinkedFileTakesRoomUntilItsReclaim) {
   EXPECT_EQ(get_bytes(show), 0);
   ASSERT_EQ(remove_name(show, "shot", /*is_directory=*/true), kSuccess);
   const InodeId inode_id{write_file(show, "b", 50).inode_id};
-  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id), 650);
+  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id, rules_version), 650);
   ASSERT_EQ(reclaim_inode(file.inode_id), kSuccess);
-  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id), 950);
+  EXPECT_EQ(find_remaining_bytes(get_state(), inode_id, rules_version), 950);
 }
 
 TEST_F(QuotaTest, ReplacedHardLinkIsCreditedOnlyIfItsChargeLeaves) {

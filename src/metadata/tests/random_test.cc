@@ -32,13 +32,12 @@ class RandomTest : public SeededStateTest {
   bool change_model(Change change, const Arguments&... arguments) {
     Model changed = model;
     if (!std::invoke(change, changed, arguments...)) return false;
-    Model settled = changed;
-    settled.settle_charges();
-    if (changed.exceeds_quota(model, settled)) {
+    changed.settle_charges();
+    if (changed.exceeds_quota(model)) {
       ++refusal_count;
       return false;
     }
-    model = std::move(settled);
+    model = std::move(changed);
     return true;
   }
 

@@ -1,0 +1,43 @@
+// Makes a file with several links take room in each quota that covers one of
+// its names, and once in each. Its charge can pass to any of those names, and
+// no quota may refuse the removal that causes this. See docs/quotas.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <initializer_list>
+#include <vector>
+
+#include "metadata/directory_totals.h"
+
+namespace arenafs::metadata {
+
+// The effect of a change of names on Indexes::extra_link_counts and
+// Indexes::uncharged_totals.
+struct LinkChanges {
+  // The new counts.
+  std::vector<std::pair<QuotaLinkKey, uint64_t>> extra_link_counts;
+  // The differences, by quota.
+  absl::btree_map<InodeId, Totals> uncharged_totals;
+};
+
+// Must precede apply_transfer() of each of `transfers`. If a directory enters
+// or leaves a quota, this visits its subtree or all files with several links,
+// whichever are fewer.
+LinkChanges plan_link_changes(const State& state,
+                              std::initializer_list<Transfer> transfers);
+void apply_link_changes(State& state, const LinkChanges& changes);
+
+// Call them when the directory gets a quota, and when it loses it. The first
+// accepts inconsistent tables.
+void index_quota_links(const State& state, Indexes& indexes, InodeId quota_id);
+void erase_quota_links(Indexes& indexes, InodeId quota_id);
+
+// Returns the quotas that cover a name of the file, and not its charge.
+std::vector<InodeId> list_uncharged_quotas(const State& state,
+                                           InodeId inode_id);
+// Adds `byte_count`, modulo 2^64, to the file's size in those quotas.
+void add_uncharged_bytes(State& state, InodeId inode_id, uint64_t byte_count);
+Totals get_uncharged_totals(const State& state, InodeId quota_id);
+
+}  // namespace arenafs::metadata
