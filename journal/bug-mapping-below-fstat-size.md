@@ -24,10 +24,13 @@ sizes in 60 s with the demand, and from 199 sizes in 60 s to 400 in 16 s without
 `verify_inode` demanded a reply that equals the kernel's size, which a series of extending writes prevents. It now also accepts a size that those writes have raised to that of an earlier reply.
 `stat_starves_beside_writer` took 10 to 15 s in 20 runs, and 41 s in one run before, which is still below its timeout. The slowest `stat` of 8 s took 34, 35 and 34 ms, against 2, 994 and 993 ms before.
 
-## N122 before Linux 6.6: changed, not confirmed
+## N122 before Linux 6.6: fixed
 
-A direct write now demands the refresh there too. After a buffered one, a reply to another thread waits for up to 3 s until the kernel's cached size includes that write (`wait_for_extension`).
+A direct write now demands the refresh there too. After a buffered one, a reply to another thread waits until the kernel's cached size includes that write (`wait_for_extension`).
 Beside such a writer, a `stat` takes about 15 ms on average, instead of under 2 ms.
 
 The cases `buffered_mapping_beside_append_gets_sigbus` and `buffered_mapping_beside_extension_gets_sigbus` passed 20 runs each. But they also passed 14 runs without the change, and one each
 on 0.2.0. So did a variant whose writer had idle priority on a busy CPU.
+
+The case `fstat_precedes_size_of_buffered_write` delays each WRITE's reply with a preloaded library, and fails without `wait_for_extension`. It also showed that the wait's timeout of 3 s let the bug
+through. The wait now ends only when the kernel has the size, or accepts a refresh, which it does once the call has returned. So a `stat` can wait for a whole `write` that extends the file.

@@ -58,8 +58,23 @@ six concurrent random model checks on a loaded machine.
 
 **Cost.** A buffered write that ends during an invalidation of its file retrieves its pages. The time was not measured.
 
-**What remains (from the code).** The wait for a replaced page other than the write's last ends after 1 s, because its invalidation can be queued behind one that the last page blocks. The wait for
-the callers of READs ends after 1 s too, and a retrieval after 5 s. Bytes above the kernel's size of the file cannot be retrieved, so they keep the wait of 20 ms.
+## The rest of N55: a slow invalidation, and a write that extends the file
 
-**An attempt to reproduce that.** One process appended 64-byte records through an `O_RDWR` descriptor, two stored to the last page, and one dropped the pages every 0.2 or 3 ms by mapping an `O_DIRECT` descriptor.
-No byte was lost in five runs of 8 s with `ARENAFS_BASELINE_KERNEL=1`, or in one on Linux 6.1. No fix was tried.
+That fix waited only 1 s for a replaced page other than the write's last, and could not retrieve bytes above the kernel's size. Five runs of a stress test lost nothing. A preloaded library that
+withholds the WRITE and delays invalidations by 2 s showed both: 3,996 of 4,096 and 100 of 100 written bytes were lost.
+
+**Fix.** No timeout decides about data any more (`drop_replaced_pages`). The write can have locked only its last page (`fuse_fill_write_pages` in `fs/fuse/file.c`), so the others are dropped by
+a thread of their own, and awaited. If the last page's invalidation is slow, a retrieval decides:
+
+| The page | Meaning | Action |
+|---|---|---|
+| Has the data | Locked by the write, or not replaced | Its base takes the data |
+| Differs | Not locked by the write | Await the invalidation |
+| Is not returned | Not up to date | Its base stays that of its last READ, which is right also for a replaced page |
+| Ends at the kernel's size | Unknown | Raise that size with a failing `FUSE_NOTIFY_STORE`, as the reply would, and retrieve again |
+
+**Failed attempt.** The first version took a write that ends at a page boundary for unlocked, and deadlocked under the history checker: a write that begins inside its only page can hold that lock too.
+
+**Test.** The case `replaced_page_undoes_buffered_write`.
+
+**Cost.** One to three threads for a buffered write to a range that another thread has loaded since the previous write. The time was not measured.

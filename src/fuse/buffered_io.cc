@@ -13,14 +13,11 @@ namespace {
 
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 10ms;
+constexpr Duration kReadPollInterval = 1ms;
 constexpr Duration kRefreshTimeout = 30s;
 // A write that fails late never sets the size.
 constexpr Duration kWriteReplyTimeout = 1s;
-constexpr Duration kExtensionTimeout = 3s;
-// An invalidation that takes longer can be waiting for a page that the write
-// has locked. See replaced_pages.h.
-constexpr Duration kReplacedPageTimeout = 20ms;
-// A caller can be waiting for that page too.
+// A caller can be waiting for a page that a buffered write has locked.
 constexpr Duration kCallerProgressTimeout = 1s;
 
 }  // namespace
@@ -187,55 +184,32 @@ void BufferedIo::record_buffered_write(InodeId inode_id, uint64_t end_offset,
   file->zero_fill_offset = std::max(file->zero_fill_offset, end_offset);
 }
 
-Task<void> BufferedIo::invalidate_replaced_pages(InodeId inode_id,
-                                                 uint64_t offset,
-                                                 uint64_t length,
-                                                 pid_t thread_id) {
+bool BufferedIo::take_page_reads(InodeId inode_id, uint64_t offset,
+                                 uint64_t length, pid_t thread_id) {
   const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  if (!file) co_return;
+  if (!file) return false;
   const PageReads reads = std::exchange(file->page_reads, PageReads());
-  if ((thread_id != 0 && reads.thread_id == thread_id) ||
-      reads.offsets.max_size <= offset ||
-      reads.offsets.min_size >= offset + length) {
-    co_return;
-  }
-  const auto completed = std::make_shared<Condition>(runtime_);
-  runtime_.spawn(run_invalidation(inode_id, file, offset, length, completed));
+  return (thread_id == 0 || reads.thread_id != thread_id) &&
+         reads.offsets.max_size > offset &&
+         reads.offsets.min_size < offset + length;
+}
+
+Task<void> BufferedIo::wait_for_readers(InodeId inode_id, uint64_t offset,
+                                        uint64_t length) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
   const uint64_t last_read_id = file->last_read_id;
-  const bool is_completed =
-      co_await completed->wait(runtime_.get_time() + kReplacedPageTimeout);
-  if (is_completed) co_return;
-  // A page shows its bytes to wait_for_replaced_pages() only once the caller of
-  // its READ has applied the reply.
   const auto is_earlier_read = [&](const auto& entry) {
     return entry.first <= last_read_id && entry.second.max_size >= offset &&
            entry.second.min_size < offset + length;
   };
   while (std::ranges::any_of(file->active_reads, is_earlier_read)) {
-    co_await runtime_.sleep_for(kMaxPollInterval);
+    co_await runtime_.sleep_for(kReadPollInterval);
   }
   const TimePoint deadline = runtime_.get_time() + kCallerProgressTimeout;
-  // run_invalidation() has the other reference to `completed`.
-  const std::function<bool()> is_wait_over = [&] {
-    return completed.use_count() == 1 || runtime_.get_time() >= deadline;
+  const std::function<bool()> is_expired = [&] {
+    return runtime_.get_time() >= deadline;
   };
-  co_await file->callers.wait_for_progress(is_wait_over);
-  // That function acts only during an invalidation, and this one can be queued.
-  while (!is_wait_over() && !pages_.is_invalidating(inode_id)) {
-    co_await runtime_.sleep_for(kMinPollInterval);
-  }
-}
-
-Task<void> BufferedIo::run_invalidation(InodeId inode_id,
-                                        std::shared_ptr<OpenFile> file,
-                                        uint64_t offset, uint64_t length,
-                                        std::shared_ptr<Condition> completed) {
-  co_await pages_.invalidate_pages(inode_id, offset, length);
-  const std::function<bool()> is_stopped = [this] {
-    return pages_.is_stopped();
-  };
-  co_await file->callers.wait_for_progress(is_stopped);
-  completed->notify_all();
+  co_await file->callers.wait_for_progress(is_expired);
 }
 
 uint64_t BufferedIo::begin_page_read(InodeId inode_id, uint64_t offset,
@@ -405,15 +379,20 @@ Task<void> BufferedIo::wait_for_extension(InodeId inode_id, OpenFile& file,
                                           uint64_t size) {
   const uint64_t end_offset = file.buffered_write_end;
   if (end_offset == 0 || size < end_offset) co_return;
-  // A write holds the inode's lock, so the next one follows its new size.
-  const TimePoint deadline = runtime_.get_time() + kExtensionTimeout;
-  while (file.buffered_write_end == end_offset) {
-    const Result<ProbedSize> probed =
-        co_await read_kernel_size(inode_id, file, /*should_refresh=*/false);
-    if (file.buffered_write_end == end_offset &&
-        (probed.has_error() || probed.get_value().size >= end_offset ||
-         runtime_.get_time() >= deadline)) {
-      file.buffered_write_end = 0;
+  // The kernel raises its size after the last request of a call.
+  const TimePoint deadline = runtime_.get_time() + kWriteReplyTimeout;
+  while (file.buffered_write_end >= end_offset) {
+    // The kernel accepts a refresh once the write has returned, also an error.
+    const bool should_refresh = runtime_.get_time() >= deadline;
+    if (should_refresh) co_await runtime_.sleep_for(kMaxPollInterval);
+    Task<Result<ProbedSize>> probing =
+        should_refresh ? probe_size(inode_id, file, std::nullopt)
+                       : read_kernel_size(inode_id, file, should_refresh);
+    const Result<ProbedSize> probed = co_await probing;
+    if (probed.has_error() || probed.get_value().size >= end_offset ||
+        probed.get_value().is_current) {
+      if (file.buffered_write_end == end_offset) file.buffered_write_end = 0;
+      break;
     }
   }
 }

@@ -65,11 +65,15 @@ class BufferedIo {
   // itself, and that ends at `end_offset`. The caller can hold a page's lock.
   void record_buffered_write(InodeId inode_id, uint64_t end_offset,
                              pid_t thread_id);
-  // Call it after record_buffered_write() for a write(2). The kernel unlocks a
-  // page before it sends the write, so another thread can replace that page
-  // with one that lacks the data.
-  Task<void> invalidate_replaced_pages(InodeId inode_id, uint64_t offset,
-                                       uint64_t length, pid_t thread_id);
+  // Call it after record_buffered_write() for a write(2). Returns whether a
+  // thread other than `thread_id` can have loaded a page of the range since the
+  // previous write.
+  bool take_page_reads(InodeId inode_id, uint64_t offset, uint64_t length,
+                       pid_t thread_id);
+  // Waits for the READs of the range that are in progress, and then for at most
+  // 1 s until each caller has left the page that it was loading or reading.
+  Task<void> wait_for_readers(InodeId inode_id, uint64_t offset,
+                              uint64_t length);
   // Call them around a READ that fills pages. The second takes the result of
   // the first, and the end of the data in the reply, or zero.
   uint64_t begin_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
@@ -198,10 +202,6 @@ class BufferedIo {
   Task<bool> drop_cut_page(InodeId inode_id, OpenFile& file, uint64_t size);
   // Whether a reply in flight can raise the kernel's size above `size`.
   bool has_write_above(const OpenFile& file, uint64_t size) const;
-  // Notifies `completed` at the end.
-  Task<void> run_invalidation(InodeId inode_id, std::shared_ptr<OpenFile> file,
-                              uint64_t offset, uint64_t length,
-                              std::shared_ptr<Condition> completed);
   // Completes once the kernel has `size` or a later one.
   Task<Result<void>> refresh_attributes(InodeId inode_id, OpenFile& file,
                                         uint64_t size);

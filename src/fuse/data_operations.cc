@@ -142,13 +142,13 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   if (handle.is_buffered) {
     buffered_io.record_buffered_write(inode_id, kernel_offset + length,
                                       thread_id);
-    co_await buffered_io.invalidate_replaced_pages(inode_id, kernel_offset,
-                                                   length, thread_id);
+    CO_ASSIGN_OR_RETURN(
+        const uint64_t confirmed_length,
+        co_await drop_replaced_pages(file_system, inode_id, kernel_offset,
+                                     page_data.get_span(), thread_id));
     // With the new base, the old bytes of a replaced page would be stores.
-    co_await wait_for_replaced_pages(file_system, inode_id, kernel_offset,
-                                     page_data.get_span());
-    page_writer.complete_buffered_write(inode_id, kernel_offset,
-                                        page_data.get_span());
+    page_writer.complete_buffered_write(
+        inode_id, kernel_offset, page_data.get_span().first(confirmed_length));
   } else {
     co_await buffered_io.complete_direct_write(inode_id, kernel_offset, length,
                                                thread_id);

@@ -5,26 +5,28 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fuse/minimum_size.h"
 
 namespace arenafs::fuse {
 namespace {
 
-// A mount that is stopping reads no reply.
-constexpr Duration kRetrievalTimeout = 5s;
-// The invalidation of the leading pages can be queued behind one that waits for
-// the last page, which the write has locked.
-constexpr Duration kLeadingPageTimeout = 1s;
-constexpr Duration kPollInterval = 5ms;
+// An invalidation that takes longer can be waiting for a page that the write
+// has locked. The value affects only the cost.
+constexpr Duration kInvalidationDelay = 20ms;
+constexpr Duration kExtensionPollInterval = 1ms;
+constexpr Duration kStopPollInterval = 100ms;
+
+using Notification = WritebackBarrier::SharedProgress;
 
 fuse_session* retrieval_session = nullptr;
 
 struct Retrieval {
   explicit Retrieval(Scheduler& scheduler) : completed(scheduler) {}
 
-  Buffer data;
+  std::optional<Buffer> data;
   Condition completed;
 };
-// The cookie of a notification. The reply can follow the timeout.
+// The cookie of a notification. The reply can outlast the wait for it.
 using RetrievalReference = std::weak_ptr<Retrieval>;
 
 void complete_retrieval(fuse_req_t request, void* cookie, fuse_ino_t /*inode*/,
@@ -41,38 +43,81 @@ void complete_retrieval(fuse_req_t request, void* cookie, fuse_ino_t /*inode*/,
 }
 
 // Returns the kernel's bytes of the range, up to its first missing page or its
-// size of the file. Returns no bytes after a failure.
-Task<Buffer> retrieve_pages(FileSystem& file_system, InodeId inode_id,
-                            uint64_t offset, uint64_t length) {
+// size of the file. Some kernels omit a page that is not up to date.
+Task<Result<Buffer>> retrieve_pages(FileSystem& file_system, InodeId inode_id,
+                                    uint64_t offset, uint64_t length) {
   const auto retrieval = std::make_shared<Retrieval>(file_system.runtime);
   auto* const reference = new RetrievalReference(retrieval);
-  if (file_system.is_draining() ||
-      fuse_lowlevel_notify_retrieve(retrieval_session, to_integer(inode_id),
-                                    length, offset, reference) != 0) {
+  const int status = fuse_lowlevel_notify_retrieve(
+      retrieval_session, to_integer(inode_id), length, offset, reference);
+  if (status != 0) {
     delete reference;
-    co_return Buffer();
+    co_return make_error(ErrorCode::kIoError, "cannot retrieve a page: {}",
+                         describe_errno(-status));
   }
-  co_await retrieval->completed.wait(file_system.runtime.get_time() +
-                                     kRetrievalTimeout);
-  co_return retrieval->data;
+  while (!retrieval->data) {
+    if (file_system.is_draining()) {
+      co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+    }
+    co_await retrieval->completed.wait(file_system.runtime.get_time() +
+                                       kStopPollInterval);
+  }
+  co_return *retrieval->data;
 }
 
-// Whether a page of the kernel differs from `data` at `offset`.
-Task<bool> has_different_page(FileSystem& file_system, InodeId inode_id,
-                              uint64_t offset, ByteSpan data) {
-  const uint64_t page_size = getpagesize();
-  for (uint64_t position = 0; position < data.size();) {
-    const Buffer cached = co_await retrieve_pages(
-        file_system, inode_id, offset + position, data.size() - position);
-    if (!std::ranges::equal(cached.get_span(),
-                            data.subspan(position, cached.size()))) {
-      co_return true;
+// The queue of PageCache can be waiting for the page that the write has locked.
+Result<Notification> start_invalidation(FileSystem& file_system,
+                                        InodeId inode_id, uint64_t offset,
+                                        uint64_t length) {
+  return file_system.writeback.start_notification([=] {
+    fuse_lowlevel_notify_inval_inode(retrieval_session, to_integer(inode_id),
+                                     offset, length);
+  });
+}
+
+// Call it if the `invalidation` of the page with `data` at `offset` is slow.
+// Awaits it unless the write can have locked that page. Returns false if the
+// page is not up to date.
+Task<Result<bool>> check_last_page(FileSystem& file_system, InodeId inode_id,
+                                   uint64_t offset, ByteSpan data,
+                                   Notification invalidation) {
+  WritebackBarrier& barrier = file_system.writeback;
+  const uint64_t position = offset % getpagesize();
+  Notification extension;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        const Buffer page,
+        co_await retrieve_pages(file_system, inode_id, offset - position,
+                                position + data.size()));
+    if (page.empty() && !extension) co_return false;
+    const ByteSpan cached =
+        page.get_span().subspan(std::min<uint64_t>(position, page.size()));
+    // A page that the write has locked neither disappears nor differs.
+    if (page.empty() || !std::ranges::equal(cached, data.first(cached.size())))
+      break;
+    if (cached.size() == data.size()) co_return true;
+    // A retrieval ends at the kernel's size, which the reply would raise too.
+    if (!extension) {
+      // That would expose the zeros of a page that is being written back.
+      co_await barrier.wait_for_writes(inode_id);
+      const bool is_dropped = co_await barrier.wait_for_notification(
+          invalidation,
+          file_system.runtime.get_time() + kExtensionPollInterval);
+      if (is_dropped) break;
+      const auto raise_size = [inode_id, size = offset + data.size()] {
+        send_minimum_size(retrieval_session, to_integer(inode_id), size);
+      };
+      CO_ASSIGN_OR_RETURN(extension, barrier.start_notification(raise_size));
     }
-    // Skips the missing page.
-    position = round_down(offset + position + cached.size(), page_size) +
-               page_size - offset;
+    co_await file_system.runtime.sleep_for(kExtensionPollInterval);
   }
-  co_return false;
+  COUNT_EVENT("fuse.replaced_page_awaited");
+  // It must not follow a later truncation.
+  if (extension) co_await barrier.wait_for_notification(extension);
+  co_await barrier.wait_for_notification(invalidation);
+  co_await file_system.buffered_io.wait_for_readers(inode_id, offset,
+                                                    data.size());
+  co_return true;
 }
 
 }  // namespace
@@ -85,27 +130,39 @@ void set_retrieval_session(fuse_session* session) {
   retrieval_session = session;
 }
 
-Task<void> wait_for_replaced_pages(FileSystem& file_system, InodeId inode_id,
-                                   uint64_t offset, ByteSpan data) {
-  if (!file_system.pages.is_invalidating(inode_id)) co_return;
-  // The write can have locked only its last page, and only a partial one.
+Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
+                                           InodeId inode_id, uint64_t offset,
+                                           ByteSpan data, pid_t thread_id) {
+  BufferedIo& buffered_io = file_system.buffered_io;
+  if (!buffered_io.take_page_reads(inode_id, offset, data.size(), thread_id)) {
+    co_return data.size();
+  }
+  // The write can have locked only its last page.
   const uint64_t last_offset =
       std::max(offset, round_down(offset + data.size() - 1, getpagesize()));
-  const bool is_last_replaced = co_await has_different_page(
-      file_system, inode_id, last_offset, data.subspan(last_offset - offset));
-  if (is_last_replaced) {
-    COUNT_EVENT("fuse.replaced_page_awaited");
-    co_return co_await file_system.pages.invalidate_pages(inode_id, offset,
-                                                          data.size());
+  const uint64_t leading_length = last_offset - offset;
+  WritebackBarrier& barrier = file_system.writeback;
+  if (leading_length > 0) {
+    CO_ASSIGN_OR_RETURN(
+        const Notification invalidation,
+        start_invalidation(file_system, inode_id, offset, leading_length));
+    co_await barrier.wait_for_notification(invalidation);
   }
-  const TimePoint deadline =
-      file_system.runtime.get_time() + kLeadingPageTimeout;
-  while (file_system.runtime.get_time() < deadline) {
-    const bool is_replaced = co_await has_different_page(
-        file_system, inode_id, offset, data.first(last_offset - offset));
-    if (!is_replaced) break;
-    co_await file_system.runtime.sleep_for(kPollInterval);
-  }
+  const ByteSpan last_data = data.subspan(leading_length);
+  CO_ASSIGN_OR_RETURN(
+      const Notification invalidation,
+      start_invalidation(file_system, inode_id, last_offset, last_data.size()));
+  const bool is_dropped = co_await barrier.wait_for_notification(
+      invalidation, file_system.runtime.get_time() + kInvalidationDelay);
+  // A reader takes a page before the size, which the reply raises. And a page
+  // is up to date only once the caller of its READ has applied the reply.
+  co_await buffered_io.wait_for_readers(inode_id, offset, data.size());
+  if (is_dropped) co_return data.size();
+  CO_ASSIGN_OR_RETURN(
+      const bool is_confirmed,
+      co_await check_last_page(file_system, inode_id, last_offset, last_data,
+                               invalidation));
+  co_return is_confirmed ? data.size() : leading_length;
 }
 
 }  // namespace arenafs::fuse

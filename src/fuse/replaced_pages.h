@@ -13,9 +13,12 @@ void add_retrieval_operations(fuse_lowlevel_ops& operations);
 // `session` must stay valid until its requests have completed.
 void set_retrieval_session(fuse_session* session);
 
-// Call it right after BufferedIo::invalidate_replaced_pages(). Completes once
-// the kernel has dropped the pages that lack `data`, the write at `offset`.
-Task<void> wait_for_replaced_pages(FileSystem& file_system, InodeId inode_id,
-                                   uint64_t offset, ByteSpan data);
+// Call it right after BufferedIo::record_buffered_write(), with the `data` that
+// `thread_id` has written at `offset`. Drops the pages that lack it. Returns
+// the length of the prefix of `data` that no cached page lacks. The rest is in
+// a page that is not up to date, and whose invalidation has started.
+Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
+                                           InodeId inode_id, uint64_t offset,
+                                           ByteSpan data, pid_t thread_id);
 
 }  // namespace arenafs::fuse

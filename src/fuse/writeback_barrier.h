@@ -43,11 +43,17 @@ class WritebackBarrier {
   // requests. Needs no privilege, opens no file and does not wait.
   void start_mount_writeback();
 
- private:
   enum class Progress { kRunning, kSynced, kClosed, kFailed };
-
   using SharedProgress = std::shared_ptr<std::atomic<Progress>>;
 
+  // Runs `notify`, which can wait for a page's lock or writeback, on a new
+  // thread. Fails if none can be started, or after stop().
+  Result<SharedProgress> start_notification(std::function<void()> notify);
+  // Returns whether the notification has completed before `deadline`.
+  Task<bool> wait_for_notification(SharedProgress progress,
+                                   TimePoint deadline = kNoDeadline);
+
+ private:
   // `function` must end with kClosed or kFailed.
   SharedProgress start_thread(std::function<void(SharedProgress)> function);
   Task<void> wait_for_thread(SharedProgress progress);
