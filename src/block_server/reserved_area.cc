@@ -149,12 +149,14 @@ Task<void> ReservedArea::run_writer() {
     }
     const Result<void> result = co_await write_progress(progress);
     has_write_error_ = result.has_error();
+    write_problem_.clear();
     if (!has_write_error_) durable_progress_ = progress;
     write_completed_.notify_all();
     if (has_write_error_) {
       COUNT_EVENT("block.progress_write_failed");
-      spdlog::error("LUN {}: cannot write the watermark: {}", config_.id,
-                    result.get_error().message);
+      write_problem_ =
+          "cannot write the watermark: " + result.get_error().message;
+      spdlog::error("LUN {}: {}", config_.id, write_problem_);
       co_await runtime_.sleep_for(kWriteRetryInterval);
     }
   }
@@ -185,7 +187,8 @@ Task<void> ReservedArea::run_verifier() {
 
 std::string ReservedArea::get_problem() const {
   const std::string& reason = ownership_.get_abandonment_reason();
-  return reason.empty() ? label_copies_.get_problem() : reason;
+  if (!reason.empty()) return reason;
+  return write_problem_.empty() ? label_copies_.get_problem() : write_problem_;
 }
 
 void ReservedArea::raise_watermark(const Watermark& watermark) {

@@ -89,6 +89,8 @@ class ReservedArea {
   // The progress is written up to this sequence even if it has not changed.
   uint64_t required_sequence_ = 0;
   bool has_write_error_ = false;
+  // Empty unless the storage has failed the last write of the progress.
+  std::string write_problem_;
   bool is_serving_ = false;
   // The progress in memory can be older than another owner's.
   bool needs_reload_ = false;

@@ -29,6 +29,8 @@ struct ArrayWatermarkStore::Raise {
   TimePoint deadline;
   size_t pending_count = 0;
   bool is_received = false;
+  // A server has failed the raise, and holds it in memory.
+  bool has_write_failure = false;
   // Success once any server has succeeded.
   Result<void> result =
       make_error(ErrorCode::kUnavailable, "no block server is answering");
@@ -118,15 +120,19 @@ Task<void> ArrayWatermarkStore::raise_on_server(BlockServer& server,
   const TimePoint start_time = runtime_.get_time();
   const auto reply = co_await server.channel->call<proto::BlockResponse>(
       ServiceId::kBlock, raise->request, raise->deadline);
+  const raft::Watermark requested =
+      raft::decode_watermark(raise->request.raise_watermark());
   bool is_epoch_confirmed = !reply.has_error();
   // The server's watermark tells whether a restore has ended this store epoch,
   // or its LUNs only fail to write.
   if (reply.has_error()) {
     const auto stored = co_await read_from_server(server, raise->deadline);
-    is_epoch_confirmed =
-        !stored.has_error() &&
-        get_store_epoch(stored.get_value().claimed_term) <=
-            get_store_epoch(raise->request.raise_watermark().claimed_term());
+    is_epoch_confirmed = !stored.has_error() &&
+                         get_store_epoch(stored.get_value().claimed_term) <=
+                             get_store_epoch(requested.claimed_term);
+    raise->has_write_failure |=
+        is_epoch_confirmed &&
+        raft::covers_watermark(stored.get_value(), requested);
   }
   if (is_epoch_confirmed) {
     epoch_confirmation_time_ = std::max(epoch_confirmation_time_, start_time);
@@ -141,14 +147,14 @@ Task<void> ArrayWatermarkStore::raise_on_server(BlockServer& server,
     observations_.durable =
         raft::merge_watermarks(observations_.durable, durable);
     raise->is_received = true;
-    if (raft::covers_watermark(
-            durable,
-            raft::decode_watermark(raise->request.raise_watermark()))) {
-      raise->result = {};
-    }
+    if (raft::covers_watermark(durable, requested)) raise->result = {};
   } else if (raise->result.has_error()) {
     COUNT_EVENT("metadata_server.watermark_raise_failed");
     raise->result = add_server_name(server.name, reply.get_error());
+  }
+  if (raise->pending_count == 0 && raise->has_write_failure &&
+      !raise->is_received) {
+    write_failure_time_ = std::max(write_failure_time_, start_time);
   }
   if (raise->is_received || raise->pending_count == 0) {
     raise->finished.notify_all();

@@ -33,6 +33,9 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   TimePoint get_epoch_confirmation_time() const {
     return epoch_confirmation_time_;
   }
+  // Returns the start of the last raise that no block server can store, and
+  // that one holds in memory because the writes to its LUNs fail.
+  TimePoint get_write_failure_time() const { return write_failure_time_; }
 
  private:
   struct BlockServer {
@@ -55,6 +58,7 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   std::map<std::pair<std::string, std::string>, BlockServer> servers_;
   raft::WatermarkObservations observations_;
   TimePoint epoch_confirmation_time_ = TimePoint::min();
+  TimePoint write_failure_time_ = TimePoint::min();
 };
 
 }  // namespace arenafs::metadata_server

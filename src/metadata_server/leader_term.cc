@@ -116,10 +116,11 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
       command.has_register_lun()) {
     space.record_free_space(log_index);
   }
-  AppliedCommand applied{.log_index = log_index,
-                         .result = std::move(outcome.result),
-                         .barrier = std::move(barrier),
-                         .is_retry = effects.is_retry};
+  AppliedCommand applied{
+      .log_index = log_index,
+      .result = std::move(outcome.result),
+      .barrier = watermark_waits.extend_barrier(log_index, std::move(barrier)),
+      .is_retry = effects.is_retry};
   if (direct_mutations.is_next(log_index)) {
     direct_mutations.complete_call(std::move(applied));
   } else {

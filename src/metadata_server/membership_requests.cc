@@ -44,6 +44,18 @@ Result<void> check_name_owner(const LeaderTerm& term,
   return {};
 }
 
+// After a partition, TCP can delay the commits of a `holder` that renews again
+// for as long as the partition has lasted.
+void extend_handovers(LeaderTerm& term, Generation holder) {
+  for (const InodeId inode_id : term.lease_queue.list_inodes()) {
+    const std::optional<metadata::WriteLease> lease =
+        term.state.find_write_lease(inode_id);
+    if (lease.has_value() && lease->generation == holder) {
+      term.lease_queue.extend_handover(inode_id, term.runtime.get_time());
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<void>> authorize_member(LeaderTerm& term,
@@ -125,9 +137,14 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   // after it. So a later leader's wait of one lease covers this one.
   CO_RETURN_IF_ERROR(co_await term.confirm_leadership());
   if (!is_live(term, generation)) co_return make_fenced_error(generation);
-  if (!term.fences.renew_lease(generation, term.runtime.get_time())) {
+  const TimePoint now = term.runtime.get_time();
+  const Duration silence = now - term.fences.get_renewal_time(generation);
+  if (!term.fences.renew_lease(generation, now)) {
     co_return make_error(ErrorCode::kSuspended,
                          "the fence of generation={} is proposed", generation);
+  }
+  if (silence >= term.timers.membership_lease / 2) {
+    extend_handovers(term, generation);
   }
   record_activity(term, request);
   proto::MetadataResponse response;
@@ -136,7 +153,6 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   renewed.set_membership_lease_ns(leases.membership.count());
   // No cache lease may outlast the store epoch. A very short one would only
   // cause more renewals.
-  const TimePoint now = term.runtime.get_time();
   const TimePoint expiry =
       std::min(now + leases.cache, term.watermark_waits.get_epoch_expiry());
   if (term.sessions.is_current(generation, request.session_id()) &&

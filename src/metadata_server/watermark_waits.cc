@@ -30,7 +30,19 @@ bool is_visible_to_applications(const proto::Command& command) {
   }
 }
 
+BarrierPointer make_unsettled_barrier(Scheduler& scheduler) {
+  auto barrier = std::make_shared<Barrier>(scheduler);
+  barrier->increment_count();
+  return barrier;
+}
+
 }  // namespace
+
+void WatermarkWaits::Wait::settle_visibility() {
+  if (const auto barrier = std::exchange(visibility_barrier, nullptr)) {
+    barrier->decrement_count();
+  }
+}
 
 BarrierPointer WatermarkWaits::make_barrier(uint64_t log_index,
                                             const proto::Command& command) {
@@ -39,13 +51,21 @@ BarrierPointer WatermarkWaits::make_barrier(uint64_t log_index,
     return nullptr;
   }
   COUNT_EVENT("metadata_server.commit_awaited_watermark");
-  auto barrier = std::make_shared<Barrier>(term_.runtime);
-  barrier->increment_count();
-  waits_.push_back({log_index, barrier, term_.runtime.get_time()});
+  BarrierPointer barrier = make_unsettled_barrier(term_.runtime);
+  waits_.push_back({log_index, barrier, make_unsettled_barrier(term_.runtime),
+                    term_.runtime.get_time()});
   if (waits_.size() == 1) {
     term_.runtime.spawn(run_waits(term_.shared_from_this()));
   }
   return barrier;
+}
+
+BarrierPointer WatermarkWaits::extend_barrier(uint64_t log_index,
+                                              BarrierPointer barrier) {
+  if (waits_.empty() || waits_.back().log_index != log_index) return barrier;
+  const BarrierPointer& extended = waits_.back().acknowledgement_barrier;
+  if (!is_settled(barrier)) barrier->add_dependent(extended);
+  return extended;
 }
 
 bool WatermarkWaits::has_overdue_wait() const {
@@ -83,6 +103,7 @@ Task<void> WatermarkWaits::run_waits(std::shared_ptr<LeaderTerm> term) {
         continue;
       }
     }
+    reveal_unwritable_commands();
     co_await term->runtime.sleep_for(kPollInterval);
   }
   // The waiters of an abandoned term fail with kNotLeader.
@@ -92,7 +113,19 @@ Task<void> WatermarkWaits::run_waits(std::shared_ptr<LeaderTerm> term) {
 void WatermarkWaits::settle_waits(uint64_t last_index) {
   for (; !waits_.empty() && waits_.front().log_index <= last_index;
        waits_.pop_front()) {
-    waits_.front().barrier->decrement_count();
+    waits_.front().settle_visibility();
+    waits_.front().acknowledgement_barrier->decrement_count();
+  }
+}
+
+void WatermarkWaits::reveal_unwritable_commands() {
+  auto wait = std::ranges::partition_point(
+      waits_, [](const Wait& entry) { return !entry.visibility_barrier; });
+  for (; wait != waits_.end() &&
+         wait->start_time < store_.get_write_failure_time();
+       ++wait) {
+    COUNT_EVENT("metadata_server.revealed_without_watermark");
+    wait->settle_visibility();
   }
 }
 

@@ -23,9 +23,14 @@ class WatermarkWaits {
   WatermarkWaits(LeaderTerm& term, const ArrayWatermarkStore& store)
       : term_(term), store_(store) {}
 
-  // Returns what must settle before any reply reveals `command`, or null.
+  // Returns what must settle before any reply reveals `command`, or null. It
+  // also settles if the array fails every write of the watermark, so that files
+  // stay readable, and deleted ones free their space.
   BarrierPointer make_barrier(uint64_t log_index,
                               const proto::Command& command);
+  // Returns what must settle before the command of the last make_barrier() is
+  // acknowledged: `barrier`, and the durable watermark in every case.
+  BarrierPointer extend_barrier(uint64_t log_index, BarrierPointer barrier);
   // Whether a reply has waited for kMaxServerWait.
   bool has_overdue_wait() const;
 
@@ -38,12 +43,17 @@ class WatermarkWaits {
  private:
   struct Wait {
     uint64_t log_index = 0;
-    BarrierPointer barrier;
+    // Null once it is settled.
+    BarrierPointer visibility_barrier;
+    BarrierPointer acknowledgement_barrier;
     TimePoint start_time;
+
+    void settle_visibility();
   };
 
   Task<void> run_waits(std::shared_ptr<LeaderTerm> term);
   void settle_waits(uint64_t last_index);
+  void reveal_unwritable_commands();
 
   LeaderTerm& term_;
   const ArrayWatermarkStore& store_;

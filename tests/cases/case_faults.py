@@ -92,6 +92,33 @@ class FaultyDisk:
         raise OSError(errno.ENOSYS, f"opcode={opcode} is not implemented")
 
 
+class WriteProtectedDisk(FaultyDisk):
+    """Fails every write while `is_protected` is set."""
+
+    def __init__(self, path, is_protected):
+        self.is_protected = is_protected
+        super().__init__(path)
+
+    def write_range(self, offset, data):
+        if self.is_protected.is_set():
+            raise OSError(errno.EROFS, f"{self.path} is write-protected")
+        super().write_range(offset, data)
+
+
+@contextlib.contextmanager
+def insert_write_protection(cluster):
+    """Restarts the block servers on WriteProtectedDisks, and yields their `is_protected` event."""
+    is_protected, names = threading.Event(), cluster.get_names("block-")
+    cluster.kill(*names, signal_number=signal.SIGTERM)
+    with contextlib.ExitStack() as cleanups:
+        for path in cluster.get_lun_paths():
+            cleanups.callback(WriteProtectedDisk(str(path), is_protected).unmount)
+        cleanups.callback(cluster.stop)
+        cleanups.callback(is_protected.clear)
+        cluster.start()
+        yield is_protected
+
+
 class Proxy:
     """Forwards loopback connections. Holds all bytes while is_connected is clear."""
 

@@ -46,14 +46,20 @@ class DroppingProxy(Proxy):
                                       struct.pack("HP", 1, ctypes.addressof(program)))
 
 
+def insert_dropping_proxy(cluster, mount_indexes):
+    """Restarts the mounts with the store behind a DroppingProxy, and returns it."""
+    proxy = DroppingProxy()
+    replacements = {
+        f'"{address}"': f'"127.0.0.1:{proxy.add_listener(int(address.rpartition(":")[2]))}"'
+        for address in map(cluster.get_address, cluster.get_names("metadata-"))}
+    cluster.restart_mounts(mount_indexes,
+                           cluster.write_config_variant("dropping.toml", replacements))
+    return proxy
+
+
 def run_case():
     with start_cluster(mounts=len(LEASE_AGES), size="64M") as cluster:
-        proxy = DroppingProxy()
-        replacements = {
-            f'"{address}"': f'"127.0.0.1:{proxy.add_listener(int(address.rpartition(":")[2]))}"'
-            for address in map(cluster.get_address, cluster.get_names("metadata-"))}
-        cluster.restart_mounts(range(len(LEASE_AGES)),
-                               cluster.write_config_variant("dropping.toml", replacements))
+        proxy = insert_dropping_proxy(cluster, range(len(LEASE_AGES)))
         # A resumed mount renews at once.
         names = cluster.get_names("mount-")
         cluster.pause(*names)
