@@ -64,3 +64,25 @@ the whole write of the watermark instead of at most 100 ms. A mount that alone i
 delay one mount's data, and now hold that mount's connections to the array instead.
 
 An independent history test, by a model, found that a synced `copy_file_range` was lost in the same way. This fix covers it (`store/rollback_loses_copy_closed_without_watermark`).
+
+## An array that answers and cannot write (N205)
+
+An independent test of the core, by a model, found two regressions of the third fix. On a write-protected array, one failed `mkdir` made its parent's
+files unreadable on every mount, while `wait-healthy` passed. On a full Btrfs host, the overwrite of the watermark needs space, and the reclaim of a deleted
+file waited for the watermark, so nothing could free any.
+
+**Fix.** A command now has two barriers. Its acknowledgement always waits for the durable watermark. Its readers and its reclaim also proceed once no block server
+can store a later raise, and one holds it in memory. A LUN reports the failed write as a health problem.
+
+| Option | Why not |
+|---|---|
+| Propose no mutation while the array is unwritable | The first ones discover the fault and still block their directories, and no deletion could free the host |
+| Do not commit the entry | Reads would work, but no mount could join or resume after its EIO |
+| `FS_NOCOW_FL` on LUN files | It turns off Btrfs's checksums and with them its RAID repair, and covers neither existing files nor ZFS |
+
+**What remains.** N8: a reader can see an unacknowledged change that only the replicas and a block server's memory hold. So can the mounts of a new leader, which does not
+know the keys of earlier entries, and would have to hold every query. It is lost only if the block servers stop, a majority rolls back and the other replicas are
+down (`core/rollback_loses_unacknowledged_name`). The two runs above show that waiting is the only alternative, which makes one ordinary fault hide intact files.
+N205: on the full Btrfs host, `unlink` gives EIO. It takes effect, and in the test's run a scrub pass then freed 414 of 512 MiB (`core/full_btrfs_host_fails_deletion`).
+
+**Test.** `core/unwritable_array_blocks_reads`.

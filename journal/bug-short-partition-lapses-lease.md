@@ -14,3 +14,13 @@ mounts, whose lease was 1.7 s old (`core/short_partition_lapses_lease`).
 and the first probe after 1 s more, so the second probe is in time.
 
 **Cost.** An idle mount renews every 1.5 s instead of every 2 s.
+
+## A write lease in the same partition
+
+An independent test of the core, by a model, dropped a writer's packets for 3.8 s while another mount appended to its file. The membership survived, but
+the write lease was revoked at 6.2 s, and the accepted data dropped: only the connection of the renewals is reopened, and TCP resends a request at 3.0 and 6.2 s.
+
+**Fix.** A renewal after half a lease of silence restarts the timeout of that member's handovers, within their limit of about 42 s. Reopening the other
+connection would miss a renewal that succeeds on a retransmission, and the connections to the array.
+
+**Test.** `core/short_partition_drops_write`. **Cost.** The waiter can wait 6 s longer for a holder that returns and then does not commit.

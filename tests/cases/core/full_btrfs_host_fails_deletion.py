@@ -1,0 +1,49 @@
+"""After sparse LUN files have filled a Btrfs file system, unlink gives EIO (K9, S17).
+The control uses ext4.
+"""
+
+import os
+import subprocess
+import tempfile
+import time
+
+from case_calls import try_call, write_file
+from case_setup import IS_CONTROL, MIB, DiskCluster, run_and_exit
+
+HOST_SIZE = 512 * MIB
+LOG_WRITER = 'while :; do dd if=/dev/zero bs=4k >>"$0"; sleep 0.1; done'
+
+
+def run_case():
+    with DiskCluster("--mounts", "2", "--size", "8G", "--arena-size", "4M") as cluster:
+        image = cluster.cleanups.enter_context(tempfile.NamedTemporaryFile())
+        image.truncate(HOST_SIZE)
+        lun_directory = cluster.cleanups.enter_context(tempfile.TemporaryDirectory())
+        subprocess.run(["mkfs.ext4" if IS_CONTROL else "mkfs.btrfs", "-q", image.name], check=True)
+        subprocess.run(["mount", "-o", "loop", image.name, lun_directory], check=True)
+        cluster.cleanups.callback(subprocess.run, ["umount", lun_directory])
+        cluster.flags += ("--data-dir", lun_directory)
+        cluster.start()
+        cluster.stop()
+        with open(cluster.directory + "/arenafs.toml", "a") as config:
+            config.write('\n[timers]\noperation_timeout = "4s"\n')
+        cluster.start()
+
+        print("fill:", try_call(write_file, cluster.get_path(0, "runaway"), bytes(HOST_SIZE)))
+        # Another file on the host takes the remaining blocks.
+        log_writer = subprocess.Popen(["sh", "-c", LOG_WRITER, lun_directory + "/log"],
+                                      stderr=subprocess.DEVNULL)
+        time.sleep(3)
+        outcomes = []
+        for index in range(2):
+            outcomes.append(try_call(os.mkdir, cluster.get_path(1, f"shot-{index}")))
+            time.sleep(1)
+        outcomes.append(try_call(os.unlink, cluster.get_path(1, "runaway")))
+        log_writer.terminate()
+        log_writer.wait()
+    print(f"mkdir and unlink: {outcomes}")
+    return set(outcomes) != {"ok"}
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
