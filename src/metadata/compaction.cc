@@ -30,15 +30,20 @@ constexpr uint64_t kReserveDivisor = 20;
 // reused, and a restore would damage a file that nobody has changed.
 bool is_unchanged_since_backup(const State& state, InodeId inode_id) {
   const InodeRow* inode = state.inodes.find_row(inode_id);
-  if (inode == nullptr) return false;
+  return inode != nullptr &&
+         inode->data_version < state.globals.event_summary.last_backup_index;
+}
+
+// Version 0.1.0 recorded only the time of a backup. Only a plan may use this:
+// the logs of 0.1.0 and 0.2.0 hold compactions of such files, which applied.
+bool is_older_than_unindexed_backup(const State& state, InodeId inode_id) {
+  const InodeRow* inode = state.inodes.find_row(inode_id);
   const EventSummaryRow& summary = state.globals.event_summary;
-  // Version 0.1.0 recorded only the time of a backup.
-  if (summary.last_backup_index == 0 && summary.last_backup_time.seconds != 0) {
-    return std::min(inode->modification_time.seconds,
-                    inode->change_time.seconds) <=
-           summary.last_backup_time.seconds;
-  }
-  return inode->data_version < summary.last_backup_index;
+  return inode != nullptr && summary.last_backup_index == 0 &&
+         summary.last_backup_time.seconds != 0 &&
+         std::min(inode->modification_time.seconds,
+                  inode->change_time.seconds) <=
+             summary.last_backup_time.seconds;
 }
 
 // Whether a rewrite of one slice would duplicate data that has another owner.
@@ -143,6 +148,7 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
   const uint64_t free_bytes = capacity - state.globals.used_bytes;
   const uint64_t limit = std::min(kMaxExtentDataLength, free_bytes / 2);
   if (limit < kMinPlanLimit || is_unchanged_since_backup(state, inode_id) ||
+      is_older_than_unindexed_backup(state, inode_id) ||
       get_partial_commit_length(state, inode_id) > 0) {
     return;
   }

@@ -89,6 +89,15 @@ TEST_F(CompactionTest, BackupWithOnlyATimeProtectsUnchangedFiles) {
   EXPECT_THAT(make_plan().slices(), SizeIs(32));
 }
 
+TEST_F(CompactionTest, BackupWithOnlyATimeDoesNotSkipALoggedCompaction) {
+  write_slices(0, 100, 32);
+  const proto::Mutation compaction = make_compaction(make_plan());
+  get_state().globals.event_summary.last_backup_time =
+      get_state().inodes.get_row(InodeId{file.inode_id}).change_time;
+  ASSERT_EQ(apply_mutation(compaction), kSuccess);
+  EXPECT_EQ(get_slice_count(), 1);
+}
+
 TEST_F(CompactionTest, RunNeeds32AdjacentSlices) {
   write_slices(0, 100, 31);
   write_slices(3101, 100);
