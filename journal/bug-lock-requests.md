@@ -36,3 +36,6 @@ for is the same for the last descriptor and for any other. So the unlock reaches
 
 Marking the lock as possibly closing at each FLUSH was rejected on paper. Nothing tells the daemon that no RELEASE follows, so it needs a timeout too, and each child of a script
 that holds a lock would cost a mutation and delay every refusal. `flock_outlives_close` shows the bug with a slow link.
+
+A review suspected that a mount repeats a request without delay once the leader refuses it beyond 4,096. It does not: the refusal starts a search for the leader, whose rounds are 50 to 100 ms apart.
+`LeaderChannelTest.PacesTheRetriesOfRefusedRequests` shows that.

@@ -18,3 +18,5 @@ Old mounts would also have to be served under the old rules, with the bugs that 
 **Tests.** `RulesVersionTest`, `ReplicaTest.ReplicaStopsBeforeAnUnsupportedCommand` and `tests/compatibility`.
 
 **Cost.** The upgrade from 0.1.0 stops the whole cluster. Each command is 2 bytes longer, and its header is parsed once more.
+
+**The message.** Beside the servers of 0.1.0 or 0.2.0, a command said that they "refused the credentials", before the `wire version mismatch` of each. It now says that the handshake failed.

@@ -240,7 +240,7 @@ class LeaderChannel::Implementation
          count_probe_errors(ErrorCode::kNotLeader) == 0);
     if (is_refused) {
       return make_error(ErrorCode::kUnauthenticated,
-                        "the metadata servers refused the credentials ({})",
+                        "the handshake with the metadata servers failed ({})",
                         absl::StrJoin(reasons, "; "));
     }
     return make_error(ErrorCode::kTimeout, "found no metadata leader ({})",
@@ -387,7 +387,7 @@ class LeaderChannel::Implementation
   uint64_t leader_epoch_ = 0;
   std::optional<TimePoint> search_start_time_;
   std::array<uint64_t, kLaneCount> cancellation_counts_{};
-  // Counts the probes after which a majority refused the credentials.
+  // Counts the probes after which a majority failed the handshake.
   uint64_t refusal_count_ = 0;
   Condition search_progressed_;
 

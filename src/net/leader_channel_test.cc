@@ -24,6 +24,10 @@ struct FakeReplica {
     } else if (!status.is_leader()) {
       co_return make_error(ErrorCode::kNotLeader, "not the leader");
     }
+    if (request.has_query()) {
+      ++refusal_count;
+      co_return make_error(ErrorCode::kUnavailable, "too many requests");
+    }
     if (request.has_poll()) co_await process->sleep_for(kMaxServerWait);
     Reply<proto::MetadataResponse> reply;
     *reply.message.mutable_replica_status() = status;
@@ -33,6 +37,7 @@ struct FakeReplica {
   SimulatedProcess* process = nullptr;
   proto::ReplicaStatus status;
   uint64_t probe_count = 0;
+  uint64_t refusal_count = 0;
 };
 
 class LeaderChannelTest : public testing::Test {
@@ -116,6 +121,20 @@ TEST_F(LeaderChannelTest, PacesItsSearchAndFindsTheSuccessor) {
   ASSERT_TRUE(
       simulation_.wait_until([&] { return last_result->has_value(); }, 105ms));
   EXPECT_EQ((*last_result)->get_value().replica_status().name(), "meta1");
+}
+
+TEST_F(LeaderChannelTest, PacesTheRetriesOfRefusedRequests) {
+  elect_replica(0, /*term=*/1);
+  proto::MetadataRequest query;
+  query.mutable_query();
+  constexpr uint64_t kCallCount = 100;
+  for (uint64_t index = 0; index < kCallCount; ++index) {
+    simulation_.start_task(member_,
+                           channel_->call(query, member_.get_time() + 1s));
+  }
+  simulation_.advance_clock(2s);
+  EXPECT_GE(replicas_[0].refusal_count, 5 * kCallCount);
+  EXPECT_LE(replicas_[0].refusal_count, 21 * kCallCount);
 }
 
 TEST_F(LeaderChannelTest, LeavesAPausedLeaderWithAllLanes) {
