@@ -13,3 +13,15 @@ that joined after the backup. The leader does this, not the command, so that it 
 **Tests.** `suspects/restore_readmits_retired_member`, `tests/backup/test_retired_members.py`.
 
 **Cost.** Two more records in the reserved area, which earlier formats have zeroed. `member retire` takes up to 200 ms longer, and needs a block server.
+
+## A restore retired an allowed member again
+
+Found by a review of the code, by a model.
+
+**Cause.** `member allow` returned before a LUN had the new list. And a new leader assumed that the LUNs held an empty list, so it never replaced an earlier one with an empty one.
+
+**Fix.** Each leader stores the list once, and again after each change. Only an acknowledgement of the latest list counts, and `member allow` waits for it.
+
+**Test.** `test_restore_keeps_an_allowance`, whose two cases failed before.
+
+**Cost.** Two writes of 4 KiB to each LUN per election. `member allow` takes up to 200 ms longer, and needs a block server.

@@ -48,6 +48,14 @@ Result<void> allow_member(MaintenanceClient& client,
   request.set_allow_member(arguments.name);
   RETURN_IF_ERROR(client.get_topology());
   RETURN_IF_ERROR(client.repeat_request(request));
+  RETURN_IF_ERROR(client.repeat_request(
+      make_topology_request(),
+      [&](const proto::Topology& topology) -> Result<void> {
+        if (topology.are_retired_names_stored()) return {};
+        return make_error(ErrorCode::kBusy,
+                          "{} is allowed, but no block server has stored that",
+                          arguments.name);
+      }));
   fmt::print("{} may join\n", arguments.name);
   return {};
 }

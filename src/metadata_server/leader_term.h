@@ -84,8 +84,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   absl::flat_hash_map<Generation, std::string> member_activities;
   // The LUNs that each live scrubber cannot reach.
   std::map<Generation, std::set<LunId>> unreachable_luns;
-  // The list that a block server has last acknowledged.
-  std::set<std::string> stored_retired_names;
+  // The latest list that was sent, once a block server has acknowledged it.
+  std::optional<std::set<std::string>> stored_retired_names;
 
   // The inode's write lease was released, or its queue has advanced.
   KeyedCondition<InodeId> write_lease_changed;

@@ -69,6 +69,8 @@ proto::Topology describe_topology(const LeaderTerm& term) {
   for (const auto& [lun_id, lun] : state->luns.get_rows()) {
     *topology.add_luns() = metadata::describe_lun(lun_id, lun);
   }
+  topology.set_are_retired_names_stored(term.stored_retired_names ==
+                                        metadata::list_retired_names(*state));
   // An earlier generation of the name is forgotten once it is released.
   std::map<std::string, bool> released_names;
   for (const auto& [name, generation] : state->indexes.member_names) {
@@ -78,8 +80,7 @@ proto::Topology describe_topology(const LeaderTerm& term) {
     if (!member.is_name_retired) continue;
     proto::Topology::RetiredMember& retired = *topology.add_retired_members();
     retired.set_name(name);
-    retired.set_is_released(is_released &&
-                            term.stored_retired_names.contains(name));
+    retired.set_is_released(is_released && topology.are_retired_names_stored());
   }
   return topology;
 }

@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from backup_cluster import BackupCluster
 from harness import wait_until
 
@@ -30,4 +32,25 @@ def test_restore_applies_later_retirements_and_allowances(cluster: BackupCluster
     assert list_retired_names(cluster) == ["scrubber-1"]
     cluster.run_command("fsck")
     cluster.run_command("member", "allow", "scrubber-1")
+    assert list_retired_names(cluster) == []
+
+
+@pytest.mark.parametrize("has_leader_change", [False, True])
+def test_restore_keeps_an_allowance(cluster: BackupCluster, has_leader_change: bool) -> None:
+    cluster.kill("mount-1", signal_number=signal.SIGTERM)
+    cluster.run_command("member", "retire", "mount-1")
+    path = cluster.create_backup()
+    if has_leader_change:
+        # The list changes to an empty one in a term that cannot store it.
+        cluster.kill(*cluster.get_names("block-"))
+        cluster.run_command("member", "allow", "mount-1", "--timeout", "1s", check=False)
+        assert list_retired_names(cluster) == []
+        cluster.stop_store()
+        cluster.start()
+    cluster.run_command("member", "allow", "mount-1")
+
+    cluster.destroy_store()
+    cluster.restore_backup(path)
+    cluster.run_command("backup", "adopt", "--all")
+    cluster.start_store()
     assert list_retired_names(cluster) == []
