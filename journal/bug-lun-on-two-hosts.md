@@ -62,3 +62,7 @@ and ENOSPC after seven (`regressions/reboot_withholds_free_space`). The fix stay
 anyway. A physical machine, identified by its permanent adapter address, runs one kernel at a time. Only x86 states the absence of a hypervisor, and one that hides itself defeats this.
 `regressions/reboot_withholds_free_space` passes now. `test_reboot_without_release_withholds_granted_arenas` uses loop devices, and simulates a virtual and a physical machine.
 A virtual machine with a shared device gives no such evidence, [as with a move](bug-paused-server-after-move.md), and stays open (`regressions/virtual_machine_reboot_withholds_free_space`).
+
+**A moved IP address.** The old host does not notice it, so a script checked that no LUN gets two writers. It moved the address between two network namespaces, each with its own boot id
+and loop devices, while the old server kept running and reached the store. With another machine id, the new server kept its LUNs closed and writes gave EIO until the old one was stopped.
+As a clone with equal ids, it opened them, and the old server closed them for good. In one run of each, every closed file was readable on both mounts and `fsck` was clean.

@@ -14,3 +14,7 @@ the last intact copy.
 **Test.** `core/replica_damage_is_never_found`, `ReplicaTest.VerificationReportsDamageOfEachFile`.
 
 **Cost.** One read of each replica's files per pass. The repair is a restart with an empty directory, not automatic.
+
+**`fsck` and the pass still reported clean.** They started the verification and did not wait for it, so only `wait-healthy` and `status` showed the damage. A replica's
+status now has the earliest checkpoint whose verification has not ended. The check waits for its own, and lists damage as a violation, which is a finding of kind
+`metadata`. A replica that takes over 60 s longer than the check is named as skipped. The script now requires all three commands to fail.

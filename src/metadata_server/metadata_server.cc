@@ -143,7 +143,8 @@ class MetadataServer::Implementation final : public raft::Application {
         state_.apply_command(position.index, command);
     checkpoints_.record_command(command);
     // Each scrub pass, fsck and backup opens one.
-    if (command.has_open_checkpoint()) replica_->request_file_verification();
+    if (command.has_open_checkpoint())
+      replica_->request_file_verification(position.index);
     if (options_.on_command_applied) {
       options_.on_command_applied(position.index, command, outcome, state_);
     }
@@ -279,6 +280,9 @@ class MetadataServer::Implementation final : public raft::Application {
     status.set_is_leader(is_leader_for(principal));
     status.set_recovery_reason(replica_status.recovery_reason);
     status.set_log_problem(replica_status.log_problem);
+    status.set_file_damage(replica_status.file_damage);
+    status.set_pending_verification_index(
+        replica_status.pending_verification_index);
     status.set_applied_index(replica_status.applied_index);
     *status.mutable_group() = replica_->get_configuration();
     if (principal.role == Role::kMetadataServer) {

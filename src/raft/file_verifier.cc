@@ -12,25 +12,33 @@ namespace {
 constexpr Duration kRepeatInterval = 60s;
 constexpr Duration kMaxPause = 1s;
 constexpr int kPauseFactor = 2;
+// A single failed read is no reason to empty the directory.
+constexpr int kMaxAttemptCount = 3;
 
 }  // namespace
 
-void FileVerifier::request_verification() {
-  is_requested_ = true;
+void FileVerifier::request_verification(uint64_t log_index) {
+  if (requested_index_ == 0) requested_index_ = log_index;
   requested_.notify_one();
 }
 
 Task<void> FileVerifier::run_verification_loop() {
   while (true) {
-    if (!is_requested_) {
+    if (requested_index_ == 0) {
       co_await requested_.wait(problem_.empty() ? kNoDeadline
                                                 : context_.runtime.get_time() +
                                                       kRepeatInterval);
     }
-    is_requested_ = false;
-    Result<void> result = co_await verify_snapshot();
-    if (!result.has_error()) result = co_await verify_log();
+    running_index_ = std::exchange(requested_index_, 0);
+    Result<void> result;
+    for (int attempt_count = 0; attempt_count < kMaxAttemptCount;
+         ++attempt_count) {
+      result = co_await verify_snapshot();
+      if (!result.has_error()) result = co_await verify_log();
+      if (!result.has_error()) break;
+    }
     COUNT_EVENT("raft.files_verified");
+    running_index_ = 0;
     problem_.clear();
     if (!result.has_error()) continue;
     COUNT_EVENT("raft.file_damage_found");

@@ -13,8 +13,13 @@ class FileVerifier {
   explicit FileVerifier(ReplicaContext& context)
       : context_(context), requested_(context.runtime) {}
 
-  // Calls during a verification share one further verification.
-  void request_verification();
+  // Calls during a verification share one further verification. `log_index` is
+  // positive and identifies the request.
+  void request_verification(uint64_t log_index);
+  // Returns that of the earliest request that is not finished, or zero.
+  uint64_t get_pending_index() const {
+    return running_index_ != 0 ? running_index_ : requested_index_;
+  }
   // Empty unless the last verification found damage.
   const std::string& get_problem() const { return problem_; }
 
@@ -29,7 +34,9 @@ class FileVerifier {
 
   ReplicaContext& context_;
   Condition requested_;
-  bool is_requested_ = false;
+  // The earliest requests of the next and of the running verification, or zero.
+  uint64_t requested_index_ = 0;
+  uint64_t running_index_ = 0;
   std::string problem_;
 };
 

@@ -15,6 +15,8 @@ namespace arenafs::raft {
 namespace {
 
 constexpr Duration kResignationCheckInterval = 10ms;
+// For one record, and errors other than a lack of space.
+constexpr int kMaxWriteErrorCount = 10;
 
 Result<void> check_options(const ReplicaOptions& options) {
   const Configuration configuration =
@@ -174,7 +176,10 @@ class Replica::Implementation {
     const TimePoint start_time = context.runtime.get_time();
     Result<void> result = co_await context.log_store.append_record(record);
     // To the core, a full disk is a stalled one.
-    while (result.has_error() && context.log_store.can_retry_append()) {
+    int error_count = 0;
+    while (result.has_error() && context.log_store.can_retry_append() &&
+           (result.has_error(ErrorCode::kNoSpace) ||
+            ++error_count < kMaxWriteErrorCount)) {
       COUNT_EVENT("raft.log_write_retried");
       spdlog::warn("retrying a log write: {}", result.get_error().message);
       co_await context.runtime.sleep_for(context.options.timing.stall_timeout);
@@ -382,8 +387,8 @@ Task<Result<void>> Replica::change_configuration(Configuration successor) {
       std::move(successor));
 }
 
-void Replica::request_file_verification() {
-  implementation_->verifier.request_verification();
+void Replica::request_file_verification(uint64_t log_index) {
+  implementation_->verifier.request_verification(log_index);
 }
 
 ReplicaStatus Replica::get_status() const {
@@ -402,7 +407,10 @@ ReplicaStatus Replica::get_status() const {
   if (context.is_restoring && status.recovery_reason.empty()) {
     status.recovery_reason = "loading the leader's snapshot";
   }
-  status.log_problem = implementation_->verifier.get_problem();
+  status.file_damage = implementation_->verifier.get_problem();
+  status.pending_verification_index =
+      implementation_->verifier.get_pending_index();
+  status.log_problem = status.file_damage;
   if (state.is_disk_stalled()) {
     status.log_problem =
         "a log write does not complete: the disk is full or stalled";

@@ -43,6 +43,10 @@ struct ReplicaStatus {
   // Set while a log write is stalled or retried, as on a full disk, while a
   // file is damaged, and while the leader's log is unverified.
   std::string log_problem;
+  // Empty unless the last verification of the files found damage.
+  std::string file_damage;
+  // The `log_index` of the earliest unfinished request for one, or zero.
+  uint64_t pending_verification_index = 0;
 };
 
 // One member of a Raft group. See docs/consensus.md.
@@ -135,8 +139,8 @@ class Replica {
   Task<Result<void>> change_configuration(Configuration successor);
 
   // Reads the snapshot and the log back in the background. The status then
-  // reports any damage.
-  void request_file_verification();
+  // reports any damage. `log_index` is positive and identifies the request.
+  void request_file_verification(uint64_t log_index);
 
   ReplicaStatus get_status() const;
 

@@ -300,8 +300,11 @@ TEST_F(ReplicaTest, VerificationReportsDamageOfEachFile) {
   commit_commands(100);
   group_->simulation.advance_clock(1s);
   const auto get_problem = [&] {
-    node.replica->request_file_verification();
+    node.replica->request_file_verification(/*log_index=*/7);
+    node.replica->request_file_verification(/*log_index=*/8);
+    EXPECT_EQ(node.replica->get_status().pending_verification_index, 7U);
     group_->simulation.advance_clock(5s);
+    EXPECT_EQ(node.replica->get_status().pending_verification_index, 0U);
     return node.replica->get_status().log_problem;
   };
   SimulatedDisk& disk = group_->get_disk(node);
@@ -346,6 +349,20 @@ TEST_F(ReplicaTest, FailedWritesAreRetriedWithoutRestart) {
     commit_commands(1);
     group_->simulation.advance_clock(10ms);
   }
+}
+
+TEST_F(ReplicaTest, PersistentWriteErrorTakesReplicaOutUntilRestart) {
+  Node& leader = start_group(3);
+  group_->get_disk(leader).get_options().write_error_probability = 1;
+  leader.replica->propose("a").get_value();
+  group_->simulation.advance_clock(15s);
+  EXPECT_THAT(leader.replica->get_status().recovery_reason,
+              HasSubstr("injected write error"));
+  commit_commands(1);
+  group_->get_disk(leader).get_options() = {};
+  group_->kill_node(leader);
+  group_->start_node(leader);
+  EXPECT_TRUE(group_->wait_until_converged());
 }
 
 TEST_F(ReplicaTest, RefusesLockedAndForeignDirectories) {

@@ -14,6 +14,9 @@ namespace {
 
 using Mode = proto::ReadCheckpoint::Mode;
 
+constexpr Duration kVerificationPollInterval = 50ms;
+constexpr Duration kVerificationTimeout = 60s;
+
 // Reads one checkpoint of one replica.
 class ReplicaReader {
  public:
@@ -23,19 +26,24 @@ class ReplicaReader {
         channel_(access.runtime, access.credentials, address),
         log_index_(log_index) {}
 
+  Task<Result<proto::ReplicaStatus>> fetch_status() {
+    proto::MetadataRequest request;
+    request.mutable_get_replica_status();
+    CO_ASSIGN_OR_RETURN(proto::MetadataResponse response,
+                        co_await call_replica(request));
+    co_return std::move(*response.mutable_replica_status());
+  }
+
   // Two names for one replica would count twice, and share its cursor.
   Task<Result<proto::CheckpointChunk>> probe_replica(
       std::string expected_name) {
-    proto::MetadataRequest request;
-    request.mutable_get_replica_status();
-    CO_ASSIGN_OR_RETURN(const proto::MetadataResponse response,
-                        co_await call_replica(request));
-    const std::string& name = response.replica_status().name();
-    if (name != expected_name) {
+    CO_ASSIGN_OR_RETURN(const proto::ReplicaStatus status,
+                        co_await fetch_status());
+    if (status.name() != expected_name) {
       co_return make_error(ErrorCode::kFailedPrecondition,
-                           "{} answers at its address", name);
+                           "{} answers at its address", status.name());
     }
-    group_ = response.replica_status().group();
+    group_ = status.group();
     co_return co_await send_request(proto::ReadCheckpoint::PROBE);
   }
 
@@ -189,7 +197,8 @@ Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
   const auto digests =
       co_await collect_all(access.runtime, std::move(read_tasks));
   for (size_t index = 0; index < servers.size(); ++index) {
-    checkpoint.replicas.push_back({servers[index].name, digests[index]});
+    checkpoint.replicas.push_back(
+        {servers[index].name, digests[index], servers[index].address});
   }
   checkpoint.learner_names = list_learners(readers);
   std::set<std::string>& failed_names = access.failed_source_names;
@@ -200,6 +209,24 @@ Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
   }
   CO_RETURN_IF_ERROR(check_replicas(checkpoint));
   co_return std::move(checkpoint);
+}
+
+Task<Result<std::string>> wait_for_file_verification(
+    ClusterAccess& access, Checkpoint::Replica replica, uint64_t log_index) {
+  ReplicaReader reader(access, replica.address, log_index);
+  const TimePoint deadline = access.runtime.get_time() + kVerificationTimeout;
+  while (access.runtime.get_time() < deadline) {
+    CO_ASSIGN_OR_RETURN(const proto::ReplicaStatus status,
+                        co_await reader.fetch_status());
+    const uint64_t pending_index = status.pending_verification_index();
+    if (pending_index == 0 || pending_index > log_index) {
+      co_return status.file_damage();
+    }
+    co_await access.runtime.sleep_for(kVerificationPollInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "it has not read its files back within {} s",
+                       kVerificationTimeout / 1s);
 }
 
 }  // namespace arenafs::scrubber

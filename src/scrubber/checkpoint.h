@@ -14,6 +14,7 @@ struct Checkpoint {
   struct Replica {
     std::string name;
     Result<uint64_t> digest;
+    std::string address;
   };
 
   uint64_t log_index = 0;
@@ -40,5 +41,10 @@ Task<Result<uint64_t>> open_checkpoint(ClusterAccess& access, bool is_backup);
 Task<Result<Checkpoint>> read_checkpoint(ClusterAccess& access,
                                          uint64_t log_index,
                                          const ChunkConsumer& consume_chunk);
+
+// Waits until `replica` has read its files back, as the checkpoint at
+// `log_index` makes it do. Returns the damage, or an empty string.
+Task<Result<std::string>> wait_for_file_verification(
+    ClusterAccess& access, Checkpoint::Replica replica, uint64_t log_index);
 
 }  // namespace arenafs::scrubber

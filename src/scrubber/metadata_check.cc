@@ -22,7 +22,7 @@ constexpr size_t kMaxHoleCountPerLun = 64;
 void compare_digests(const Checkpoint& checkpoint, CheckReport& report) {
   std::set<uint64_t> digests;
   std::vector<std::string> descriptions;
-  for (const auto& [name, digest] : checkpoint.replicas) {
+  for (const auto& [name, digest, address] : checkpoint.replicas) {
     if (digest.has_error()) {
       report.skipped_replicas.push_back(
           fmt::format("{}: {}", name, digest.get_error().message));
@@ -38,6 +38,23 @@ void compare_digests(const Checkpoint& checkpoint, CheckReport& report) {
   report.violations.push_back(
       fmt::format("the digests of the replicas differ at log_index={}: {}",
                   checkpoint.log_index, absl::StrJoin(descriptions, " ")));
+}
+
+Task<void> check_replica_files(ClusterAccess& access,
+                               const Checkpoint& checkpoint,
+                               CheckReport& report) {
+  for (const Checkpoint::Replica& replica : checkpoint.replicas) {
+    if (replica.digest.has_error()) continue;
+    const Result<std::string> damage = co_await wait_for_file_verification(
+        access, replica, checkpoint.log_index);
+    if (damage.has_error()) {
+      report.skipped_replicas.push_back(
+          fmt::format("{}: {}", replica.name, damage.get_error().message));
+    } else if (!damage.get_value().empty()) {
+      report.violations.push_back(
+          fmt::format("replica {}: {}", replica.name, damage.get_value()));
+    }
+  }
 }
 
 // Adds the LUN's written ranges to `ranges`. Returns false if the LUN cannot
@@ -159,6 +176,7 @@ Task<Result<CheckReport>> check_metadata(ClusterAccess& access,
   const auto free_state = [&] { loaded = metadata::StateMachine(); };
   co_await access.runtime.run_unlocked(kLongComputationSize, free_state);
   if (result.has_error()) co_return result.get_error();
+  co_await check_replica_files(access, checkpoint, report);
   co_return std::move(report);
 }
 

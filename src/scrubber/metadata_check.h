@@ -17,10 +17,12 @@ struct CheckReport {
   uint64_t extent_count = 0;
   // The findings in file data that were open.
   uint64_t data_finding_count = 0;
-  // Broken invariants, differing digests and data that a LUN has lost.
+  // Broken invariants, differing digests, damaged files of a replica, and data
+  // that a LUN has lost.
   std::vector<std::string> violations;
   uint64_t compared_replica_count = 0;
-  // For each replica whose digest was not compared: its name and the reason.
+  // For each replica whose digest or files were not checked: its name and the
+  // reason.
   std::vector<std::string> skipped_replicas;
   bool are_digests_equal = true;
   std::vector<ArenaOrphans> orphans;

@@ -107,6 +107,11 @@ void LogChecker::check_scrub_report(const proto::ScrubMutation& mutation) {
     }
   }
   for (const std::string& message : mutation.finish_check().violations()) {
+    // The report of a replica's unreadable file is true.
+    if (message.find("injected read error: path=/data/replica/") !=
+        std::string::npos) {
+      continue;
+    }
     violations_.report("F3: the metadata check found that {}", message);
   }
 }

@@ -28,7 +28,7 @@ def run_case():
         for _ in range(1300):
             os.setxattr(root / "frame", "user.value", os.urandom(60000))
         time.sleep(2)
-        is_reported = False
+        is_reported = True
         for path in snapshot_paths:
             if not IS_CONTROL:
                 flip_bit(path, path.stat().st_size // 2)
@@ -41,13 +41,13 @@ def run_case():
                 )
             ]
             print(f"{path.parent.name}: exit codes of scrub, fsck, wait-healthy: {exit_codes}")
-            is_reported |= any(exit_codes)
+            is_reported &= all(exit_codes)
         cluster.kill(*names)
         for name in names:
             cluster.start_process(name)
         result = cluster.run_command("wait-healthy", "--timeout", "10s", check=False)
         print(f"after a restart, wait-healthy: exit_code={result.returncode}\n{result.stderr}")
-        return result.returncode != 0 and not is_reported
+        return result.returncode != 0 if IS_CONTROL else not is_reported
 
 
 if __name__ == "__main__":
