@@ -10,6 +10,8 @@ namespace arenafs::block {
 namespace {
 
 constexpr Duration kMinBacklogAge = 250ms;
+// A repaired LUN may get no write that would end the report.
+constexpr Duration kWriteProblemDuration = 30s;
 
 }  // namespace
 
@@ -43,7 +45,8 @@ std::string Disk::get_problem() const {
   if (sync_error_) return "a sync has failed: " + sync_error_->message;
   const bool is_stalled = (queued_count_ > 0 || running_sync_) &&
                           get_idle_duration() > kMaxServerWait;
-  return is_stalled ? "the disk is stalled" : "";
+  if (is_stalled) return "the disk is stalled";
+  return runtime_.get_time() < write_problem_expiry_ ? write_problem_ : "";
 }
 
 bool Disk::has_backlog() const {
@@ -143,6 +146,16 @@ Task<std::unique_ptr<PinnedBytes>> Disk::pin(uint64_t offset, uint64_t length) {
 }
 
 Task<Result<void>> Disk::write(uint64_t offset, ByteSpan source) {
+  const Result<void> result = co_await write_range(offset, source);
+  write_problem_.clear();
+  if (result.has_error()) {
+    write_problem_ = "the last write has failed: " + result.get_error().message;
+    write_problem_expiry_ = runtime_.get_time() + kWriteProblemDuration;
+  }
+  co_return result;
+}
+
+Task<Result<void>> Disk::write_range(uint64_t offset, ByteSpan source) {
   if (sync_error_) co_return *sync_error_;
   CO_RETURN_IF_ERROR(co_await check_bounds(offset, source.size()));
   const TimePoint start_time = runtime_.get_time();

@@ -26,7 +26,8 @@ class Disk {
 
   Task<Result<void>> open();
   uint64_t get_size() const { return size_; }
-  // Describes a failed sync or a stall, or returns an empty string.
+  // Describes a failed sync, a stall or a recent failure of the last write, or
+  // returns an empty string.
   std::string get_problem() const;
   // Whether a running call or the queue for permits is unusually old.
   bool has_backlog() const;
@@ -75,6 +76,7 @@ class Disk {
   Task<void> refresh_size();
   // Queries the size again before it refuses, because a LUN can be repaired.
   Task<Result<void>> check_bounds(uint64_t offset, uint64_t length);
+  Task<Result<void>> write_range(uint64_t offset, ByteSpan source);
   bool is_queue_stalled() const;
   Task<void> sync_file();
   Task<void> follow_writeback();
@@ -86,6 +88,10 @@ class Disk {
   // Null on a file system without O_DIRECT, such as tmpfs before Linux 6.6.
   std::unique_ptr<File> direct_file_;
   uint64_t size_ = 0;
+
+  // Empty if the last write has succeeded.
+  std::string write_problem_;
+  TimePoint write_problem_expiry_;
 
   ConcurrencyLimit permits_;
   uint64_t queued_count_ = 0;

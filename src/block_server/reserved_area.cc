@@ -5,6 +5,7 @@
 #include "base/counter.h"
 #include "base/store_epoch.h"
 #include "block_server/records.h"
+#include "protocol/limits.h"
 
 namespace arenafs::block {
 namespace {
@@ -147,7 +148,9 @@ Task<void> ReservedArea::run_writer() {
       peers.Assign(served_uuids_.begin(), served_uuids_.end());
       peers.Truncate(std::min(peers.size(), kMaxPeerCount));
     }
+    write_stall_time_ = runtime_.get_time() + kMaxServerWait;
     const Result<void> result = co_await write_progress(progress);
+    write_stall_time_ = kNoDeadline;
     has_write_error_ = result.has_error();
     write_problem_.clear();
     if (!has_write_error_) durable_progress_ = progress;
@@ -188,6 +191,7 @@ Task<void> ReservedArea::run_verifier() {
 std::string ReservedArea::get_problem() const {
   const std::string& reason = ownership_.get_abandonment_reason();
   if (!reason.empty()) return reason;
+  if (runtime_.get_time() > write_stall_time_) return "the disk is stalled";
   return write_problem_.empty() ? label_copies_.get_problem() : write_problem_;
 }
 

@@ -91,6 +91,8 @@ class ReservedArea {
   bool has_write_error_ = false;
   // Empty unless the storage has failed the last write of the progress.
   std::string write_problem_;
+  // From when the running write of the progress counts as stalled.
+  TimePoint write_stall_time_ = kNoDeadline;
   bool is_serving_ = false;
   // The progress in memory can be older than another owner's.
   bool needs_reload_ = false;

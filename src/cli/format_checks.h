@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <span>
 
 #include "base/result.h"
 #include "config/config.h"
@@ -16,5 +17,9 @@ Result<void> check_directory_writable(const std::filesystem::path& directory,
 
 // Fails unless the storage of `lun` can be written and can have `lun.size`.
 Result<void> check_lun_writable(const LunConfig& lun);
+
+// Fails unless each file system has room for all that a format writes to it.
+Result<void> check_free_space(std::span<const LunConfig> luns,
+                              std::span<const MetadataServerConfig> replicas);
 
 }  // namespace arenafs

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <memory>
 
@@ -67,9 +68,13 @@ Result<void> check_distinct_paths(const Targets& targets) {
     paths.push_back(replica.directory);
   for (const LunConfig& lun : targets.luns) paths.push_back(lun.path);
   std::set<std::filesystem::path> resolved_paths;
+  std::set<std::pair<dev_t, ino_t>> inodes;
   for (const std::string& path : paths) {
+    struct stat status {};
     if (!resolved_paths.insert(std::filesystem::weakly_canonical(path))
-             .second) {
+             .second ||
+        (stat(path.c_str(), &status) == 0 &&
+         !inodes.emplace(status.st_dev, status.st_ino).second)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} would be formatted twice: select this machine's "
                         "servers with --name",
@@ -91,7 +96,7 @@ Task<Result<void>> check_targets(Runtime& runtime, const Config& config,
         runtime, config, replica.name, force));
     CO_RETURN_IF_ERROR(check_directory_writable(replica.directory));
   }
-  co_return {};
+  co_return check_free_space(targets.luns, targets.replicas);
 }
 
 Task<Result<void>> scan_luns(Runtime& runtime, const Targets& targets) {
