@@ -10,3 +10,11 @@ Found by an independent test of suspected bugs, by a model.
 read-only flag of a device.
 
 **Test.** `suspects/format_changes_luns_before_failing`. **Cost.** One `fdatasync` per target.
+
+## A later LUN
+
+An independent test of the tools, by a model, still made `format` change one LUN and fail on the next: a dangling symbolic link, or a file system with room for
+the probe of 4 KiB and not for the reserved area. With `--force`, it formatted two hard links to one file.
+
+**Fix.** The checks refuse a dangling link, compare inodes as well as paths, and add up what the format writes to each file system.
+**Test.** `tools/format_fails_on_later_lun`. No cost.

@@ -12,3 +12,11 @@ the page add the leader's servers to the file's. `fsck` counts the digests that 
 `operator/status_omits_added_servers` and `suspects/fsck_miscounts_replicas`.
 
 **Cost.** One more request to the leader per `status` or poll.
+
+## Writes that fail or hang
+
+An independent test of the tools, by a model, found that `wait-healthy` passed while a server's writes of the watermark hung, so a rolling restart stopped the
+only working one. It also passed right after every LUN had failed a write of data. A LUN's health knew only of syncs and of the queue for data.
+
+**Fix.** A write of the watermark that has run for 2 s is a stall. A failed write of data is a problem until the next one succeeds, or for 30 s, because a repaired
+LUN may get none. **Test.** `tools/wait_healthy_accepts_unwritable_luns`. **Cost.** `wait-healthy` can wait 30 s after a full host has been cleared.
