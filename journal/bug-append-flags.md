@@ -34,7 +34,10 @@ the same threshold of 256 bytes, which `small_vectored_append_is_split` covers. 
 ## N164 (open): a reused io_uring entry
 
 An independent test of the mounts, by a model, showed EINTR for a write at a stale size whose submission entry the program had reused (`reused_submission_entry_gives_eintr`). That entry is the only
-copy of the call's flags outside the kernel, so the daemon cannot tell an append from a positional write, and either guess could overwrite or misplace data. No fix was tried.
+copy of the call's flags outside the kernel, so the daemon cannot tell an append from a positional write, and either guess could overwrite or misplace data.
+
+A prototype corrected the kernel's size, and then replied with EAGAIN or with a length of 0, so that the kernel would repeat the write. Both gave EAGAIN in 10 of 10 writes. In Linux 6.12, a worker
+repeats a write only on a polled ring (`io_wq_submit_work` in `io_uring/io_uring.c`, `io_rw_should_reissue` in `io_uring/rw.c`). So the error stays.
 
 ## N23 (open): the offset after an append
 

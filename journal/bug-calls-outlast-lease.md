@@ -19,4 +19,10 @@ waited behind a held page kept one of 24 permits.
 
 **Cost.** With a daemon that cannot inspect it, a program gets SIGBUS for a library or a data file in a lapse of over 6 s. A call whose buffer is an unloaded page gives EFAULT in such a lapse.
 
-**What remains.** A call that needs the very page for which a fault waits sleeps on its lock (`filemap_update_page`), without a request.
+## What remains (open)
+
+A `sendfile` or `splice` of the very page for which a fault waits sleeps on its lock, without a request (`filemap_update_page` in `mm/filemap.c` of Linux 6.12). `call_waits_behind_page_fault` shows it.
+Only a reply to the fault's READ releases that lock, and `filemap_fault` raises SIGBUS at its second failure. So the daemon can end the call's wait only by ending the faulting program.
+
+A prototype failed page faults after one lease period. The `sendfile` then gave EIO in time, and the faulting process died of SIGBUS, as every program would that runs from the mount through an outage
+of 12 s. That is worse than the wait, so it was not adopted.

@@ -10,5 +10,15 @@
 
 **Cost.** None.
 
-**The rest of N42** has no reproducer: the 6.12 kernels in Debian 12's package lists, 6.12.122 and 6.12.124, have the scheduler's fix. By a reading of
-the code, `find_waiting_call` in `page_reads.cc` awaits `/proc/TID/syscall` on the affected kernels without a timeout.
+## The rest of N42: a blocked inspection
+
+**Symptom.** Without a lease, a `sendfile` did not return while the daemon's read of `/proc/TID/syscall` was blocked.
+
+**Cause.** `task_current_syscall` (`lib/syscall.c`) calls `wait_task_inactive` (`kernel/sched/core.c`), which has no timeout and waits while the thread is queued. Linux 6.12.124 dequeues a sleeping
+thread there. The kernels that `supports_call_inspection` lists do not, and Debian 12 has no package of them. Each other inspection had a timeout or was disabled on them, but that of a page READ was not.
+
+**Fix.** `CallInspector::read_call` fails after 1 s, and the READ is then that of an unknown caller.
+
+**Test.** The case `blocked_inspection_outlasts_lease`, which blocks that read with a preloaded library. No affected kernel was run.
+
+**Cost.** A page fault whose inspection times out waits for one lease period instead of 60 s.

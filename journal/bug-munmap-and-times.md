@@ -39,3 +39,7 @@ mount, so that concurrent writes overtake the invalidation. A wrong guess now on
 
 **What remains.** The case fails on Linux 6.1. There and on 6.12, `fuse_writepages_send` ends the writeback once it has queued a copy of the page, so `fuse_vma_close`
 (both in `fs/fuse/file.c`) waits for no reply. It cannot return an error either.
+
+Its only synchronous request is the SETATTR of `fuse_write_inode` for a dirty inode, and `fuse_iget` (`fs/fuse/inode.c`) lets a store dirty the inode only with `FUSE_WRITEBACK_CACHE`. A prototype enabled that,
+and answered the SETATTR after the page writes. In one run on Linux 6.1 the case passed, but `stale_size_never_expires` and `mapped_store_lost_under_lock` failed: with that flag, `fuse_change_attributes` ignores
+every size that another mount has set. So it was not adopted.

@@ -33,3 +33,25 @@ One sequential reader, in MiB/s, in three alternating runs with `ARENAFS_BASELIN
 | 1 MiB | 961, 1,008, 902 | 454, 441, 445 |
 
 Not tried: reusing the thread, and skipping the load for a range that is known to be cached.
+
+## What stays open: N22 and N180
+
+`filemap_read` (`mm/filemap.c`) and `fuse_direct_io` (`fs/fuse/file.c`) return the count of the bytes that they have copied, whatever error follows. So only a failure before the first byte fails a call.
+The returned bytes are right, and the next call gives the error.
+
+| Case | Why the first request cannot fail |
+|---|---|
+| `asynchronous_read_is_short_at_damage` (N22) | The GETATTR has no range, and does not identify one of several submitted reads |
+| `buffered_read_is_short_at_fence` (N22), found by the history checker | The fence follows the first byte. Another reader has dropped the loaded pages, and a fenced handle must not get new ones. It showed in 2 to 4 calls per 10 fences, and in none of 30 fences for a lone reader of an unchanged file |
+| `large_read_is_short_at_damage` (N180), on every kernel | The first READ covers only 1 MiB |
+
+For N180, a prototype inspected each READ of 1 MiB, and read the whole range of a `pread` before its first reply. It passed that case. One sequential reader, in MiB/s, in three alternating runs
+with the array on tmpfs at a load average near 50:
+
+| Call | Unchanged | The range is read twice | The range is kept in memory |
+|---|---|---|---|
+| 1 MiB | 851, 812, 1,044 | 414, 422, 423 | 667, 817, 758 |
+| 4 MiB | 1,519, 1,640, 1,666 | 726, 759, 855 | 1,381, 1,526, 1,648 |
+| 64 MiB | 1,559, 1,910, 1,552 | 922, 1,164, 1,244 | 923, 826, 837 |
+
+It was not adopted. It halves the speed of large reads, a call of up to 2 GiB exceeds `memory_limit` and so must be read twice, and callers that cannot be inspected keep the short count, which POSIX permits.

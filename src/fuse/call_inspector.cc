@@ -25,6 +25,7 @@ constexpr int kImmediateRetryCount = 8;
 constexpr Duration kMinRetryDelay = 20us;
 constexpr Duration kMaxRetryDelay = 2ms;
 constexpr Duration kWaitInterval = 100ms;
+constexpr Duration kReadTimeout = 1s;
 
 // The calls that take a path or check permissions, with Retention::kNone.
 constexpr auto kNonRetainingCalls = std::to_array<int64_t>({
@@ -127,6 +128,37 @@ Result<std::optional<SystemCall>> read_call_file(
   return call;
 }
 
+template <typename Value>
+struct PendingResult {
+  explicit PendingResult(Scheduler& scheduler) : completed(scheduler) {}
+
+  Condition completed;
+  std::optional<Result<Value>> result;
+};
+
+template <typename Value>
+Task<void> store_result(Task<Result<Value>> inspection,
+                        std::shared_ptr<PendingResult<Value>> pending) {
+  pending->result = co_await inspection;
+  pending->completed.notify_all();
+}
+
+// `inspection` continues after `timeout`.
+template <typename Value>
+Task<Result<Value>> limit_inspection(SystemRuntime& runtime,
+                                     Task<Result<Value>> inspection,
+                                     Duration timeout) {
+  const auto pending = std::make_shared<PendingResult<Value>>(runtime);
+  runtime.spawn(store_result(std::move(inspection), pending));
+  // Short waits make a pause of the daemon count as one of them.
+  for (; !pending->result && timeout > Duration::zero();
+       timeout -= kWaitInterval) {
+    co_await pending->completed.wait(runtime.get_time() + kWaitInterval);
+  }
+  if (pending->result) co_return std::move(*pending->result);
+  co_return make_error(ErrorCode::kTimeout, "/proc does not show a call");
+}
+
 }  // namespace
 
 bool supports_call_inspection(std::string_view kernel_release) {
@@ -165,6 +197,11 @@ std::optional<SystemCall> parse_system_call(std::string_view text) {
 
 Task<Result<std::optional<SystemCall>>> CallInspector::read_call(
     pid_t thread_id) {
+  return limit_inspection(runtime_, sample_call(thread_id), kReadTimeout);
+}
+
+Task<Result<std::optional<SystemCall>>> CallInspector::sample_call(
+    pid_t thread_id) {
   const Semaphore::Permit permit = co_await readers_.acquire();
   std::shared_ptr<Descriptor> file;
   if (const auto* cached = files_.find(thread_id)) file = *cached;
@@ -182,7 +219,7 @@ Task<Result<SystemCall>> CallInspector::wait_for_call(pid_t thread_id) {
   Duration delay = kMinRetryDelay;
   for (int retry_count = 0;; ++retry_count) {
     CO_ASSIGN_OR_RETURN(const std::optional<SystemCall> call,
-                        co_await read_call(thread_id));
+                        co_await sample_call(thread_id));
     if (call) co_return *call;
     if (retry_count < kImmediateRetryCount) {
       COUNT_EVENT("fuse.inspection_repeated");
@@ -200,21 +237,9 @@ Task<Result<SystemCall>> CallInspector::wait_for_call(pid_t thread_id) {
 
 Task<SystemCall> CallInspector::try_wait_for_call(pid_t thread_id,
                                                   Duration timeout) {
-  const auto pending = std::make_shared<PendingCall>(runtime_);
-  runtime_.spawn(store_call(thread_id, pending));
-  // Short waits make a pause of the daemon count as one of them.
-  for (; !pending->call && timeout > Duration::zero();
-       timeout -= kWaitInterval) {
-    co_await pending->completed.wait(runtime_.get_time() + kWaitInterval);
-  }
-  co_return pending->call.value_or(SystemCall());
-}
-
-Task<void> CallInspector::store_call(pid_t thread_id,
-                                     std::shared_ptr<PendingCall> pending) {
-  const Result<SystemCall> call = co_await wait_for_call(thread_id);
-  pending->call = call.has_error() ? SystemCall() : call.get_value();
-  pending->completed.notify_all();
+  const Result<SystemCall> call =
+      co_await limit_inspection(runtime_, wait_for_call(thread_id), timeout);
+  co_return call.has_error() ? SystemCall() : call.get_value();
 }
 
 }  // namespace arenafs::fuse

@@ -54,26 +54,21 @@ class CallInspector {
   // Errors:
   //   kNotFound: the thread has exited.
   //   kIoError:  /proc does not show its call.
+  //   kTimeout:  /proc has blocked for 1 s. See supports_call_inspection().
   Task<Result<std::optional<SystemCall>>> read_call(pid_t thread_id);
-  // As read_call(), but waits until the thread sleeps. Requires that it has an
-  // unanswered request.
+  // As read_call(), but waits without a timeout until the thread sleeps.
+  // Requires that it has an unanswered request.
   Task<Result<SystemCall>> wait_for_call(pid_t thread_id);
   // The same for any kernel. Returns the default after an error or `timeout`.
   Task<SystemCall> try_wait_for_call(pid_t thread_id, Duration timeout);
 
  private:
-  struct PendingCall {
-    explicit PendingCall(Scheduler& scheduler) : completed(scheduler) {}
-
-    Condition completed;
-    std::optional<SystemCall> call;
-  };
-
   // About 100 descriptors.
   static constexpr uint64_t kFileCacheSize = 10 * kKiB;
   static constexpr uint64_t kMaxReaderCount = 32;
 
-  Task<void> store_call(pid_t thread_id, std::shared_ptr<PendingCall> pending);
+  // As read_call(), without the timeout.
+  Task<Result<std::optional<SystemCall>>> sample_call(pid_t thread_id);
 
   SystemRuntime& runtime_;
   LruCache<pid_t, std::shared_ptr<Descriptor>> files_{kFileCacheSize};

@@ -8,7 +8,18 @@ import os
 from case_calls import try_call
 from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
-from fault_cluster import KIB, MIB
+from fault_cluster import KIB, MIB, FaultCluster
+
+
+def write_damaged_frame(cluster: FaultCluster, size: int) -> bytes:
+    """Writes the file on mount 1, and damages it 512 KiB before its end. Returns its data."""
+    data, offset = os.urandom(size), size - 512 * KIB
+    (cluster.get_mount_path(1) / "frame").write_bytes(data)
+    extent = [extent for extent in cluster.run_json_command("info", "/frame")["extents"]
+              if extent["offset"] <= offset][-1]
+    with open(cluster.get_lun_paths()[extent["lun_id"]], "r+b", 0) as lun:
+        os.pwrite(lun.fileno(), bytes(100), extent["lun_offset"] + offset - extent["offset"])
+    return data
 
 
 def run_case():
@@ -16,14 +27,9 @@ def run_case():
         restart_mount_with_prefix(
             cluster, "env", *([] if IS_CONTROL else ["ARENAFS_BASELINE_KERNEL=1"])
         )
-        a, b = cluster.get_mount_paths()
-        data = os.urandom(MIB)
-        (b / "frame").write_bytes(data)
-        extent = cluster.run_json_command("info", "/frame")["extents"][0]
-        with open(cluster.get_lun_paths()[extent["lun_id"]], "r+b", 0) as lun:
-            os.pwrite(lun.fileno(), bytes(100), extent["lun_offset"] + 512 * KIB)
+        data = write_damaged_frame(cluster, MIB)
         outcomes = {}
-        with open(a / "frame", "rb", 0) as file:
+        with open(cluster.get_mount_path(0) / "frame", "rb", 0) as file:
             descriptor = file.fileno()
             outcomes["pread"] = try_call(os.pread, descriptor, MIB, 0)
             # The intact part stays readable, and the following calls begin in cached pages.

@@ -1,0 +1,47 @@
+"""Without a lease, sendfile waits for as long as /proc/TID/syscall blocks the daemon (P3).
+
+libinspection_stall.so imitates the kernels that can block that file.
+"""
+
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from case_calls import try_call, write_file
+from case_setup import run_and_exit, start_cluster
+from fault_cluster import MEMBERSHIP_LEASE_SECONDS, FaultCluster
+from harness import wait_until
+
+
+def open_clip(cluster: FaultCluster) -> int:
+    write_file(cluster.get_mount_path(0) / "clip", b"clip")
+    return os.open(cluster.get_mount_path(0) / "clip", os.O_RDONLY)
+
+
+def get_sendfile_outcome(cluster: FaultCluster, source: int, begin_trigger: Callable[[], None],
+                         end_trigger: Callable[[], None]) -> str:
+    """Calls sendfile after the lease has lapsed and `begin_trigger` has returned."""
+    with ThreadPoolExecutor() as executor, cluster.pause_processes("metadata-0", "metadata-1"):
+        wait_until(lambda: try_call(os.pread, source, 1, 0) != "ok", "the lease lapsed")
+        begin_trigger()
+        call = executor.submit(try_call, os.sendfile, os.memfd_create("copy"), source, 0, 4)
+        wait([call], 2 * MEMBERSHIP_LEASE_SECONDS)
+        outcome = call.result() if call.done() else "blocked"
+        end_trigger()
+    print(f"sendfile: {outcome}")
+    return outcome
+
+
+def run_case() -> bool:
+    with start_cluster(mounts=1, size="64M") as cluster:
+        stall_path = cluster.directory / "stall"
+        cluster.preload_library("libinspection_stall.so", ["mount-0"],
+                                ARENAFS_INSPECTION_STALL=str(stall_path))
+        source = open_clip(cluster)
+        outcome = get_sendfile_outcome(cluster, source, stall_path.touch, stall_path.unlink)
+        os.close(source)
+    return outcome in ("blocked", "ok")
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
