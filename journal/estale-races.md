@@ -53,6 +53,22 @@ then needs no new field, but the creates would wait for the old cache leases, wh
 
 ## An `O_PATH` descriptor (N25)
 
-This was reasoned, not built. When the leader asks about an unlinked file that the kernel still has, the mount could send `FUSE_NOTIFY_PRUNE`
-and delay its report until FORGET. That needs Linux 6.18, and a report that takes over 250 ms makes the leader count the file as open,
-which can cause ENOSPC.
+`fstat` and a reopen through `/proc/self/fd` gave ESTALE once another mount had replaced the file, as did a bind mount of it. Neither sends OPEN,
+so the mount reported the file as closed.
+
+When the leader asks about a file that the kernel has and that has no handle, `UnlinkedNodes` now sends `FUSE_NOTIFY_PRUNE`, which evicts it unless it is
+in use (`fuse_try_prune_one_inode` in `fs/fuse/inode.c`). An invalidation then gives ENOENT if it is gone. Otherwise the report waits, and the check is
+repeated, in the end every 256 ms. An inotify watch also keeps an inode, so the daemon makes the kernel read the link count of zero, which ends the watch.
+
+Tests: `tests/posix/test_path_descriptors.py`. `wait_for_reclaim` had relied on that ESTALE, and now observes a replaced directory.
+Cost: one more system call per deleted file that the kernel has cached, and one per 512 of them. Its effect on the time of a reclaim was not measured.
+
+What remains:
+
+- Before Linux 6.18, `fuse_notify` has no eviction by node ID (`names/path_descriptor_of_replaced_file`). Waiting for FORGET would keep every cached file.
+  An invalidation by name needs a record of each name and the parent's lock, and detaches the mounts on the file that has the name by then.
+- A file that has a handle when the leader asks is reported at its last close. A check would come after the reply to RELEASE, so a write that follows
+  the close could get ENOSPC.
+- A new session lists only the open and the retained inodes, so its leader does not ask about another one until the mount has read it again.
+- Without `CAP_DAC_READ_SEARCH` the daemon cannot end a watch, so it releases the file after about 10 ms.
+- The second loss of a race: `retry_estale` in `include/linux/namei.h` allows one retry, and the request has no path with which the daemon could do more.

@@ -9,6 +9,7 @@
 #include "base/identifiers.h"
 #include "client/entry_observer.h"
 #include "client/external_cache.h"
+#include "client/reclaim_observer.h"
 #include "client/write_options.h"
 #include "config/config.h"
 #include "net/credentials.h"
@@ -82,7 +83,8 @@ class Client {
   // of the external cache, or a past time if they may be outdated.
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
 
-  // `observer` must outlive the client's tasks.
+  // Each `observer` must outlive the client's tasks.
+  void set_reclaim_observer(ReclaimObserver& observer);
   void set_entry_observer(EntryObserver& observer);
   // Whether the name refers to `inode_id` under a lease. Sends no request.
   bool is_entry_leased(InodeId parent_id, const std::string& name,

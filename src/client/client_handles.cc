@@ -178,6 +178,10 @@ Task<Result<void>> Client::flush_write(FileHandle* handle) {
   co_return std::move(result);
 }
 
+void Client::set_reclaim_observer(ReclaimObserver& observer) {
+  components_->inodes.set_reclaim_observer(observer);
+}
+
 Result<void> Client::check_generation(const FileHandle* handle) const {
   return components_->check_generation(*handle);
 }

@@ -134,6 +134,11 @@ Task<void> OpenInodeTable::process_notice(proto::Notice notice,
         inode->writer->is_stalled()) {
       inode->writer->fail({ErrorCode::kStaleInode, "the file was deleted"});
     }
+    if (inode->handle_count == 0 && reclaim_observer_ != nullptr &&
+        reclaim_observer_->retain_inode(inode->id, inode)) {
+      // The leader waits for the report, and would refuse a query for an open.
+      inode->validated_generation = context_.membership.get_generation();
+    }
   }
 }
 

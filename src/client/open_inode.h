@@ -10,6 +10,7 @@
 
 #include "client/file_reader.h"
 #include "client/file_writer.h"
+#include "client/reclaim_observer.h"
 
 namespace arenafs {
 
@@ -79,6 +80,10 @@ class OpenInodeTable : public Session::Delegate {
   OpenInodeTable(WriterContext& context, Session& session)
       : context_(context), session_(session) {}
 
+  void set_reclaim_observer(ReclaimObserver& observer) {
+    reclaim_observer_ = &observer;
+  }
+
   // Registers the inode if necessary.
   std::shared_ptr<OpenInode> acquire(InodeId inode_id);
   // Returns null if the inode is not open.
@@ -129,6 +134,7 @@ class OpenInodeTable : public Session::Delegate {
 
   WriterContext& context_;
   Session& session_;
+  ReclaimObserver* reclaim_observer_ = nullptr;
   absl::btree_map<InodeId, std::weak_ptr<OpenInode>> inodes_;
   uint64_t writer_count_ = 0;
   uint64_t writer_clock_ = 0;

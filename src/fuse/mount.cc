@@ -8,6 +8,7 @@
 #include "fuse/connection_watchdog.h"
 #include "fuse/kernel_session.h"
 #include "fuse/request_reader.h"
+#include "fuse/unlinked_nodes.h"
 #include "monitoring/monitor.h"
 #include "protocol/mount_source.h"
 
@@ -125,6 +126,7 @@ class Mount {
       stop_deadline_ = runtime_.get_time() + operation_timeout_;
     }
     co_await page_writer.stop_mapped_reads();
+    co_await unlinked_nodes_.stop();
     co_await file_system_.kernel_inodes.stop();
     co_await file_system_.barrier.stop();
     co_await file_system_.pages.stop();
@@ -145,6 +147,7 @@ class Mount {
   SystemRuntime& runtime_;
   Client client_;
   fuse::FileSystem file_system_;
+  fuse::UnlinkedNodes unlinked_nodes_{file_system_};
   std::unique_ptr<fuse::ConnectionWatchdog> watchdog_;
   // Its destruction unmounts, after the pending writes are committed.
   fuse::KernelSession session_;

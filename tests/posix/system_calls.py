@@ -121,15 +121,14 @@ def get_used_bytes(mount_path):
 
 
 def wait_for_reclaim(mount_path):
-    """Waits until the store has reclaimed a file that this function deletes."""
-    # A replaced file has the longest grace period.
+    """Waits until the store has reclaimed an inode that this function deletes."""
+    # A replaced inode has the longest grace period. A descriptor would delay that of a file.
     for name in ("replaced", "replacement"):
-        (mount_path / name).touch()
+        (mount_path / name).mkdir()
     with open_descriptor(mount_path / "replaced", os.O_PATH) as descriptor:
         os.rename(mount_path / "replacement", mount_path / "replaced")
-        os.unlink(mount_path / "replaced")
-        wait_until(lambda: not os.path.exists(f"/proc/self/fd/{descriptor}"),
-                   "the inode was reclaimed")
+        os.rmdir(mount_path / "replaced")
+        wait_until(lambda: os.fstat(descriptor).st_ctime_ns == 0, "the inode was reclaimed")
 
 
 def try_lock(lock_function, file):

@@ -1,4 +1,4 @@
-"""An O_PATH descriptor on A gives ESTALE after B has replaced its file."""
+"""Before Linux 6.18, an O_PATH descriptor on A gives ESTALE after B has replaced its file."""
 
 import os
 import time
@@ -8,6 +8,7 @@ from case_setup import IS_CONTROL, run_and_exit, start_mounts
 
 
 def run_case() -> bool:
+    os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     with start_mounts("--size", "64M") as (_, a, b):
         write_file(b + "/frame", b"old")
         write_file(b + "/next", b"new")
