@@ -24,7 +24,8 @@ Until the next backup, compaction now compares a file's times with `last_backup_
 **That fix lost closed files in the upgrade.** An independent test of the tools, by a model, upgraded a volume of 0.1.0 that had a backup and a later compaction
 in its log: 16 of 22 closed files had size 0, and `fsck` was clean. The state machine used the comparison too, whatever the command's rules version. So the replay
 skipped a compaction that 0.1.0 had applied, granted other space, and rejected the later commits. Only the plan compares times now, and the same upgrade keeps all 22
-files. The test is `CompactionTest.BackupWithOnlyATimeDoesNotSkipALoggedCompaction`.
+files. The tests are `CompactionTest.BackupWithOnlyATimeDoesNotSkipALoggedCompaction` and `test_stored_log_replays`, which replays a log that both
+released programs wrote. Both fail without the fix.
 
 A reading of the changes to the commands since 0.1.0 and 0.2.0 found one more without a rules version. `withhold_granted_arenas` treats a second
 `lun move --attest-off` after a restore differently from 0.2.0, whose own result there depended on whether the replica had restarted. It was left.

@@ -7,15 +7,20 @@ import fcntl
 import os
 import socket
 import struct
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 
+import harness
 from backup_cluster import BackupCluster
+from replay_image import write_replay_image
 from system_calls import call_libc, open_descriptor
 from volume_image import BACKUP_NAME, DIRECTORY_NAMES, describe_volume, unpack_image, write_image
 
 IMAGE_PATHS = sorted(Path(__file__).with_name("images").glob("*.tar.xz"))
+REPLAY_IMAGE_PATHS = sorted(Path(__file__).with_name("images").glob("replay/*.tar.xz"))
 CLONE_NEWNET = 0x40000000
 SIOCSIFFLAGS = 0x8914
 IFF_UP = 1
@@ -71,3 +76,26 @@ def test_new_image_opens(scratch_directory, create_cluster):
     source.start(mounts=3, size="128M", arena_size="2M")
     write_image(source, image_path)
     check_image(image_path, create_cluster(cluster_type=BackupCluster))
+
+
+def check_replay_image(image_path: Path, cluster: BackupCluster) -> None:
+    manifest = unpack_image(image_path, cluster)
+    assert not (cluster.directory / "metadata-0/snapshot").exists()
+    cluster.start(mounts=2)
+    assert describe_volume(cluster) == manifest["volume"]
+    assert cluster.run_pass() == []
+    cluster.assert_clean_fsck()
+
+
+@pytest.mark.parametrize("image_path", REPLAY_IMAGE_PATHS, ids=lambda path: path.name)
+def test_stored_log_replays(image_path: Path, create_cluster: Callable[..., Any]) -> None:
+    check_replay_image(image_path, create_cluster(cluster_type=BackupCluster))
+
+
+@pytest.mark.long
+def test_new_log_replays(scratch_directory: Path, create_cluster: Callable[..., Any]) -> None:
+    image_path = Path(os.environ.get("ARENAFS_NEW_REPLAY_IMAGE", scratch_directory / "image"))
+    programs = os.environ.get("ARENAFS_OLD_PROGRAMS", str(harness.ARENAFS)).split(":")
+    write_replay_image(create_cluster("source", BackupCluster), list(map(Path, programs)),
+                       int(os.environ.get("ARENAFS_SEED", 1)), image_path.resolve())
+    check_replay_image(image_path.resolve(), create_cluster(cluster_type=BackupCluster))

@@ -105,10 +105,15 @@ def write_image(cluster, image_path):
     cluster.run_command("member", "retire", "mount-2", "--force")
     manifest["volume"] = describe_volume(cluster)
     cluster.kill(*cluster.get_names())
+    archive_cluster(cluster, manifest, image_path)
+
+
+def archive_cluster(cluster, manifest, image_path):
     (cluster.directory / MANIFEST_NAME).write_text(json.dumps(manifest, indent=1))
     subprocess.run(
         ["tar", "--create", "--xz", "--sparse", "--numeric-owner", "--file", image_path,
-         MANIFEST_NAME, BACKUP_NAME, cluster.config_path.name, *cluster.get_names("metadata"),
+         MANIFEST_NAME, BACKUP_NAME, cluster.config_path.name,
+         *(server["name"] for server in cluster.load_config()["metadata_servers"]),
          *(path.relative_to(cluster.directory) for path in cluster.get_lun_paths())],
         cwd=cluster.directory, check=True)
 
