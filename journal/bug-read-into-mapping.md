@@ -35,7 +35,7 @@ Rejected on paper: failing the READ if a page was written back meanwhile. That W
 **What remains.** Asynchronous reads, reads from another mount or with `O_DIRECT` from another file system, and callers that the daemon cannot inspect.
 The daemon cannot see which pages are pinned.
 
-The case `remote_read_into_mapping_is_lost` shows that. `fuse_file_mmap` (`fs/fuse/file.c`, Linux 6.12) invalidates without a request, and such a read never reaches this daemon.
+`fuse_file_mmap` (`fs/fuse/file.c`, Linux 6.12) invalidates without a request, and such a read never reaches this daemon.
 
 **Regressions**, found by an independent test of this fix, by a model:
 
@@ -48,8 +48,32 @@ The case `remote_read_into_mapping_is_lost` shows that. `fuse_file_mmap` (`fs/fu
 
 That test also saw direct reads run up to 10 times slower beside another process's page faults. That cost remains.
 
-## The rest
+## Third fix: an error for the other reads
 
-No further fix was found in Linux 6.12's source. `fuse_file_mmap` (`fs/fuse/file.c`) and `fuse_do_setattr` (`fs/fuse/dir.c`) call `invalidate_inode_pages2` and ignore its result.
-The other file system then fills a detached page and returns success. This daemon gets no request that differs from those of a program that only loads from the mapping, so it has no basis for an error.
-Buffered handles avoid the invalidation of `mmap`: the case passed in one run with `ARENAFS_BASELINE_KERNEL=1`. They do not avoid that of a resize, and have their own known issues.
+`fuse_file_mmap` (`fs/fuse/file.c`) and `fuse_do_setattr` (`fs/fuse/dir.c`) call `invalidate_inode_pages2` and ignore its result, so the daemon cannot keep a pinned page.
+But a read makes its pages dirty when it pins them, so a WRITE of each page precedes its loss.
+
+- A WRITE with a page that equals its base suggests a pin. Before the reply, `HeldPages` splices its pages into a pipe, which then refers to the pages themselves.
+- A flush, an unlock, a release and the eviction of a pipe compare its content with the WRITE's. A changed page is a loss if a READ has replaced it, or `FUSE_NOTIFY_RETRIEVE` does not find it.
+- The loss counts as a failed writeback. The bytes are not written, because the program can have read the old ones from its mapping, or stored newer ones.
+- A later WRITE of the page, a lower size and a store of `MappedReads` end the watch.
+
+**Result.** Of 135 reads beside a repeated `mmap`, resize or remote write, 39 lost bytes, and `msync` failed for exactly those. They came from another mount, from AIO and from a local disk with `O_DIRECT`, in 512 KiB and 8 MiB.
+
+| Attempt | Result |
+|---|---|
+| Also watch the pages during a store of `MappedReads` | Its own pins gave a false EIO in 1 of 3 reads of 8 MiB, and a short read |
+| Hold 16 MiB | `msync` of one page took 14 ms instead of 7 ms |
+| Splice the WRITE from `/dev/fuse`, which needs no descriptor | Not built. A request of 1 MiB needs a pipe above `pipe-max-size`, and so `CAP_SYS_RESOURCE` |
+
+**Tests.** `test_lost_read_from_another_mount_fails_msync` and `test_stores_to_held_pages_are_no_loss`.
+
+**Cost.** Medians of three alternating runs at a load average of about 40: storing zeros to 256 MiB of a sparse file and `msync` take 1.28 s instead of 1.09 s. With the 4 MiB that it leaves held,
+`msync` of one page takes 8.3 ms instead of 6.0 ms. The close of the copied descriptor writes the file's other dirty pages back early.
+
+**What remains silent.**
+
+- Pages that have unwritten stores, as in the case `remote_read_into_mapping_is_lost`. Holding every WRITE would make each one write the whole file back.
+- Kernels before 6.16. They write back a copy, so an absent page can have a legitimate store whose WRITE is still queued.
+- A program without a descriptor of the file, one whose opening thread has exited, and one that the daemon cannot inspect.
+- A read that outlasts 4 MiB or 256 later WRITEs with unchanged pages.

@@ -26,10 +26,8 @@ pid_t read_process_id(pid_t thread_id) {
 
 std::optional<bool> probe_descriptor(pid_t thread_id, int descriptor,
                                      InodeId inode_id) {
-  const pid_t process_id = read_process_id(thread_id);
   if (!clear_descriptor_table()) return std::nullopt;
-  const int process = syscall(SYS_pidfd_open, process_id, 0);
-  const int copy = syscall(SYS_pidfd_getfd, process, descriptor, 0);
+  const int copy = copy_descriptor(thread_id, descriptor);
   // The thread can have its own descriptor table.
   if (copy < 0 || InodeId{read_cached_status(copy).stx_ino} != inode_id)
     return std::nullopt;
@@ -39,6 +37,11 @@ std::optional<bool> probe_descriptor(pid_t thread_id, int descriptor,
 }
 
 }  // namespace
+
+int copy_descriptor(pid_t thread_id, int descriptor) {
+  const int process = syscall(SYS_pidfd_open, read_process_id(thread_id), 0);
+  return syscall(SYS_pidfd_getfd, process, descriptor, 0);
+}
 
 std::future<std::optional<bool>> start_descriptor_probe(pid_t thread_id,
                                                         int descriptor,

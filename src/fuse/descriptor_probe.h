@@ -10,6 +10,10 @@
 
 namespace arenafs::fuse {
 
+// Returns a copy of a descriptor of the thread's process, or -1. Requires
+// clear_descriptor_table().
+int copy_descriptor(pid_t thread_id, int descriptor);
+
 // Starts a detached thread that sends a GETLK through a copy of `descriptor`,
 // which a thread has open on `inode_id`. Unlike a change of attributes, that
 // request names its handle. The result is whether it failed with EIO, or

@@ -108,6 +108,9 @@ void FileSystem::forget_node(fuse_ino_t node, uint64_t lookup_count) {
 void FileSystem::record_attributes(const proto::Attributes& attributes) {
   const InodeId inode_id{attributes.inode_id()};
   if (S_ISDIR(attributes.mode())) entry_cache.observe_ownership(attributes);
+  if (S_ISREG(attributes.mode())) {
+    page_writer.record_size(inode_id, attributes.size());
+  }
   if (S_ISFIFO(attributes.mode())) {
     fifo_attributes_.insert(inode_id, attributes,
                             /*heap_size=*/3 * sizeof(proto::Timestamp));

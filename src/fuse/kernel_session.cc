@@ -12,7 +12,7 @@
 #include "fuse/direct_io.h"
 #include "fuse/init_flags.h"
 #include "fuse/operations.h"
-#include "fuse/replaced_pages.h"
+#include "fuse/page_retrieval.h"
 #include "fuse/request_reader.h"
 
 namespace arenafs::fuse {
@@ -135,7 +135,6 @@ Result<KernelSession> mount_session(FileSystem& file_system,
   file_system.origins.set_mount(location);
   file_system.kernel_inodes.set_mount(location);
   file_system.pages.set_session(session.get());
-  set_retrieval_session(session.get());
   file_system.attribute_cache.set_session(session.get());
   file_system.device_descriptor = fuse_session_fd(session.get());
   return session;

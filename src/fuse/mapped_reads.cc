@@ -27,6 +27,7 @@ struct Destination {
   uint64_t address = 0;
   uint64_t reply_offset = 0;
   uint64_t length = 0;
+  InodeId inode_id{};
 };
 
 std::vector<Mapping> read_shared_mappings(pid_t thread_id) {
@@ -113,8 +114,8 @@ std::vector<Destination> find_destinations(const MappedReads::Read& read,
       const uint64_t start = std::max(address, mapping.start_address);
       const uint64_t end = std::min(address + part_length, mapping.end_address);
       if (start >= end) continue;
-      destinations.push_back(
-          {start, reply_offset + start - address, end - start});
+      destinations.push_back({start, reply_offset + start - address,
+                              end - start, mapping.inode_id});
     }
     reply_offset += part_length;
   }
@@ -221,7 +222,13 @@ Task<Result<void>> MappedReads::store_reply(CallInspector& inspector, Read read,
         [&] { result = store_parts(read.thread_id, data, destinations); });
   };
   ++store_count_;
+  for (const Destination& destination : destinations) {
+    held_pages_.begin_store(destination.inode_id);
+  }
   co_await run_with_permit(runtime_, store_permits_, store_data);
+  for (const Destination& destination : destinations) {
+    held_pages_.end_store(destination.inode_id);
+  }
   --store_count_;
   store_ended_.notify_all();
   co_return std::move(result);

@@ -8,6 +8,7 @@
 #include "base/identifiers.h"
 #include "client/lru_cache.h"
 #include "fuse/call_inspector.h"
+#include "fuse/held_pages.h"
 
 namespace arenafs::fuse {
 
@@ -38,8 +39,11 @@ class MappedReads {
   };
 
   // `is_mappable` returns whether an inode of the mount can have dirty pages.
-  MappedReads(SystemRuntime& runtime, std::function<bool(InodeId)> is_mappable)
-      : runtime_(runtime), is_mappable_(std::move(is_mappable)) {}
+  MappedReads(SystemRuntime& runtime, HeldPages& held_pages,
+              std::function<bool(InodeId)> is_mappable)
+      : runtime_(runtime),
+        held_pages_(held_pages),
+        is_mappable_(std::move(is_mappable)) {}
 
   // Fails later stores, and waits for the others. Requests must still be
   // served.
@@ -63,6 +67,7 @@ class MappedReads {
   Task<std::vector<Mapping>> find_mappings(Read read);
 
   SystemRuntime& runtime_;
+  HeldPages& held_pages_;
   const std::function<bool(InodeId)> is_mappable_;
   const bool can_inspect_calls_ = can_inspect_calls();
   // Each blocks one of the runtime's threads, which its page faults need too.

@@ -189,10 +189,9 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
   Client& client = request.get_client();
   OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
-  // ReadPreloader closes a duplicate of a program's descriptor.
+  // ReadPreloader and HeldPages close a duplicate of a program's descriptor.
   const pid_t thread_id = request.get_context().pid;
-  if (handle.is_buffered && thread_id != handle.opener_id &&
-      is_own_thread(thread_id)) {
+  if (thread_id != handle.opener_id && is_own_thread(thread_id)) {
     co_await request.reply(fuse_reply_err, 0);
     co_return {};
   }

@@ -60,6 +60,20 @@ void PageBases::restore_copy(uint64_t file_id, uint64_t offset,
   }
 }
 
+bool PageBases::has_unchanged_page(uint64_t file_id, uint64_t offset,
+                                   const Buffer& pages) {
+  for (uint64_t position = 0; position < pages.size(); position += page_size_) {
+    const Buffer page = position + page_size_ <= pages.size()
+                            ? pages.get_slice(position, page_size_)
+                            : copy_range({pages}, position, page_size_);
+    if (find_checksum(file_id, (offset + position) / page_size_) ==
+        compute_page_checksum(page.get_span())) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void PageBases::record_writeback(uint64_t file_id, uint64_t offset,
                                  ByteSpan pages) {
   complete_update(file_id, offset, pages);

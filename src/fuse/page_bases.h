@@ -35,6 +35,9 @@ class PageBases {
   // the checksum. Otherwise the page stays a conflict through partial updates.
   void restore_copy(uint64_t file_id, uint64_t offset,
                     const BufferList& current);
+  // Whether one of the dirty `pages` equals its base.
+  bool has_unchanged_page(uint64_t file_id, uint64_t offset,
+                          const Buffer& pages);
   // Records that `pages` were written back. The last can end with the file.
   void record_writeback(uint64_t file_id, uint64_t offset, ByteSpan pages);
   // Call them before and after a write(2) of any range that the kernel has also

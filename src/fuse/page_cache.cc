@@ -1,15 +1,13 @@
 #include "fuse/page_cache.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <linux/fuse.h>
 #include <spdlog/spdlog.h>
-#include <sys/uio.h>
 
-#include <array>
 #include <future>
 
 #include "base/counter.h"
 #include "client/membership.h"
+#include "fuse/minimum_size.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -22,24 +20,6 @@ constexpr Duration kPageFaultTimeout = 60s;
 // Covers the polling and the reply.
 constexpr Duration kCallFailureMargin = 300ms;
 constexpr Duration kReadaheadStallTimeout = 1s;
-
-// fuse_notify_store() raises the size to the end of a nonempty range, locks the
-// page, and only then copies the data. The null buffer makes that copy fail, so
-// it cannot replace a store or a newer byte.
-void send_minimum_size(fuse_session* session, fuse_ino_t node, uint64_t size) {
-  fuse_notify_store_out store{};
-  store.nodeid = node;
-  store.offset = size - 1;
-  store.size = 1;
-  fuse_out_header header{};
-  header.len = sizeof(header) + sizeof(store) + store.size;
-  header.error = FUSE_NOTIFY_STORE;
-  const std::array<iovec, 3> vectors{{{&header, sizeof(header)},
-                                      {&store, sizeof(store)},
-                                      {nullptr, store.size}}};
-  std::ignore =
-      writev(fuse_session_fd(session), vectors.data(), vectors.size());
-}
 
 }  // namespace
 

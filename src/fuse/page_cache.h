@@ -29,6 +29,8 @@ class PageCache {
 
   // `session` must stay valid until stop() has completed.
   void set_session(fuse_session* session) { session_ = session; }
+  // Null after stop().
+  fuse_session* get_session() const { return session_; }
   // Writes the dirty pages back and ends all invalidation. Requests must still
   // be served, because an invalidation waits for them.
   Task<void> stop();
@@ -47,11 +49,6 @@ class PageCache {
   // can have pinned them.
   Task<void> prepare_open(const proto::Attributes& attributes,
                           bool must_drop_pages);
-  // Whether the daemon is making the kernel drop pages of the inode.
-  bool is_invalidating(InodeId inode_id) const {
-    return invalidating_inode_ids_.contains(inode_id) ||
-           inodes_.is_refreshing(to_integer(inode_id));
-  }
   // No page is older than this result of Client::get_remote_data_version().
   uint64_t get_data_version(InodeId inode_id) const;
   // Call it before the reply to a truncation that resulted in `attributes`.
@@ -157,7 +154,6 @@ class PageCache {
   KernelInodes& inodes_;
   // Without the privilege, a refresh needs the descriptor of an opener.
   const bool can_open_nodes_ = can_probe_sizes();
-  // Null after stop().
   fuse_session* session_ = nullptr;
   absl::btree_map<InodeId, std::shared_ptr<OpenFile>> files_;
   // Unset only if the kernel has never had pages of an inode. Inodes share

@@ -33,7 +33,9 @@ PageWriter::PageWriter(SystemRuntime& runtime, Client& client, PageCache& pages,
       barrier_(barrier),
       page_size_(getpagesize()),
       max_deferred_size_(client.get_write_budget().get_limit() / 2),
-      bases_(page_size_, client.get_write_budget().get_limit() / 6) {}
+      bases_(page_size_, client.get_write_budget().get_limit() / 6),
+      held_pages_(runtime, client, pages, barrier,
+                  std::bind_front(&PageWriter::record_lost_read, this)) {}
 
 void PageWriter::add_handle(InodeId inode_id, FileHandle* handle) {
   std::shared_ptr<File>& file = files_[inode_id];
@@ -46,8 +48,17 @@ void PageWriter::add_handle(InodeId inode_id, FileHandle* handle) {
   file->handles[handle] = failure_count_;
 }
 
+void PageWriter::record_opener(InodeId inode_id, FileHandle* handle,
+                               pid_t thread_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (file && file->handles.contains(handle) && thread_id != 0) {
+    file->opener_ids[handle] = thread_id;
+  }
+}
+
 Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
   const std::shared_ptr<File> file = find_file(inode_id);
+  co_await held_pages_.check_pages(inode_id);
   const TimePoint deadline = runtime_.get_time() + kReleaseTimeout;
   while (file->is_writing_deferred_pages && !file->has_locks &&
          !pages_.is_stopped() && runtime_.get_time() < deadline) {
@@ -68,7 +79,9 @@ Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
   }
   while (file->borrowed_handles.contains(handle)) co_await file->changed.wait();
   file->handles.erase(handle);
+  file->opener_ids.erase(handle);
   if (!file->handles.empty()) co_return;
+  held_pages_.forget_pages(inode_id);
   if (file->base_version) --loaded_file_count_;
   files_.erase(inode_id);
 }
@@ -112,6 +125,7 @@ void PageWriter::record_page_read(InodeId inode_id, uint64_t offset,
   if (!file) return;
   record_page_load(*file);
   bases_.record_pages(file->file_id, offset, length, data);
+  held_pages_.record_page_read(inode_id, offset, length);
 }
 
 Task<Result<void>> PageWriter::prepare_direct_read(CallInspector& inspector,
@@ -173,6 +187,7 @@ Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
   CHECK(file, "writeback of inode_id={} without a mappable handle", inode_id);
   file->has_written_pages = true;
   barrier_.begin_write(inode_id);
+  co_await hold_pinned_pages(*file, offset, data);
   Result<void> result = check_handles(*file);
   if (!result.has_error()) {
     result = co_await write_or_defer(file, handle, offset, std::move(data));
@@ -261,6 +276,7 @@ Task<Result<void>> PageWriter::complete_unlock(InodeId inode_id,
     }
   }
   if (initial_count == UINT64_MAX) co_return {};
+  co_await held_pages_.check_pages(inode_id);
   const Result<void> waited = co_await wait_for_deferred_pages(inode_id);
   if (file->failure_count > initial_count) co_return file->last_failure;
   co_return waited;
@@ -286,6 +302,7 @@ Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
   }
   const Result<void> waited = co_await wait_for_deferred_pages(inode_id);
   if (!file->handles.contains(handle)) co_return {};
+  co_await held_pages_.check_pages(inode_id);
   if (file->has_failed_since_open(handle)) co_return file->last_failure;
   co_return waited;
 }
@@ -352,6 +369,29 @@ void PageWriter::record_failure(const std::shared_ptr<File>& file,
   if (!std::exchange(file->is_invalidation_pending, true)) {
     runtime_.spawn(drop_refused_pages(file));
   }
+}
+
+void PageWriter::record_lost_read(InodeId inode_id, uint64_t offset) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) return;
+  record_failure(file, file->handles.begin()->first, offset,
+                 make_error(ErrorCode::kIoError,
+                            "the kernel dropped the page at offset={} of "
+                            "inode_id={} during a read into its mapping",
+                            offset, inode_id));
+}
+
+// The kernel does not show pins. But a pinned page is dirty before its bytes
+// arrive, which other dirty pages rarely are.
+Task<void> PageWriter::hold_pinned_pages(File& file, uint64_t offset,
+                                         Buffer data) {
+  held_pages_.record_writeback(file.inode_id, offset, data.size());
+  if (!bases_.has_unchanged_page(file.file_id, offset, data)) co_return;
+  std::set<pid_t> opener_ids;
+  for (const auto& [handle, id] : file.opener_ids) opener_ids.insert(id);
+  std::vector<pid_t> thread_ids(opener_ids.begin(), opener_ids.end());
+  co_await held_pages_.hold_pages(file.inode_id, offset, std::move(data),
+                                  std::move(thread_ids));
 }
 
 Task<void> PageWriter::drop_refused_pages(std::shared_ptr<File> file) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "fuse/held_pages.h"
 #include "fuse/mapped_reads.h"
 #include "fuse/page_bases.h"
 #include "fuse/page_cache.h"
@@ -32,6 +33,8 @@ class PageWriter {
   // must complete before the client closes the handle.
   void add_handle(InodeId inode_id, FileHandle* handle);
   Task<void> remove_handle(InodeId inode_id, FileHandle* handle);
+  // Records the thread that has opened `handle`.
+  void record_opener(InodeId inode_id, FileHandle* handle, pid_t thread_id);
   bool has_mappable_handle(InodeId inode_id) const {
     return files_.contains(inode_id);
   }
@@ -65,6 +68,10 @@ class PageWriter {
   void begin_buffered_write(InodeId inode_id, uint64_t offset, uint64_t length);
   void complete_buffered_write(InodeId inode_id, uint64_t offset,
                                ByteSpan data);
+  // Call it before each reply with the inode's `size`.
+  void record_size(InodeId inode_id, uint64_t size) {
+    held_pages_.forget_pages(inode_id, size);
+  }
   // Call it before the reply to a truncation to `size`.
   void record_truncation(InodeId inode_id, uint64_t size);
 
@@ -123,6 +130,8 @@ class PageWriter {
     uint64_t file_id = 0;
     // Maps each handle to `failure_count_` at its open.
     absl::flat_hash_map<FileHandle*, uint64_t> handles;
+    // Without the threads outside the daemon's PID namespace.
+    absl::flat_hash_map<FileHandle*, pid_t> opener_ids;
     // `failure_count_` after `last_failure`.
     uint64_t failure_count = 0;
     Error last_failure{};
@@ -161,6 +170,9 @@ class PageWriter {
   void record_page_load(File& file);
   void record_failure(const std::shared_ptr<File>& file, FileHandle* handle,
                       uint64_t offset, const Error& error);
+  void record_lost_read(InodeId inode_id, uint64_t offset);
+  // Call it before the reply to each WRITE of pages.
+  Task<void> hold_pinned_pages(File& file, uint64_t offset, Buffer data);
   Task<void> drop_refused_pages(std::shared_ptr<File> file);
   void detect_laundering(File& file, uint64_t offset, uint64_t length);
   // These two return false if the lease has lapsed before the client took the
@@ -194,7 +206,8 @@ class PageWriter {
   uint64_t last_file_id_ = 0;
   // The files that have a base.
   uint64_t loaded_file_count_ = 0;
-  MappedReads mapped_reads_{runtime_, [this](InodeId inode_id) {
+  HeldPages held_pages_;
+  MappedReads mapped_reads_{runtime_, held_pages_, [this](InodeId inode_id) {
                               return has_mappable_handle(inode_id);
                             }};
   // Of the deferred pages in memory.

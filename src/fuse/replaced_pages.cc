@@ -6,6 +6,7 @@
 
 #include "base/counter.h"
 #include "fuse/minimum_size.h"
+#include "fuse/page_retrieval.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -14,64 +15,17 @@ namespace {
 // has locked. The value affects only the cost.
 constexpr Duration kInvalidationDelay = 20ms;
 constexpr Duration kExtensionPollInterval = 1ms;
-constexpr Duration kStopPollInterval = 100ms;
 
 using Notification = WritebackBarrier::SharedProgress;
-
-fuse_session* retrieval_session = nullptr;
-
-struct Retrieval {
-  explicit Retrieval(Scheduler& scheduler) : completed(scheduler) {}
-
-  std::optional<Buffer> data;
-  Condition completed;
-};
-// The cookie of a notification. The reply can outlast the wait for it.
-using RetrievalReference = std::weak_ptr<Retrieval>;
-
-void complete_retrieval(fuse_req_t request, void* cookie, fuse_ino_t /*inode*/,
-                        off_t /*offset*/, fuse_bufvec* buffers) {
-  const std::unique_ptr<RetrievalReference> reference(
-      static_cast<RetrievalReference*>(cookie));
-  if (const std::shared_ptr<Retrieval> retrieval = reference->lock()) {
-    const fuse_buf& buffer = buffers->buf[0];
-    retrieval->data = Buffer::copy_from(
-        ByteSpan(static_cast<const std::byte*>(buffer.mem), buffer.size));
-    retrieval->completed.notify_all();
-  }
-  fuse_reply_none(request);
-}
-
-// Returns the kernel's bytes of the range, up to its first missing page or its
-// size of the file. Some kernels omit a page that is not up to date.
-Task<Result<Buffer>> retrieve_pages(FileSystem& file_system, InodeId inode_id,
-                                    uint64_t offset, uint64_t length) {
-  const auto retrieval = std::make_shared<Retrieval>(file_system.runtime);
-  auto* const reference = new RetrievalReference(retrieval);
-  const int status = fuse_lowlevel_notify_retrieve(
-      retrieval_session, to_integer(inode_id), length, offset, reference);
-  if (status != 0) {
-    delete reference;
-    co_return make_error(ErrorCode::kIoError, "cannot retrieve a page: {}",
-                         describe_errno(-status));
-  }
-  while (!retrieval->data) {
-    if (file_system.is_draining()) {
-      co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
-    }
-    co_await retrieval->completed.wait(file_system.runtime.get_time() +
-                                       kStopPollInterval);
-  }
-  co_return *retrieval->data;
-}
 
 // The queue of PageCache can be waiting for the page that the write has locked.
 Result<Notification> start_invalidation(FileSystem& file_system,
                                         InodeId inode_id, uint64_t offset,
                                         uint64_t length) {
+  fuse_session* const session = file_system.pages.get_session();
   return file_system.writeback.start_notification([=] {
-    fuse_lowlevel_notify_inval_inode(retrieval_session, to_integer(inode_id),
-                                     offset, length);
+    fuse_lowlevel_notify_inval_inode(session, to_integer(inode_id), offset,
+                                     length);
   });
 }
 
@@ -85,10 +39,10 @@ Task<Result<bool>> check_last_page(FileSystem& file_system, InodeId inode_id,
   const uint64_t position = offset % getpagesize();
   Notification extension;
   while (true) {
-    CO_ASSIGN_OR_RETURN(
-        const Buffer page,
-        co_await retrieve_pages(file_system, inode_id, offset - position,
-                                position + data.size()));
+    CO_ASSIGN_OR_RETURN(const Buffer page,
+                        co_await retrieve_pages(
+                            file_system.runtime, file_system.pages, inode_id,
+                            offset - position, position + data.size()));
     if (page.empty() && !extension) co_return false;
     const ByteSpan cached =
         page.get_span().subspan(std::min<uint64_t>(position, page.size()));
@@ -104,8 +58,9 @@ Task<Result<bool>> check_last_page(FileSystem& file_system, InodeId inode_id,
           invalidation,
           file_system.runtime.get_time() + kExtensionPollInterval);
       if (is_dropped) break;
-      const auto raise_size = [inode_id, size = offset + data.size()] {
-        send_minimum_size(retrieval_session, to_integer(inode_id), size);
+      const auto raise_size = [session = file_system.pages.get_session(),
+                               inode_id, size = offset + data.size()] {
+        send_minimum_size(session, to_integer(inode_id), size);
       };
       CO_ASSIGN_OR_RETURN(extension, barrier.start_notification(raise_size));
     }
@@ -121,14 +76,6 @@ Task<Result<bool>> check_last_page(FileSystem& file_system, InodeId inode_id,
 }
 
 }  // namespace
-
-void add_retrieval_operations(fuse_lowlevel_ops& operations) {
-  operations.retrieve_reply = complete_retrieval;
-}
-
-void set_retrieval_session(fuse_session* session) {
-  retrieval_session = session;
-}
 
 Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
                                            InodeId inode_id, uint64_t offset,

@@ -9,10 +9,6 @@
 // returns the bytes of a page without its lock.
 namespace arenafs::fuse {
 
-void add_retrieval_operations(fuse_lowlevel_ops& operations);
-// `session` must stay valid until its requests have completed.
-void set_retrieval_session(fuse_session* session);
-
 // Call it right after BufferedIo::record_buffered_write(), with the `data` that
 // `thread_id` has written at `offset`. Drops the pages that lack it. Returns
 // the length of the prefix of `data` that no cached page lacks. The rest is in

@@ -55,6 +55,8 @@ Task<Result<void>> Request::reply_open(const OpenedFile& opened,
   handle.opener_id = get_context().pid;
   info.fh = reinterpret_cast<uint64_t>(&handle);
   file_system_.pages.record_opener(handle.inode_id, get_context().pid);
+  file_system_.page_writer.record_opener(handle.inode_id, handle.file,
+                                         handle.opener_id);
   co_await file_system_.buffered_io.prepare_attributes(opened.attributes,
                                                        get_context().pid);
   const fuse_entry_param entry = make_entry(opened.attributes);

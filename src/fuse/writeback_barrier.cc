@@ -46,10 +46,8 @@ Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id,
     *progress = file >= 0 ? Progress::kClosed : Progress::kFailed;
   };
   const SharedProgress progress = start_thread(sync_and_close);
-  while (*progress <
-         (is_inode_locked ? Progress::kSynced : Progress::kClosed)) {
-    co_await thread_polled_.wait();
-  }
+  co_await wait_for_progress(
+      progress, is_inode_locked ? Progress::kSynced : Progress::kClosed);
   co_await wait_for_writes(inode_id);
   co_return *progress != Progress::kFailed;
 }
@@ -73,7 +71,7 @@ Task<void> WritebackBarrier::run_mount_writeback() {
   };
   while (std::exchange(is_mount_writeback_due_, false)) {
     const SharedProgress progress = start_thread(sync_mount);
-    while (*progress < Progress::kClosed) co_await thread_polled_.wait();
+    co_await wait_for_progress(progress, Progress::kClosed);
   }
   is_mount_writeback_running_ = false;
 }
@@ -111,6 +109,11 @@ WritebackBarrier::SharedProgress WritebackBarrier::start_thread(
     *progress = Progress::kFailed;
   }
   return progress;
+}
+
+Task<void> WritebackBarrier::wait_for_progress(SharedProgress progress,
+                                               Progress min_progress) {
+  while (*progress < min_progress) co_await thread_polled_.wait();
 }
 
 Task<void> WritebackBarrier::wait_for_thread(SharedProgress progress) {

@@ -24,6 +24,7 @@ class WritebackBarrier {
     leases_.set_mount(mount);
     mount_ = std::move(mount);
   }
+  const MountLocation& get_mount() const { return mount_; }
   // write_back_pages() opens the file, so check these first.
   FileLeases& get_leases() { return leases_; }
   // Ends the calls on the mount. Requests must still be served.
@@ -52,10 +53,11 @@ class WritebackBarrier {
   // Returns whether the notification has completed before `deadline`.
   Task<bool> wait_for_notification(SharedProgress progress,
                                    TimePoint deadline = kNoDeadline);
-
- private:
   // `function` must end with kClosed or kFailed.
   SharedProgress start_thread(std::function<void(SharedProgress)> function);
+  Task<void> wait_for_progress(SharedProgress progress, Progress min_progress);
+
+ private:
   Task<void> wait_for_thread(SharedProgress progress);
   Task<void> run_mount_writeback();
 

@@ -1,14 +1,21 @@
 """A direct read whose buffer is a shared mapping, while the kernel drops that file's pages."""
 
+import errno
 import mmap
 import multiprocessing
 import os
+import re
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from system_calls import MIB, PAGE_SIZE, open_descriptor, requires_root
+from fault_cluster import FaultCluster
+from harness import wait_until
+from system_calls import MIB, PAGE_SIZE, expect_errno, open_descriptor, requires_root
 
 pytestmark = requires_root
 
@@ -75,3 +82,68 @@ def test_read_into_mapping_is_kept(paths: list[Path], trigger_name: str) -> None
     finally:
         trigger.kill()
         trigger.join()
+
+
+requires_held_pages = pytest.mark.skipif(
+    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 16),
+    reason="the kernel writes back copies of pages")
+
+
+@contextmanager
+def map_frame(path: Path) -> Iterator[mmap.mmap]:
+    """Ignores an error of the close."""
+    descriptor = os.open(path, os.O_RDWR)
+    try:
+        with mmap.mmap(descriptor, 16 * PAGE_SIZE) as mapping:
+            yield mapping
+    finally:
+        with suppress(OSError):
+            os.close(descriptor)
+
+
+def get_mapped_size(path: Path) -> int:
+    """Returns the bytes of the mapping of `path` that are in this process's page tables."""
+    text = Path("/proc/self/smaps").read_text()
+    return int(re.findall(rf"{re.escape(str(path))}\n.*?Rss: +(\d+)", text, re.DOTALL)[0]) * 1024
+
+
+@requires_held_pages
+@pytest.mark.cluster_flags(mounts=3)
+@pytest.mark.parametrize("trigger_name", [*TRIGGERS, "none"])
+def test_lost_read_from_another_mount_fails_msync(cluster: FaultCluster, paths: list[Path],
+                                                  trigger_name: str) -> None:
+    source_path = paths[2].with_name("source")
+    source_path.write_bytes(b"n" * 16 * PAGE_SIZE)
+    paths[0].write_bytes(b"o" * 2 * FRAME_SIZE)
+    with (open_descriptor(source_path, os.O_RDONLY) as source, map_frame(paths[0]) as mapping,
+          ThreadPoolExecutor() as executor):
+        with cluster.pause_processes("mount-2"):
+            reading = executor.submit(os.preadv, source, [mapping], 0)
+            wait_until(lambda: get_mapped_size(paths[0]) == len(mapping), "the pages were pinned")
+            if trigger_name != "none":
+                TRIGGERS[trigger_name](paths, 1)
+                # An open waits until the stale pages are dropped.
+                os.close(os.open(paths[0], os.O_RDONLY))
+        assert reading.result() == len(mapping)
+        if trigger_name == "none":
+            mapping.flush()
+            assert paths[1].read_bytes()[:len(mapping)] == source_path.read_bytes()
+        else:
+            with expect_errno(errno.EIO):
+                mapping.flush()
+
+
+@requires_held_pages
+@pytest.mark.parametrize("truncating_index", [0, 1])
+def test_stores_to_held_pages_are_no_loss(paths: list[Path], truncating_index: int) -> None:
+    paths[0].write_bytes(b"o" * 16 * PAGE_SIZE)
+    with map_frame(paths[0]) as mapping:
+        for value in (b"o", b"a", b"a"):
+            mapping[:] = value * len(mapping)
+            mapping.flush()
+        mapping[:] = b"b" * len(mapping)
+        for size in (PAGE_SIZE + 1, len(mapping)):
+            os.truncate(paths[truncating_index], size)
+            paths[0].stat()
+        mapping.flush()
+    assert paths[1].read_bytes()[:PAGE_SIZE] == b"b" * PAGE_SIZE
