@@ -25,8 +25,15 @@ That cause is confirmed by `test_reads_do_not_miss_a_refused_store`, which faile
 after a loss since its open, as its `fsync` does. The cost is that they also fail for a job whose own stores are intact.
 
 **What remains of N168.** A load through the mapping shows the old bytes (`mapping_misses_refused_store`), as does a `sendfile` of a page that is cached again.
-Failing the page fault was rejected without a trial: SIGBUS would end a program that has handled the failure of its `msync`, which sends no FSYNC then. It would not cover a page that another handle
-has loaded either. Keeping the refused page would show a fenced job's stores to the others.
+Keeping the refused page would show a fenced job's stores to the others. Two prototypes failed the page fault instead, on Linux 7.3:
+
+| SIGBUS for | Result |
+|---|---|
+| The range of the refused pages, through each `O_RDWR` handle that was open then | Killed the new job of `fenced_mapping_overwrites_confirmed_data`, which had lost no store, and the job of `unlock_hides_refused_mapped_stores`, which had handled the error of its unlock |
+| The same, until the handle's next lock request or flush | Both cases passed, and a load after an unreported refusal got SIGBUS. But so did a program that had handled the failure of its `msync`, in 3 of 3 runs |
+
+After a failed writeback, `msync` sends no FSYNC, so the daemon cannot tell that program from one that knows nothing. Neither prototype covers a page that another handle has loaded.
+Both were rejected, because they end programs that check every result.
 
 An unlock ignored losses if its descriptor had never locked, or was not `O_RDWR`. Locks are now recorded for every handle, and one without a lock uses those of its
 owner. The test is `test_any_unlocking_descriptor_reports_a_refused_store`.
