@@ -17,11 +17,15 @@ A handle can make a cached directory the origin of a walk without a request. The
 directories when it sees `name_to_handle_at` or resolves a directory's handle. This replaces
 `test_file_handle_does_not_outlive_its_origin`, which required the ESTALE.
 
+A handle contains the node ID, so that of an alias gave ESTALE once a path had reached the directory under another node: the kernel connects a handle's
+directory by a lookup of its name (`reconnect_path` in `fs/exportfs/expfs.c`). Before the reply to its LOOKUP of `..`, the daemon now connects the node to the
+parent under a temporary name, which it drops at once. The result is an alias, with the limits of `bug-remote-directory-rename.md`. Each such connection starts
+two threads. The test is `test_file_handle_of_an_alias_outlasts_its_eviction`.
+
 ## What remains
 
-- A handle of an alias gives ESTALE if, after an eviction, a path has reached the directory first (`names/file_handle_of_alias_gives_estale`).
-  A remote rename rarely makes an
-  alias any more: see `bug-remote-directory-rename.md`.
+- After a lazy unmount, the daemon cannot make that lookup, so the handle of an alias still gives ESTALE (`names/file_handle_of_alias_gives_estale`).
+  A descriptor of its own mount would keep that alive for ever. Returning the alias for the real name would detach the mounts below the other node.
 - A handle that the mount never saw being issued (from a descriptor, or from another mount) and whose directory is cached escapes
   `WalkOrigins`. Recalls still invalidate its attributes, so only the pauses that affect `kernel_cache = "all"` matter.
 - Without thread IDs, a revalidation by another caller between the lookup and the request of an `rmdir` can still replace the last reply.

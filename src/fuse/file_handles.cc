@@ -3,6 +3,27 @@
 #include "fuse/lost_races.h"
 
 namespace arenafs::fuse {
+namespace {
+
+fuse_ino_t get_named_node(const FileSystem& file_system, InodeId directory_id) {
+  const fuse_ino_t node = file_system.directories.find_node(directory_id);
+  return node != 0 ? node : file_system.nodes.get_any_node(directory_id);
+}
+
+// The kernel connects the directory `node` by a lookup of its name, and gives
+// ESTALE if that returns another node. Any name in the parent will do.
+Task<void> connect_secondary_node(FileSystem& file_system, fuse_ino_t node) {
+  const fuse_ino_t named_node = get_named_node(file_system, get_inode_id(node));
+  const NodeTable::Location* location =
+      file_system.nodes.find_location(named_node);
+  if (named_node == node || location == nullptr) co_return;
+  const fuse_ino_t parent = location->first;
+  const Result<void> moved =
+      co_await file_system.mover.move_secondary_node(node, parent);
+  if (!moved.has_error()) file_system.directories.record_location(node);
+}
+
+}  // namespace
 
 Task<Result<void>> look_up_handle(Request request, fuse_ino_t node,
                                   bool is_parent) {
@@ -18,6 +39,7 @@ Task<Result<void>> look_up_handle(Request request, fuse_ino_t node,
                         co_await file_system.client.list_directory(
                             inode_id, /*after_cookie=*/0));
     inode_id = page.parent_id;
+    co_await connect_secondary_node(file_system, node);
   }
   CO_ASSIGN_OR_RETURN(
       const proto::Attributes attributes,
@@ -29,7 +51,7 @@ Task<Result<void>> look_up_handle(Request request, fuse_ino_t node,
   }
   co_await file_system.buffered_io.prepare_attributes(attributes, thread_id);
   fuse_entry_param entry = request.make_entry(attributes);
-  entry.ino = is_parent ? file_system.nodes.get_any_node(inode_id) : node;
+  entry.ino = is_parent ? get_named_node(file_system, inode_id) : node;
   if (is_directory) {
     file_system.origins.report_file_handle();
     file_system.nodes.add_unnamed_lookup(entry.ino);

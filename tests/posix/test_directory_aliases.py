@@ -1,15 +1,19 @@
 """The cases in which A's kernel cannot simply move a directory that B has renamed."""
 
 import contextlib
+import ctypes
 import os
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from fault_cluster import FaultCluster
+from file_agent import call_c_library
 from system_calls import open_descriptor, requires_root
 from tcp_proxy import FORWARD, HOLD
 from test_moved_directories import get_parent_inode, read_path, repeat_in_background, wait_for_path
+
+AT_EMPTY_PATH = 0x1000
 
 pytestmark = requires_root
 
@@ -58,6 +62,26 @@ def test_lookup_in_an_alias_leaves_the_subdirectory(cluster: FaultCluster) -> No
             (b / "done/job").rename(b / "archive/job")
             get_parent_inode(node)
             assert read_path(logs) == a / "archive/job/logs"
+
+
+def test_file_handle_of_an_alias_outlasts_its_eviction(cluster: FaultCluster) -> None:
+    a, b = cluster.get_mount_paths()
+    # Starts with the capacity in bytes.
+    handle = (ctypes.c_uint32 * 34)(128)
+    with open_node_and_alias(cluster) as (node, alias):
+        call_c_library("name_to_handle_at", alias, b"", handle, ctypes.byref(ctypes.c_int()),
+                       AT_EMPTY_PATH)
+        wait_for_path(node, a / "done/job")
+    with open_descriptor(a / "done/job", os.O_DIRECTORY) as node:
+        for source, target in (("done", "archive"), ("archive", "queue")):
+            descriptor = call_c_library("open_by_handle_at", node, handle, os.O_DIRECTORY)
+            try:
+                assert os.listdir(descriptor) == ["logs"]
+                (b / source / "job").rename(b / target / "job")
+                assert get_parent_inode(descriptor) == (b / target).stat().st_ino
+                wait_for_path(node, a / target / "job")
+            finally:
+                os.close(descriptor)
 
 
 def test_rotation_of_names_gives_no_temporary_name(cluster: FaultCluster) -> None:
