@@ -41,9 +41,9 @@ Result<void> run_cluster_up(const fs::path& directory,
   const uint32_t mount_count = options.mount_count.value_or(stored_mount_count);
 
   Result<void> result;
-  if (is_new && geteuid() != 0) {
+  if (fs::exists(layout.get_pending_owner_path())) {
     result = start_cluster(layout, config, /*mount_count=*/0);
-    if (!result.has_error()) result = take_root_directory(config);
+    if (!result.has_error()) result = take_root_directory(layout, config);
   }
   if (!result.has_error()) result = start_cluster(layout, config, mount_count);
   if (result.has_error()) {

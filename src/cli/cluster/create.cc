@@ -100,6 +100,12 @@ Result<void> create_cluster(const ClusterLayout& layout, Config plan,
   RETURN_IF_ERROR(create_member_keys(layout, pending_path, config,
                                      layout.list_members(mount_count)));
   RETURN_IF_ERROR(run_subcommand(layout, {"format", "--config", pending_path}));
+  std::error_code ignored;
+  fs::remove(layout.get_pending_owner_path(), ignored);
+  if (geteuid() != 0) {
+    RETURN_IF_ERROR(
+        create_local_file(layout.get_pending_owner_path(), "", 0644));
+  }
   if (rename(pending_path.c_str(), layout.get_config_path().c_str()) != 0) {
     return make_errno_error("create", layout.get_config_path());
   }

@@ -42,6 +42,10 @@ class ClusterLayout {
   std::filesystem::path get_config_path() const {
     return directory_ / "arenafs.toml";
   }
+  // Exists until the volume's root directory has this file's owner and group.
+  std::filesystem::path get_pending_owner_path() const {
+    return directory_ / ".pending-owner";
+  }
   std::filesystem::path get_run_directory() const { return directory_ / "run"; }
   std::filesystem::path get_log_directory() const { return directory_ / "log"; }
   std::filesystem::path get_mount_directory() const {

@@ -1,7 +1,10 @@
-"""`cluster up` by an ordinary user gives a volume whose root directory belongs to root."""
+"""`cluster up` by an ordinary user gives a volume whose root directory belongs to root, also
+if the first call is interrupted after the format.
+"""
 
 import os
 import shutil
+import signal
 import subprocess
 
 import harness
@@ -11,8 +14,7 @@ from case_setup import create_cluster, run_and_exit
 USER_ID = 54321
 
 
-def run_case():
-    enter_mount_namespace()
+def has_wrong_owner(is_interrupted: bool) -> bool:
     with create_cluster() as cluster:
         # The user may be unable to enter the parents of the build directory and of the cluster.
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
@@ -23,13 +25,27 @@ def run_case():
         shutil.chown(cluster.directory, USER_ID, USER_ID)
         program = f"/run/build/{harness.BUILD_DIRECTORY.name}/arenafs"
         # Root starts the mount, because /dev/fuse can be closed to the user.
-        for arguments in (["up", "--mounts", "0", "--size", "64M"], ["down"]):
-            subprocess.run([program, "cluster", *arguments, "/run/cluster"], check=True, cwd="/",
-                           user=USER_ID, group=USER_ID, extra_groups=[])
+        up_arguments = ("up", "--mounts", "0", "--size", "64M")
+
+        def start_command(*arguments: str) -> subprocess.Popen:
+            return subprocess.Popen([program, "cluster", *arguments, "/run/cluster"], cwd="/",
+                                    user=USER_ID, group=USER_ID, extra_groups=[])
+
+        if is_interrupted:
+            with start_command(*up_arguments) as process:
+                harness.wait_until(lambda: cluster.get_names("metadata-"), "a replica started")
+                process.send_signal(signal.SIGINT)
+        assert start_command(*up_arguments).wait() == 0
+        assert start_command("down").wait() == 0
         cluster.start(mounts=1)
         status = cluster.get_mount_path(0).stat()
     print(f"uid={status.st_uid} gid={status.st_gid}")
     return (status.st_uid, status.st_gid) != (USER_ID, USER_ID)
+
+
+def run_case() -> bool:
+    enter_mount_namespace()
+    return has_wrong_owner(is_interrupted=False) or has_wrong_owner(is_interrupted=True)
 
 
 if __name__ == "__main__":
