@@ -16,3 +16,8 @@ address differs.
 `tools/replica_remove_counts_learner`, `tools/replica_address_cannot_change`.
 
 **Cost.** The replacement of an only replica starts after 4 s.
+
+## Repeating a change of address
+
+An independent test of the operator's tools, by a model, saw a repeated `replica replace NAME NAME` exit with 1. The command refused a replica that already had
+the configured address, which is also the state after its own success. It now says that nothing is moved, waits for a stable group and exits with 0. Test: `tools/replica_address_cannot_change`.

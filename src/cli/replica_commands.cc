@@ -112,10 +112,11 @@ Result<void> change_replicas(MaintenanceClient& client,
                      find_running_replica(client, name));
     if (index && raft::is_voter(topology.group(), *index) &&
         topology.group().replicas(*index).address() == server.address) {
-      return Error{ErrorCode::kInvalidArgument,
-                   "OLD and NEW are equal: to replace a replica under its name "
-                   "and address, "
-                   "start it with an empty directory"};
+      fmt::print(
+          "{} already has the address {}, so nothing is moved. To replace a "
+          "replica under its name and address, start it with an empty "
+          "directory\n",
+          name, server.address);
     }
     return move_replica(client, topology, server);
   }

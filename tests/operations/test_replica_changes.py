@@ -142,7 +142,10 @@ def test_grow_a_single_replica_and_restart_the_cluster(start_cluster):
     expect_refusal(cluster, "replica", "remove", "metadata-0", message="expected 1, 3 or 5")
     expect_refusal(cluster, "replica", "remove", "block-0", message="is a block server")
     assert "nothing was removed" in cluster.run_command("replica", "remove", "typo").stdout
-    expect_refusal(cluster, "replica", "replace", "metadata-0", "metadata-0", message="are equal")
+    replicas = cluster.run_command("replica", "list").stdout
+    assert "nothing is moved" in cluster.run_command(
+        "replica", "replace", "metadata-0", "metadata-0").stdout
+    assert cluster.run_command("replica", "list").stdout == replicas
     expect_refusal(cluster, "replica", "replace", "metadata-0", "metadata-9",
                    message="no metadata server named metadata-9")
     start_new_replicas(cluster, [1, 2])

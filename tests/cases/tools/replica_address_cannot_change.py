@@ -1,4 +1,4 @@
-"""No documented step moves a replica to a new address under its name."""
+"""No documented step moves a replica to a new address under its name, or its repetition fails."""
 
 import shutil
 
@@ -20,6 +20,9 @@ def run_case():
         ):
             run_and_print(cluster, "replica", "add", entry["name"])
             run_and_print(cluster, "replica", "remove", "metadata-0")
+        repetition = run_and_print(cluster, "replica", "replace", "metadata-0", entry["name"])
+        if repetition.returncode != 0:
+            return True
         return run_and_print(cluster, "wait-healthy", "--timeout", "10s").returncode != 0
 
 
