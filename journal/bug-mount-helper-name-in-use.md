@@ -10,3 +10,12 @@ the first.
 **Tests.** `operator/mount_helper_accepts_name_in_use`.
 
 **Cost.** None.
+
+## Manual mounts and concurrent helpers
+
+A later test, by a model, saw the helper fence a mount that `arenafs mount` had started, which took no lock, and two helpers stack on one mount point, which both had found unused.
+
+**Fix.** Every mount holds a shared lock on its key file, which needs no privilege and which no other user can take. The helper passes `--exclusive`, which refuses a
+locked key. A manual mount without that flag still replaces the holder, and a copy of the key file hides a manual mount. The helper also locks the mount point until it is mounted.
+
+The same test covers both.

@@ -10,6 +10,10 @@ exit_with_error() {
   exit "$1"
 }
 
+get_checksum() {
+  cksum <<<"$1" | cut -d ' ' -f 1
+}
+
 is_mounted() {
   # Reads the mount table, because stat would block on a paused mount.
   findmnt --nocanonicalize --types fuse.arenafs --mountpoint "$mount_point" >/dev/null
@@ -39,7 +43,7 @@ name=${HOSTNAME%%.*}
 log_path=
 is_dry_run=false
 options=()
-flags=("--volume-id=$volume_id")
+flags=("--volume-id=$volume_id" --exclusive)
 while getopts fnsvo: flag; do
   case $flag in
     f) is_dry_run=true ;;
@@ -72,11 +76,15 @@ if ! is_mounted && is_automounted; then
 else
   launcher=(setsid)
 fi
+# Concurrent helpers would both find the mount point unused.
+mkdir -p /run/arenafs && exec 8>"/run/arenafs/$(get_checksum "$mount_point").mount-point" || exit 32
+flock --timeout 5 8 || exit_with_error 32 "$mount_point is being mounted by another process"
 is_mounted && exit_with_error 32 "$mount_point is already mounted"
 
 # The process keeps the lock. A second one with the same name would fence it.
-lock_path=/run/arenafs/$name-$(cksum <<<"$volume_id" | cut -d ' ' -f 1).lock
-mkdir -p "${lock_path%/*}" "${log_path%/*}" && touch "$log_path" && exec 9>"$lock_path" || exit 32
+# --exclusive also finds a process that this helper has not started.
+lock_path=/run/arenafs/$name-$(get_checksum "$volume_id").lock
+mkdir -p "${log_path%/*}" && touch "$log_path" && exec 9>"$lock_path" || exit 32
 flock --timeout 5 9 ||
   exit_with_error 32 "name=$name is in use by another mount of volume $volume_id on this machine"
 
@@ -90,7 +98,7 @@ if is_in_foreign_unit && "${scope[@]}" true &>/dev/null; then
   launcher+=("${scope[@]}")
 fi
 "${launcher[@]}" "$executable" mount --config "$config_path" --name "$name" "${flags[@]}" -- \
-  "$mount_point" </dev/null >>"$log_path" 2>&1 &
+  "$mount_point" </dev/null >>"$log_path" 2>&1 8>&- &
 process_id=$!
 trap 'kill "$process_id"; exit 32' INT TERM
 until is_mounted; do

@@ -137,6 +137,7 @@ void add_mount_command(CLI::App& app) {
     Principal principal{.role = Role::kMount};
     MountOptions options;
     std::string volume_id;
+    bool is_exclusive = false;
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command =
@@ -151,6 +152,9 @@ void add_mount_command(CLI::App& app) {
     }
     ASSIGN_OR_RETURN(const Credentials credentials,
                      load_member_credentials(config, arguments->principal));
+    ASSIGN_OR_RETURN(const Descriptor name_lock,
+                     lock_member_name(config, arguments->principal.name,
+                                      arguments->is_exclusive));
     return run_mount(config, credentials, arguments->options);
   });
   add_name_option(command, "--name", arguments->principal.name,
@@ -159,6 +163,8 @@ void add_mount_command(CLI::App& app) {
       .add_option("--volume-id", arguments->volume_id,
                   "Refuse a configuration of another volume")
       ->type_name("VOLUME_ID");
+  command.add_flag("--exclusive", arguments->is_exclusive,
+                   "Refuse a name that a mount on this machine uses");
   command.add_option("-o", arguments->options.flags, "Options of mount(8)")
       ->type_name("OPTION,...")
       ->delimiter(',')

@@ -1,12 +1,14 @@
-"""mount.arenafs accepts a name in use on this machine through a copy of the configuration, and the
-first mount fails with EIO.
+"""mount.arenafs accepts a name in use on this machine, through a copy of the configuration or of a
+mount that it has not started, which then fails with EIO. Two concurrent helpers share a mount point.
 """
 
+import os
 import shutil
 import subprocess
 import time
 
 import harness
+from case_calls import try_call
 from case_faults import enter_mount_namespace
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
@@ -15,54 +17,43 @@ def run_case():
     # The helper keeps its locks in /run/arenafs, so the case runs in a private mount namespace.
     enter_mount_namespace()
     subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
-    with start_cluster(mounts=0, size="64M") as cluster:
+    with start_cluster(mounts=1, size="64M") as cluster:
         prefix = cluster.directory / "prefix"
         for name in ("bin", "sbin"):
             (prefix / name).mkdir(parents=True)
         (prefix / "bin/arenafs").symlink_to(harness.ARENAFS)
         shutil.copy("packaging/mount.arenafs.sh", prefix / "sbin/mount.arenafs")
-        cluster.run_command("keygen", "--mount", "render-001")
-
-        def run_helper(mount_point, config_path):
+        for name in ("render-001", "render-002", "render-003"):
+            cluster.run_command("keygen", "--mount", name)
+        mount_points = {name: cluster.directory / name
+                        for name in ("first", "second", "third", "contended")}
+        for mount_point in mount_points.values():
             mount_point.mkdir()
-            options = f"name=render-001,config={config_path},log={mount_point}.log"
-            return subprocess.run(
-                [
-                    "bash",
-                    prefix / "sbin/mount.arenafs",
-                    f"arenafs:{cluster.load_config()['volume_id']}",
-                    mount_point,
-                    "-o",
-                    options,
-                ],
-                capture_output=True,
-                text=True,
-                timeout=60,
-            )
+        source = f"arenafs:{cluster.load_config()['volume_id']}"
 
-        first_mount, second_mount = cluster.directory / "first", cluster.directory / "second"
+        def start_helper(directory_name, name, config_path=cluster.config_path):
+            mount_point = mount_points[directory_name]
+            return cluster.start_child("bash", prefix / "sbin/mount.arenafs", source, mount_point,
+                                       "-o", f"name={name},config={config_path},log={mount_point}.log")
+
         try:
-            assert run_helper(first_mount, cluster.config_path).returncode == 0
+            assert start_helper("first", "render-001").wait(60) == 0
             # A second file for the same volume, as another kernel_cache mode needs.
             copy_path = cluster.write_config_variant("copy.toml", {})
-            result = run_helper(second_mount, cluster.config_path if IS_CONTROL else copy_path)
-            print(
-                "second mount under the same name: exit code"
-                f" {result.returncode} {result.stderr.strip()}"
-            )
-            time.sleep(5)
-            creation = subprocess.run(
-                ["timeout", "20", "mkdir", first_mount / "directory"],
-                capture_output=True,
-                text=True,
-            )
-            print(
-                "mkdir on the first mount: exit code"
-                f" {creation.returncode} {creation.stderr.strip()}"
-            )
-            return result.returncode == 0
+            helpers = [
+                start_helper("second", "render-001",
+                             cluster.config_path if IS_CONTROL else copy_path),
+                start_helper("third", "mount-0"),
+                start_helper("contended", "render-002"),
+                start_helper("contended", "render-003"),
+            ]
+            exit_codes = [helper.wait(60) for helper in helpers]
+            outcomes = [try_call(os.mkdir, root / f"directory-{index}") for index, root
+                        in enumerate((mount_points["first"], cluster.get_mount_path(0)))]
+            print(f"exit codes: {exit_codes}; mkdir on the earlier mounts: {outcomes}")
+            return exit_codes not in ([32, 32, 0, 32], [32, 32, 32, 0]) or outcomes != ["ok", "ok"]
         finally:
-            for mount_point in (second_mount, first_mount):
+            for mount_point in (*mount_points.values(), mount_points["contended"]):
                 subprocess.run(["umount", "--lazy", mount_point], stderr=subprocess.DEVNULL)
             time.sleep(2)
 
