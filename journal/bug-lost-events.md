@@ -23,6 +23,19 @@ The class is in the two highest bits of the row's key, and snapshot 4 has three 
 A writer releases its write lease at its first `fsync` and at a handover, and a restore listed only leased files. Keeping the lease until the close
 would list intact files after each crash, and would still miss a handover. Instead, a release now says whether the file is still open, and the store keeps
 such files in the table `open_writers`. The close removes the row in the background, and a fence removes all of its member. A restore records an event for each row.
-A file counts as open from a write until the `close` of its last writable handle on that mount. The close of a duplicated descriptor cannot be told from the last one, so it ends that too, until the next write.
+A file counts as open from its creation or a change through a handle until its last writable handle on that mount ends.
 
 Tests: `operator/restore_omits_event_for_open_file`, `StoreEpochTest.ReportsOnlyFilesThatAreStillOpen`. Cost: one more mutation, which nobody waits for, per file that is synced and then closed, and one more table in snapshot 5.
+
+### The close of a duplicate (N206)
+
+A later test, by a model, found no event after the writer had started a child process, or after `ftruncate` and `fsync` without a write. The kernel sends the same FLUSH for a duplicate as
+for the last descriptor, and only a write marked the file as open.
+
+**Fix.** A creation, a resize and `fallocate` mark it too. A FLUSH still releases the lease as if the file were closed, but if no RELEASE follows within 0.2 s, the client reports it as open.
+A listed file stays listed until its RELEASE. A backup within those 0.2 s still misses the file. Listing every file until its RELEASE would close that gap, but cost each close a mutation,
+and give an intact file an event in a backup that directly follows its `close`.
+
+**Test.** `operator/restore_omits_event_after_child_process`.
+
+**Cost.** Two mutations, which nobody waits for, per handle that outlives a FLUSH by 0.2 s. 300 files took the same number of log entries as before: 602 with create, write and close, and 1,200 with a shell's redirection.

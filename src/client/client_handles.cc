@@ -65,7 +65,7 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   // Another writable handle keeps the file open.
   const auto& counts = handle.inode->writable_handle_counts;
   if (is_closing && counts.size() == 1 && counts.begin()->second == 1) {
-    writer.set_file_open(false);
+    writer.assume_file_closed();
   }
   writer.request_commit(release);
   CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(handle));
@@ -141,6 +141,7 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
     if (inode->writer) inode->writer->request_commit(/*release=*/true);
     co_return validated.get_error();
   }
+  if (mode.is_writable) client.inodes.get_writer(inode).set_file_open(true);
   co_return add_handle(client, operation, inode, mode, result.attributes());
 }
 

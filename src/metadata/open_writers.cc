@@ -8,13 +8,14 @@ void update_open_writer(Context& context, const proto::Commit& commit) {
   auto& open_writers = context.state.open_writers;
   const OpenWriterKey key{context.sender, InodeId{commit.inode_id()}};
   const LeaseEpoch epoch{commit.lease_epoch()};
-  if (commit.is_close_report()) {
+  if (commit.is_close_report() && !commit.is_file_open()) {
     // A delayed report must not erase the row of a later lease.
     const LeaseEpoch* listed_epoch = open_writers.find_row(key);
     if (listed_epoch != nullptr && *listed_epoch <= epoch) {
       open_writers.erase_row(key);
     }
-  } else if (commit.release_write_lease() && commit.is_file_open()) {
+  } else if (commit.is_file_open() &&
+             (commit.release_write_lease() || commit.is_close_report())) {
     open_writers.put_row(key, epoch);
   }
 }
