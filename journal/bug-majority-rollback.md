@@ -83,6 +83,17 @@ can store a later raise, and one holds it in memory. A LUN reports the failed wr
 **What remains.** N8: a reader can see an unacknowledged change that only the replicas and a block server's memory hold. So can the mounts of a new leader, which does not
 know the keys of earlier entries, and would have to hold every query. It is lost only if the block servers stop, a majority rolls back and the other replicas are
 down (`core/rollback_loses_unacknowledged_name`). The two runs above show that waiting is the only alternative, which makes one ordinary fault hide intact files.
-N205: on the full Btrfs host, `unlink` gives EIO. It takes effect, and in the test's run a scrub pass then freed 414 of 512 MiB (`core/full_btrfs_host_fails_deletion`).
 
 **Test.** `core/unwritable_array_blocks_reads`.
+
+### A reserve for overwrites on Btrfs (N205)
+
+After that fix, `mkdir` and `unlink` still gave EIO on the full host. Each synchronous descriptor of a LUN file on Btrfs now has an unnamed file of 1,024 preallocated
+blocks, whose first write needs no space. A record write that gets ENOSPC goes into one of them, which is then cloned into the LUN. Releasing a reserve
+was not built, because the writer that filled the host would compete for it. Each successful ordinary write refills the reserve.
+
+**Test.** `core/full_btrfs_host_fails_deletion`.
+
+**Cost.** 8 MiB per LUN. On the full host, a `mkdir` took 118 ms.
+
+**What remains.** ZFS cannot preallocate. On Btrfs, the reserve is finite while another writer takes each freed block, and a server that starts on a full host has none.

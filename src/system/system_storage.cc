@@ -14,6 +14,7 @@
 #include "base/counter.h"
 #include "system/direct_writer.h"
 #include "system/file_mapping.h"
+#include "system/overwrite_reserve.h"
 #include "system/pipe.h"
 
 namespace arenafs {
@@ -82,7 +83,8 @@ class DiskExecutor {
 class SystemFile : public File {
  public:
   SystemFile(DiskExecutor& executor, std::string path, Descriptor descriptor,
-             bool is_block_device, const OpenOptions& options)
+             bool is_block_device, const OpenOptions& options,
+             std::unique_ptr<OverwriteReserve> reserve = nullptr)
       : executor_(executor),
         path_(std::move(path)),
         descriptor_(std::move(descriptor)),
@@ -91,6 +93,7 @@ class SystemFile : public File {
         mapping_(options.bulk_writes
                      ? FileMapping::map_if_in_memory(descriptor_)
                      : nullptr),
+        reserve_(std::move(reserve)),
         calls_(executor.get_scheduler(), kMaxCallCountPerFile),
         sync_mutex_(executor.get_scheduler(), 1) {}
 
@@ -251,7 +254,16 @@ class SystemFile : public File {
       // After a failure, pwrite names the cause.
       if (const size_t size = mapping_->write(offset, source)) return size;
     }
-    return pwrite(descriptor_.get(), source.data(), source.size(), offset);
+    const int64_t size =
+        pwrite(descriptor_.get(), source.data(), source.size(), offset);
+    if (!reserve_ || (size < 0 && errno != ENOSPC)) return size;
+    if (size >= 0) {
+      reserve_->refill_blocks();
+      return size;
+    }
+    if (reserve_->write_block(descriptor_, offset, source)) return kBlockSize;
+    errno = ENOSPC;
+    return -1;
   }
 
   Task<Result<uint64_t>> run_call(const char* operation,
@@ -269,6 +281,8 @@ class SystemFile : public File {
   const bool is_single_pass_;
   // Null unless writes go through it.
   const std::unique_ptr<FileMapping> mapping_;
+  // Null unless the writes are synchronous, and overwrites allocate.
+  const std::unique_ptr<OverwriteReserve> reserve_;
   Semaphore calls_;
   Semaphore sync_mutex_;
   // The number of fdatasync calls that have started.
@@ -365,11 +379,17 @@ class SystemStorage final : public Storage {
       }
     }
     struct stat status {};
-    const auto call_fstat = [&] { return fstat(descriptor.get(), &status); };
+    std::unique_ptr<OverwriteReserve> reserve;
+    const auto call_fstat = [&] {
+      if (options.synchronous) {
+        reserve = OverwriteReserve::try_create(descriptor, path);
+      }
+      return fstat(descriptor.get(), &status);
+    };
     CO_RETURN_IF_ERROR(co_await run_call("stat", path, call_fstat));
-    co_return std::make_unique<SystemFile>(executor_, std::move(path),
-                                           std::move(descriptor),
-                                           S_ISBLK(status.st_mode), options);
+    co_return std::make_unique<SystemFile>(
+        executor_, std::move(path), std::move(descriptor),
+        S_ISBLK(status.st_mode), options, std::move(reserve));
   }
 
   Task<Result<void>> create_directory(std::string path) override {
