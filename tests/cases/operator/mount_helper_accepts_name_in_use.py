@@ -1,5 +1,5 @@
 """mount.arenafs accepts a name in use on this machine, through a copy of the configuration or of a
-mount that it has not started, which then fails with EIO. Two concurrent helpers share a mount point.
+mount that it has not started, which then fails with EIO. Concurrent helpers share a mount point.
 """
 
 import os
@@ -33,8 +33,9 @@ def run_case():
 
         def start_helper(directory_name, name, config_path=cluster.config_path):
             mount_point = mount_points[directory_name]
+            options = f"name={name},config={config_path},log={mount_point}.log"
             return cluster.start_child("bash", prefix / "sbin/mount.arenafs", source, mount_point,
-                                       "-o", f"name={name},config={config_path},log={mount_point}.log")
+                                       "-o", options)
 
         try:
             assert start_helper("first", "render-001").wait(60) == 0
