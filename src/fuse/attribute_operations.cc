@@ -223,7 +223,7 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   if (is_derived) update.clear_mode();
   update.set_clear_privileges(
       is_chown || is_derived ||
-      (update.has_size() && request.must_clear_privileges()));
+      (update.has_size() && request.must_clear_privileges(node)));
   const bool has_time =
       update.has_access_time() || update.has_modification_time();
   if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
@@ -280,7 +280,9 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   const InodeId inode_id = get_inode_id(node);
   bool must_apply = true;
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
-    CO_RETURN_IF_ERROR(co_await reject_fenced_descriptor(request, inode_id));
+    const proto::SetAttributes update = make_update(node, values, fields);
+    CO_RETURN_IF_ERROR(
+        co_await reject_fenced_descriptor(request, inode_id, update));
   } else {
     CO_ASSIGN_OR_RETURN(
         must_apply, co_await check_truncation(request, inode_id, values.st_size,

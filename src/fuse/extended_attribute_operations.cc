@@ -108,8 +108,6 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
                                     std::optional<std::string> value,
                                     int flags) {
   CO_RETURN_IF_ERROR(check_name(name));
-  CO_RETURN_IF_ERROR(
-      co_await reject_fenced_descriptor(request, get_inode_id(inode)));
   proto::SetExtendedAttribute update;
   if (value && name == kAccessAclName) {
     CO_ASSIGN_OR_RETURN(
@@ -122,6 +120,8 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
   if (value) update.set_value(std::move(*value));
   update.set_must_create((flags & XATTR_CREATE) != 0);
   update.set_must_replace((flags & XATTR_REPLACE) != 0);
+  CO_RETURN_IF_ERROR(
+      co_await reject_fenced_descriptor(request, get_inode_id(inode), update));
   co_return co_await request.reply_status(
       apply_owner_update(request, inode, std::move(update)));
 }

@@ -1,5 +1,6 @@
 #include "fuse/fenced_handles.h"
 
+#include <absl/hash/hash.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -7,6 +8,7 @@
 
 #include "base/counter.h"
 #include "fuse/descriptor_probe.h"
+#include "fuse/lost_races.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -65,9 +67,46 @@ bool contains_caller(const std::set<pid_t>& thread_ids, pid_t caller_id) {
   });
 }
 
+size_t make_lookup_key(Request request, InodeId inode_id) {
+  return absl::HashOf(inode_id, request.get_context().pid,
+                      request.get_context().uid);
+}
+
+// After ESTALE, the kernel repeats a call by path with a new LOOKUP, and no
+// call on a descriptor.
+Result<void> require_path_retry(Request request, InodeId inode_id,
+                                const google::protobuf::MessageLite& update) {
+  FileSystem& file_system = request.get_file_system();
+  const fuse_ctx& context = request.get_context();
+  auto& times = file_system.race_loss_times;
+  const TimePoint now = file_system.runtime.get_time();
+  const size_t key = absl::HashOf(inode_id, context.pid, context.uid,
+                                  update.SerializeAsString());
+  const TimePoint* refusal_time = times.find(key);
+  const TimePoint* lookup_time = times.find(make_lookup_key(request, inode_id));
+  if (refusal_time != nullptr && lookup_time != nullptr &&
+      *lookup_time > *refusal_time &&
+      now < *refusal_time + kRaceRetryInterval) {
+    return {};
+  }
+  times.insert(key, now, /*heap_size=*/0);
+  return make_error(ErrorCode::kStaleInode,
+                    "inode_id={} has only fenced handles", inode_id);
+}
+
 }  // namespace
 
-Task<Result<void>> reject_fenced_descriptor(Request request, InodeId inode_id) {
+void record_path_access(Request request, InodeId inode_id) {
+  FileSystem& file_system = request.get_file_system();
+  if (!file_system.is_open(inode_id)) return;
+  file_system.race_loss_times.insert(make_lookup_key(request, inode_id),
+                                     file_system.runtime.get_time(),
+                                     /*heap_size=*/0);
+}
+
+Task<Result<void>> reject_fenced_descriptor(
+    Request request, InodeId inode_id,
+    const google::protobuf::MessageLite& update) {
   FileSystem& file_system = request.get_file_system();
   if (!file_system.is_open(inode_id)) co_return {};
   Result<void> fenced;
@@ -84,8 +123,10 @@ Task<Result<void>> reject_fenced_descriptor(Request request, InodeId inode_id) {
   }
   // Callers outside the daemon's PID namespace all have the ID 0.
   const pid_t caller_id = request.get_context().pid;
-  if (!fenced.has_error() || caller_id == 0 || is_own_thread(caller_id)) {
-    co_return {};
+  if (!fenced.has_error() || is_own_thread(caller_id)) co_return {};
+  if (caller_id == 0) {
+    if (has_live_handle) co_return {};
+    co_return require_path_retry(request, inode_id, update);
   }
 
   const SystemCall call = co_await file_system.inspector.try_wait_for_call(
@@ -110,6 +151,8 @@ Task<Result<void>> reject_fenced_descriptor(Request request, InodeId inode_id) {
       is_refused = contains_caller(fenced_opener_ids, caller_id);
     };
     co_await file_system.runtime.run_blocking(identify_caller);
+    if (!is_refused && !has_live_handle)
+      co_return require_path_retry(request, inode_id, update);
   }
   if (!is_refused) co_return {};
   COUNT_EVENT("fuse.fenced_attribute_change_refused");

@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "fuse/caller_set.h"
 #include "fuse/permissions.h"
+#include "protocol/file_mode.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -36,12 +37,7 @@ KernelInodes::Permissions extract_permissions(
 }  // namespace
 
 void KernelInodes::Inode::record_earlier_state() {
-  constexpr size_t kMaxStateCount = 16;
-  const PermissionState state = get_permission_state();
-  if (std::ranges::count(earlier_states, state) > 0) return;
-  earlier_states.push_back(state);
-  if (earlier_states.size() > kMaxStateCount)
-    earlier_states = {PermissionState()};
+  add_permission_state(earlier_states, get_permission_state());
 }
 
 void KernelInodes::Inode::observe_attributes(
@@ -171,6 +167,10 @@ void KernelInodes::record_first_open(fuse_ino_t node) {
 PermissionStates KernelInodes::list_checked_states(fuse_ino_t node,
                                                    uint32_t uid) {
   if (uid == 0 && are_permissions_unverified(node)) return {};
+  return list_states(node);
+}
+
+PermissionStates KernelInodes::list_states(fuse_ino_t node) {
   const Inode& inode = inodes_[node];
   PermissionStates states = inode.earlier_states;
   states.push_back(inode.get_permission_state());
@@ -188,7 +188,16 @@ void KernelInodes::confirm_permissions(fuse_ino_t node) {
 bool KernelInodes::are_permissions_unverified(fuse_ino_t node) const {
   const auto position = inodes_.find(node);
   return position != inodes_.end() && position->second.is_unverified &&
-         position->second.permission_version > 0;
+         position->second.permission_version >
+             position->second.verified_version;
+}
+
+bool KernelInodes::has_set_id_bits(fuse_ino_t node) const {
+  const auto position = inodes_.find(node);
+  if (position == inodes_.end()) return false;
+  const Inode& inode = position->second;
+  return inode.refreshed_version >= inode.permission_version &&
+         clear_privilege_bits(inode.permissions.mode) != inode.permissions.mode;
 }
 
 Task<void> KernelInodes::wait_for_overwrite(fuse_ino_t node, pid_t caller_id) {
@@ -217,13 +226,13 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
     outcome = refresh_inode(mount_, node, caller_id);
   };
   co_await runtime_.run_blocking(refresh);
-  if (outcome == RefreshOutcome::kUnverified &&
-      S_ISDIR(inodes_.at(node).permissions.mode)) {
+  const bool is_directory = S_ISDIR(inodes_.at(node).permissions.mode);
+  if (outcome == RefreshOutcome::kUnverified) {
     const auto verify = [](int descriptor) {
       return verify_inode(descriptor) == RefreshOutcome::kVerified;
     };
-    const LockBarrier::Outcome path_outcome =
-        co_await barrier_.run_in_directory(node, verify, kPathRefreshTimeout);
+    const LockBarrier::Outcome path_outcome = co_await barrier_.run_by_path(
+        node, verify, is_directory ? kPathRefreshTimeout : kLockTimeout);
     if (path_outcome == LockBarrier::Outcome::kPassed) {
       outcome = RefreshOutcome::kVerified;
     }
@@ -232,14 +241,14 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
     Inode& inode = inodes_.at(node);
     inode.refreshed_version = version;
     inode.is_unverified = outcome == RefreshOutcome::kUnverified;
+    if (!inode.is_unverified) inode.verified_version = version;
   }
   // Only the kernel can check a caller outside the daemon's PID namespace. Once
   // the lock is free, no mutation remains that was checked by the old owner.
   if (has_hidden_callers_ && outcome == RefreshOutcome::kVerified &&
-      !(S_ISDIR(get_permissions(node).mode) ? is_owner_certain(node)
-                                            : is_access_certain(node))) {
+      !(is_directory ? is_owner_certain(node) : is_access_certain(node))) {
     const LockBarrier::Outcome lock_outcome =
-        co_await barrier_.run_in_directory(node, pass_inode_lock, kLockTimeout);
+        co_await barrier_.run_by_path(node, pass_inode_lock, kLockTimeout);
     if (lock_outcome == LockBarrier::Outcome::kPassed)
       confirm_permissions(node);
   }

@@ -120,6 +120,8 @@ class KernelInodes {
   // Empty for uid 0 if no refresh can tell, because its first call on a
   // descriptor would otherwise fail however long ago the change was.
   PermissionStates list_checked_states(fuse_ino_t node, uint32_t uid);
+  // The same without that exception.
+  PermissionStates list_states(fuse_ino_t node);
   // Call it during a mutation. The kernel holds the inode's lock from its check
   // to the reply, so the next one is checked against every completed refresh.
   void confirm_permissions(fuse_ino_t node);
@@ -130,6 +132,8 @@ class KernelInodes {
   }
   // Whether no refresh could be verified since the permissions changed.
   bool are_permissions_unverified(fuse_ino_t node) const;
+  // Whether the kernel has set-ID bits that a change of the data clears.
+  bool has_set_id_bits(fuse_ino_t node) const;
 
  private:
   struct Inode {
@@ -142,6 +146,8 @@ class KernelInodes {
     // the last complete refresh.
     uint64_t permission_version = 0;
     uint64_t refreshed_version = 0;
+    // The same for the last refresh that was verified.
+    uint64_t verified_version = 0;
     // Zero before the first reply.
     Permissions permissions;
     uint64_t acl_version = 0;

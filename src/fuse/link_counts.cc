@@ -11,6 +11,8 @@ constexpr int kMaxAttemptCount = 100;
 // The caller holds the inode's lock, which the refresh of a buffered file can
 // need.
 constexpr Duration kRefreshTimeout = 1s;
+// The lookup of a name that another mount has changed needs the caller's lock.
+constexpr Duration kPathRefreshTimeout = 250ms;
 constexpr Duration kPollInterval = 200us;
 // Bounds the wait for a thread that runs only in the kernel.
 constexpr Duration kWakeUpTimeout = 5s;
@@ -56,6 +58,7 @@ void record_named_node(FileSystem& file_system,
                        const NodeTable::Location& location, fuse_ino_t node) {
   file_system.removal_tracker.named_nodes.insert(absl::HashOf(location), node,
                                                  /*heap_size=*/0);
+  if (node != 0) file_system.barrier.record_file_name(node, location);
 }
 
 bool observe_link_count(const Request& request,
@@ -95,6 +98,7 @@ LinkRemoval::LinkRemoval(const Request& request,
   const fuse_ino_t* node = tracker_.named_nodes.find(absl::HashOf(location));
   if (node == nullptr || *node == 0) return;
   node_ = *node;
+  file_system_.barrier.record_file_name(node_, location);
   // The caller holds the inode's lock, so the previous removal is counted.
   tracker_.removals[node_] = &removal_;
 }
@@ -106,6 +110,16 @@ LinkRemoval::~LinkRemoval() {
 bool LinkRemoval::is_pending() const {
   const auto position = tracker_.removals.find(node_);
   return position != tracker_.removals.end() && position->second == &removal_;
+}
+
+Task<void> LinkRemoval::prepare_removal() {
+  if (!file_system_.barrier.needs_paths() ||
+      tracker_.linked_nodes.find(node_) == nullptr)
+    co_return;
+  removal_.is_refreshing = true;
+  co_await file_system_.barrier.run_by_path(node_, verify_link_count,
+                                            kPathRefreshTimeout);
+  removal_.is_refreshing = false;
 }
 
 Task<void> LinkRemoval::refresh_link_count() {

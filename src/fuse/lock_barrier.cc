@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/counter.h"
+#include "fuse/size_probe.h"
 #include "protocol/limits.h"
 
 namespace arenafs::fuse {
@@ -22,6 +23,9 @@ bool look_up_invalid_name(int directory, LockBarrier::Mode mode) {
 
 }  // namespace
 
+LockBarrier::LockBarrier(SystemRuntime& runtime, const NodeTable& nodes)
+    : runtime_(runtime), nodes_(nodes), needs_paths_(!can_probe_sizes()) {}
+
 Task<void> LockBarrier::stop() {
   is_stopped_ = true;
   while (attempt_count_ > 0) co_await attempt_ended_.wait();
@@ -37,12 +41,37 @@ Task<LockBarrier::Outcome> LockBarrier::pass_lock(fuse_ino_t directory,
 
 Task<LockBarrier::Outcome> LockBarrier::run_in_directory(
     fuse_ino_t directory, std::function<bool(int)> function, Duration timeout) {
+  return run_function(directory, {.deadline = runtime_.get_time() + timeout,
+                                  .function = std::move(function)});
+}
+
+Task<LockBarrier::Outcome> LockBarrier::run_by_path(
+    fuse_ino_t node, std::function<bool(int)> function, Duration timeout) {
+  return run_function(node, {.deadline = runtime_.get_time() + timeout,
+                             .function = std::move(function),
+                             .file_path = find_file_path(node)});
+}
+
+void LockBarrier::record_file_name(fuse_ino_t node,
+                                   const NodeTable::Location& location) {
+  if (needs_paths_) file_names_.insert(node, location, location.second.size());
+}
+
+std::optional<std::string> LockBarrier::find_file_path(fuse_ino_t node) {
+  const NodeTable::Location* location = file_names_.find(node);
+  if (location == nullptr) return std::nullopt;
+  const std::optional<std::string> parent_path =
+      nodes_.find_path(location->first);
+  if (!parent_path) return std::nullopt;
+  return *parent_path + "/" + location->second;
+}
+
+Task<LockBarrier::Outcome> LockBarrier::run_function(fuse_ino_t node,
+                                                     Attempt initial_attempt) {
   if (is_stopped_) co_return Outcome::kUnavailable;
-  const auto attempt = std::make_shared<Attempt>();
-  attempt->deadline = runtime_.get_time() + timeout;
-  attempt->function = std::move(function);
+  const auto attempt = std::make_shared<Attempt>(std::move(initial_attempt));
   ++attempt_count_;
-  runtime_.spawn(run_attempt(directory, attempt));
+  runtime_.spawn(run_attempt(node, attempt));
   while (attempt->outcome == Outcome::kTimedOut &&
          runtime_.get_time() < attempt->deadline) {
     co_await attempt_ended_.wait(attempt->deadline);
@@ -55,15 +84,16 @@ Task<void> LockBarrier::run_attempt(fuse_ino_t directory,
   const Semaphore::Permit permit = co_await thread_permits_.acquire();
   if (runtime_.get_time() < attempt->deadline) {
     COUNT_EVENT("fuse.lock_barrier_started");
-    const std::optional<std::string> path = nodes_.find_path(directory);
+    const std::optional<std::string> path =
+        attempt->file_path ? attempt->file_path : nodes_.find_path(directory);
     bool has_passed = false;
-    const auto run_function = [&] {
+    const auto call_function = [&] {
       run_on_isolated_thread([&] {
         const int descriptor = open_directory(mount_, directory, path);
         has_passed = descriptor >= 0 && attempt->function(descriptor);
       });
     };
-    co_await runtime_.run_blocking(run_function);
+    co_await runtime_.run_blocking(call_function);
     attempt->outcome = has_passed ? Outcome::kPassed : Outcome::kUnavailable;
   }
   --attempt_count_;

@@ -5,6 +5,7 @@
 
 #include "base/counter.h"
 #include "fuse/access_check.h"
+#include "fuse/fenced_handles.h"
 #include "fuse/file_handles.h"
 #include "fuse/inode_overwrite.h"
 #include "fuse/link_counts.h"
@@ -12,6 +13,7 @@
 #include "fuse/moved_directories.h"
 #include "fuse/operations.h"
 #include "fuse/rename_lookups.h"
+#include "fuse/sticky_check.h"
 #include "protocol/limits.h"
 #include "system/kernel_features.h"
 
@@ -143,7 +145,12 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
           ? file_system.entry_cache.grant_timeout(lookup, thread_id)
           : TimeoutGrant();
   record_named_node(file_system, location, is_file ? entry.ino : 0);
-  if (is_file) record_file_lookup(request, location, lookup.inode_id);
+  if (is_absent || !result.has_error())
+    record_checked_entry(file_system, location, entry.ino);
+  if (is_file) {
+    record_file_lookup(request, location, lookup.inode_id);
+    record_path_access(request, lookup.inode_id);
+  }
   if ((is_absent || !result.has_error()) && !lookup.is_directory) {
     file_system.nodes.clear_entry(location);
   }
@@ -242,58 +249,6 @@ Task<Result<void>> make_link(Request request, fuse_ino_t inode,
                              /*fields=*/0));
 }
 
-std::vector<Location> list_removed_names(const proto::Remove& remove) {
-  return {{remove.parent_id(), remove.name()}};
-}
-
-std::vector<Location> list_removed_names(const proto::Rename& rename) {
-  return {{rename.source_parent_id(), rename.source_name()},
-          {rename.target_parent_id(), rename.target_name()}};
-}
-
-// Whether CAP_FOWNER in the caller's user namespace covers each of `names` that
-// the sticky bit protects.
-Task<Result<bool>> overrides_sticky_bit(Client& client, const Caller& caller,
-                                        std::vector<Location> names) {
-  for (const Location& name : names) {
-    const InodeId parent_id{name.first};
-    CO_ASSIGN_OR_RETURN(const proto::Attributes parent,
-                        co_await client.get_attributes(parent_id));
-    if ((parent.mode() & S_ISVTX) == 0 || parent.uid() == caller.uid) continue;
-    Result<proto::Attributes> found =
-        co_await client.look_up(parent_id, name.second);
-    if (found.has_error(ErrorCode::kNotFound)) continue;
-    CO_ASSIGN_OR_RETURN(const proto::Attributes inode, std::move(found));
-    if (inode.uid() != caller.uid &&
-        !caller.has_capability(CAP_FOWNER, inode)) {
-      co_return false;
-    }
-  }
-  co_return true;
-}
-
-// Applies a Remove or a Rename. The store repeats the kernel's sticky bit check
-// by user ID, from which CAP_FOWNER exempts the caller.
-template <typename Message>
-Task<Result<void>> apply_removal(Request request,
-                                 Task<Result<void>> (Client::*apply)(Message),
-                                 Message message) {
-  Client& client = request.get_client();
-  message.set_uid(request.get_context().uid);
-  Result<void> result = co_await (client.*apply)(message);
-  if (!result.has_error(ErrorCode::kNotPermitted)) co_return std::move(result);
-  const Caller caller = co_await request.read_caller();
-  if (!caller.has_capability(CAP_FOWNER)) {
-    if (caller.namespace_capabilities == 0) co_return std::move(result);
-    CO_ASSIGN_OR_RETURN(const bool is_exempt,
-                        co_await overrides_sticky_bit(
-                            client, caller, list_removed_names(message)));
-    if (!is_exempt) co_return std::move(result);
-  }
-  message.set_uid(0);
-  co_return co_await (client.*apply)(std::move(message));
-}
-
 void record_removal(FileSystem& file_system, fuse_ino_t node) {
   file_system.directories.remove_node(node);
   file_system.nodes.record_removal(node);
@@ -316,14 +271,16 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   remove.set_parent_id(to_integer(get_inode_id(parent)));
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
+  StickyCheck sticky_check(request, {{parent, remove.name()}});
   const auto apply_remove = [&] {
-    return apply_removal(request, &Client::remove_entry, remove);
+    return sticky_check.apply_removal(&Client::remove_entry, remove);
   };
   const auto retry_remove = [&] {
     return retry_lost_race(request, parent, remove.name(), apply_remove);
   };
   AccessCheck check(request, parent, Access::kChangeEntries);
   LinkRemoval removal(request, {parent, remove.name()});
+  co_await removal.prepare_removal();
   CO_RETURN_IF_ERROR(co_await check.apply_mutation(remove, retry_remove));
   record_removal(request.get_file_system(), directory);
   co_await removal.refresh_link_count();
@@ -332,7 +289,8 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   co_return {};
 }
 
-Task<Result<void>> apply_rename(Request request, proto::Rename rename) {
+Task<Result<void>> apply_rename(Request request, StickyCheck& sticky_check,
+                                proto::Rename rename) {
   request.get_file_system().timeouts.observe_request(request.get_context().pid);
   EntryCache& cache = request.get_file_system().entry_cache;
   const EntryCache::Move source(cache, InodeId{rename.source_parent_id()},
@@ -344,8 +302,8 @@ Task<Result<void>> apply_rename(Request request, proto::Rename rename) {
                    rename.target_name());
     CO_RETURN_IF_ERROR(co_await target->wait_for_expiry());
   }
-  co_return co_await apply_removal(request, &Client::rename_entry,
-                                   std::move(rename));
+  co_return co_await sticky_check.apply_removal(&Client::rename_entry,
+                                                std::move(rename));
 }
 
 Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
@@ -379,7 +337,10 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   if (moves_target) {
     file_system.origins.prepare_move(target_directory, source_parent);
   }
-  const auto apply_mutation = [&] { return apply_rename(request, rename); };
+  StickyCheck sticky_check(request, {source, target});
+  const auto apply_mutation = [&] {
+    return apply_rename(request, sticky_check, rename);
+  };
   const auto retry_rename = [&] {
     return retry_lost_race(request, target_parent, target_name, apply_mutation);
   };
@@ -391,6 +352,7 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   }
   std::optional<LinkRemoval> removal;
   if (!rename.exchange()) removal.emplace(request, target);
+  if (removal) co_await removal->prepare_removal();
   CO_RETURN_IF_ERROR(co_await check.apply_mutation(rename, retry_rename));
   if (!rename.exchange()) record_removal(file_system, target_directory);
   record_move(file_system, source_directory, target);

@@ -31,7 +31,9 @@ uint32_t get_required_access(int flags) {
 Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
                                     int flags) {
   OpenMode mode = get_open_mode(flags);
-  mode.clear_privileges = mode.truncate && request.must_clear_privileges();
+  mode.clear_privileges =
+      mode.truncate && (request.get_context().pid == 0 ||
+                        request.must_clear_privileges(to_integer(inode_id)));
   return request.get_client().open_file(inode_id, mode);
 }
 
@@ -157,6 +159,8 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
   }
+  request.get_file_system().barrier.record_file_name(
+      opened->attributes.inode_id(), {parent, create.name()});
   info = co_await add_cache_flags(request, *opened, info);
   co_return co_await request.reply_open(*opened, info,
                                         /*is_create=*/true);

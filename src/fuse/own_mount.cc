@@ -122,7 +122,7 @@ int open_directory(const MountLocation& mount, fuse_ino_t node,
   if (descriptor >= 0 || errno == ESTALE || !path) return descriptor;
   const int root = open_root(mount, O_PATH);
   if (root < 0) return -1;
-  const open_how options{.flags = O_PATH | O_DIRECTORY,
+  const open_how options{.flags = O_PATH | O_NOFOLLOW,
                          .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
   const int directory =
       syscall(SYS_openat2, root, path->c_str(), &options, sizeof(options));

@@ -49,6 +49,14 @@ bool contains_id(const std::vector<Caller::IdRange>& ranges, uint32_t id) {
 
 }  // namespace
 
+void add_permission_state(PermissionStates& states,
+                          const PermissionState& state) {
+  constexpr size_t kMaxStateCount = 16;
+  if (std::ranges::count(states, state) > 0) return;
+  states.push_back(state);
+  if (states.size() > kMaxStateCount) states = {PermissionState()};
+}
+
 Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
   const std::string directory = fmt::format("/proc/{}", thread_id);
   std::ifstream status(directory + "/status");

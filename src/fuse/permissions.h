@@ -26,6 +26,10 @@ struct PermissionState {
 };
 using PermissionStates = std::vector<PermissionState>;
 
+// Replaces too many `states` with the one that stands for any.
+void add_permission_state(PermissionStates& states,
+                          const PermissionState& state);
+
 struct Caller {
   struct IdRange {
     uint64_t first_id = 0;

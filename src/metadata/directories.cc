@@ -11,6 +11,7 @@
 #include "metadata/directory_totals.h"
 #include "metadata/inodes.h"
 #include "metadata/state_machine.h"
+#include "protocol/file_mode.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -134,6 +135,7 @@ Result<void> check_insertable(const EntrySlot& slot) {
 Result<void> check_sticky_bit(Context& context, const EntrySlot& slot,
                               uint32_t uid) {
   if (uid == 0) return {};
+  if (uid == kUnprivilegedRootId) uid = 0;
   const InodeRow& parent = context.state.inodes.get_row(slot.key.parent_id);
   if ((parent.mode & S_ISVTX) == 0 || parent.uid == uid) return {};
   ASSIGN_OR_RETURN(const InodeRow* inode, read_inode(context, slot.inode_id));

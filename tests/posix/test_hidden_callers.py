@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from case_faults import restart_mount_with_prefix
 from pid_namespace import restart_mounts_in_pid_namespaces
 from system_calls import (LIBC, UNPRIVILEGED_ID, open_descriptor, repeat_in_background,
                           requires_root, switch_user)
@@ -23,7 +24,7 @@ AS_USER = ("setpriv", f"--reuid={UNPRIVILEGED_ID}", f"--regid={UNPRIVILEGED_ID}"
 # Opens a file, and runs a statement once its input ends. Exits with the error number.
 DESCRIPTOR_PROGRAM = """
 import os, sys
-descriptor = os.open(sys.argv[1], os.O_RDONLY)
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
 print(flush=True)
 sys.stdin.read()
 try:
@@ -40,6 +41,12 @@ def paths(cluster):
     return [mount_path / "entry" for mount_path in cluster.get_mount_paths()]
 
 
+def create_sticky_directory(path):
+    path.mkdir()
+    os.chown(path, 1001, 1001)
+    path.chmod(0o1777)
+
+
 def run_after_change(cluster, prefix, path, statement, change_permissions):
     process = cluster.start_child(*prefix, sys.executable, "-c", DESCRIPTOR_PROGRAM, path,
                                   statement, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -49,7 +56,11 @@ def run_after_change(cluster, prefix, path, statement, change_permissions):
     return process.returncode
 
 
-def test_descriptor_keeps_no_former_permission(cluster, paths):
+@pytest.mark.parametrize("prefix", [(), ("setpriv", "--bounding-set=-dac_read_search")],
+                         ids=["default", "without_file_handles"])
+def test_descriptor_keeps_no_former_permission(cluster, prefix):
+    restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
+    paths = [mount_path / "entry" for mount_path in cluster.get_mount_paths()]
     paths[1].touch()
     for statement in ("os.fchown(descriptor, 0, -1)", "os.fchmod(descriptor, 0o777)",
                       "os.utime(descriptor)", "os.setxattr(descriptor, 'user.a', b'')"):
@@ -130,6 +141,71 @@ def test_write_clears_set_group_id_of_a_foreign_group(paths):
         with switch_user(UNPRIVILEGED_ID, [gid]), open(paths[0], "ab") as file:
             file.write(b"x")
         assert paths[1].stat().st_mode & stat.S_ISGID == expected_bits
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_root_without_capabilities_respects_the_sticky_bit(cluster, is_hidden):
+    program = f"""
+import os, select, sys
+os.chdir(sys.argv[1])
+print(flush=True)
+while not select.select([0], [], [], 0)[0]:
+    try:
+        os.unlink("file")
+    except OSError as error:
+        assert error.errno in ({errno.ENOENT}, {errno.EPERM}, {errno.ESTALE})
+"""
+    if is_hidden:
+        restart_mounts_in_pid_namespaces(cluster)
+    local, remote = (mount_path / "shared" for mount_path in cluster.get_mount_paths())
+    create_sticky_directory(remote)
+    process = cluster.start_child(*WITHOUT_CAPABILITIES, sys.executable, "-c", program, local,
+                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert process.stdout.readline()
+    for index in range(60):
+        with open(remote / "file", "x") as file:
+            time.sleep(index % 10 / 4000)
+            os.fchown(file.fileno(), 1002, 1002)
+            link_count = os.fstat(file.fileno()).st_nlink
+            # Follows the mutation in progress, which holds the directory's lock.
+            (local / "absent").unlink(missing_ok=True)
+            assert os.fstat(file.fileno()).st_nlink == link_count
+        (remote / "file").unlink(missing_ok=True)
+    process.communicate()
+    assert process.returncode == 0
+
+
+@pytest.mark.parametrize("prefix", [(), (*AS_USER, "--clear-groups", "--inh-caps=+fowner",
+                                         "--ambient-caps=+fowner")], ids=["root", "user"])
+def test_capability_overrides_the_sticky_bit(paths, prefix):
+    program = """
+import os
+os.rename("file", "renamed")
+os.rename("renamed", "replaced")
+os.unlink("replaced")
+os.rename("directory", "moved")
+os.rmdir("moved")
+"""
+    create_sticky_directory(paths[1])
+    for uid in (0, 1002):
+        for name in ("file", "replaced", "directory"):
+            (paths[1] / name).mkdir() if name == "directory" else (paths[1] / name).touch()
+            (paths[0] / name).stat()
+            os.chown(paths[1] / name, uid, uid)
+        subprocess.run([*prefix, sys.executable, "-c", program], cwd=paths[0], check=True)
+    assert os.listdir(paths[1]) == []
+
+
+@pytest.mark.parametrize("prefix, is_set_before_open, expected_bits", [
+    (WITHOUT_CAPABILITIES, False, 0), (WITHOUT_CAPABILITIES, True, 0), ((), True, stat.S_ISUID)])
+@pytest.mark.parametrize("statement", ["os.ftruncate(descriptor, 1)"])
+def test_set_user_id_needs_a_capability(cluster, paths, statement, prefix, is_set_before_open,
+                                        expected_bits):
+    paths[1].touch()
+    paths[1].chmod(0o4755 if is_set_before_open else 0o755)
+    assert run_after_change(cluster, prefix, paths[0], statement,
+                            lambda: paths[1].chmod(0o4755)) == 0
+    assert paths[1].stat().st_mode & stat.S_ISUID == expected_bits
 
 
 def read_entries(path, offset):

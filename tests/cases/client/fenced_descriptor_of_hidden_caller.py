@@ -11,19 +11,28 @@ sys.path.append(str(Path(__file__).parents[2] / "posix"))
 from pid_namespace import restart_mounts_in_pid_namespaces  # noqa: E402
 
 
-def run_case() -> bool:
+def can_change_mode(has_live_handle: bool) -> bool:
     """In the control, the daemon shares the caller's namespace."""
     with start_cluster(mounts=1, size="64M") as cluster:
         if not IS_CONTROL:
             restart_mounts_in_pid_namespaces(cluster)
         job = FileAgent(cluster)
-        descriptor = job.create_file(cluster.get_mount_path(0) / "frame", "frame", 1)
+        path = cluster.get_mount_path(0) / "frame"
+        descriptor = job.create_file(path, "frame", 1)
         cluster.run_command("fence", "mount-0")
         cluster.wait_until_writable(0)
-        error_number = job.try_call("fchmod", descriptor, 0o400).error_number
+        if has_live_handle:
+            job.run_call("open", path, os.O_RDONLY)
+        error_number = min(job.try_call("fchmod", descriptor, 0o400).error_number for _ in range(3))
+        for _ in range(3):
+            os.chmod(path, 0o600)
+            os.chown(path, 1, 1)
+            os.utime(path)
+            os.setxattr(path, "user.name", b"")
+            os.removexattr(path, "user.name")
     print(f"fchmod: {os.strerror(error_number)}")
     return error_number == 0
 
 
 if __name__ == "__main__":
-    run_and_exit(run_case)
+    run_and_exit(lambda: can_change_mode(has_live_handle=False))

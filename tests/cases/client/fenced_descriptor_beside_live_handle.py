@@ -1,0 +1,7 @@
+"""As fenced_descriptor_of_hidden_caller, while the file has a descriptor that is not fenced."""
+
+from case_setup import run_and_exit
+from fenced_descriptor_of_hidden_caller import can_change_mode
+
+if __name__ == "__main__":
+    run_and_exit(lambda: can_change_mode(has_live_handle=True))
