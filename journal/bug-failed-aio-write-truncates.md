@@ -24,5 +24,8 @@ asynchronous call on a handle that bypasses the page cache through `fuse_direct_
 That made the shared record of hidden callers matter in plain use: 157 of 163 truncations beside a failing writer got EPERM (the case `container_truncation_gives_eperm`). Only a truncation to
 a size that the kernel can have is suspected now. If the file has that size, it succeeds without a mutation.
 
-**Open as N166.** If another mount also writes the file, the new size can be one that the kernel has had, and the truncation still gets EPERM
-(`regressions/container_truncation_of_shared_log_gives_eperm`). Version 0.2.0 passes that script. The fix stays, because the bug that it closes erased closed data.
+**N166.** If another mount also writes the file, the new size can be one that the kernel has had, and the truncation still got EPERM. But a rollback has the handle
+and the lock owner of its write, so a failure now affects only such a truncation. The tests are `container_truncation_of_shared_log_gives_eperm` and `container_failed_append_truncates`.
+
+**Still open** for two threads with one descriptor (`container_truncation_of_shared_descriptor_gives_eperm`). `fuse_do_truncate` (fs/fuse/file.c) then makes `fuse_do_setattr`
+(fs/fuse/dir.c) send the same request as `ftruncate`, and the error is safer than the loss of closed data.

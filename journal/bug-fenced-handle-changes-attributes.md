@@ -19,9 +19,13 @@ inspects the caller of each attribute change:
 The copy came second. Before it, an inherited fenced descriptor passed, and a process with both kinds of handle got EIO through either.
 Its first version blocked a thread of the event loop for each copy, so 64 concurrent calls deadlocked the daemon, as an independent test, by a model, showed.
 
-**Still open.** A call from outside the daemon's PID namespace passes, as does one through an inherited descriptor if the daemon lacks `CAP_SYS_PTRACE`. In Linux 6.12,
-`fuse_do_setattr` (fs/fuse/dir.c) names a handle only with `ATTR_FILE`, which `fchmod`, `fchown` and `futimens` do not set, and such a caller has the ID 0. Its request equals that of a
-`chmod` by path. `fenced_descriptor_of_hidden_caller` shows it.
+**Callers that the daemon cannot inspect.** `fuse_setattr` (fs/fuse/dir.c, Linux commit 006ff7498fe8) names a handle only with `ATTR_FILE`, which `fchmod`, `fchown` and `futimens`
+do not set, so their request equals that of a call by path. But after ESTALE the kernel repeats only a call by path, with a new LOOKUP. If every handle of the inode is fenced, the
+daemon answers ESTALE, and accepts the same request for 5 s once such a LOOKUP has followed. The test is `fenced_descriptor_of_hidden_caller`. The cost is ESTALE
+for a path without a lookup, such as one in `/proc/self/fd`, until the fenced descriptors are closed.
+
+**Still open.** Beside a live handle the call passes (`fenced_descriptor_beside_live_handle`), because the same test would refuse the live descriptor. It also passes if a
+program repeats it after a lookup of the file.
 
 **Failed attempt.** The first version also refused callers that had opened no live handle, and all callers with the ID 0. An independent
 test, by a model, showed that this failed `tool > frame` and, with the daemon in a container, every `chmod` by path.
@@ -31,4 +35,4 @@ handle is now checked before the change.
 
 **Tests.** `fenced_write_clears_set_group_id`, `fenced_handle_changes_attributes`, `fenced_lock_holder_keeps_reading`, `fenced_handle_blocks_new_jobs` and `tests/faults/test_fenced_descriptors.py`.
 
-**Cost.** None without a fenced handle.
+**Cost.** Without a fenced handle, one table entry for each lookup of an open file.

@@ -26,10 +26,11 @@ workloads of the first failed 49 of 195, 27 of 511, 3 of 175 and 105 of 256 link
 takes one attribute query. Two tables take up to 1 MiB each. `statx` with `AT_STATX_DONT_SYNC` can show one link too many until the
 next reply.
 
+**A daemon that sees neither file handles nor openers** refreshes the count before the mutation, through the name that is being removed. The caller has pinned
+that entry, so the lookup needs no lock. If another mount has changed the name, the removal waits for 250 ms. The test is `mounts/container_link_gives_enoent`.
+
 **Still open.**
 
-- A daemon without the capability that sees no opener's descriptor cannot refresh the count, so cause 2 remains
-  (`mounts/container_link_gives_enoent`).
 - From the code: the daemon assumes that a caller outside its PID namespace runs within 250 ms of the reply. If another mount adds
   the second link of a closed file between the LOOKUP and the UNLINK of its first name, a local `link` that overlaps the end of that
   `unlink` can still fail.

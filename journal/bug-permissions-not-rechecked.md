@@ -80,4 +80,20 @@ A supplementary member's write clears set-group-ID. Each kernel inode takes 24 m
 **Still open.** N157 has no right answer: `fuse_do_setattr` (fs/fuse/dir.c) sends the same request for a former owner with and without CAP_FOWNER, and
 the kernel repeats no call on a descriptor (`names/hidden_root_gets_estale_on_descriptor`). N153 remains for the same reason once the one retry is used.
 uid 0 still stands for CAP_SYS_ADMIN in LISTXATTR (`names/hidden_root_lists_trusted_names`): omitting the names would make root's backups silently incomplete.
-It also stands for CAP_FSETID in a truncation, and for CAP_FOWNER in the store's check of the sticky bit. No fix of those two was tried.
+
+## The sticky bit, set-ID bits and a daemon without file handles (N32)
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| uid 0 without capabilities removed a file that another mount had just given away | The store exempted uid 0 from the sticky bit | The first attempt names `kUnprivilegedRootId`. After a refusal, `StickyCheck` looks for CAP_FOWNER |
+| A hidden user with CAP_FOWNER always got EPERM in a sticky directory | `/proc` did not show the capability | The kernel's check implies it if each owner that it can have seen under the name is foreign. Otherwise the result is ESTALE, and it checks again |
+| A hidden uid 0 without CAP_FSETID kept set-ID bits that another mount had just set | uid 0 stood for the capability | The bits stay only if the kernel knew them, and so has kept them |
+| A hidden uid 0 kept a file's former permissions | Without `CAP_DAC_READ_SEARCH`, no refresh reached a file | The daemon opens the file by its last name, and waits up to 100 ms for that |
+| With such a daemon, a write at an earlier size of a file gave ESTALE for ever, and SQLite failed (found by an independent test of mounts, by a model) | The same | The same |
+
+**Tests.** `tests/posix/test_hidden_callers.py` and `mounts/container_overwrite_gives_estale`.
+
+**Cost** (not measured). Root's removal of a foreign name in a foreign sticky directory takes a refused mutation and a read of `/proc`. A hidden root's change
+of data clears set-ID bits that its kernel has not seen yet. Two tables take up to 5 MiB.
+
+**What remains.** The last two fixes do not reach a file that is used through a descriptor after its name has gone, until a lookup of a new name.

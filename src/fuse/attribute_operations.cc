@@ -236,12 +236,12 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
 // Returns false if the truncation can be the rollback of a failed write, and
 // would change nothing. Fails if such a one would change the size.
 Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
-                                    uint64_t size, bool has_handle) {
+                                    uint64_t size, const fuse_file_info& info) {
   FileSystem& file_system = request.get_file_system();
   // A rollback has the size that the kernel has cached.
-  if (file_system.truncations.consume_check(inode_id,
-                                            request.get_context().pid) ||
-      !has_handle ||
+  if (file_system.truncations.consume_check(inode_id, request.get_context().pid,
+                                            {info.fh, info.lock_owner}) ||
+      info.fh == 0 ||
       !file_system.kernel_inodes.was_size(to_integer(inode_id), size)) {
     co_return true;
   }
@@ -285,8 +285,8 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
         co_await reject_fenced_descriptor(request, inode_id, update));
   } else {
     CO_ASSIGN_OR_RETURN(
-        must_apply, co_await check_truncation(request, inode_id, values.st_size,
-                                              /*has_handle=*/file != nullptr));
+        must_apply,
+        co_await check_truncation(request, inode_id, values.st_size, info));
   }
   CO_RETURN_IF_ERROR(
       co_await prepare_data_update(request, inode_id, fields, values.st_size));
@@ -314,6 +314,21 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   co_return {};
 }
 
+// libfuse does not pass on the lock owner.
+void dispatch_set_attributes(fuse_req_t raw_request, fuse_ino_t node,
+                             struct stat* values, int fields,
+                             fuse_file_info* raw_info) {
+  fuse_setattr_in arguments{};
+  std::memcpy(
+      &arguments,
+      BorrowedRequest().get_bytes().subspan(sizeof(fuse_in_header)).data(),
+      sizeof(arguments));
+  fuse_file_info info = copy_argument(raw_info);
+  info.lock_owner = arguments.lock_owner;
+  const Request request(raw_request);
+  request.start_handler(set_attributes(request, node, *values, fields, info));
+}
+
 Task<Result<void>> read_symlink(Request request, fuse_ino_t inode) {
   CO_ASSIGN_OR_RETURN(
       const std::string target,
@@ -335,7 +350,7 @@ Task<Result<void>> get_usage(Request request, fuse_ino_t inode) {
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = dispatch_get_attributes;
-  operations.setattr = dispatch<set_attributes>;
+  operations.setattr = dispatch_set_attributes;
   operations.readlink = dispatch<read_symlink>;
   operations.statfs = dispatch<get_usage>;
 }

@@ -130,7 +130,7 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(inode_id));
   options.clear_privileges =
       clears_privileges ||
-      (handle.is_buffered && request.must_clear_privileges());
+      (handle.is_buffered && request.must_clear_privileges(node));
   const auto written = co_await file_system.client.write(
       handle.file, kernel_offset, std::move(data), std::move(options));
   page_writer.record_change(inode_id);
@@ -170,9 +170,10 @@ Task<Result<void>> write_data(Request request, Buffer data,
   if ((info.flags & O_DIRECT) != 0) truncations.add_inode(inode_id);
   const Result<void> written = co_await apply_write(
       request, std::move(data), kernel_offset, info, clears_privileges);
-  truncations.record_change(inode_id, request.get_context().pid,
-                            written.has_error());
+  truncations.record_change(inode_id, request.get_context().pid);
   if (written.has_error()) {
+    truncations.record_failure(inode_id, request.get_context().pid,
+                               {info.fh, info.lock_owner});
     // The kernel has already copied the bytes into its pages, and can have
     // locked one until the reply.
     if (get_handle(info).is_buffered) {
@@ -212,15 +213,14 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
   FileHandle* file = get_handle(info).file;
   const InodeId inode_id = get_handle(info).inode_id;
   const pid_t thread_id = request.get_context().pid;
-  file_system.truncations.record_change(inode_id, thread_id,
-                                        /*has_failed=*/false);
+  file_system.truncations.record_change(inode_id, thread_id);
   CO_RETURN_IF_ERROR(
       co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
     CO_RETURN_IF_ERROR(co_await client.check_space(file, offset, length));
   }
   CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node, file));
-  const bool clears_privileges = request.must_clear_privileges();
+  const bool clears_privileges = request.must_clear_privileges(node);
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(
         co_await client.extend_file(file, offset + length, clears_privileges));
@@ -308,8 +308,7 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
       file_system, get_handle(source).inode_id));
   const InodeId target_id = get_handle(target).inode_id;
   PageWriter& page_writer = file_system.page_writer;
-  file_system.truncations.record_change(target_id, request.get_context().pid,
-                                        /*has_failed=*/false);
+  file_system.truncations.record_change(target_id, request.get_context().pid);
   CO_RETURN_IF_ERROR(co_await check_copy_target(file_system, target_id,
                                                 target_offset, length));
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(
@@ -319,7 +318,7 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
       request, target_node, get_handle(target).file));
   Result<uint64_t> copied = co_await file_system.client.copy_range(
       get_handle(source).file, source_offset, get_handle(target).file,
-      target_offset, length, request.must_clear_privileges());
+      target_offset, length, request.must_clear_privileges(target_node));
   page_writer.record_change(target_id);
   CO_ASSIGN_OR_RETURN(const uint64_t copied_length, std::move(copied));
   if (copied_length > 0) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
+#include <optional>
 #include <utility>
 
 #include "base/identifiers.h"
@@ -17,6 +18,15 @@ namespace arenafs::fuse {
 // follows a GETXATTR for security.capability, so this class counts those.
 class TruncationFilter {
  public:
+  // What a WRITE and a SETATTR tell about their caller.
+  struct Source {
+    uint64_t handle_id = 0;
+    // Identifies the process's descriptor table.
+    uint64_t lock_owner = 0;
+
+    bool operator==(const Source&) const = default;
+  };
+
   // Call them for each writable handle that bypasses the page cache or gets
   // O_DIRECT, and for the last handle of an inode. Only such inodes can have a
   // rollback.
@@ -26,17 +36,25 @@ class TruncationFilter {
   // Call it for each GETXATTR of security.capability.
   void record_check(InodeId inode_id, pid_t thread_id);
   // Call it for each other change by `thread_id` that can follow such a
-  // request. Callers outside the PID namespace all have ID zero, so their
-  // records are dropped only if `has_failed`.
-  void record_change(InodeId inode_id, pid_t thread_id, bool has_failed);
+  // request. Callers outside the PID namespace all have ID zero, so it keeps
+  // their records.
+  void record_change(InodeId inode_id, pid_t thread_id);
+  // Call it for each failed write. Its rollback has the same `source`.
+  void record_failure(InodeId inode_id, pid_t thread_id, Source source);
   // Call it for each truncation. Returns false if the kernel has started it.
-  bool consume_check(InodeId inode_id, pid_t thread_id);
+  bool consume_check(InodeId inode_id, pid_t thread_id, Source source);
 
  private:
+  struct Checks {
+    uint64_t count = 0;
+    // Of the last write that has failed since the last check.
+    std::optional<Source> failed_source;
+  };
+
   absl::flat_hash_set<InodeId> direct_inode_ids_;
   // Covers all inodes, because one can get its first such handle between
   // the two requests of a truncation.
-  LruCache<std::pair<InodeId, pid_t>, uint64_t> check_counts_{4 * kMiB};
+  LruCache<std::pair<InodeId, pid_t>, Checks> checks_{4 * kMiB};
 };
 
 }  // namespace arenafs::fuse

@@ -7,25 +7,38 @@ namespace {
 
 constexpr InodeId kInodeId{2};
 constexpr pid_t kThreadId = 7;
+constexpr TruncationFilter::Source kSource{.handle_id = 1, .lock_owner = 1};
 
 TEST(TruncationFilterTest, CheckCanPrecedeTheDirectHandle) {
   TruncationFilter filter;
-  EXPECT_TRUE(filter.consume_check(kInodeId, kThreadId));
+  EXPECT_TRUE(filter.consume_check(kInodeId, kThreadId, kSource));
   filter.record_check(kInodeId, kThreadId);
   filter.add_inode(kInodeId);
-  EXPECT_TRUE(filter.consume_check(kInodeId, kThreadId));
-  EXPECT_FALSE(filter.consume_check(kInodeId, kThreadId));
+  EXPECT_TRUE(filter.consume_check(kInodeId, kThreadId, kSource));
+  EXPECT_FALSE(filter.consume_check(kInodeId, kThreadId, kSource));
 }
 
 TEST(TruncationFilterTest, InvisibleCallersShareTheirChecks) {
   TruncationFilter filter;
   filter.add_inode(kInodeId);
   for (int index = 0; index < 3; ++index) filter.record_check(kInodeId, 0);
-  filter.record_change(kInodeId, 0, /*has_failed=*/false);
-  EXPECT_TRUE(filter.consume_check(kInodeId, 0));
-  EXPECT_TRUE(filter.consume_check(kInodeId, 0));
-  filter.record_change(kInodeId, 0, /*has_failed=*/true);
-  EXPECT_FALSE(filter.consume_check(kInodeId, 0));
+  filter.record_change(kInodeId, 0);
+  EXPECT_TRUE(filter.consume_check(kInodeId, 0, kSource));
+  EXPECT_TRUE(filter.consume_check(kInodeId, 0, kSource));
+  filter.record_failure(kInodeId, 0, kSource);
+  EXPECT_FALSE(filter.consume_check(kInodeId, 0, kSource));
+}
+
+TEST(TruncationFilterTest, FailureKeepsTheChecksOfOtherSources) {
+  TruncationFilter filter;
+  filter.add_inode(kInodeId);
+  for (int index = 0; index < 2; ++index) filter.record_check(kInodeId, 0);
+  filter.record_failure(kInodeId, 0, kSource);
+  EXPECT_FALSE(filter.consume_check(kInodeId, 0, kSource));
+  EXPECT_TRUE(
+      filter.consume_check(kInodeId, 0, {.handle_id = 2, .lock_owner = 1}));
+  EXPECT_TRUE(
+      filter.consume_check(kInodeId, 0, {.handle_id = 1, .lock_owner = 2}));
 }
 
 }  // namespace

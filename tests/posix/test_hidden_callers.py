@@ -198,14 +198,14 @@ os.rmdir("moved")
 
 @pytest.mark.parametrize("prefix, is_set_before_open, expected_bits", [
     (WITHOUT_CAPABILITIES, False, 0), (WITHOUT_CAPABILITIES, True, 0), ((), True, stat.S_ISUID)])
-@pytest.mark.parametrize("statement", ["os.ftruncate(descriptor, 1)"])
-def test_set_user_id_needs_a_capability(cluster, paths, statement, prefix, is_set_before_open,
-                                        expected_bits):
+def test_set_user_id_needs_a_capability(cluster, paths, prefix, is_set_before_open, expected_bits):
     paths[1].touch()
-    paths[1].chmod(0o4755 if is_set_before_open else 0o755)
-    assert run_after_change(cluster, prefix, paths[0], statement,
-                            lambda: paths[1].chmod(0o4755)) == 0
-    assert paths[1].stat().st_mode & stat.S_ISUID == expected_bits
+    for statement in ("os.ftruncate(descriptor, 1)", "os.posix_fallocate(descriptor, 0, 2)",
+                      "os.write(descriptor, b'x')"):
+        paths[1].chmod(0o4755 if is_set_before_open else 0o755)
+        assert run_after_change(cluster, prefix, paths[0], statement,
+                                lambda: paths[1].chmod(0o4755)) == 0
+        assert paths[1].stat().st_mode & stat.S_ISUID == expected_bits, statement
 
 
 def read_entries(path, offset):

@@ -14,30 +14,37 @@ from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
 
 
-def append_records(path, stop_requested):
+def append_records(open_log, stop_requested):
     while not stop_requested.is_set():
-        descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+        descriptor = open_log()
         try_call(os.write, descriptor, bytes(64 * KIB))
         libc.close(descriptor)
 
 
-def run_case():
-    with start_cluster(mounts=1) as cluster:
+def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = False) -> bool:
+    with start_cluster(mounts=2 if has_remote_writer else 1) as cluster:
         if not IS_CONTROL:
             restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
         directory = cluster.get_mount_path(0) / "logs"
         directory.mkdir()
-        write_file(directory / "frame", bytes(MIB))
+        write_file(directory / "frame", bytes(MIB - 8 * KIB if has_remote_writer else MIB))
         path = directory / "render.log"
         write_file(path, b"")
         cluster.run_command("quota", "set", directory, "--bytes", "1MiB")
+        flags = os.O_WRONLY | os.O_APPEND
+        descriptor = os.open(path, flags if shares_descriptor else os.O_WRONLY)
+
+        def open_log():
+            return os.dup(descriptor) if shares_descriptor else os.open(path, flags)
+
         stop_requested = threading.Event()
-        writer = threading.Thread(target=append_records, args=(path, stop_requested))
+        writer = threading.Thread(target=append_records, args=(open_log, stop_requested))
         writer.start()
         outcomes = collections.Counter()
-        descriptor = os.open(path, os.O_WRONLY)
         deadline = time.monotonic() + 4
         while time.monotonic() < deadline:
+            if has_remote_writer:
+                write_file(cluster.get_mount_path(1) / "logs/render.log", b"record of B")
             outcomes[try_call(os.ftruncate, descriptor, 0)] += 1
             time.sleep(0.01)
         stop_requested.set()
@@ -48,4 +55,4 @@ def run_case():
 
 
 if __name__ == "__main__":
-    run_and_exit(run_case)
+    run_and_exit(lambda: is_truncation_refused(has_remote_writer=False))

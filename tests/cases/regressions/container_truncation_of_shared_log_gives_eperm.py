@@ -1,53 +1,7 @@
-"""With the daemon in its own PID namespace, a truncation beside a failing write gives EPERM (D1).
+"""As container_truncation_gives_eperm, while another mount also writes to the log (D1)."""
 
-One process appends to a log whose quota is exhausted, and another calls ftruncate on it.
-Another mount writes to the log too.
-The control leaves the daemon in the callers' namespace.
-"""
-
-import collections
-import os
-import threading
-import time
-
-from case_calls import libc, try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
-
-
-def append_records(path, stop_requested):
-    while not stop_requested.is_set():
-        descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
-        try_call(os.write, descriptor, bytes(64 * KIB))
-        libc.close(descriptor)
-
-
-def run_case():
-    with start_cluster(mounts=2) as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
-        directory = cluster.get_mount_path(0) / "logs"
-        directory.mkdir()
-        write_file(directory / "frame", bytes(MIB - 8 * KIB))
-        path = directory / "render.log"
-        write_file(path, b"")
-        cluster.run_command("quota", "set", directory, "--bytes", "1MiB")
-        stop_requested = threading.Event()
-        writer = threading.Thread(target=append_records, args=(path, stop_requested))
-        writer.start()
-        outcomes = collections.Counter()
-        descriptor = os.open(path, os.O_WRONLY)
-        deadline = time.monotonic() + 4
-        while time.monotonic() < deadline:
-            write_file(cluster.get_mount_path(1) / "logs/render.log", b"record of B")
-            outcomes[try_call(os.ftruncate, descriptor, 0)] += 1
-            time.sleep(0.01)
-        stop_requested.set()
-        writer.join()
-        libc.close(descriptor)
-    print(f"outcomes of ftruncate: {dict(outcomes)}")
-    return set(outcomes) != {"ok"}
-
+from case_setup import run_and_exit
+from container_truncation_gives_eperm import is_truncation_refused
 
 if __name__ == "__main__":
-    run_and_exit(run_case)
+    run_and_exit(lambda: is_truncation_refused(has_remote_writer=True))

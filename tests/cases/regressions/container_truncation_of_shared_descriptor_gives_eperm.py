@@ -1,0 +1,7 @@
+"""As container_truncation_of_shared_log_gives_eperm, for two threads with one descriptor (D1)."""
+
+from case_setup import run_and_exit
+from container_truncation_gives_eperm import is_truncation_refused
+
+if __name__ == "__main__":
+    run_and_exit(lambda: is_truncation_refused(has_remote_writer=True, shares_descriptor=True))
