@@ -14,3 +14,6 @@ A lock after a truncation does the same. Rejected on paper: `/proc/locks`, whose
 
 **What remains.** `F_SETLEASE` sends no request, so a daemon that cannot see the caller's descriptors still breaks the lease (`container_daemon_breaks_file_lease`).
 Invalidating for every such caller would lose [reads into the mapping](bug-read-into-mapping.md).
+
+A prototype wrote the pages back with `syncfs`, which opens only the root. It passed that script, but each unlock then waited for the dirty pages of every file: 45 to 385 ms instead of
+12 to 13 ms beside 32 MiB of them (three calls each, on a busy machine). Every hidden caller would pay that, with or without a lease, so it was dropped.

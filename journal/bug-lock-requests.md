@@ -34,8 +34,6 @@ second mutation, which the log orders after an unlock that the leader has receiv
 `fuse_file_release` (fs/fuse/file.c, Linux 6.12) sends the RELEASE that ends a `flock` or description lock in the background, except on virtio-fs. The FLUSH that `close` waits
 for is the same for the last descriptor and for any other. So the unlock reaches the store after `close` has returned, and `LOCK_NB` waits only 50 ms for it.
 
-Marking the lock as possibly closing at each FLUSH was rejected on paper. Nothing tells the daemon that no RELEASE follows, so it needs a timeout too, and each child of a script
-that holds a lock would cost a mutation and delay every refusal. `flock_outlives_close` shows the bug with a slow link.
-
-A review suspected that a mount repeats a request without delay once the leader refuses it beyond 4,096. It does not: the refusal starts a search for the leader, whose rounds are 50 to 100 ms apart.
-`LeaderChannelTest.PacesTheRetriesOfRefusedRequests` shows that.
+A prototype marked the lock as possibly closing for 100 ms at each FLUSH, and made `LOCK_NB` wait up to 2 s for the marks. It passed `flock_outlives_close`, which shows the bug with a
+slow link. But each child of a script that holds a lock closes a duplicate. Beside such a script a refusal took 2.06 s instead of 0.06 s, and the `close` of a read-only duplicate waited
+for the whole of a 3 s stall of the store instead of returning at once (one run each, on a busy machine). That is worse than the bug, so it was dropped.

@@ -1,7 +1,7 @@
 """In a container's mount, overwrites of a file that another mount has extended give ESTALE (D1).
 
-The daemon has its own PID namespace and lacks CAP_DAC_READ_SEARCH, as by Docker's default. The error
-persists through fstat(2), locks and a new open. The control keeps the capability.
+The daemon has its own PID namespace and lacks CAP_DAC_READ_SEARCH, as by Docker's default.
+The error persists through fstat(2), locks and a new open. The control keeps the capability.
 """
 
 import os
