@@ -24,3 +24,10 @@ the write lease was revoked at 6.2 s, and the accepted data dropped: only the co
 connection would miss a renewal that succeeds on a retransmission, and the connections to the array.
 
 **Test.** `core/short_partition_drops_write`. **Cost.** The waiter can wait 6 s longer for a holder that returns and then does not commit.
+
+## One direction only
+
+An independent test of that fix, by a model, dropped only the mount's packets for 3.8 s, and it was fenced. A timeout closes a connection only if nothing has arrived
+on it, and the reply to a poll had. The next renewal then waited behind the first in TCP's backoff.
+
+**Fix.** A renewal's timeout always closes the connection of the leases. **Test.** `core/one_way_partition_fences_mount`. **Cost.** One more reconnection on a link with a round trip above 3 s.

@@ -181,6 +181,11 @@ Task<Result<TimePoint>> Membership::renew() {
   const TimePoint send_time = runtime_.get_time();
   const Result<proto::MetadataResponse> response = co_await leader_.call_once(
       request, send_time + timeout, LeaderChannel::Lane::kLeases);
+  // The reply to a poll keeps the connection open, although this member's
+  // packets can be in TCP's backoff.
+  if (response.has_error(ErrorCode::kTimeout)) {
+    leader_.cancel_calls(LeaderChannel::Lane::kLeases);
+  }
   if (response.has_error()) {
     observe_error(generation, response.get_error());
     co_return response.get_error();

@@ -46,9 +46,9 @@ class DroppingProxy(Proxy):
                                       struct.pack("HP", 1, ctypes.addressof(program)))
 
 
-def insert_dropping_proxy(cluster, mount_indexes):
-    """Restarts the mounts with the store behind a DroppingProxy, and returns it."""
-    proxy = DroppingProxy()
+def insert_dropping_proxy(cluster, mount_indexes, proxy_class=DroppingProxy):
+    """Restarts the mounts with the store behind a `proxy_class`, and returns it."""
+    proxy = proxy_class()
     replacements = {
         f'"{address}"': f'"127.0.0.1:{proxy.add_listener(int(address.rpartition(":")[2]))}"'
         for address in map(cluster.get_address, cluster.get_names("metadata-"))}
