@@ -23,6 +23,7 @@ struct FileHandle;
 struct ClientComponents;
 class Membership;
 class MemoryBudget;
+class SizeObserver;
 
 struct OpenMode {
   bool is_writable = false;
@@ -90,6 +91,12 @@ class Client {
   bool is_entry_leased(InodeId parent_id, const std::string& name,
                        InodeId inode_id);
 
+  // `observer` must outlive the client's tasks.
+  void set_size_observer(SizeObserver& observer);
+  // Returns true if, until the observer's next recall of the file, no other
+  // member's extension of it is acknowledged. That includes hot files.
+  Task<Result<bool>> lease_size(InodeId inode_id);
+
   // Names.
   Task<Result<proto::Attributes>> look_up(InodeId parent_id, std::string name);
   // As look_up(), without the attributes. Returns zero for an absent name.
@@ -155,6 +162,8 @@ class Client {
   Result<void> check_generation(const FileHandle* handle) const;
   // Fails if a writable `handle` has lost writes, or was fenced.
   static Result<void> check_lost_writes(const FileHandle* handle);
+  // Whether a write of `handle` has failed, so that it accepts no more.
+  static bool has_write_error(const FileHandle* handle);
   // Records that stores to a mapping of `handle`, at or above `offset`, will
   // never be written. The handles of the file stay usable.
   void record_dropped_pages(FileHandle* handle, uint64_t offset,
