@@ -44,7 +44,7 @@ whose copy fails after the size is set. The case is `container_mount_keeps_old_s
 ## A store above the kernel's size (part of N56)
 
 **Cause.** Writeback cuts the last page at the kernel's size, and `fuse_retrieve` does too, so the daemon never sees the bytes above it.
-With iomap, `iomap_writeback_handle_eof` also zeroes them. In a stress run, such zeros even replaced 78 of 622 bytes that the other mount had appended.
+With iomap, `iomap_writeback_handle_eof` also zeroes them. That is the likely reason why, in a stress run, zeros even replaced 78 of 622 bytes that the other mount had appended.
 
 **Fix.** `LastPages` loads the partial last page of a file with an `O_RDWR` handle under a lease on a new cache key, `/size`.
 

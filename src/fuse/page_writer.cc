@@ -293,6 +293,7 @@ Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
                                              bool releases_locks) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return {};
+  if (releases_locks) co_await held_pages_.wait_for_copies(inode_id);
   // The client completes an unlock when the lease returns.
   if (releases_locks && file->has_locks) {
     co_await settle_deferred_pages(inode_id);
