@@ -20,6 +20,13 @@ constexpr Duration kMinPollInterval = 50us;
 constexpr Duration kNotificationTimeout = 100ms;
 // A caller that drops the pages waits for the READ.
 constexpr Duration kCallerTimeout = 100ms;
+// The end of a session recalls every lease, and delays the whole mount.
+constexpr Duration kRecallTimeout = 200ms;
+
+Task<void> notify_after(Task<void> task, std::shared_ptr<Condition> ended) {
+  co_await task;
+  ended->notify_all();
+}
 
 // Whether the thread is in an uninterruptible wait, as for a page.
 bool is_thread_blocked(pid_t thread_id) {
@@ -177,7 +184,12 @@ Task<void> LastPages::drop_page(InodeId inode_id,
         fuse_lowlevel_notify_inval_inode(session, to_integer(inode_id), *offset,
                                          /*len=*/1);
       };
-  co_await start_notification(invalidate);
+  const auto started = std::make_shared<Condition>(file_system_.runtime);
+  file_system_.runtime.spawn(
+      notify_after(start_notification(invalidate), started));
+  const bool has_started =
+      co_await started->wait(file_system_.runtime.get_time() + kRecallTimeout);
+  if (!has_started) COUNT_EVENT("fuse.last_page_dropped_late");
 }
 
 Task<void> LastPages::start_notification(
