@@ -57,12 +57,15 @@ Before, 1,159 of 1,263 stores were lost. Now 2 of 1,177 are, over both kernel mo
 
 **Failed attempt.** A READ that repeated its wait for a caller stalled for 3.3 s, because that caller was truncating the READ's page. It now gives up after 100 ms.
 
+**Regression**, found by an independent test of this fix, by a model. The end of a session recalls every size, so a leader's death stalled a mount with 15,000 mapped files for 4 s.
+A recall now waits for at most 200 ms, and the drops continue afterwards. That stall took 0.84 s in one run. There is no test of it.
+
 **Tests.** The case `unlocked_store_above_stale_size`, and `test_store_to_a_byte_that_another_mount_has_just_added`.
 
 **Cost.** One query when a mappable file's last page is first loaded, and after each recall. Before Linux 6.6, that includes a `read` through an `O_RDWR` descriptor. Beside a process that
 keeps loading that page, B made 790 synced appends in 6 s, and before 1,350 in 8 s. The slowest access took 263 ms. A stopped mount with such a page delays one extension by a cache lease.
 
-**What remains.** The READ raises no size if a caller is truncating its page, which is the likely cause of the 2 losses, or after 32 recalls. A daemon that is paused or cut off misses the recall.
+**What remains.** The READ raises no size if a caller is truncating its page, which is the likely cause of the 2 losses, or after 32 recalls. A daemon that is paused or cut off, or needs over 200 ms to start the drop, misses the recall.
 
 ## A store that repeats a stale byte (the rest of N56)
 
@@ -70,5 +73,19 @@ The case is `store_repeats_stale_byte`. The store leaves the page equal to its b
 
 | Design | Why not |
 |---|---|
+| Recall the key for every commit, and drop all pages | Built. It lost 0 of 10 stores instead of 10 if the mapping was clean, but still 10 of 10 with a dirty page below the store's. The invalidation stops at that page, whose WRITE waits for the recall. Two mounts that synced different halves of a file took 1.1 s instead of 0.7 s |
 | Fail the writeback of an unchanged page that B has changed | Not built. It also fails a job that stores zeros to its part of a new file, beside B's part of the same page |
 | Keep pages only under the write lease | Not built. Readers with `O_RDWR` descriptors would take turns |
+
+## The stale size of `sendfile`, AIO and pages above the last (part of N17)
+
+These calls end at the kernel's size without a request. Two prototypes leased the size of every file with pages. In 20 rounds, B appended a byte and closed, and A then called `sendfile` at the old size.
+
+| On a recall | False ends of file | Median of B's `close` |
+|---|--:|--:|
+| Nothing, as now | 20 | 4 ms |
+| Acknowledge, and revalidate at once | 20 | 6 ms |
+| Revalidate, then acknowledge | 20 | 955 ms |
+
+The query for the new size waits for the recall's acknowledgement, so the last variant waits until the cache lease expires. A recall that carries the size was not built.
+It would need a lease at every open, and each append would wait for every mount that has the file open.
