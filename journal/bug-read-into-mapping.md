@@ -70,6 +70,7 @@ But a read makes its pages dirty when it pins them, so a WRITE of each page prec
 
 **Cost.** Medians of three alternating runs at a load average of about 40: storing zeros to 256 MiB of a sparse file and `msync` take 1.28 s instead of 1.09 s. With the 4 MiB that it leaves held,
 `msync` of one page takes 8.3 ms instead of 6.0 ms. The close of the copied descriptor writes the file's other dirty pages back early.
+Each such WRITE also searches the opener's descriptors. In an independent test, by a model, `msync` of 1,500 open files with an unchanged page took 25 s instead of 1.7 s.
 
 **Regressions**, found by an independent test of this fix, by a model:
 
