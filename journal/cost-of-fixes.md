@@ -52,4 +52,4 @@ The same at `878bcb1`, after one warm-up run of each commit. No run had an error
 | One stream, GB/s read | 2.22, 2.20, 2.29 | 2.14, 2.18, 2.20 | 0.98 |
 
 These workloads miss one cost, which an independent test by a model measured on a loaded machine: after a local `chown` of a file, each `stat` that sees another
-mount's append takes 4 ms instead of 0.6 ms, until the kernel forgets the inode ([the refresh of its size](bug-stale-kernel-size.md)).
+mount's append takes 4 ms instead of 0.6 ms, until the kernel forgets the inode ([the refresh of its size](bug-stat-beside-truncation.md)).
