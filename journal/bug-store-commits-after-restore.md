@@ -47,3 +47,6 @@ An independent test of the core, by a model, found that a mount of the old repli
 
 **Cost.** Once no block server has answered the leader for 7 s, a program that runs from the volume stalls, and gets SIGBUS after a further `operation_timeout`.
 From the code, a dirty page delays the drop of its file's later pages until its write succeeds or times out.
+
+An independent test of that fix, by a model, paused every block server for 75 s. Readers of resident pages died, which they had not before (N208,
+`regressions/array_outage_kills_mapped_readers`). The fix stays: a mount cannot tell that outage from a restore behind a partition, and an error is better than stale data.
