@@ -46,26 +46,31 @@ whose copy fails after the size is set. The case is `container_mount_keeps_old_s
 **Cause.** Writeback cuts the last page at the kernel's size, and `fuse_retrieve` does too, so the daemon never sees the bytes above it.
 With iomap, `iomap_writeback_handle_eof` also zeroes them. That is the likely reason why, in a stress run, zeros even replaced 78 of 622 bytes that the other mount had appended.
 
-**Fix.** `LastPages` loads the partial last page of a file with an `O_RDWR` handle under a lease on a new cache key, `/size`.
+**Attempt, in `7685069` and `918b243`, and reverted.** `LastPages` loads the partial last page of a file with an `O_RDWR` handle under a lease on a new cache key, `/size`.
 
 - Only another member's extension recalls that key, and hot files are leased too. The key is not in the retry records, so the replicated state is unchanged.
 - The mount acknowledges the recall once the invalidation of that one page has ended or is blocked. It cannot wait longer: the page's WRITE or READ can be waiting for that recall.
 - The page's next READ raises the kernel's size with `FUSE_NOTIFY_STORE`, after the threads that can still read or zero the old page have made progress.
 
 **Result.** B appends and syncs one byte at a time, and A stores to the newest byte without a lock, in runs of 6 or 8 s with and without a `sendfile` beside it.
-Before, 1,159 of 1,263 stores were lost. Now 2 of 1,177 are, over both kernel modes, and no byte becomes zero.
+Before, 1,159 of 1,263 stores were lost. With it, 2 of 1,177 were, over both kernel modes, and no byte became zero in those runs.
 
 **Failed attempt.** A READ that repeated its wait for a caller stalled for 3.3 s, because that caller was truncating the READ's page. It now gives up after 100 ms.
 
 **Regression**, found by an independent test of this fix, by a model. The end of a session recalls every size, so a leader's death stalled a mount with 15,000 mapped files for 4 s.
 A recall now waits for at most 200 ms, and the drops continue afterwards. That stall took 0.84 s in one run. There is no test of it.
 
-**Tests.** The case `unlocked_store_above_stale_size`, and `test_store_to_a_byte_that_another_mount_has_just_added`.
+**Tests.** The case `unlocked_store_above_stale_size` passed with it.
 
 **Cost.** One query when a mappable file's last page is first loaded, and after each recall. Before Linux 6.6, that includes a `read` through an `O_RDWR` descriptor. Beside a process that
 keeps loading that page, B made 790 synced appends in 6 s, and before 1,350 in 8 s. The slowest access took 263 ms. A stopped mount with such a page delays one extension by a cache lease.
 
 **What remains.** The READ raises no size if a caller is truncating its page, which is the likely cause of the 2 losses, or after 32 recalls. A daemon that is paused or cut off, or needs over 200 ms to start the drop, misses the recall.
+
+**Why it was reverted.** Another independent test, by a model, added a thread that calls `fstat` (`zeros_replace_appended_bytes`). Zeros then replaced bytes that B had synced
+in 7 of 30 files, and in 9 of 12 with the daemon in a PID namespace, against 0 of 30 and 0 of 12 without the attempt. Its heavier load also showed zeros without it, in 1 of 4 runs.
+In a PID namespace, each page fault also took about 1 s. Skipping the lease for hidden callers removed only their zeros. The likely cause, which was not traced: the kernel zeroes the page above
+its size, the base keeps B's bytes, and once the size has risen, the next WRITE shows the zeros as stores. Destroying the data of a plain appender is worse than losing an unlocked store.
 
 ## A store that repeats a stale byte (the rest of N56)
 

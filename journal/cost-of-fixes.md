@@ -39,7 +39,7 @@ warm-up run, so the first run of `fbe121d` met cold memory.
 
 Only `job-start` and `hot-directory` differ by more than their spread.
 
-The same at `878bcb1`, after one warm-up run of each commit. No run had an error, a wrong byte or a stale result.
+The same at `878bcb1`, which still had the [lease on a size](bug-stale-kernel-size.md), after one warm-up run of each commit. No run had an error, a wrong byte or a stale result.
 
 | Workload | `fbe121d` | `878bcb1` | Ratio of medians |
 |---|---|---|--:|

@@ -157,23 +157,6 @@ void Client::set_external_cache(ExternalCache& cache) {
   components_->session.set_external_cache(cache);
 }
 
-void Client::set_size_observer(SizeObserver& observer) {
-  components_->session.set_size_observer(observer);
-}
-
-Task<Result<bool>> Client::lease_size(InodeId inode_id) {
-  Session& session = components_->session;
-  CO_ASSIGN_OR_RETURN(const Operation operation,
-                      components_->membership.begin_operation());
-  CO_RETURN_IF_ERROR(co_await session.wait_for_id(operation));
-  proto::Query query = make_inode_query(inode_id);
-  query.mutable_get_inode()->set_leases_size(true);
-  query.set_has_cache_lease(session.use_cache());
-  CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
-                      co_await session.fetch(operation, std::move(query)));
-  co_return result->is_size_leased();
-}
-
 bool Client::has_cache_lease() { return components_->session.use_cache(); }
 
 TimePoint Client::get_lease_expiry(const proto::Attributes& attributes) {

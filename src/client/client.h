@@ -23,7 +23,6 @@ struct FileHandle;
 struct ClientComponents;
 class Membership;
 class MemoryBudget;
-class SizeObserver;
 
 struct OpenMode {
   bool is_writable = false;
@@ -90,12 +89,6 @@ class Client {
   // Whether the name refers to `inode_id` under a lease. Sends no request.
   bool is_entry_leased(InodeId parent_id, const std::string& name,
                        InodeId inode_id);
-
-  // `observer` must outlive the client's tasks.
-  void set_size_observer(SizeObserver& observer);
-  // Returns true if, until the observer's next recall of the file, no other
-  // member's extension of it is acknowledged. That includes hot files.
-  Task<Result<bool>> lease_size(InodeId inode_id);
 
   // Names.
   Task<Result<proto::Attributes>> look_up(InodeId parent_id, std::string name);

@@ -3,7 +3,6 @@
 #include "base/counter.h"
 #include "protocol/key_query.h"
 #include "protocol/limits.h"
-#include "protocol/size_key.h"
 
 namespace arenafs {
 
@@ -24,12 +23,8 @@ void Session::reset() {
   cache_.clear();
   if (external_cache_ != nullptr) external_cache_->recall_all();
   if (observer_ != nullptr) observer_->end_all_leases();
-  if (size_observer_ != nullptr) {
-    for (const InodeId inode_id : size_observer_->list_inodes())
-      recall_size(inode_id);
-  }
   id_ = 0;
-  processed_sequence_ = acknowledged_sequence_ = 0;
+  processed_sequence_ = 0;
   last_recall_sequence_ = 0;
   cache_expiry_ = TimePoint::min();
   closed_inode_ids_.clear();
@@ -103,11 +98,9 @@ void Session::report_closed(InodeId inode_id) {
 }
 
 void Session::prepare_renewal(proto::Renew& request) {
-  const bool has_size_leases =
-      size_observer_ != nullptr && size_observer_->has_size_leases();
-  if (!std::exchange(is_active_, false) && !has_size_leases) return;
+  if (!std::exchange(is_active_, false)) return;
   request.set_session_id(id_);
-  request.set_acknowledged_sequence(acknowledged_sequence_);
+  request.set_acknowledged_sequence(processed_sequence_);
 }
 
 void Session::complete_renewal(const proto::Renew& request,
@@ -183,7 +176,6 @@ void Session::store_prefetched_keys(
 }
 
 void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
-  if (key.name() == kSizeKeyName) return recall_size(InodeId{key.inode_id()});
   cache_.erase(key);
   if (observer_ != nullptr && !key.name().empty()) {
     observer_->end_lease(InodeId{key.inode_id()}, key.name(), is_recall);
@@ -191,19 +183,6 @@ void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
   if (external_cache_ != nullptr && key.name().empty()) {
     external_cache_->recall_inode(InodeId{key.inode_id()});
   }
-}
-
-void Session::recall_size(InodeId inode_id) {
-  if (size_observer_ == nullptr) return;
-  ++size_recall_count_;
-  runtime_.spawn(complete_size_recall(size_observer_->recall_size(inode_id)));
-}
-
-Task<void> Session::complete_size_recall(Task<void> cleanup) {
-  co_await cleanup;
-  if (--size_recall_count_ > 0) co_return;
-  acknowledged_sequence_ = processed_sequence_;
-  size_recalls_completed_.notify_all();
 }
 
 bool Session::use_cache() {
@@ -215,8 +194,6 @@ bool Session::use_cache() {
 
 Task<void> Session::run() {
   while (true) {
-    // A poll would return the same notices, and a new session settles them.
-    while (size_recall_count_ > 0) co_await size_recalls_completed_.wait();
     Result<void> result = co_await membership_.wait_until_live(kNoDeadline);
     const Operation operation = membership_.begin_background_operation();
     if (!result.has_error() && id_ == 0) {
@@ -264,7 +241,7 @@ Task<Result<void>> Session::poll(Operation operation) {
   proto::Poll& poll = *request.mutable_poll();
   poll.set_generation(to_integer(operation.generation));
   poll.set_session_id(id_);
-  poll.set_acknowledged_sequence(acknowledged_sequence_);
+  poll.set_acknowledged_sequence(processed_sequence_);
   poll.set_has_unlisted_creates(delegate_->has_unlisted_creates());
   // If the request is lost, the leader asks about these inodes again.
   poll.mutable_closed_inode_ids()->Add(closed_inode_ids_.begin(),
@@ -309,7 +286,6 @@ void Session::process_notices(
       delegate_->handle_notice(notice);
     }
   }
-  if (size_recall_count_ == 0) acknowledged_sequence_ = processed_sequence_;
 }
 
 }  // namespace arenafs

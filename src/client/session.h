@@ -8,7 +8,6 @@
 #include "client/metadata_cache.h"
 #include "client/metadata_client.h"
 #include "client/own_mutations.h"
-#include "client/size_observer.h"
 
 namespace arenafs {
 
@@ -43,7 +42,6 @@ class Session : public Membership::Observer,
 
   void set_external_cache(ExternalCache& cache) { external_cache_ = &cache; }
   void set_entry_observer(EntryObserver& observer) { observer_ = &observer; }
-  void set_size_observer(SizeObserver& observer) { size_observer_ = &observer; }
   // See Client::get_lease_expiry().
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
   // Returns whether the cache may answer now. Keeps its lease renewed.
@@ -96,8 +94,6 @@ class Session : public Membership::Observer,
       google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
       RequestStart start);
   void drop_key(const proto::CacheKey& key, bool is_recall);
-  void recall_size(InodeId inode_id);
-  Task<void> complete_size_recall(Task<void> cleanup);
   Task<void> run();
   Task<void> run_closed_reporter();
   Task<Result<void>> open_session(Operation operation);
@@ -119,14 +115,9 @@ class Session : public Membership::Observer,
   DroppedKeyTable dropped_keys_;
   ExternalCache* external_cache_ = nullptr;
   EntryObserver* observer_ = nullptr;
-  SizeObserver* size_observer_ = nullptr;
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;
   uint64_t processed_sequence_ = 0;
-  // Lags behind while `size_recall_count_` is not zero.
-  uint64_t acknowledged_sequence_ = 0;
-  uint64_t size_recall_count_ = 0;
-  Condition size_recalls_completed_{runtime_};
   uint64_t last_recall_sequence_ = 0;
   TimePoint cache_expiry_ = TimePoint::min();
   // The cache was consulted since the last renewal.

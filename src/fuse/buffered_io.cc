@@ -205,18 +205,11 @@ Task<void> BufferedIo::wait_for_readers(InodeId inode_id, uint64_t offset,
   while (std::ranges::any_of(file->active_reads, is_earlier_read)) {
     co_await runtime_.sleep_for(kReadPollInterval);
   }
-  co_await wait_for_callers(inode_id, kCallerProgressTimeout);
-}
-
-Task<bool> BufferedIo::wait_for_callers(InodeId inode_id, Duration timeout) {
-  const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  if (!file) co_return true;
-  const TimePoint deadline = runtime_.get_time() + timeout;
+  const TimePoint deadline = runtime_.get_time() + kCallerProgressTimeout;
   const std::function<bool()> is_expired = [&] {
     return runtime_.get_time() >= deadline;
   };
   co_await file->callers.wait_for_progress(is_expired);
-  co_return !is_expired();
 }
 
 uint64_t BufferedIo::begin_page_read(InodeId inode_id, uint64_t offset,

@@ -74,13 +74,6 @@ class BufferedIo {
   // 1 s until each caller has left the page that it was loading or reading.
   Task<void> wait_for_readers(InodeId inode_id, uint64_t offset,
                               uint64_t length);
-  // The second of those waits. Returns false after `timeout`.
-  Task<bool> wait_for_callers(InodeId inode_id, Duration timeout);
-  // Changes with each reply whose caller can truncate the pages.
-  uint64_t get_truncation_count(InodeId inode_id) const {
-    const std::shared_ptr<OpenFile> file = find_file(inode_id);
-    return file ? file->truncation_count : 0;
-  }
   // Call them around a READ that fills pages. The second takes the result of
   // the first, and the end of the data in the reply, or zero.
   uint64_t begin_page_read(InodeId inode_id, uint64_t offset, uint64_t length,

@@ -66,8 +66,6 @@ Task<void> FileSystem::close_handle(OpenHandle& handle) {
   const InodeId inode_id = handle.inode_id;
   if (handle.can_dirty_pages)
     co_await page_writer.remove_handle(inode_id, file);
-  if (!page_writer.has_mappable_handle(inode_id))
-    last_pages.remove_inode(inode_id);
   page_writer.forget_locks(inode_id, file);
   const auto inode = open_inodes_.find(inode_id);
   inode->second.handles.erase(&handle);
@@ -112,7 +110,6 @@ void FileSystem::record_attributes(const proto::Attributes& attributes) {
   if (S_ISDIR(attributes.mode())) entry_cache.observe_ownership(attributes);
   if (S_ISREG(attributes.mode())) {
     page_writer.record_size(inode_id, attributes.size());
-    last_pages.record_size(inode_id, attributes.size());
   }
   if (S_ISFIFO(attributes.mode())) {
     fifo_attributes_.insert(inode_id, attributes,

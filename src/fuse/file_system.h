@@ -16,7 +16,6 @@
 #include "fuse/entry_cache.h"
 #include "fuse/file_names.h"
 #include "fuse/kernel_inodes.h"
-#include "fuse/last_pages.h"
 #include "fuse/lock_barrier.h"
 #include "fuse/lookup_tracker.h"
 #include "fuse/mapping_owner.h"
@@ -163,7 +162,6 @@ class FileSystem {
   MappingOwner mapping_owner{runtime, client};
   TruncationFilter truncations;
   BufferedIo buffered_io{runtime, pages, page_writer, kernel_inodes};
-  LastPages last_pages{*this};
 
  private:
   struct OpenInodeState {

@@ -129,7 +129,6 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
   // Slow reads of the data do not count.
   Duration remaining_time =
       is_readahead ? kReadaheadLoweringTimeout : kPageLoweringTimeout;
-  LastPages::Read read{inode_id, request.get_context().pid};
   for (int attempt_index = 0;; ++attempt_index) {
     const TimePoint start_time = file_system.runtime.get_time();
     Result<BufferList> result =
@@ -145,12 +144,6 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
     }
     BufferList& buffers = result.get_value();
     const uint64_t size = get_total_size(buffers);
-    const bool is_current = co_await file_system.last_pages.prepare_reply(
-        read, offset + size, /*is_short=*/size < length);
-    if (!is_current) {
-      --attempt_index;
-      continue;
-    }
     if (size < length &&
         !buffered_io.accept_short_read(inode_id, offset + size, start_time)) {
       Result<void> lowered = make_error(ErrorCode::kInterrupted,
@@ -171,7 +164,6 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
     if (size < length) {
       file_system.kernel_inodes.add_possible_size(to_integer(inode_id),
                                                   offset + size);
-      file_system.last_pages.record_short_reply(inode_id, offset + size);
     }
     file_system.page_writer.record_page_read(inode_id, offset, length, buffers);
     if (size > 0) data_end = offset + size;

@@ -50,8 +50,6 @@ struct Effects {
   // The other keys on which the result depends, also for an error. For a retry:
   // every key that the first application read or changed.
   CacheKeyList read_keys;
-  // The regular file whose size has increased.
-  std::optional<InodeId> grown_inode_id;
   // The result is the recorded one of an earlier application.
   bool is_retry = false;
 

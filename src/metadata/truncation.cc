@@ -32,7 +32,6 @@ bool resize_file(Context& context, InodeId inode_id, uint64_t size) {
     return false;
   }
   if (size == inode.size) return true;
-  if (size > inode.size) context.effects.grown_inode_id = inode_id;
   inode.size = size;
   return erase_truncated_slices(context, inode_id);
 }

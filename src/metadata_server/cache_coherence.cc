@@ -5,7 +5,6 @@
 
 #include "base/counter.h"
 #include "metadata_server/clock_drift.h"
-#include "protocol/size_key.h"
 
 namespace arenafs::metadata_server {
 
@@ -51,19 +50,6 @@ BarrierPointer CacheCoherence::apply_changes(
   if (barrier != nullptr) {
     for (const KeyDigest& key : changed) key_barriers_[key] = barrier;
   }
-  return barrier;
-}
-
-BarrierPointer CacheCoherence::recall_size(InodeId inode_id, Generation sender,
-                                           BarrierPointer durability_barrier) {
-  const CacheKey key{inode_id, kSizeKeyName};
-  const KeyDigest digest(key);
-  if (!sessions_.has_key_holder(digest)) return durability_barrier;
-  const bool is_held_by_sender = sessions_.is_key_holder(sender, digest);
-  if (is_held_by_sender) sessions_.release_key(sender, digest);
-  BarrierPointer barrier =
-      apply_changes({&key, 1}, {}, std::move(durability_barrier));
-  if (is_held_by_sender) sessions_.lease_key(sender, digest);
   return barrier;
 }
 

@@ -31,10 +31,6 @@ class CacheCoherence {
   BarrierPointer apply_changes(std::span<const metadata::CacheKey> changed_keys,
                                std::span<const metadata::CacheKey> read_keys,
                                BarrierPointer durability_barrier = nullptr);
-  // As apply_changes(), for the key of protocol/size_key.h. `sender` keeps its
-  // lease.
-  BarrierPointer recall_size(InodeId inode_id, Generation sender,
-                             BarrierPointer durability_barrier);
   // Recalls keys that a command is expected to change. That command inherits
   // the wait.
   void recall_early(std::span<const metadata::CacheKey> keys);

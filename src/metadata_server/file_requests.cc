@@ -11,7 +11,6 @@
 #include "metadata_server/withheld_space.h"
 #include "protocol/limits.h"
 #include "protocol/permission_key.h"
-#include "protocol/size_key.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -65,10 +64,6 @@ void lease_result(LeaderTerm& term, const proto::Query& request,
   const proto::Attributes& attributes = result.attributes();
   result.set_notice_sequence(
       term.sessions.get_notices(generation).get_last_sequence());
-  if (request.get_inode().leases_size()) {
-    result.set_is_size_leased(term.sessions.lease_key(
-        generation, {InodeId{attributes.inode_id()}, kSizeKeyName}));
-  }
   for (size_t index = 0; index < read_keys.size(); ++index) {
     const metadata::CacheKey& key = read_keys[index];
     if (!key.name.empty()) {

@@ -98,14 +98,9 @@ void LeaderTerm::handle_applied_command(uint64_t log_index,
                                         metadata::CommandOutcome outcome) {
   const metadata::Effects& effects = outcome.effects;
   apply_membership_effects(command, effects);
-  BarrierPointer barrier = watermark_waits.make_barrier(log_index, command);
-  if (effects.grown_inode_id) {
-    barrier = coherence.recall_size(*effects.grown_inode_id,
-                                    Generation{command.mutation().generation()},
-                                    std::move(barrier));
-  }
-  barrier = coherence.apply_changes(effects.changed_keys, effects.read_keys,
-                                    std::move(barrier));
+  BarrierPointer barrier =
+      coherence.apply_changes(effects.changed_keys, effects.read_keys,
+                              watermark_waits.make_barrier(log_index, command));
   if (!outcome.result.has_error()) {
     reveal_result(command, outcome.result.get_value());
     const TimePoint now = runtime.get_time();

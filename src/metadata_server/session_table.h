@@ -95,9 +95,6 @@ class SessionTable {
   bool has_key_holder(const KeyDigest& key) const {
     return !leased_keys_.get_holders(key).empty();
   }
-  bool is_key_holder(Generation generation, const KeyDigest& key) const {
-    return leased_keys_.has_holder(key, generation);
-  }
   // Requires that the member no longer caches `key`.
   void release_key(Generation generation, const KeyDigest& key) {
     leased_keys_.remove_pair(key, generation);

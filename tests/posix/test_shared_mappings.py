@@ -8,7 +8,6 @@ import os
 import sqlite3
 import time
 from contextlib import closing, contextmanager, suppress
-from pathlib import Path
 
 import pytest
 
@@ -22,9 +21,9 @@ pytestmark = [requires_root,
 
 
 @contextmanager
-def map_file(path, size=None):
+def map_file(path):
     """Yields the descriptor and the bytes. Unlike the mmap module, it calls no fstat or dup."""
-    size = size or path.stat().st_size
+    size = path.stat().st_size
     descriptor = os.open(path, os.O_RDWR)
     address = map_shared(descriptor, size)
     try:
@@ -62,30 +61,6 @@ def test_writeback_keeps_a_remote_truncation(paths):
         os.truncate(paths[1], 2)
         os.fsync(descriptor)
     assert paths[1].read_bytes() == b"a."
-
-
-@pytest.mark.parametrize("extension", ["write", "truncate", "copy"])
-def test_store_to_a_byte_that_another_mount_has_just_added(paths: list[Path],
-                                                           extension: str) -> None:
-    """The last page is absent, clean or dirty. The file is hot from the fourth extension."""
-    byte_count = 12
-    source_path = paths[1].with_name("source")
-    source_path.write_bytes(b".")
-    paths[0].write_bytes(b"a")
-    with (map_file(paths[0], PAGE_SIZE) as (descriptor, data),
-          open_descriptor(source_path, os.O_RDONLY) as source):
-        for offset in range(1, byte_count):
-            with open_descriptor(paths[1], os.O_WRONLY) as target:
-                if extension == "write":
-                    os.pwrite(target, b".", offset)
-                elif extension == "truncate":
-                    os.ftruncate(target, offset + 1)
-                else:
-                    os.copy_file_range(source, target, 1, 0, offset)
-            data[offset] = b"a"
-            if offset % 2 == 0:
-                os.fsync(descriptor)
-    assert paths[1].read_bytes() == b"a" * byte_count
 
 
 def test_records_of_one_page_are_locked_separately(paths):

@@ -111,8 +111,6 @@ void write_slices(Context& context, const proto::Commit& request,
   }
   for (const proto::Extent* extent : extents) insert_extent(context, *extent);
   FileEditor editor(context, InodeId{request.inode_id()});
-  if (file_size > editor.get_inode().size)
-    context.effects.grown_inode_id = InodeId{request.inode_id()};
   editor.get_inode().size = file_size;
   for (const proto::Slice& slice : request.slices()) {
     editor.erase_range(slice.file_offset(),

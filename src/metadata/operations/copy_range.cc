@@ -100,10 +100,7 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
     editor.insert_slice(copy);
   }
   InodeRow& target = editor.get_inode();
-  if (target_offset + length > target.size) {
-    target.size = target_offset + length;
-    context.effects.grown_inode_id = InodeId{request.target_id()};
-  }
+  target.size = std::max(target.size, target_offset + length);
   target.modification_time = context.time;
   target.change_time = context.time;
   record_write(context, InodeId{request.target_id()}, target);
