@@ -25,8 +25,14 @@ with more user time, which take such a process seconds.
 - A thread that gets no CPU between the reply and the start of the timeout delays a change until it runs.
 - `kernel_cache = "all"`, which is not the default, is stale for up to 250 ms after a pause of the machine (`names/cache_of_all_outlasts_suspend`).
   `fuse_dentry_revalidate` and `fuse_update_get_attr` in `fs/fuse/dir.c` compare with `jiffies` and send no request, so no error is possible either.
+  The mode promises a cached `stat` without a request, and only a request can check the lease. A prototype applied the default mode's origins to it, which adds one per walk.
+  The script then passed, but a repeated `stat` took 22 to 27 µs instead of 3.0 to 3.1, and `fstat` of an `O_PATH` descriptor, which has no walk, was still stale.
+  Without cached attributes of files, the mode is nearly the default, which is right. It therefore stays an option.
 - A guest whose clocks were all stopped cannot tell that without a message. `CLOCK_BOOTTIME` has stopped too, and a renewal tells only after the
-  calls that precede it. Only a round trip to a majority in every call would close that. It was not built.
+  calls that precede it. Only a round trip to a majority in every call would close that. A prototype that asked the leader in each GETATTR of the root raised a repeated
+  `stat` from about 55 µs to 86 to 136 µs on loopback, and made each one a query of the store. It was not landed, and not run with a stopped clock.
+
+These times are the medians of three runs each, on a busy 32-core machine. One of the default runs took 177 µs.
 
 ## Tests and cost
 

@@ -96,4 +96,4 @@ was not built, because the writer that filled the host would compete for it. Eac
 
 **Cost.** 8 MiB per LUN. On the full host, a `mkdir` took 118 ms.
 
-**What remains.** ZFS cannot preallocate. On Btrfs, the reserve is finite while another writer takes each freed block, and a server that starts on a full host has none.
+**What remains.** ZFS cannot preallocate. On Btrfs, the reserve is finite while another writer takes each freed block, although it lasted for 2,300 `mkdir` calls beside a writer that tried ten times a second. A server that starts on a full host has none, and cannot open its LUNs.

@@ -30,3 +30,7 @@ A rollback while the server runs is a lost write of the array: reads give EIO, a
 The test is `test_restart_on_an_outdated_copy_keeps_the_lun_closed`. `ScenarioTest.RolledBackLunServesNoWrongByte` now expects the refusal, accepts the loss, and then makes its
 earlier checks. Each start of a LUN costs one scan of its extent rows on the leader. A LUN that has lost the table of an extent from the last 100 ms before a crash stays closed
 until `--accept-data-loss`.
+
+**A damaged table.** Three of 10,000 new simulation seeds (701473, 703116 and 708270 at `84f316e`) flipped a bit in such a table, and the whole LUN stayed closed.
+After a mismatch, the server now tries each single-bit correction, and the table that the extent's data gives. If one yields the root checksum, the write has arrived, so
+the storage is no outdated copy, and only that extent gives EIO. A blank table, or wider damage to both table and data, still closes the LUN. The test is `DamagedTableOfARecentExtentClosesNoLun`.

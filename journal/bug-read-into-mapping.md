@@ -70,10 +70,18 @@ But a read makes its pages dirty when it pins them, so a WRITE of each page prec
 
 **Cost.** Medians of three alternating runs at a load average of about 40: storing zeros to 256 MiB of a sparse file and `msync` take 1.28 s instead of 1.09 s. With the 4 MiB that it leaves held,
 `msync` of one page takes 8.3 ms instead of 6.0 ms. The close of the copied descriptor writes the file's other dirty pages back early.
+Each such WRITE also searches the opener's descriptors. In an independent test, by a model, `msync` of 1,500 open files with an unchanged page took 25 s instead of 1.7 s.
+
+**Regressions**, found by an independent test of this fix, by a model:
+
+| Symptom | Fix | Test |
+|---|---|---|
+| `execve` right after the close of a mapped program gave ETXTBSY in 4 of 900 runs, because the copied descriptor was still open | A FLUSH waits for the close of the copies, for at most 3 s | `test_program_with_held_pages_runs_right_after_its_close`, which meets the race only in some runs |
+| With `O_DIRECT`, the splice waited 0.5 s for its own WRITE | Such a descriptor is skipped | `test_direct_descriptor_is_not_spliced` |
 
 **What remains silent.**
 
 - Pages that have unwritten stores, as in the case `remote_read_into_mapping_is_lost`. Holding every WRITE would make each one write the whole file back.
 - Kernels before 6.16. They write back a copy, so an absent page can have a legitimate store whose WRITE is still queued.
-- A program without a descriptor of the file, one whose opening thread has exited, and one that the daemon cannot inspect.
+- A program without a descriptor of the file, or whose first one has `O_DIRECT`, one whose opening thread has exited, and one that the daemon cannot inspect.
 - A read that outlasts 4 MiB or 256 later WRITEs with unchanged pages.

@@ -56,8 +56,8 @@ in 104,000 calls. The next suspect is a delayed reply that retains a node: if th
 
 - `getcwd` sends no request (`fs/d_path.c`), and neither does `..` at the root of another file system. They are stale until the move
   (`names/getcwd_lags_remote_rename`).
-- A mount below the directory is still detached if the kernel invalidates the old name before the move: a `rename` or `rmdir` on A that
-  loses the race gets ENOENT (`fuse_rename_common`, `fuse_rmdir`), a second rename follows before the first is verified, or the daemon
+- A mount below the directory is still detached if the kernel invalidates the old name before the move: a `rename` or `rmdir` on A loses
+  the race and cannot be repeated (see the last section), a second rename follows before the first is verified, or the daemon
   cannot read the stack of a caller that races with the rename.
 - So it is after a walk has stopped waiting, as described above.
 - Between the two steps of an exchange, `getcwd` gives the temporary name. During a move, the daemon's thread makes `umount` give EBUSY.
@@ -95,3 +95,30 @@ gives ENOENT and `flock` is separate.
 `umount` still gives EBUSY during a move (`names/following_a_rename_fails_umount`), although it did in none of 100 calls after or beside single renames.
 Two designs were reasoned about and not built. A clone of the mount from `open_tree` would only shorten that time, because the call itself refers to the mount.
 An exchange by the daemon's own `renameat2` would avoid the temporary name, but needs locks whose holders can be waiting for the move.
+
+## A local `rename` or `rmdir` that loses the race
+
+After ENOENT, the kernel invalidates the entries of the call (`fuse_rename_common` in `fs/fuse/dir.c`), which detached the mounts below the directory.
+If a directory that the call has looked up still exists, `protect_mounts` now replies with ESTALE instead. The kernel repeats the walk, which waits for the move,
+and its lookup then gives ENOENT. `test_mount_survives_a_removal_that_loses_to_the_rename` failed in 6 of 6 runs before, and passed 40 of 40 after.
+
+The kernel repeats a call once, so a second loss with the same names within 5 s still gets ENOENT. So do the kernel's NFS server, which does not repeat it, and callers
+without a thread ID. The loser now waits for the move. Random renames and removals of four names on two mounts gave ESTALE in 5 of 17,532 calls, against 5 of 18,693 before.
+
+## The basis of each remaining part (N18, N24)
+
+| Part | Basis |
+|---|---|
+| `getcwd` lags, or gives ENOENT in an alias | The system call in `fs/d_path.c` only tests `d_unlinked` and calls `prepend_path`, so it can neither wait nor ask |
+| Aliases, waits and detached mounts beside a blocked `rename` | `__d_unalias` needs the mutex that the `rename` holds. The versions with a longer wait and with no alias were built, and caused the regressions above |
+| Over 32 moves at once | The first version waited for all of them, and walks took 10 s |
+| `..` one rename behind | Two causes were fixed, as described above. The cause of the rest is unknown |
+| EBUSY from `umount`, the temporary name, a lazy unmount | No alternative was built. `fuse_notify` in `fs/fuse/notify.c` has no code that moves an entry, so only a lookup through the mount can, and it gives a directory one name at a time |
+| `flock` on a directory | `fuse_dir_operations` in `fs/fuse/dir.c` has no `flock` |
+| `inotify` | `fuse_notify` has no code that raises an event, and the protocol has no request that reports a watch |
+| ETXTBSY | It can be done, because OPEN shows an execution. See below |
+
+A prototype took a shared lock in the store for each execution, and tested it in each open for writing. The open on the other mount then gave ETXTBSY.
+An open for writing with its close took 367 to 665 µs instead of 94 to 97, and the start of a program 8.1 to 8.8 ms instead of 4.6 to 5.7 (medians of three runs
+on a busy machine). It was not landed: it needs a class of locks of its own, a record of the open writers for the opposite order, and an exemption from the rule that
+a fence ends a handle with a lock, which would end every running program.

@@ -41,15 +41,23 @@ on a kernel without the server. Each lookup of a file costs two calls of `getsid
 `RENAME_NOREPLACE` can give EEXIST although the source was gone before another file took the target's name: the kernel refuses by
 its two lookups. A tester saw it about once in 2,000 to 25,000 calls of a preempted caller. The lookup of the target now reads the source
 again (N152). If its inode or change time differs, and `/proc` shows `RENAME_NOREPLACE` with these two names, the reply is "absent", and
-the store decides. A rename onto an existing file therefore resolves one more name. Directories are not covered, because that reply would
-detach the mounts below the target, and neither are callers without the first rule. The test is `regressions/no_replace_gives_false_eexist`.
+the store decides. A rename onto an existing file therefore resolves one more name. Callers without the first rule are not covered. The test is `regressions/no_replace_gives_false_eexist`.
 
 An independent test of names, by a model, found that a mere `touch` of the source then detached a bind mount on the target
 (`names/refused_rename_detaches_target_mount`). If the source exists, the daemon now also reads the target again, and keeps it unless that
 has changed too. A mount on the target is still lost if the source vanishes during the call.
 
-N152 stays open for directories (`names/no_replace_of_directory_gives_false_eexist`), with no further attempt. `do_renameat2` refuses without a request,
-so only the reply to the target's lookup can prevent it, and a cached source or target sends none.
+The same now holds for directories (`names/no_replace_of_directory_gives_false_eexist`, `test_directory_is_never_its_own_conflict`). The reply is "absent"
+only if the kernel does not have that directory at the target, or if it is the source itself, so no mount below a true target is detached. With four processes
+that moved one directory between two names on two mounts, EEXIST fell from 194 of 6,983 calls to none of 4,687, in the same time.
+
+`do_renameat2` refuses without a request, so only the reply to the target's lookup can prevent it. That leaves these cases:
+
+- The kernel has cached the source, which is common only with `kernel_cache = "all"`. No request then names it, and the names in the call cannot tell the
+  lookup of `a/job` from that of `b/job`. "Absent" for the wrong one would be a false ENOENT.
+- The daemon cannot inspect the call (`names/hidden_caller_gets_false_eexist`). A LOOKUP has no flags, and "absent" would be wrong for any other call.
+- The kernel has another directory at the target, which has left it during the call, or has left and returned.
+- The source's name is also a directory in one of the two paths.
 
 ## Tests and cost
 

@@ -25,11 +25,7 @@ one after another behind one mutex, and ignored a failed check.
 **Cost.** One query per second for each open file whose attributes are not cached. Programs that run from the volume stall
 during a lapse.
 
-**What remains.** For up to 1 s, and without a lock, those calls still end at the old size, and a store above it is not written.
-A stopped daemon invalidates nothing.
-
-The case `unlocked_store_above_stale_size` shows the lost store. `fuse_send_writepage` cuts the page at the kernel's size, and `fuse_retrieve` does too (Linux 6.12), so the
-daemon never sees those bytes. Only a recall of the size before the other mount's commit would help. That was not attempted.
+**What remains.** For up to 1 s, and without a lock, those calls still end at the old size. A stopped daemon invalidates nothing.
 
 A pause of the daemon could hide a whole lapse from the watch that drops the pages. It now compares the start times of the lease.
 
@@ -45,14 +41,56 @@ In its own PID namespace and without `CAP_DAC_READ_SEARCH`, the daemon cannot ca
 An empty store does not work: `fuse_write_update_attr` requires a length. A real byte could replace a store. So the notification has one byte in a null buffer,
 whose copy fails after the size is set. The case is `container_mount_keeps_old_size`. It ran on Linux 7.3 only.
 
-## The unlocked second (the rest of N56, and the size in N17)
+## A store above the kernel's size (part of N56)
 
-These designs were reasoned from Linux 6.12's source. None was built.
+**Cause.** Writeback cuts the last page at the kernel's size, and `fuse_retrieve` does too, so the daemon never sees the bytes above it.
+With iomap, `iomap_writeback_handle_eof` also zeroes them. That is the likely reason why, in a stress run, zeros even replaced 78 of 622 bytes that the other mount had appended.
+
+**Attempt, in `7685069` and `918b243`, and reverted.** `LastPages` loads the partial last page of a file with an `O_RDWR` handle under a lease on a new cache key, `/size`.
+
+- Only another member's extension recalls that key, and hot files are leased too. The key is not in the retry records, so the replicated state is unchanged.
+- The mount acknowledges the recall once the invalidation of that one page has ended or is blocked. It cannot wait longer: the page's WRITE or READ can be waiting for that recall.
+- The page's next READ raises the kernel's size with `FUSE_NOTIFY_STORE`, after the threads that can still read or zero the old page have made progress.
+
+**Result.** B appends and syncs one byte at a time, and A stores to the newest byte without a lock, in runs of 6 or 8 s with and without a `sendfile` beside it.
+Before, 1,159 of 1,263 stores were lost. With it, 2 of 1,177 were, over both kernel modes, and no byte became zero in those runs.
+
+**Failed attempt.** A READ that repeated its wait for a caller stalled for 3.3 s, because that caller was truncating the READ's page. It now gives up after 100 ms.
+
+**Regression**, found by an independent test of this fix, by a model. The end of a session recalls every size, so a leader's death stalled a mount with 15,000 mapped files for 4 s.
+A recall now waits for at most 200 ms, and the drops continue afterwards. That stall took 0.84 s in one run. There is no test of it.
+
+**Tests.** The case `unlocked_store_above_stale_size` passed with it.
+
+**Cost.** One query when a mappable file's last page is first loaded, and after each recall. Before Linux 6.6, that includes a `read` through an `O_RDWR` descriptor. Beside a process that
+keeps loading that page, B made 790 synced appends in 6 s, and before 1,350 in 8 s. The slowest access took 263 ms. A stopped mount with such a page delays one extension by a cache lease.
+
+**What remains.** The READ raises no size if a caller is truncating its page, which is the likely cause of the 2 losses, or after 32 recalls. A daemon that is paused or cut off, or needs over 200 ms to start the drop, misses the recall.
+
+**Why it was reverted.** Another independent test, by a model, added a thread that calls `fstat` (`zeros_replace_appended_bytes`). Zeros then replaced bytes that B had synced
+in 7 of 30 files, and in 9 of 12 with the daemon in a PID namespace, against 0 of 30 and 0 of 12 without the attempt. Its heavier load also showed zeros without it, in 1 of 4 runs.
+In a PID namespace, each page fault also took about 1 s. Skipping the lease for hidden callers removed only their zeros. The likely cause, which was not traced: the kernel zeroes the page above
+its size, the base keeps B's bytes, and once the size has risen, the next WRITE shows the zeros as stores. Destroying the data of a plain appender is worse than losing an unlocked store.
+
+## A store that repeats a stale byte (the rest of N56)
+
+The case is `store_repeats_stale_byte`. The store leaves the page equal to its base, so only a drop of the page before B's commit is acknowledged can save it.
 
 | Design | Why not |
 |---|---|
-| Raise the size during a writeback that was cut, and retrieve the page's tail | The tail can be zeros, from the load or from `truncate_pagecache`. `sendfile` would return them, and a merge would take them for stores |
-| Raise the size during a READ | Covers only pages that are loaded after the append, and a `sendfile` that holds the earlier page would return its zeros |
-| Fail a writeback that was cut below the file's size | Also fails every store below the old size beside an appender |
-| Drop the pages before a recall is acknowledged | The most promising. It needs leases on hot inodes, recalls that tell data from attributes, and an answer to READs that hold a page lock while they wait for that recall |
-| Keep pages only under the write lease | Readers with `O_RDWR` descriptors would take turns |
+| Recall the key for every commit, and drop all pages | Built. It lost 0 of 10 stores instead of 10 if the mapping was clean, but still 10 of 10 with a dirty page below the store's. The invalidation stops at that page, whose WRITE waits for the recall. Two mounts that synced different halves of a file took 1.1 s instead of 0.7 s |
+| Fail the writeback of an unchanged page that B has changed | Not built. It also fails a job that stores zeros to its part of a new file, beside B's part of the same page |
+| Keep pages only under the write lease | Not built. Readers with `O_RDWR` descriptors would take turns |
+
+## The stale size of `sendfile`, AIO and pages above the last (part of N17)
+
+These calls end at the kernel's size without a request. Two prototypes leased the size of every file with pages. In 20 rounds, B appended a byte and closed, and A then called `sendfile` at the old size.
+
+| On a recall | False ends of file | Median of B's `close` |
+|---|--:|--:|
+| Nothing, as now | 20 | 4 ms |
+| Acknowledge, and revalidate at once | 20 | 6 ms |
+| Revalidate, then acknowledge | 20 | 955 ms |
+
+The query for the new size waits for the recall's acknowledgement, so the last variant waits until the cache lease expires. A recall that carries the size was not built.
+It would need a lease at every open, and each append would wait for every mount that has the file open.

@@ -36,3 +36,17 @@ A block server that the restore leaves out must be off, as the procedure says.
 **Test.** In `operator/partitioned_store_outlives_restore`, the old store answered a `mkdir` and two `stat` calls after the restore, and now answers none.
 
 **Cost.** Once no block server has answered the leader for 6 s, `stat` and listings wait for one, and give EIO after 60 s.
+
+## Mapped pages behind a partition
+
+An independent test of the core, by a model, found that a mount of the old replicas kept a stale mapping without a bound. It dropped pages only when its membership lease lapsed.
+
+**Fix.** Each renewal states how long no restored store can start. One second after that time, the mount drops its pages, and a page fault waits for the store's answer.
+
+**Test.** `operator/partitioned_store_keeps_mapped_pages`, in which the process and its dirty page also survive the partition.
+
+**Cost.** Once no block server has answered the leader for 7 s, a program that runs from the volume stalls, and gets SIGBUS after a further `operation_timeout`.
+From the code, a dirty page delays the drop of its file's later pages until its write succeeds or times out.
+
+An independent test of that fix, by a model, paused every block server for 75 s. Readers of resident pages died, which they had not before (N208,
+`regressions/array_outage_kills_mapped_readers`). The fix stays: a mount cannot tell that outage from a restore behind a partition, and an error is better than stale data.

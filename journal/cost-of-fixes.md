@@ -38,3 +38,18 @@ warm-up run, so the first run of `fbe121d` met cold memory.
 | One stream, GB/s read | 2.23, 1.96, 1.99 | 2.28, 1.99, 2.11 | 1.06 |
 
 Only `job-start` and `hot-directory` differ by more than their spread.
+
+The same at `878bcb1`, which still had the [lease on a size](bug-stale-kernel-size.md), after one warm-up run of each commit. No run had an error, a wrong byte or a stale result.
+
+| Workload | `fbe121d` | `878bcb1` | Ratio of medians |
+|---|---|---|--:|
+| `farm`, frames/s | 146, 149, 151 | 143, 146, 141 | 0.96 |
+| `job-start`, jobs/s | 214, 212, 216 | 197, 204, 197 | 0.92 |
+| `hot-directory`, creates/s | 3,423, 3,505, 3,394 | 2,733, 2,827, 2,691 | 0.80 |
+| `stream`, GB/s written | 8.44, 8.52, 8.34 | 8.40, 8.11, 8.05 | 0.96 |
+| `stream`, GB/s read | 13.4, 12.9, 13.1 | 12.6, 12.8, 12.3 | 0.96 |
+| One stream, GB/s written | 1.92, 1.96, 1.93 | 1.98, 1.97, 1.94 | 1.02 |
+| One stream, GB/s read | 2.22, 2.20, 2.29 | 2.14, 2.18, 2.20 | 0.98 |
+
+These workloads miss one cost, which an independent test by a model measured on a loaded machine: after a local `chown` of a file, each `stat` that sees another
+mount's append takes 4 ms instead of 0.6 ms, until the kernel forgets the inode ([the refresh of its size](bug-stat-beside-truncation.md)).

@@ -47,3 +47,12 @@ a directory have the same race, and a test with concurrent exchanges reproduced 
 FUSE does not say which inode the kernel is about to mark. The mount now remembers each thread's last lookup and
 sends that directory with the mutation, and the store answers ESTALE if it would remove another. The kernel then
 looks up again, once, so a call that loses the race twice returns ESTALE. This relies on zero entry timeouts.
+
+## Large chunks and unexplained errors (N53)
+
+A reading of the code, by a model, found that no write crossed a page, and that any call with a path could give ESTALE or EINTR.
+A quarter of the groups now use chunks of 32 KiB, which must be whole unless the reader's own mount is writing or truncating.
+EINTR is a violation, and so is ESTALE without a concurrent mutation. ENOMEM from a lookup stands for EIO, but must have no effect.
+The stricter checks found no violation in five runs of the fault tests in each kernel mode.
+
+The model test still calls `fstat` before `copy_file_range`. Without it, a copy of another mount's new 100 bytes returns 0, which is the open N17.

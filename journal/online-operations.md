@@ -53,7 +53,7 @@ None covers a thread that is paused between admission and `pwrite`, which is why
 - **Unexplained:** 3 of about 530 runs of the rolling restart recorded one call with an unknown outcome, without a violation. The
   test did not print its errno then, and does now. The 430 later runs did not repeat it. Our first guess, the
   documented ESTALE of a lookup that loses a race twice, did not appear under forced pauses either. `estale-races.md` has two
-  races that need no pause, and that this workload meets.
+  races that need no pause, and that this workload meets. [A later run](bug-unknown-outcome-in-rolling-restart.md) found the errno.
 
 ## The new host's page cache
 

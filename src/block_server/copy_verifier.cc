@@ -5,6 +5,21 @@
 #include "protocol/limits.h"
 
 namespace arenafs::block {
+namespace {
+
+// Returns whether one inverted bit of `table` yields the root checksum.
+bool has_one_flipped_bit(const proto::Extent& extent, ChecksumTable table) {
+  for (uint64_t& entry : table) {
+    for (uint64_t mask = 1; mask != 0; mask <<= 1) {
+      entry ^= mask;
+      if (find_extent_format(extent, table)) return true;
+      entry ^= mask;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 Task<Result<void>> CopyVerifier::verify_extents() {
   finding_.reset();
@@ -30,8 +45,32 @@ Task<Result<void>> CopyVerifier::read_table(proto::Extent extent) {
   const Buffer contents = Buffer::allocate(range.length());
   CO_RETURN_IF_ERROR(co_await disk_.read_uncached(
       get_lun_offset(range.address()), contents.get_span()));
-  CO_RETURN_IF_ERROR(parse_checksum_table(extent, contents.get_span()));
+  const Result<ExtentTable> table =
+      parse_checksum_table(extent, contents.get_span());
+  if (!table.has_error()) co_return {};
+  const ChecksumTable entries = extract_table(extent, contents.get_span());
+  // An outdated copy has the right data by chance if that is all zeros.
+  if (entries == ChecksumTable(entries.size())) co_return table.get_error();
+  if (!has_one_flipped_bit(extent, entries)) {
+    CO_ASSIGN_OR_RETURN(const bool is_intact, co_await verify_data(extent));
+    if (!is_intact) co_return table.get_error();
+  }
+  COUNT_EVENT("block.recent_table_damaged");
   co_return {};
+}
+
+Task<Result<bool>> CopyVerifier::verify_data(proto::Extent extent) {
+  const Buffer contents =
+      Buffer::allocate(round_up(extent.data_length(), kBlockSize));
+  CO_RETURN_IF_ERROR(co_await disk_.read_uncached(
+      get_lun_offset(extent.address()), contents.get_span()));
+  const ByteSpan data = contents.get_span().first(extent.data_length());
+  for (const ExtentFormat format : {ExtentFormat::kKeyed, ExtentFormat::kCrc}) {
+    const ChecksumTable table =
+        compute_table_entries(format, extent.nonce(), data);
+    if (find_extent_format(extent, table) == format) co_return true;
+  }
+  co_return false;
 }
 
 Task<Result<void>> CopyVerifier::verify_pages(proto::MetadataRequest request) {

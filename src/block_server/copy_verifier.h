@@ -36,7 +36,11 @@ class CopyVerifier {
 
  private:
   Task<Result<void>> verify_pages(proto::MetadataRequest request);
+  // Also succeeds for a damaged table, if the extent's write has provably
+  // reached this storage.
   Task<Result<void>> read_table(proto::Extent extent);
+  // Returns whether the data alone yields the extent's root checksum.
+  Task<Result<bool>> verify_data(proto::Extent extent);
 
   Runtime& runtime_;
   LeaderChannel& leader_;

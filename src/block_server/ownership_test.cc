@@ -1,5 +1,8 @@
 // A LUN that changes its server, while the store tells this server nothing.
+#include <absl/functional/function_ref.h>
+
 #include "block_server/test_cluster.h"
+#include "protocol/extent_format.h"
 
 namespace arenafs::block {
 namespace {
@@ -192,6 +195,39 @@ TEST(OwnershipTest, ForeignLunWithoutARecentExtentStaysClosed) {
   EXPECT_THAT(status.lun_healths(0).problem(),
               testing::HasSubstr("outdated copy"));
   EXPECT_EQ(cluster.read_medium(kOwnerOffset), record);
+}
+
+// Restarts the server on a recent extent of zeros whose first byte is
+// `first_byte`, and whose table entry is `damage(entry)`.
+bool is_open_after_damage(char first_byte,
+                          absl::FunctionRef<uint64_t(uint64_t)> damage) {
+  TestCluster cluster;
+  cluster.start_with_grant();
+  cluster.server_process->crash();
+  proto::Extent& extent = *cluster.store.recent_extents.add_extents();
+  extent.set_address(kArenaAddress);
+  extent.set_data_length(sizeof(uint64_t));
+  extent.set_nonce(1);
+  std::array<uint64_t, 2> stored{};
+  const ChecksumTable table =
+      compute_table_entries(ExtentFormat::kKeyed, extent.nonce(),
+                            std::as_bytes(std::span(stored).first(1)));
+  extent.set_root_checksum(compute_root_checksum(extent, table));
+  stored = {static_cast<uint64_t>(first_byte), damage(table[0])};
+  cluster.get_file().write(get_lun_offset(kArenaAddress),
+                           Buffer::copy_from(std::as_bytes(std::span(stored))));
+  EXPECT_THAT(cluster.start_server(), Succeeds());
+  cluster.simulation.advance_clock(10s);
+  return cluster.get_status().open_lun_ids_size() == 2;
+}
+
+TEST(OwnershipTest, DamagedTableOfARecentExtentClosesNoLun) {
+  EXPECT_TRUE(is_open_after_damage(0, [](uint64_t entry) { return ~entry; }));
+  EXPECT_TRUE(
+      is_open_after_damage(1, [](uint64_t entry) { return entry ^ 4; }));
+  // An outdated copy can have these contents.
+  EXPECT_FALSE(is_open_after_damage(1, [](uint64_t entry) { return ~entry; }));
+  EXPECT_FALSE(is_open_after_damage(0, [](uint64_t) { return uint64_t{0}; }));
 }
 
 TEST(OwnershipTest, ServerWithoutStoreReportsItAndStaysOpen) {

@@ -155,6 +155,8 @@ class Client {
   Result<void> check_generation(const FileHandle* handle) const;
   // Fails if a writable `handle` has lost writes, or was fenced.
   static Result<void> check_lost_writes(const FileHandle* handle);
+  // Whether a write of `handle` has failed, so that it accepts no more.
+  static bool has_write_error(const FileHandle* handle);
   // Records that stores to a mapping of `handle`, at or above `offset`, will
   // never be written. The handles of the file stay usable.
   void record_dropped_pages(FileHandle* handle, uint64_t offset,

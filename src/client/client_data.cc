@@ -158,6 +158,10 @@ Result<void> Client::check_lost_writes(const FileHandle* handle) {
   return writer.get_last_failure();
 }
 
+bool Client::has_write_error(const FileHandle* handle) {
+  return handle->write_error.has_value();
+}
+
 void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
                                   const Error& error) {
   handle->inode->writer->record_damage(

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kRetryDelay = 20ms;
 // After an error that only an operator or another process can resolve.
 constexpr Duration kRefusalDelay = 500ms;
+// A mapping can be this stale in any case. The margin makes an outage of the
+// store lapse the membership lease first.
+constexpr Duration kEpochExpiryMargin = 1s;
 
 }  // namespace
 
@@ -200,6 +203,10 @@ Task<Result<TimePoint>> Membership::renew() {
   const proto::Renewed& renewed = response.get_value().renewed();
   const Duration membership_lease(renewed.membership_lease_ns());
   lease_expiry_ = send_time + membership_lease;
+  if (const Duration epoch_lease(renewed.epoch_lease_ns()); epoch_lease > 0s) {
+    previous_epoch_lapse_time_ = get_epoch_lapse_time();
+    epoch_expiry_ = send_time + epoch_lease + kEpochExpiryMargin;
+  }
   last_error_ = {ErrorCode::kSuspended, "the membership lease has lapsed"};
   observer_->complete_renewal(request.renew(), renewed, send_time);
   state_changed_.notify_all();

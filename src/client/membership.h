@@ -58,6 +58,13 @@ class Membership {
   TimePoint get_lease_expiry() const { return lease_expiry_; }
   // Returns when the lease last began, or resumed after a lapse.
   TimePoint get_live_start_time() const { return live_start_time_; }
+  // Returns a value that changes whenever the store has been unable to confirm
+  // its epoch for so long that a restore can have replaced it. The lease
+  // continues, but the store answers no query.
+  TimePoint get_epoch_lapse_time() const {
+    return runtime_.get_time() >= epoch_expiry_ ? epoch_expiry_
+                                                : previous_epoch_lapse_time_;
+  }
   // Of a join or a renewal.
   const Error& get_last_error() const { return last_error_; }
   // On failure, returns the last error of a join or a renewal.
@@ -109,6 +116,8 @@ class Membership {
   Generation generation_{};
   TimePoint lease_expiry_ = TimePoint::min();
   TimePoint live_start_time_;
+  TimePoint epoch_expiry_ = TimePoint::min();
+  TimePoint previous_epoch_lapse_time_ = TimePoint::min();
   bool is_stopped_ = false;
   Error last_error_{ErrorCode::kTimeout, "no metadata server has answered"};
   Condition state_changed_{runtime_};

@@ -284,6 +284,7 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
     CO_RETURN_IF_ERROR(
         co_await reject_fenced_descriptor(request, inode_id, update));
   } else {
+    if (file == nullptr) file_system.kernel_inodes.expect_truncation(node);
     CO_ASSIGN_OR_RETURN(
         must_apply,
         co_await check_truncation(request, inode_id, values.st_size, info));

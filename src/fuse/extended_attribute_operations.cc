@@ -52,6 +52,12 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
   if (name == "security.capability") {
     file_system.truncations.record_check(get_inode_id(inode),
                                          request.get_context().pid);
+    // This request precedes a truncate(2), which would hide a newer size.
+    if (!file_system.is_open(get_inode_id(inode))) {
+      file_system.kernel_inodes.expect_truncation(inode);
+      CO_RETURN_IF_ERROR(co_await file_system.kernel_inodes.wait_for_refresh(
+          inode, KernelInodes::Usage::kPermissions, request.get_context().pid));
+    }
   }
   Result<std::string> result = co_await read_extended_attribute(
       file_system.client, get_inode_id(inode), name);

@@ -24,6 +24,8 @@ constexpr uint64_t kMaxRangeCount = 256;
 constexpr uint64_t kMaxThreadCount = 64;
 // A splice that starts a readahead can wait for the slot of this WRITE.
 constexpr Duration kSpliceTimeout = 500ms;
+// The close of a copy can wait for the inode's lock.
+constexpr Duration kCloseTimeout = 3s;
 
 struct Pipe {
   Descriptor read_end;
@@ -69,6 +71,8 @@ bool splice_pages(const MountLocation& mount, InodeId inode_id, off_t offset,
     const struct statx status = read_cached_status(source);
     if (!mount.contains_inode(status) || InodeId{status.stx_ino} != inode_id)
       continue;
+    // A direct read would wait for the WRITE.
+    if ((syscall(SYS_fcntl, source, F_GETFL) & O_DIRECT) != 0) continue;
     const int64_t spliced_length =
         syscall(SYS_splice, source, &offset, copy_descriptor(getpid(), pipe),
                 nullptr, length, SPLICE_F_NONBLOCK);
@@ -110,7 +114,8 @@ void HeldPages::record_writeback(InodeId inode_id, uint64_t offset,
 
 Task<void> HeldPages::hold_pages(InodeId inode_id, uint64_t offset, Buffer data,
                                  std::vector<pid_t> thread_ids) {
-  if (!is_enabled_ || thread_ids.empty() || thread_count_ >= kMaxThreadCount ||
+  if (!is_enabled_ || thread_ids.empty() ||
+      threads_.size() >= kMaxThreadCount ||
       ranges_.size() >= 2 * kMaxRangeCount ||
       storing_inode_ids_.contains(inode_id)) {
     co_return;
@@ -125,9 +130,10 @@ Task<void> HeldPages::hold_pages(InodeId inode_id, uint64_t offset, Buffer data,
   }
   ranges_.push_back(range);
   const auto filled = std::make_shared<Condition>(runtime_);
-  ++thread_count_;
   runtime_.spawn(fill_pipe(range, std::move(thread_ids), filled));
-  co_await filled->wait(runtime_.get_time() + kSpliceTimeout);
+  const bool has_ended =
+      co_await filled->wait(runtime_.get_time() + kSpliceTimeout);
+  if (!has_ended) COUNT_EVENT("fuse.page_splice_timed_out");
   // After the reply, the pipe could get other pages.
   if (!range->pipe) {
     ranges_.remove(range);
@@ -165,6 +171,15 @@ Task<void> HeldPages::check_pages(InodeId inode_id) {
     if (range->inode_id == inode_id) ranges.push_back(range);
   }
   for (const RangePointer& range : ranges) co_await check_range(range);
+}
+
+Task<void> HeldPages::wait_for_copies(InodeId inode_id) {
+  const auto [first, last] = threads_.equal_range(inode_id);
+  const decltype(threads_) threads(first, last);
+  const TimePoint deadline = runtime_.get_time() + kCloseTimeout;
+  for (const auto& [id, progress] : threads) {
+    co_await barrier_.wait_for_notification(progress, deadline);
+  }
 }
 
 void HeldPages::update_pages(InodeId inode_id, uint64_t start_offset,
@@ -208,12 +223,13 @@ Task<void> HeldPages::fill_pipe(RangePointer range,
         *progress = Progress::kClosed;
       };
   const auto progress = barrier_.start_thread(splice_and_close);
+  const auto position = threads_.emplace(range->inode_id, progress);
   co_await barrier_.wait_for_progress(progress, Progress::kSynced);
   if (pipe && *is_complete) range->pipe.emplace(std::move(pipe->read_end));
   pipe.reset();
   filled->notify_all();
   co_await barrier_.wait_for_progress(progress, Progress::kClosed);
-  --thread_count_;
+  threads_.erase(position);
 }
 
 Task<void> HeldPages::check_range(RangePointer range) {

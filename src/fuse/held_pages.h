@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -44,6 +45,9 @@ class HeldPages {
   void end_store(InodeId inode_id);
   // Calls the handler for the losses so far.
   Task<void> check_pages(InodeId inode_id);
+  // Call it before the reply to a FLUSH. Waits for the close of the descriptors
+  // that have been copied, which would keep the program's file open.
+  Task<void> wait_for_copies(InodeId inode_id);
 
  private:
   enum class PageState { kPossiblyAttached, kDetached, kForgotten };
@@ -87,7 +91,8 @@ class HeldPages {
   std::list<RangePointer> ranges_;
   std::multiset<InodeId> storing_inode_ids_;
   bool is_releasing_ = false;
-  uint64_t thread_count_ = 0;
+  // The threads that can have a copy of a descriptor.
+  std::multimap<InodeId, WritebackBarrier::SharedProgress> threads_;
   const bool is_enabled_;
 };
 

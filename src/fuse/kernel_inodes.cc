@@ -36,6 +36,11 @@ KernelInodes::Permissions extract_permissions(
 
 }  // namespace
 
+void KernelInodes::Inode::set_size(uint64_t new_size) {
+  size = new_size;
+  if (min_refresh_size && size < *min_refresh_size) *min_refresh_size = size;
+}
+
 void KernelInodes::Inode::record_earlier_state() {
   add_permission_state(earlier_states, get_permission_state());
 }
@@ -61,7 +66,7 @@ void KernelInodes::Inode::observe_attributes(
     }
   }
   acl_version = attributes.acl_version();
-  size = attributes.size();
+  set_size(attributes.size());
   permissions = new_permissions;
 }
 
@@ -90,12 +95,24 @@ Task<Result<void>> KernelInodes::update_inode(
     fuse_ino_t node, const proto::Attributes& attributes, Usage usage,
     pid_t caller_id) {
   has_hidden_callers_ |= caller_id == 0;
+  if (!has_node(node)) co_return {};
+  observe_attributes(node, attributes);
+  co_return co_await wait_for_refresh(node, usage, caller_id);
+}
+
+Task<Result<void>> KernelInodes::wait_for_refresh(fuse_ino_t node, Usage usage,
+                                                  pid_t caller_id) {
   auto position = inodes_.find(node);
   if (position == inodes_.end()) co_return {};
-  position->second.observe_attributes(attributes);
-  const uint64_t version = usage == Usage::kPermissions
-                               ? position->second.permission_version
-                               : position->second.version;
+  Inode& record = position->second;
+  const bool needs_size = usage != Usage::kPermissions || record.needs_size;
+  if (needs_size && record.extender_id && !is_own_thread(caller_id)) {
+    // Until that thread has applied its reply, the kernel can hide the size.
+    if (record.extender_id != caller_id || caller_id == 0) ++record.version;
+    record.extender_id.reset();
+  }
+  const uint64_t version =
+      needs_size ? record.version : record.permission_version;
   for (; !is_stopped_ && position != inodes_.end();
        position = inodes_.find(node)) {
     const Inode& inode = position->second;
@@ -120,7 +137,8 @@ void KernelInodes::begin_overwrite(fuse_ino_t node,
                                    const proto::Attributes& attributes,
                                    pid_t thread_id) {
   Inode& inode = inodes_[node];
-  inode.size = attributes.size();
+  if (attributes.size() > inode.size) inode.extender_id = thread_id;
+  inode.set_size(attributes.size());
   // The caller holds the inode's lock, and the kernel applies the size.
   inode.earlier_sizes = {};
   inode.permissions = extract_permissions(attributes);
@@ -221,15 +239,18 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
   const uint64_t version = inodes_.at(node).version;
   co_await wait_for_overwrite(node, caller_id);
   const Semaphore::Permit permit = co_await refresh_permits_.acquire();
+  const auto min_size = std::make_shared<std::atomic<uint64_t>>(
+      S_ISREG(inodes_.at(node).permissions.mode) ? inodes_.at(node).size : 0);
+  inodes_.at(node).min_refresh_size = min_size;
   RefreshOutcome outcome{};
   const auto refresh = [&] {
-    outcome = refresh_inode(mount_, node, caller_id);
+    outcome = refresh_inode(mount_, node, caller_id, *min_size);
   };
   co_await runtime_.run_blocking(refresh);
   const bool is_directory = S_ISDIR(inodes_.at(node).permissions.mode);
   if (outcome == RefreshOutcome::kUnverified) {
-    const auto verify = [](int descriptor) {
-      return verify_inode(descriptor) == RefreshOutcome::kVerified;
+    const auto verify = [min_size](int descriptor) {
+      return verify_inode(descriptor, *min_size) == RefreshOutcome::kVerified;
     };
     const LockBarrier::Outcome path_outcome = co_await barrier_.run_by_path(
         node, verify, is_directory ? kPathRefreshTimeout : kLockTimeout);
@@ -237,6 +258,7 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
       outcome = RefreshOutcome::kVerified;
     }
   }
+  inodes_.at(node).min_refresh_size.reset();
   if (outcome != RefreshOutcome::kFailed) {
     Inode& inode = inodes_.at(node);
     inode.refreshed_version = version;

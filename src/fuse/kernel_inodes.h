@@ -56,6 +56,12 @@ class KernelInodes {
   Task<Result<void>> update_inode(fuse_ino_t node,
                                   const proto::Attributes& attributes,
                                   Usage usage, pid_t caller_id);
+  // Call it before a truncation that can lack a handle. During one, stat(2) can
+  // return the kernel's size, so every usage includes the size from now on.
+  void expect_truncation(fuse_ino_t node) { inodes_[node].needs_size = true; }
+  // Waits for a refresh if the kernel may lack the last recorded attributes.
+  Task<Result<void>> wait_for_refresh(fuse_ino_t node, Usage usage,
+                                      pid_t caller_id);
   // A stream of direct writes would make the kernel discard every reply of a
   // refresh, so they wait for its end.
   bool is_refreshing(fuse_ino_t node) const {
@@ -140,6 +146,8 @@ class KernelInodes {
     uint64_t lookup_count = 0;
     uint64_t size = 0;
     EarlierSizes earlier_sizes;
+    // During a refresh, the lowest `size` of a regular file since its start.
+    std::shared_ptr<std::atomic<uint64_t>> min_refresh_size;
     // Counts the observed changes.
     uint64_t version = 0;
     // Its values after the last change of `permissions`, and at the start of
@@ -155,17 +163,23 @@ class KernelInodes {
     PermissionStates earlier_states;
     // The caller of the last overwrite, until a refresh has waited for it.
     pid_t overwriter_id = 0;
+    // The caller of the last overwrite that raised `size`, until a request that
+    // needs the size.
+    std::optional<pid_t> extender_id;
     uint8_t overwrite_count = 0;
     // The outcome of the last refresh was kUnverified.
     bool is_unverified = false;
     // The kernel can have had another size since the first open.
     bool was_resized = false;
+    // See expect_truncation().
+    bool needs_size = false;
     bool has_cached_acl = false;
     bool is_owner_certain = true;
 
     PermissionState get_permission_state() const {
       return {permissions.mode, permissions.uid, permissions.gid, acl_version};
     }
+    void set_size(uint64_t new_size);
     void record_earlier_state();
     void observe_attributes(const proto::Attributes& attributes);
   };

@@ -26,10 +26,10 @@ class LookupTracker {
     std::string name;
     // Zero unless the name referred to a directory.
     uint64_t directory_id = 0;
-    // Zero unless it referred to another type of inode, in the current call.
-    uint64_t file_id = 0;
+    // Zero unless it referred to an inode of any type, in the current call.
+    uint64_t inode_id = 0;
     TimePoint reply_time;
-    // Of that file, in nanoseconds modulo 2^64.
+    // Of that inode, in nanoseconds modulo 2^64.
     uint64_t change_time = 0;
   };
 
@@ -65,14 +65,15 @@ class LookupTracker {
     for (auto* lookups : {&recent_lookups_, &older_lookups_}) {
       const auto found = lookups->find(thread_id);
       if (found == lookups->end()) continue;
-      for (Lookup& lookup : found->second) lookup.file_id = 0;
+      for (Lookup& lookup : found->second) lookup.inode_id = 0;
     }
   }
 
-  // Returns the thread's last lookup of another name if it has found a file
-  // since the last GETATTR, or null. In a rename, that is the source.
-  const Lookup* find_other_file(pid_t thread_id, uint64_t parent_id,
-                                const std::string& name) const {
+  // Returns the thread's last lookup of another name if it has found an inode
+  // other than the parent since the last GETATTR, or null. In a rename, that is
+  // the source.
+  const Lookup* find_other_inode(pid_t thread_id, uint64_t parent_id,
+                                 const std::string& name) const {
     for (const auto* lookups : {&recent_lookups_, &older_lookups_}) {
       const auto found = lookups->find(thread_id);
       if (found == lookups->end()) continue;
@@ -80,7 +81,9 @@ class LookupTracker {
         if (lookup.parent_id != 0 &&
             (get_inode_id(lookup.parent_id) != get_inode_id(parent_id) ||
              lookup.name != name)) {
-          return lookup.file_id == 0 ? nullptr : &lookup;
+          const bool is_parent =
+              InodeId{lookup.inode_id} == get_inode_id(parent_id);
+          return lookup.inode_id == 0 || is_parent ? nullptr : &lookup;
         }
       }
     }

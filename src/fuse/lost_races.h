@@ -12,6 +12,11 @@ inline constexpr Duration kRaceRetryInterval = 5s;
 inline constexpr Duration kRaceRetryTimeout = 1s;
 inline constexpr Duration kRaceRetryDelay = 1ms;
 
+// Returns whether the kernel will repeat the mutation of `name` after ESTALE.
+// If so, the caller must reply with that. `source_name` is that of a rename.
+bool try_use_kernel_retry(Request request, fuse_ino_t parent,
+                          std::string_view name, std::string_view source_name);
+
 // Returns until when to repeat a mutation in `parent` that gave kStaleInode.
 // That is a past time unless the kernel has already repeated the call.
 // kNotFound if `parent` was reclaimed.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fuse/lost_races.h"
+#include "fuse/rename_lookups.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -209,6 +211,34 @@ Task<FoundEntry> find_entry(Request request, Location location) {
   }
   if (retained) co_return std::move(*retained);
   co_return FoundEntry{std::move(found)};
+}
+
+Task<Result<void>> protect_mounts(Request request,
+                                  const LookedUpDirectories& directories,
+                                  Task<Result<void>> mutation) {
+  const Result<void> result = co_await mutation;
+  if (!result.has_error(ErrorCode::kNotFound)) co_return result;
+  const auto& [location, source_name, nodes] = directories;
+  FileSystem& file_system = request.get_file_system();
+  const pid_t thread_id = request.get_context().pid;
+  // The kernel's NFS server does not repeat a call.
+  if (thread_id == 0 || is_kernel_thread(thread_id)) co_return result;
+  bool has_directory = false;
+  for (const fuse_ino_t node : nodes) {
+    if (node == 0) continue;
+    const Result<proto::Attributes> found =
+        co_await file_system.client.get_attributes(get_inode_id(node));
+    if (found.has_error() || found.get_value().link_count() == 0) continue;
+    has_directory = true;
+    file_system.directories.mark_displaced(node);
+  }
+  if (!has_directory || !try_use_kernel_retry(request, location.first,
+                                              location.second, source_name)) {
+    co_return result;
+  }
+  COUNT_EVENT("fuse.lost_removal_repeated");
+  co_return make_error(ErrorCode::kStaleInode, "{}",
+                       result.get_error().message);
 }
 
 Task<Result<bool>> choose_directory_node(Request request, Location location,

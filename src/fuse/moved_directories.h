@@ -2,6 +2,8 @@
 // which another mount has moved it.
 #pragma once
 
+#include <array>
+
 #include "fuse/call_phase.h"
 #include "fuse/request.h"
 
@@ -33,6 +35,22 @@ Task<FoundEntry> find_entry(Request request, NodeTable::Location location);
 Task<Result<bool>> choose_directory_node(Request request,
                                          NodeTable::Location location,
                                          InodeId directory_id);
+
+// What the kernel has looked up for a removal or a rename.
+struct LookedUpDirectories {
+  // The name that the call removes or replaces, and the source of a rename.
+  NodeTable::Location location;
+  std::string source_name;
+  // Zero for a name that was no directory.
+  std::array<fuse_ino_t, 2> nodes{};
+};
+
+// Returns the result of `mutation`. After ENOENT, the kernel detaches the
+// mounts below the directories. If one still exists, the first such result is
+// therefore kStaleInode, on which the kernel repeats the call after the move.
+Task<Result<void>> protect_mounts(Request request,
+                                  const LookedUpDirectories& directories,
+                                  Task<Result<void>> mutation);
 
 // Returns nothing but defaults if the daemon cannot read the caller's stack.
 Task<CallPhase> read_call_phase(Request request);

@@ -44,15 +44,18 @@ fuse_ino_t get_looked_up_directory(const Request& request,
   return node != 0 ? node : file_system.directories.find_node(directory_id);
 }
 
-// Returns the entry for a reply that leaves the directory `node` in `parent`.
+// Returns the entry for a reply that leaves the directory `node` at `location`.
 Task<Result<fuse_entry_param>> make_retained_entry(
-    Request request, fuse_ino_t parent, fuse_ino_t node,
+    Request request, const Location& location, fuse_ino_t node,
     const proto::Attributes& attributes) {
   FileSystem& file_system = request.get_file_system();
+  const LookupReply reply =
+      co_await choose_lookup_reply(request, location, attributes);
+  if (reply == LookupReply::kAbsent) co_return fuse_entry_param{};
   fuse_entry_param entry = request.make_entry(attributes);
   entry.ino = node;
   file_system.nodes.add_unnamed_lookup(node);
-  file_system.origins.add_lookup(parent, node);
+  file_system.origins.add_lookup(location.first, node);
   file_system.kernel_inodes.add_lookup(node, attributes);
   CO_RETURN_IF_ERROR(co_await request.update_entry(node, attributes));
   co_return entry;
@@ -64,10 +67,8 @@ Task<Result<fuse_entry_param>> make_lookup_entry(
     Request request, const Location& location,
     const proto::Attributes& attributes, bool& is_cacheable) {
   FileSystem& file_system = request.get_file_system();
-  LookupReply reply = LookupReply::kNode;
-  if (!S_ISDIR(attributes.mode())) {
-    reply = co_await choose_lookup_reply(request, location, attributes);
-  }
+  const LookupReply reply =
+      co_await choose_lookup_reply(request, location, attributes);
   if (reply != LookupReply::kNode) COUNT_EVENT("fuse.rename_target_replaced");
   if (reply == LookupReply::kAbsent) co_return fuse_entry_param{};
   fuse_entry_param entry{};
@@ -126,10 +127,11 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   fuse_entry_param entry{};
   if (!result.has_error()) {
     Task<Result<fuse_entry_param>> making =
-        is_cacheable ? make_lookup_entry(request, location, result.get_value(),
-                                         is_cacheable)
-                     : make_retained_entry(request, parent, found.retained_node,
-                                           result.get_value());
+        is_cacheable
+            ? make_lookup_entry(request, location, result.get_value(),
+                                is_cacheable)
+            : make_retained_entry(request, location, found.retained_node,
+                                  result.get_value());
     CO_ASSIGN_OR_RETURN(entry, co_await making);
     lookup.inode_id = get_inode_id(entry.ino);
     lookup.is_directory = S_ISDIR(entry.attr.st_mode);
@@ -154,11 +156,13 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   if ((is_absent || !result.has_error()) && !lookup.is_directory) {
     file_system.nodes.clear_entry(location);
   }
+  const bool can_be_source = is_file || lookup.is_directory;
   file_system.lookups.record_lookup(
       thread_id, {parent, std::move(lookup.name),
                   lookup.is_directory ? to_integer(lookup.inode_id) : 0,
-                  is_file ? entry.ino : 0, file_system.runtime.get_time(),
-                  is_file ? encode_change_time(result.get_value()) : 0});
+                  can_be_source ? to_integer(lookup.inode_id) : 0,
+                  file_system.runtime.get_time(),
+                  can_be_source ? encode_change_time(result.get_value()) : 0});
   if (result.has_error(ErrorCode::kStaleInode)) {
     // As before the reclaim. mkdir and symlink would not retry after ESTALE.
     co_return make_error(ErrorCode::kNotFound, "the directory was removed");
@@ -281,7 +285,9 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   AccessCheck check(request, parent, Access::kChangeEntries);
   LinkRemoval removal(request, {parent, remove.name()});
   co_await removal.prepare_removal();
-  CO_RETURN_IF_ERROR(co_await check.apply_mutation(remove, retry_remove));
+  const LookedUpDirectories looked_up{{parent, remove.name()}, "", {directory}};
+  CO_RETURN_IF_ERROR(co_await protect_mounts(
+      request, looked_up, check.apply_mutation(remove, retry_remove)));
   record_removal(request.get_file_system(), directory);
   co_await removal.refresh_link_count();
   co_await request.reply(fuse_reply_err, 0);
@@ -353,7 +359,10 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   std::optional<LinkRemoval> removal;
   if (!rename.exchange()) removal.emplace(request, target);
   if (removal) co_await removal->prepare_removal();
-  CO_RETURN_IF_ERROR(co_await check.apply_mutation(rename, retry_rename));
+  const LookedUpDirectories looked_up{
+      target, source_name, {source_directory, target_directory}};
+  CO_RETURN_IF_ERROR(co_await protect_mounts(
+      request, looked_up, check.apply_mutation(rename, retry_rename)));
   if (!rename.exchange()) record_removal(file_system, target_directory);
   record_move(file_system, source_directory, target);
   if (moves_target) record_move(file_system, target_directory, source);

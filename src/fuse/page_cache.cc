@@ -327,14 +327,16 @@ Task<void> PageCache::revalidate_file(InodeId inode_id,
   file->is_revalidating = false;
 }
 
-// No READ succeeds without a lease, so the dropped pages do not return.
+// No READ succeeds without a lease or a confirmed store epoch, so the dropped
+// pages do not return.
 Task<void> PageCache::run_lease_watch() {
   const Membership& membership = client_.get_membership();
   // Empty while there is no lease. A pause of the daemon can hide a whole lapse
   // from this loop, but changes the start time.
   const auto get_live_period = [&] {
-    return std::optional(std::pair(membership.get_generation(),
-                                   membership.get_live_start_time()));
+    return std::optional(std::tuple(membership.get_generation(),
+                                    membership.get_epoch_lapse_time(),
+                                    membership.get_live_start_time()));
   };
   auto live_period = get_live_period();
   while (!files_.empty() && !is_stopping_) {

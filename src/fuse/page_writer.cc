@@ -142,12 +142,9 @@ Task<void> PageWriter::prepare_partial_page(InodeId inode_id, uint64_t offset) {
       !bases_.needs_copy(file->file_id, page_offset)) {
     co_return;
   }
-  FileHandle* handle = file->handles.begin()->first;
-  file->borrowed_handles.insert(handle);
+  const BorrowedHandle handle(*file, file->handles.begin()->first);
   const Result<BufferList> current =
-      co_await client_.read(handle, page_offset, page_size_);
-  file->borrowed_handles.erase(file->borrowed_handles.find(handle));
-  file->changed.notify_all();
+      co_await client_.read(handle.get(), page_offset, page_size_);
   // After a failure, the page's writeback reports a conflict.
   if (!current.has_error()) {
     bases_.restore_copy(file->file_id, page_offset, current.get_value());
@@ -296,6 +293,7 @@ Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
                                              bool releases_locks) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return {};
+  if (releases_locks) co_await held_pages_.wait_for_copies(inode_id);
   // The client completes an unlock when the lease returns.
   if (releases_locks && file->has_locks) {
     co_await settle_deferred_pages(inode_id);
@@ -310,6 +308,21 @@ Task<Result<void>> PageWriter::prepare_flush(InodeId inode_id,
 bool PageWriter::File::has_failed_since_open(FileHandle* handle) const {
   const auto entry = handles.find(handle);
   return entry != handles.end() && failure_count > entry->second;
+}
+
+PageWriter::BorrowedHandle::BorrowedHandle(File& file, FileHandle* preferred)
+    : file_(file) {
+  FileHandle* selected = preferred;
+  for (const auto& [handle, failure_count] : file.handles) {
+    if (!Client::has_write_error(selected)) break;
+    if (!Client::has_write_error(handle)) selected = handle;
+  }
+  position_ = file.borrowed_handles.insert(selected);
+}
+
+PageWriter::BorrowedHandle::~BorrowedHandle() {
+  file_.borrowed_handles.erase(position_);
+  file_.changed.notify_all();
 }
 
 std::shared_ptr<PageWriter::File> PageWriter::find_file(
@@ -333,9 +346,10 @@ Task<Result<void>> PageWriter::write_or_defer(std::shared_ptr<File> file,
   while (true) {
     std::ignore = co_await wait_for_deferred_pages(file->inode_id);
     if (is_live()) {
+      const BorrowedHandle borrowed(*file, handle);
       CO_ASSIGN_OR_RETURN(
           const bool is_written,
-          co_await write_and_commit(file, handle, offset, data));
+          co_await write_and_commit(file, borrowed.get(), offset, data));
       if (is_written) co_return {};
     }
     const Result<void> deferred =
@@ -525,7 +539,8 @@ Task<void> PageWriter::write_deferred_pages(std::shared_ptr<File> file) {
     if (loaded.has_error()) {
       result = loaded.get_error();
     } else {
-      result = co_await write_to_client(*file, pages.handle, pages.offset,
+      const BorrowedHandle borrowed(*file, pages.handle);
+      result = co_await write_to_client(*file, borrowed.get(), pages.offset,
                                         pages.data);
     }
     if (!result.has_error() && !result.get_value()) {

@@ -156,6 +156,22 @@ class PageWriter {
     Condition changed;
   };
 
+  // Keeps a handle open for pages that the kernel has sent through `preferred`,
+  // which belongs to any mapping. It is another one if a write of that has
+  // failed.
+  class BorrowedHandle {
+   public:
+    BorrowedHandle(File& file, FileHandle* preferred);
+    BorrowedHandle(const BorrowedHandle&) = delete;
+    ~BorrowedHandle();
+
+    FileHandle* get() const { return *position_; }
+
+   private:
+    File& file_;
+    std::multiset<FileHandle*>::iterator position_;
+  };
+
   std::shared_ptr<File> find_file(InodeId inode_id) const;
   bool is_live() const;
   bool can_have_dirty_pages(InodeId inode_id) const {

@@ -1,5 +1,6 @@
 #include "fuse/rename_lookups.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -8,7 +9,6 @@
 #include <array>
 #include <climits>
 #include <cstdio>
-#include <filesystem>
 
 #include "base/counter.h"
 #include "fuse/moved_directories.h"
@@ -27,12 +27,6 @@ constexpr Duration kInspectionTimeout = 100ms;
 constexpr size_t kMaxVerifiedNameCount = 16;
 
 enum class NameState { kHardLink, kAbsent, kChanged };
-
-// Such a thread has neither a session nor an address space.
-bool is_kernel_thread(pid_t thread_id) {
-  return getsid(thread_id) == 0 &&
-         read_thread_file(thread_id, "statm").starts_with("0 ");
-}
 
 // Whether each system call sends a GETATTR before its lookups, and a LOOKUP for
 // each file, with the caller's thread ID. LookupTracker then has the source.
@@ -109,23 +103,29 @@ Task<bool> retire_names(FileSystem& file_system, InodeId inode_id,
   co_return true;
 }
 
-// Returns the last component of the path at `address` in the thread's memory.
-std::string read_last_component(pid_t thread_id, uint64_t address) {
+// Returns the components of the path at `address` in the thread's memory.
+std::vector<std::string> read_components(pid_t thread_id, uint64_t address) {
   std::array<char, PATH_MAX + 1> path{};
   const iovec local{path.data(), PATH_MAX};
   const iovec remote{reinterpret_cast<void*>(address), PATH_MAX};
   process_vm_readv(thread_id, &local, 1, &remote, 1, 0);
-  return std::filesystem::path(path.data()).filename();
+  return absl::StrSplit(path.data(), '/', absl::SkipEmpty());
 }
 
-// The names exclude a symbolic link that precedes the source in the walk.
+// The names exclude a directory or a symbolic link that precedes the source in
+// the walks.
 bool is_exclusive_rename(pid_t thread_id, const SystemCall& call,
                          const std::string& source, const std::string& target) {
   enum Argument { kSource = 1, kTarget = 3, kFlags = 4 };
+  const auto matches_path = [&](Argument argument, const std::string& name) {
+    const std::vector<std::string> components =
+        read_components(thread_id, call.arguments[argument]);
+    return !components.empty() && components.back() == name &&
+           std::count(components.begin(), components.end() - 1, source) == 0;
+  };
   return call.retention == Retention::kNone && call.number == SYS_renameat2 &&
          (call.arguments[kFlags] & RENAME_NOREPLACE) != 0 &&
-         read_last_component(thread_id, call.arguments[kSource]) == source &&
-         read_last_component(thread_id, call.arguments[kTarget]) == target;
+         matches_path(kSource, source) && matches_path(kTarget, target);
 }
 
 bool is_same_version(const Result<proto::Attributes>& found, uint64_t inode_id,
@@ -134,26 +134,41 @@ bool is_same_version(const Result<proto::Attributes>& found, uint64_t inode_id,
          encode_change_time(found.get_value()) == change_time;
 }
 
-// The kernel refuses RENAME_NOREPLACE if both lookups have found a file. That
-// is right only if one name has not changed while the other was read.
+// Whether one name has not changed while the other was read.
+Task<bool> have_coexisted(Client& client, const LookupTracker::Lookup& source,
+                          const Location& target,
+                          const proto::Attributes& file) {
+  const Result<proto::Attributes> current =
+      co_await client.look_up(get_inode_id(source.parent_id), source.name);
+  if (is_same_version(current, source.inode_id, source.change_time)) {
+    co_return true;
+  }
+  if (current.has_error()) co_return false;
+  const Result<proto::Attributes> current_target =
+      co_await client.look_up(get_inode_id(target.first), target.second);
+  co_return is_same_version(current_target, file.inode_id(),
+                            encode_change_time(file));
+}
+
+// The kernel refuses RENAME_NOREPLACE if both lookups have found an inode.
 Task<LookupReply> choose_target_reply(Request request,
                                       const LookupTracker::Lookup& source,
                                       const Location& target,
                                       const proto::Attributes& file) {
   FileSystem& file_system = request.get_file_system();
-  const Result<proto::Attributes> current = co_await file_system.client.look_up(
-      get_inode_id(source.parent_id), source.name);
-  if (is_same_version(current, source.file_id, source.change_time)) {
-    co_return LookupReply::kNode;
-  }
-  if (!current.has_error()) {
-    const Result<proto::Attributes> current_target =
-        co_await file_system.client.look_up(get_inode_id(target.first),
-                                            target.second);
-    if (is_same_version(current_target, file.inode_id(),
-                        encode_change_time(file))) {
-      co_return LookupReply::kNode;
+  if (!can_inspect_calls()) co_return LookupReply::kNode;
+  // A directory never has two names.
+  if (source.inode_id != file.inode_id()) {
+    // The kernel would detach the mounts below a directory that it has there.
+    for (const fuse_ino_t node :
+         {file_system.nodes.find_last_node(target),
+          file_system.directories.find_former_node(target)}) {
+      if (get_inode_id(node) == InodeId{file.inode_id()})
+        co_return LookupReply::kNode;
     }
+    const bool is_conflict =
+        co_await have_coexisted(file_system.client, source, target, file);
+    if (is_conflict) co_return LookupReply::kNode;
   }
   const pid_t thread_id = request.get_context().pid;
   const SystemCall call = co_await file_system.inspector.try_wait_for_call(
@@ -171,12 +186,11 @@ Task<LookupReply> choose_tracked_reply(Request request,
                                        const Location& location,
                                        const proto::Attributes& file) {
   const LookupTracker::Lookup* found =
-      request.get_file_system().lookups.find_other_file(
+      request.get_file_system().lookups.find_other_inode(
           request.get_context().pid, location.first, location.second);
   if (found == nullptr) co_return LookupReply::kNode;
   const LookupTracker::Lookup source = *found;
-  if (source.file_id != file.inode_id()) {
-    if (!can_inspect_calls()) co_return LookupReply::kNode;
+  if (source.inode_id != file.inode_id() || S_ISDIR(file.mode())) {
     co_return co_await choose_target_reply(request, source, location, file);
   }
   const Location source_location{source.parent_id, source.name};
@@ -191,6 +205,7 @@ Task<LookupReply> choose_untracked_reply(Request request,
                                          const Location& location,
                                          const proto::Attributes& file) {
   FileSystem& file_system = request.get_file_system();
+  if (S_ISDIR(file.mode())) co_return LookupReply::kNode;
   const InodeId inode_id{file.inode_id()};
   const std::vector<FileNames::Name> names = file_system.file_names.list_names(
       inode_id, location, kMaxVerifiedNameCount + 1);
@@ -213,6 +228,12 @@ Task<LookupReply> choose_untracked_reply(Request request,
 }
 
 }  // namespace
+
+// Such a thread has neither a session nor an address space.
+bool is_kernel_thread(pid_t thread_id) {
+  return getsid(thread_id) == 0 &&
+         read_thread_file(thread_id, "statm").starts_with("0 ");
+}
 
 uint64_t encode_change_time(const proto::Attributes& file) {
   return static_cast<uint64_t>(file.change_time().seconds()) * std::nano::den +

@@ -20,10 +20,12 @@ enum class LookupReply {
   kAbsent,
 };
 
+bool is_kernel_thread(pid_t thread_id);
+
 // Returns the value for LookupTracker::Lookup::change_time.
 uint64_t encode_change_time(const proto::Attributes& file);
 
-// Call it when `location` has resolved to `file`, which is no directory.
+// Call it when `location` has resolved to `file`. A directory gets no kAlias.
 Task<LookupReply> choose_lookup_reply(Request request,
                                       const NodeTable::Location& location,
                                       const proto::Attributes& file);

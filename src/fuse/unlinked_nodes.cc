@@ -24,9 +24,10 @@ struct PruneArguments {
 };
 
 constexpr size_t kMaxBatchSize = 512;
-// No request reports the end of a use. The interval doubles, up to 256 ms.
+// No request reports the end of a use. The interval doubles, up to 32 ms. That
+// is well below the kCloseReportDelay for which the leader delays ENOSPC.
 constexpr Duration kMinCheckInterval = 1ms;
-constexpr uint64_t kMaxDoublingCount = 8;
+constexpr uint64_t kMaxDoublingCount = 5;
 // With fewer checks, the use is probably a system call in progress.
 constexpr uint64_t kMinRefreshCheckCount = 4;
 constexpr Duration kRefreshTimeout = 2s;

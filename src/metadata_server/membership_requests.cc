@@ -151,10 +151,12 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   proto::Renewed& renewed = *response.mutable_renewed();
   const LeaseDurations leases = get_grantable_leases(term.state, term.timers);
   renewed.set_membership_lease_ns(leases.membership.count());
+  const TimePoint epoch_expiry = term.watermark_waits.get_epoch_expiry();
+  if (epoch_expiry > now)
+    renewed.set_epoch_lease_ns((epoch_expiry - now).count());
   // No cache lease may outlast the store epoch. A very short one would only
   // cause more renewals.
-  const TimePoint expiry =
-      std::min(now + leases.cache, term.watermark_waits.get_epoch_expiry());
+  const TimePoint expiry = std::min(now + leases.cache, epoch_expiry);
   if (term.sessions.is_current(generation, request.session_id()) &&
       expiry >= now + leases.cache / 2) {
     term.sessions.renew_cache_lease(generation);

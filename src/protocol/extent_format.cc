@@ -96,14 +96,20 @@ proto::Range get_table_range(const proto::Extent& extent) {
   return range;
 }
 
-Result<ExtentTable> parse_checksum_table(const proto::Extent& extent,
-                                         ByteSpan range_contents) {
+ChecksumTable extract_table(const proto::Extent& extent,
+                            ByteSpan range_contents) {
   CHECK(range_contents.size() == get_table_range(extent).length());
   const uint64_t table_size = get_table_size(extent.data_length());
   ChecksumTable table(table_size / sizeof(uint64_t));
   std::memcpy(table.data(),
               range_contents.data() + extent.data_length() % kBlockSize,
               table_size);
+  return table;
+}
+
+Result<ExtentTable> parse_checksum_table(const proto::Extent& extent,
+                                         ByteSpan range_contents) {
+  ChecksumTable table = extract_table(extent, range_contents);
   const std::optional<ExtentFormat> format = find_extent_format(extent, table);
   if (!format) {
     return make_error(

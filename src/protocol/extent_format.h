@@ -78,8 +78,12 @@ std::optional<ExtentFormat> find_extent_format(const proto::Extent& extent,
 // Returns the aligned range of the array that contains the table of `extent`.
 proto::Range get_table_range(const proto::Extent& extent);
 
-// Extracts the table from the contents of get_table_range(extent). Returns
-// kChecksumMismatch if it does not match `extent.root_checksum`.
+// Extracts the table from the contents of get_table_range(extent).
+ChecksumTable extract_table(const proto::Extent& extent,
+                            ByteSpan range_contents);
+
+// As extract_table(), but returns kChecksumMismatch if the table does not match
+// `extent.root_checksum`.
 Result<ExtentTable> parse_checksum_table(const proto::Extent& extent,
                                          ByteSpan range_contents);
 

@@ -172,12 +172,37 @@ TEST_F(CheckerTest, RejectsRenameThatSucceedsTwice) {
 
 TEST_F(CheckerTest, RejectsEffectOfStaleOrInterruptedCall) {
   Record& creation = add_record("x", Record::MKDIR, "d0", EIO);
+  add_record("y", Record::UNLINK, "a", ENOENT).mutable_call()->set_start_ns(1);
   add_listing("y", {"d0"});
   EXPECT_EQ(get_verdict(), "ok");
-  for (const int error : {ESTALE, EINTR, ENOMEM}) {
+  for (const int error : {ESTALE, ENOMEM}) {
     creation.mutable_call()->set_error(error);
     EXPECT_THAT(get_verdict(), testing::StartsWith("P2"));
   }
+  creation.mutable_call()->set_error(EINTR);
+  EXPECT_EQ(get_verdict(), "P1 1");
+}
+
+TEST_F(CheckerTest, RejectsStaleErrorWithoutRace) {
+  Record& append = add_append("x", "a", ESTALE);
+  EXPECT_EQ(get_verdict(), "P1 1");
+  append.mutable_close()->set_error(0);
+  const Record& status = add_record("x", Record::STAT, "a", ESTALE);
+  Record& removal = add_record("y", Record::UNLINK, "a");
+  EXPECT_EQ(get_verdict(), "P1 2");
+  removal.mutable_call()->set_start_ns(status.call().start_ns());
+  EXPECT_EQ(get_verdict(), "ok");
+}
+
+TEST_F(CheckerTest, AcceptsPartOfLargeChunkOnlyBesideLocalWrite) {
+  history_.chunk_size = 8192;
+  Record& append = add_append("x", "a");
+  Record& status = add_stat("y", "a", 0);
+  status.set_size(4096);
+  *status.mutable_call() = append.transfer();
+  EXPECT_EQ(get_verdict(), "P4 2");
+  status.set_node("x");
+  EXPECT_EQ(get_verdict(), "ok");
 }
 
 TEST_F(CheckerTest, RejectsLookupErrorFromDescriptor) {

@@ -50,6 +50,8 @@ void add_workload_options(CLI::App& command, RecorderOptions& options) {
       .add_option("--group-lifetime", options.group_lifetime,
                   "Seconds for which each group is in use (default 30)")
       ->check(CLI::Range(1, 3600));
+  command.add_flag("--no-large-writes", options.skips_large_writes,
+                   "Write no chunk that crosses a page");
   command
       .add_option("--max-delay", options.max_delay,
                   "Microseconds between two calls, at most (default 1000)")

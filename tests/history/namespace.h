@@ -19,10 +19,14 @@ inline constexpr std::array<std::string_view, 2> kDirectoryPaths = {"d0", "d1"};
 inline constexpr std::array<std::string_view, 3> kListedPaths = {".", "d0",
                                                                  "d1"};
 
-// A file is a sequence of chunks, each from one write. No chunk crosses a page,
-// because the kernel does not make larger writes visible atomically.
+// A kernel copies a larger chunk page by page, so its other callers can see a
+// part.
+inline constexpr uint64_t kMaxAtomicChunkSize = 4096;
+
+// A file is a sequence of chunks, each from one write. The parity of `group_id`
+// selects the share of mutations.
 constexpr uint64_t get_chunk_size(uint64_t group_id) {
-  return uint64_t{64} << (group_id % 3 * 3);
+  return uint64_t{64} << (group_id / 2 % 4 * 3);
 }
 
 }  // namespace arenafs::history

@@ -50,6 +50,8 @@ struct NodeActivity {
   WindowIndex uncommitted_writes;
   // A read that races with one of these can copy a mixture of both versions.
   WindowIndex overwrites;
+  // The writes and truncations, during which a large chunk can be incomplete.
+  WindowIndex data_changes;
   // The kernel changes a link count, or marks a directory as removed, shortly
   // before it changes the name. Local file systems show this too.
   WindowIndex link_changes;
@@ -62,6 +64,11 @@ bool has_lookup_error(const Call& call) {
   return call.error() == EINTR || call.error() == ENOMEM;
 }
 
+// For a call with a path.
+bool has_no_effect(const Call& call) {
+  return call.error() == ESTALE || has_lookup_error(call);
+}
+
 class Preparation {
  public:
   Preparation(const GroupHistory& history, std::vector<Violation>& violations)
@@ -72,10 +79,13 @@ class Preparation {
     for (auto& [node, activity] : nodes_) {
       activity.uncommitted_writes.sort_windows();
       activity.overwrites.sort_windows();
+      activity.data_changes.sort_windows();
       activity.link_changes.sort_windows();
     }
+    mutations_.sort_windows();
     for (const Record& record : history_.records) {
       check_availability(record);
+      check_race_errors(record);
       if (is_informative(record)) add_operation(record);
     }
     for (Operation& operation : operations_) {
@@ -109,7 +119,16 @@ class Preparation {
   void index_record(const Record& record) {
     NodeActivity& node = nodes_[record.node()];
     const Record::Kind kind = record.kind();
+    if (kind >= Record::WRITE) {
+      Window window = get_window(record.call());
+      if (window.is_optional && !has_no_effect(record.call()))
+        window.deadline_ns = kNever;
+      mutations_.add_window(window);
+    }
+    if (record.truncate())
+      node.data_changes.add_window(get_window(record.call()));
     if (kind == Record::WRITE && record.has_transfer()) {
+      node.data_changes.add_window(get_window(record.transfer()));
       node.uncommitted_writes.add_window(get_commit_window(record));
       if (!record.append()) {
         node.overwrites.add_window(get_window(record.transfer()));
@@ -153,14 +172,36 @@ class Preparation {
     }
   }
 
+  // ESTALE means that a name or an inode has changed since the lookup.
+  void check_race_errors(const Record& record) {
+    if (record.call().error() == EINTR) {
+      report("P1", "a call with a path gave EINTR", {&record});
+    }
+    const uint64_t own_count = record.kind() >= Record::WRITE ? 1 : 0;
+    for (const Call* call : get_calls(record)) {
+      const Window window{record.call().start_ns(),
+                          get_latest_time(call->end_ns())};
+      if (call->error() == ESTALE &&
+          mutations_.count_overlaps(window) == own_count) {
+        report("P1", "a call gave ESTALE without a concurrent mutation",
+               {&record});
+      }
+    }
+  }
+
+  bool can_see_partial_chunk(const Record& record) {
+    const Call& call =
+        record.has_transfer() ? record.transfer() : record.call();
+    return history_.chunk_size > kMaxAtomicChunkSize &&
+           nodes_[record.node()].data_changes.count_overlaps(get_window(call)) >
+               0;
+  }
+
   bool is_informative(const Record& record) {
     if (record.kind() < Record::WRITE) {
       return !has_unknown_outcome(record.call());
     }
-    // A call with a path that fails with these has no effect.
-    if (record.call().error() == ESTALE || has_lookup_error(record.call())) {
-      return false;
-    }
+    if (has_no_effect(record.call())) return false;
     const bool adds_entry_to_subdirectory =
         (record.create() || record.kind() == Record::SYMLINK)
             ? parse_path(record.path()).parent != kNoName
@@ -236,7 +277,9 @@ class Preparation {
   void add_chunk_count(Operation& operation) {
     const Record& record = *operation.record;
     operation.chunk_count = record.size() / history_.chunk_size;
-    if (record.size() % history_.chunk_size != 0) {
+    if (record.size() % history_.chunk_size != 0 &&
+        !(record.size() % kMaxAtomicChunkSize == 0 &&
+          can_see_partial_chunk(record))) {
       report("P4",
              fmt::format("the size is not a multiple of chunk_size={}",
                          history_.chunk_size),
@@ -267,8 +310,9 @@ class Preparation {
       }
       if (writer_ids.size() == 1) {
         add_committed_chunk(operation, index, writers_.at(writer_ids[0]));
-      } else if (index > 0 || nodes_[record.node()].overwrites.count_overlaps(
-                                  *operation.transfer) == 0) {
+      } else if (!can_see_partial_chunk(record) &&
+                 (index > 0 || nodes_[record.node()].overwrites.count_overlaps(
+                                   *operation.transfer) == 0)) {
         report("P4", fmt::format("chunk {} is torn", index), {&record});
       }
     }
@@ -311,6 +355,7 @@ class Preparation {
   const GroupHistory& history_;
   std::vector<Violation>& violations_;
   std::map<std::string, NodeActivity> nodes_;
+  WindowIndex mutations_;
   std::vector<Operation> operations_;
   absl::flat_hash_map<uint64_t, OperationIndex> writers_;
 };

@@ -112,6 +112,9 @@ class RecorderThread {
     const bool is_read_only = group_id % 2 == 1 && draw_below(25) > 0;
     while (true) {
       const auto kind = static_cast<Record::Kind>(kind_distribution_(random_));
+      if (kind == Record::WRITE && options_.skips_large_writes &&
+          get_chunk_size(group_id) > kMaxAtomicChunkSize)
+        continue;
       if (!is_read_only || kind < Record::WRITE) return kind;
     }
   }

@@ -23,6 +23,8 @@ struct RecorderOptions {
   uint64_t concurrent_group_count = 3;
   std::chrono::seconds group_lifetime{30};
   bool uses_realtime_clock = false;
+  // For a recorder that gets killed, whose write could leave a part of a chunk.
+  bool skips_large_writes = false;
   // The longest random delay between two calls of a thread.
   std::chrono::microseconds max_delay{1000};
 };

@@ -30,8 +30,8 @@ def wait_for_records(run: HistoryRun, size: int) -> None:
 
 
 def test_local_file_system_has_no_violation(run: HistoryRun, test_directory: Path) -> None:
-    paused, killed, *_ = [run.start_recorder("local", test_directory, *RECORDER_OPTIONS)
-                          for _ in range(4)]
+    paused, *_ = [run.start_recorder("local", test_directory, *RECORDER_OPTIONS) for _ in range(3)]
+    killed = run.start_recorder("local", test_directory, *RECORDER_OPTIONS, "--no-large-writes")
     wait_for_records(run, 1_000_000)
     paused.send_signal(signal.SIGSTOP)
     killed.kill()

@@ -195,6 +195,35 @@ def test_mount_survives_lookups_of_the_old_name(mounts: list[Path], tmp_path: Pa
             subprocess.run(["umount", "--lazy", read_path(descriptor) / "cache"], check=False)
 
 
+@requires_root
+@pytest.mark.parametrize("remove_name", [os.rmdir, lambda path: path.rename(path.with_name("own"))],
+                         ids=["rmdir", "rename"])
+def test_mount_survives_a_removal_that_loses_to_the_rename(
+        mounts: list[Path], tmp_path: Path, remove_name: Callable[[Path], object]) -> None:
+    a, b = mounts
+    (b / "0/cache").mkdir(parents=True)
+    # Both local calls fail, because their directories are not empty.
+    (b / "own/file").mkdir(parents=True)
+    (tmp_path / "frame").touch()
+    subprocess.run(["mount", "--bind", tmp_path, a / "0/cache"], check=True)
+
+    def try_removal() -> None:
+        with pytest.raises(OSError) as raised:
+            remove_name(a / str(index))
+        assert raised.value.errno in (errno.ENOTEMPTY, errno.ENOENT)
+
+    with open_descriptor(a / "0", os.O_DIRECTORY) as descriptor:
+        try:
+            for index in range(ROUND_COUNT):
+                with ThreadPoolExecutor() as executor:
+                    rename = executor.submit((b / str(index)).rename, b / str(index + 1))
+                    while not rename.done():
+                        try_removal()
+                assert os.listdir(a / f"{index + 1}/cache") == ["frame"]
+        finally:
+            subprocess.run(["umount", "--lazy", read_path(descriptor) / "cache"], check=False)
+
+
 @pytest.mark.parametrize("target_parent", [".", "running"])
 def test_each_directory_is_renamed_once(any_mounts: list[Path], target_parent: str) -> None:
     (any_mounts[0] / "running").mkdir()

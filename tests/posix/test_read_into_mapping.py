@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import re
 import time
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -147,3 +148,28 @@ def test_stores_to_held_pages_are_no_loss(paths: list[Path], truncating_index: i
             paths[0].stat()
         mapping.flush()
     assert paths[1].read_bytes()[:PAGE_SIZE] == b"b" * PAGE_SIZE
+
+
+@requires_held_pages
+def test_program_with_held_pages_runs_right_after_its_close(paths: list[Path]) -> None:
+    program = Path("/bin/true").read_bytes() + bytes(16 * PAGE_SIZE)
+    for _ in range(200):
+        with open_descriptor(paths[0], os.O_RDWR | os.O_CREAT) as descriptor:
+            os.fchmod(descriptor, 0o755)
+            os.ftruncate(descriptor, len(program))
+            with mmap.mmap(descriptor, len(program)) as mapping:
+                mapping[:] = program
+        os.waitpid(os.posix_spawn(paths[0], [paths[0]], {}), 0)
+        paths[0].unlink()
+
+
+@requires_held_pages
+def test_direct_descriptor_is_not_spliced(cluster: FaultCluster, paths: list[Path]) -> None:
+    paths[0].write_bytes(bytes(PAGE_SIZE))
+    with (open_descriptor(paths[0], os.O_RDWR | os.O_DIRECT) as descriptor,
+          mmap.mmap(descriptor, PAGE_SIZE) as mapping):
+        mapping[0] = 0
+        mapping.flush()
+    url = re.findall(r"serving (http://\S+/metrics)", cluster.read_log("mount-0"))[-1]
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+        assert b"fuse.page_splice_timed_out" not in response.read()

@@ -49,6 +49,21 @@ def test_each_file_is_renamed_once(mounts, flags):
     assert sum(run_in_parallel(claim_jobs, mounts)) == JOB_COUNT
 
 
+def test_directory_is_never_its_own_conflict(cluster):
+    a, b = cluster.get_mount_paths()
+    (a / "left").mkdir()
+
+    def move_directory(root):
+        for _ in range(150):
+            for source, target in (("left", "right"), ("right", "left")):
+                try:
+                    rename_with_flags(root / source, root / target, RENAME_NOREPLACE)
+                except OSError as error:
+                    assert error.errno == errno.ENOENT
+
+    run_in_parallel(move_directory, [a, b])
+
+
 def test_no_exchange_of_files_with_hard_links_is_lost(mounts):
     for name in ("left", "right"):
         (mounts[0] / name).write_text(name)

@@ -3,51 +3,41 @@ mmap, and no call fails (P1).
 """
 
 import mmap
-import multiprocessing
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from case_calls import read_file, try_call, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_mounts
+from case_calls import try_call
+from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from fault_cluster import FaultCluster
 
-FRAME_SIZE = 512 * KIB
-ROUND_COUNT = 20
-
-
-def map_repeatedly(path: str) -> None:
-    with open(path, "rb") as file:
-        while True:
-            mmap.mmap(file.fileno(), FRAME_SIZE, prot=mmap.PROT_READ).close()
-            time.sleep(0.002)
+DATA = b"n" * 64 * KIB
 
 
-def read_frame(source_path: str, target_path: str) -> None:
+def read_frame(cluster: FaultCluster, source_path: Path, target_path: Path) -> None:
     with (open(source_path, "rb", 0) as source, open(target_path, "r+b") as target,
-          mmap.mmap(target.fileno(), FRAME_SIZE) as mapping):
-        mapping[:] = b"\xff" * FRAME_SIZE
-        assert os.preadv(source.fileno(), [mapping], 0) == FRAME_SIZE
+          mmap.mmap(target.fileno(), 0) as mapping, ThreadPoolExecutor() as executor):
+        mapping[:] = b"s" * len(DATA)
+        with cluster.pause_processes("mount-1"):
+            reading = executor.submit(os.preadv, source.fileno(), [mapping], 0)
+            time.sleep(0.2)
+            if not IS_CONTROL:
+                mmap.mmap(target.fileno(), 0).close()
+        assert reading.result() == len(DATA)
         mapping.flush()
 
 
 def run_case() -> bool:
-    """The control reads through the mount of the mapping."""
-    with start_mounts("--size", "256M") as (_, a, b):
-        write_file(a + "/frame", bytes(FRAME_SIZE))
-        viewer = multiprocessing.Process(target=map_repeatedly, args=(a + "/frame",), daemon=True)
-        viewer.start()
-        try:
-            for index in range(ROUND_COUNT):
-                data = bytes([1 + index]) * FRAME_SIZE
-                write_file(b + "/source", data)
-                outcome = try_call(read_frame, (a if IS_CONTROL else b) + "/source", a + "/frame")
-                assert outcome == "ok" or not IS_CONTROL, outcome
-                if outcome == "ok" and read_file(b + "/frame") != data:
-                    print(f"round {index} has old bytes after msync and close")
-                    return True
-        finally:
-            viewer.kill()
-            viewer.join()
-    return False
+    """A pause of B makes the read slow. The control leaves out the second mmap."""
+    with start_cluster(mounts=2, size="256M") as cluster:
+        a, b = cluster.get_mount_paths()
+        (a / "frame").write_bytes(bytes(len(DATA)))
+        (b / "source").write_bytes(DATA)
+        outcome = try_call(read_frame, cluster, b / "source", a / "frame")
+        is_intact = (b / "frame").read_bytes() == DATA
+    print(f"msync and close: {outcome}, is_intact={is_intact}")
+    return not is_intact and (outcome == "ok" or IS_CONTROL)
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ import errno
 import multiprocessing
 import os
 import time
+from pathlib import Path
 
 from case_calls import libc
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
@@ -27,22 +28,27 @@ def alternate_names(mount):
         os.rmdir(mount / "target")
 
 
+def run_renames(a: Path, b: Path) -> bool:
+    """Returns whether a rename on `a` gave EEXIST."""
+    process = multiprocessing.Process(target=alternate_names, args=(b,))
+    process.start()
+    try:
+        deadline = time.monotonic() + DURATION_SECONDS
+        while time.monotonic() < deadline:
+            if libc.renameat2(AT_FDCWD, bytes(a / "source"), AT_FDCWD, bytes(a / "target"),
+                              RENAME_NOREPLACE) and ctypes.get_errno() == errno.EEXIST:
+                print("renameat2 gave EEXIST")
+                return True
+    finally:
+        process.kill()
+        process.join()
+    return False
+
+
 def run_case():
     with start_cluster(mounts=2, size="64M") as cluster:
         a, b = cluster.get_mount_paths()
-        process = multiprocessing.Process(target=alternate_names, args=(a if IS_CONTROL else b,))
-        process.start()
-        try:
-            deadline = time.monotonic() + DURATION_SECONDS
-            while time.monotonic() < deadline:
-                if libc.renameat2(AT_FDCWD, bytes(a / "source"), AT_FDCWD, bytes(a / "target"),
-                                  RENAME_NOREPLACE) and ctypes.get_errno() == errno.EEXIST:
-                    print("renameat2 gave EEXIST")
-                    return True
-        finally:
-            process.kill()
-            process.join()
-    return False
+        return run_renames(a, a if IS_CONTROL else b)
 
 
 if __name__ == "__main__":
