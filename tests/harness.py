@@ -1,5 +1,6 @@
 """Runs arenafs clusters on this machine, through the public commands only."""
 
+import ctypes
 import json
 import os
 import re
@@ -26,6 +27,7 @@ SMALL_FARM = ("--threads", "2", "--input-size", "8MiB", "--modules", "64",
               "--min-frame-size", "20KB", "--max-frame-size", "2MB")
 CRASH_PATTERN = re.compile(
     r"CHECK\(.*\) failed|terminate called|(ERROR|WARNING): \w+Sanitizer|runtime error:")
+LIBC = ctypes.CDLL(None)
 
 Argument = str | int | Path
 Value = TypeVar("Value")
@@ -62,6 +64,14 @@ def get_process_state(pid: int) -> str:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0]
     except (FileNotFoundError, ProcessLookupError):
         return "X"
+
+
+def list_thread_ids(pid: int) -> list[int]:
+    return list(map(int, os.listdir(f"/proc/{pid}/task")))
+
+
+def get_thread_states(pid: int) -> set[str]:
+    return set(map(get_process_state, list_thread_ids(pid)))
 
 
 def list_mount_points(directory: Path) -> list[Path]:
@@ -182,8 +192,15 @@ class Cluster:
                 os.close(descriptor)
 
     def pause(self, *names: str) -> None:
+        """Returns when no thread of the processes can run in user mode before resume()."""
         self.send_signal(signal.SIGSTOP, *names)
-        wait_until(lambda: all(get_process_state(self.get_pid(name)) == "T" for name in names),
+        pids = list(map(self.get_pid, names))
+        # The kernel gives that signal to the main thread, which does not handle it in state D.
+        for pid in pids:
+            for thread_id in list_thread_ids(pid):
+                LIBC.tgkill(pid, thread_id, signal.SIGSTOP)
+        # A thread in state D can be waiting for a stopped one. It stops when its call returns.
+        wait_until(lambda: all(get_thread_states(pid).isdisjoint("RS") for pid in pids),
                    f"{names} stopped")
 
     def resume(self, *names: str) -> None:

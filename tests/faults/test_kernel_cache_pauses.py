@@ -9,7 +9,7 @@ import time
 import pytest
 
 from file_agent import FileAgent
-from harness import get_process_state, wait_until
+from harness import get_process_state, get_thread_states, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/proc/self/stack"),
                                 reason="a mount that cannot read /proc/PID/stack sets no timeouts")
@@ -61,7 +61,7 @@ class PausedReader:
         inode_id = (self.other_root / path).stat().st_ino
         staged_path.write_text(f"{moment} {kind} {inode_id} {continued_pid}")
         staged_path.rename(self._trigger_path)
-        wait_until(lambda: get_process_state(self.cluster.get_pid("mount-0")) == "T",
+        wait_until(lambda: "T" in get_thread_states(self.cluster.get_pid("mount-0")),
                    "the daemon sent a timeout")
 
     def apply_change(self, change):
