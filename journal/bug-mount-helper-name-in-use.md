@@ -16,6 +16,16 @@ the first.
 A later test, by a model, saw the helper fence a mount that `arenafs mount` had started, which took no lock, and two helpers stack on one mount point, which both had found unused.
 
 **Fix.** Every mount holds a shared lock on its key file, which needs no privilege and which no other user can take. The helper passes `--exclusive`, which refuses a
-locked key. A manual mount without that flag still replaces the holder, and a copy of the key file hides a manual mount. The helper also locks the mount point until it is mounted.
+locked key. A manual mount without that flag still replaces the holder. The helper also locks the mount point until it is mounted.
 
 The same test covers both.
+
+## A copy of the key file
+
+**Fix.** Every mount also holds an empty memory file whose name is a keyed hash of its key. `--exclusive` searches the links in `/proc/PID/fd` for it. Only root and the
+mount's user can read those, so nobody else learns the name. The lock on the key file remains, for a process that `/proc` does not show. A mount in another container
+with its own copy of the key is like one on another machine.
+
+**Rejected on paper.** An abstract socket, or a lock on a file that every user can read: `/proc` lists both to everyone, so any user could block the next mount.
+
+**Test.** The same script, in which the helper exited with 0 and the manual mount gave EIO. **Cost.** `--exclusive` reads one link per open descriptor on the machine.

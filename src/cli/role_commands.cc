@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/key_file.h"
+#include "cli/name_lock.h"
 #include "config/config_file.h"
 #include "fuse/mount.h"
 #include "metadata_server/memory_limit.h"
@@ -152,9 +153,9 @@ void add_mount_command(CLI::App& app) {
     }
     ASSIGN_OR_RETURN(const Credentials credentials,
                      load_member_credentials(config, arguments->principal));
-    ASSIGN_OR_RETURN(const Descriptor name_lock,
-                     lock_member_name(config, arguments->principal.name,
-                                      arguments->is_exclusive));
+    ASSIGN_OR_RETURN(
+        const NameLock name_lock,
+        lock_member_name(config, credentials, arguments->is_exclusive));
     return run_mount(config, credentials, arguments->options);
   });
   add_name_option(command, "--name", arguments->principal.name,

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <sodium.h>
+#include <unistd.h>
 
 #include "cli/cluster/ports.h"
 #include "cli/cluster/process.h"

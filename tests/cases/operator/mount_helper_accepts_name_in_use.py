@@ -1,5 +1,6 @@
-"""mount.arenafs accepts a name in use on this machine, through a copy of the configuration or of a
-mount that it has not started, which then fails with EIO. Concurrent helpers share a mount point.
+"""mount.arenafs accepts a name in use on this machine, through a copy of the configuration, or of a
+mount that it has not started, with its key file or a copy (N115). The earlier mount then fails with
+EIO. Concurrent helpers share a mount point.
 """
 
 import os
@@ -26,7 +27,7 @@ def run_case():
         for name in ("render-001", "render-002", "render-003"):
             cluster.run_command("keygen", "--mount", name)
         mount_points = {name: cluster.directory / name
-                        for name in ("first", "second", "third", "contended")}
+                        for name in ("first", "second", "third", "fourth", "contended")}
         for mount_point in mount_points.values():
             mount_point.mkdir()
         source = f"arenafs:{cluster.load_config()['volume_id']}"
@@ -41,10 +42,16 @@ def run_case():
             assert start_helper("first", "render-001").wait(60) == 0
             # A second file for the same volume, as another kernel_cache mode needs.
             copy_path = cluster.write_config_variant("copy.toml", {})
+            key_directory = cluster.load_config()["key_directory"]
+            shutil.copytree(cluster.directory / key_directory, cluster.directory / "copied-keys")
+            copied_keys_path = cluster.write_config_variant(
+                "copied-keys.toml", {f'"{key_directory}"': '"copied-keys"'})
             helpers = [
                 start_helper("second", "render-001",
                              cluster.config_path if IS_CONTROL else copy_path),
                 start_helper("third", "mount-0"),
+                start_helper("fourth", "mount-0",
+                             cluster.config_path if IS_CONTROL else copied_keys_path),
                 start_helper("contended", "render-002"),
                 start_helper("contended", "render-003"),
             ]
@@ -52,7 +59,8 @@ def run_case():
             outcomes = [try_call(os.mkdir, root / f"directory-{index}") for index, root
                         in enumerate((mount_points["first"], cluster.get_mount_path(0)))]
             print(f"exit codes: {exit_codes}; mkdir on the earlier mounts: {outcomes}")
-            return exit_codes not in ([32, 32, 0, 32], [32, 32, 32, 0]) or outcomes != ["ok", "ok"]
+            return (exit_codes not in ([32, 32, 32, 0, 32], [32, 32, 32, 32, 0])
+                    or outcomes != ["ok", "ok"])
         finally:
             for mount_point in (*mount_points.values(), mount_points["contended"]):
                 subprocess.run(["umount", "--lazy", mount_point], stderr=subprocess.DEVNULL)
