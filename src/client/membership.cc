@@ -169,6 +169,18 @@ Task<Result<void>> Membership::join() {
   co_return {};
 }
 
+void Membership::update_epoch_expiry(const proto::Renewed& renewed,
+                                     TimePoint send_time) {
+  const Duration epoch_lease(renewed.epoch_lease_ns());
+  const TimePoint expiry = send_time + epoch_lease + kEpochExpiryMargin;
+  if (renewed.has_epoch_lease_ns() && epoch_lease == 0s) {
+    epoch_expiry_ = std::min(epoch_expiry_, expiry);
+    return;
+  }
+  previous_epoch_lapse_time_ = get_epoch_lapse_time();
+  epoch_expiry_ = renewed.has_epoch_lease_ns() ? expiry : kNoDeadline;
+}
+
 Task<Result<TimePoint>> Membership::renew() {
   const Generation generation = generation_;
   proto::MetadataRequest request;
@@ -203,10 +215,7 @@ Task<Result<TimePoint>> Membership::renew() {
   const proto::Renewed& renewed = response.get_value().renewed();
   const Duration membership_lease(renewed.membership_lease_ns());
   lease_expiry_ = send_time + membership_lease;
-  if (const Duration epoch_lease(renewed.epoch_lease_ns()); epoch_lease > 0s) {
-    previous_epoch_lapse_time_ = get_epoch_lapse_time();
-    epoch_expiry_ = send_time + epoch_lease + kEpochExpiryMargin;
-  }
+  update_epoch_expiry(renewed, send_time);
   last_error_ = {ErrorCode::kSuspended, "the membership lease has lapsed"};
   observer_->complete_renewal(request.renew(), renewed, send_time);
   state_changed_.notify_all();

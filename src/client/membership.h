@@ -58,12 +58,13 @@ class Membership {
   TimePoint get_lease_expiry() const { return lease_expiry_; }
   // Returns when the lease last began, or resumed after a lapse.
   TimePoint get_live_start_time() const { return live_start_time_; }
-  // Returns a value that changes whenever the store has been unable to confirm
-  // its epoch for so long that a restore can have replaced it. The lease
-  // continues, but the store answers no query.
+  // Whether the store has been unable to confirm its epoch for so long that a
+  // restore can have replaced it. The lease continues, but the store answers no
+  // query.
+  bool has_epoch_lapsed() const { return runtime_.get_time() >= epoch_expiry_; }
+  // Returns a value that changes with each such lapse.
   TimePoint get_epoch_lapse_time() const {
-    return runtime_.get_time() >= epoch_expiry_ ? epoch_expiry_
-                                                : previous_epoch_lapse_time_;
+    return has_epoch_lapsed() ? epoch_expiry_ : previous_epoch_lapse_time_;
   }
   // Of a join or a renewal.
   const Error& get_last_error() const { return last_error_; }
@@ -101,6 +102,7 @@ class Membership {
   // Ends the requests in flight whenever the lease lapses.
   Task<void> cancel_requests_on_lapse();
   Task<Result<void>> join();
+  void update_epoch_expiry(const proto::Renewed& renewed, TimePoint send_time);
   // Returns the time of the next renewal.
   Task<Result<TimePoint>> renew();
 

@@ -195,18 +195,39 @@ void PageCache::invalidate_attributes(fuse_ino_t node) {
 Task<void> PageCache::wait_for_lease(InodeId inode_id, bool is_page_fault,
                                      std::optional<uint64_t> end_offset) {
   COUNT_EVENT("fuse.page_request_delayed");
-  const std::shared_ptr<OpenFile> file = find_file(inode_id);
   const Duration timeout =
       is_page_fault ? kPageFaultTimeout : lease_duration_ - kCallFailureMargin;
   while (!client_.get_membership().is_live() && !is_stopping_ &&
          runtime_.get_time() < last_live_time_ + timeout) {
     co_await runtime_.sleep_for(kLeasePollInterval);
-    // An invalidation stops at the page that this READ has locked.
-    if (file->expiry_count > 0 && end_offset) {
-      runtime_.spawn(send_invalidation(inode_id, *end_offset, /*length=*/0));
-      end_offset.reset();
-    }
+    expire_later_pages(inode_id, end_offset);
   }
+}
+
+bool PageCache::must_outlast_outage(InodeId inode_id) const {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  return file && file->has_epoch_lapsed;
+}
+
+Task<bool> PageCache::wait_for_epoch(InodeId inode_id,
+                                     std::optional<uint64_t> end_offset,
+                                     absl::FunctionRef<bool()> is_abandoned) {
+  COUNT_EVENT("fuse.page_request_delayed");
+  const Membership& membership = client_.get_membership();
+  do {
+    if (is_stopping_ || is_abandoned()) co_return false;
+    co_await runtime_.sleep_for(kLeasePollInterval);
+    expire_later_pages(inode_id, end_offset);
+  } while (membership.is_live() && membership.has_epoch_lapsed());
+  co_return true;
+}
+
+void PageCache::expire_later_pages(InodeId inode_id,
+                                   std::optional<uint64_t>& end_offset) {
+  const std::shared_ptr<OpenFile> file = find_file(inode_id);
+  if (!file || file->expiry_count == 0 || !end_offset) return;
+  runtime_.spawn(send_invalidation(inode_id, *end_offset, /*length=*/0));
+  end_offset.reset();
 }
 
 Task<Result<void>> PageCache::begin_readahead() {
@@ -339,6 +360,7 @@ Task<void> PageCache::run_lease_watch() {
                                     membership.get_live_start_time()));
   };
   auto live_period = get_live_period();
+  TimePoint epoch_lapse_time = membership.get_epoch_lapse_time();
   while (!files_.empty() && !is_stopping_) {
     const bool is_live = membership.is_live();
     const auto previous_period =
@@ -346,6 +368,13 @@ Task<void> PageCache::run_lease_watch() {
     if (previous_period && previous_period != live_period) {
       for (const auto& [inode_id, file] : files_) {
         if (file->can_have_pages) runtime_.spawn(expire_pages(inode_id, file));
+      }
+    }
+    if (is_live && membership.has_epoch_lapsed() &&
+        epoch_lapse_time != membership.get_epoch_lapse_time()) {
+      epoch_lapse_time = membership.get_epoch_lapse_time();
+      for (const auto& [inode_id, file] : files_) {
+        file->has_epoch_lapsed = file->can_have_pages;
       }
     }
     TimePoint deadline = runtime_.get_time() + kLeasePollInterval;

@@ -88,6 +88,17 @@ class PageCache {
   Task<void> wait_for_lease(InodeId inode_id, bool is_page_fault,
                             std::optional<uint64_t> end_offset);
 
+  // Whether a lapse of the store epoch has dropped pages of the open inode.
+  // Programs could have used those throughout an outage of the array, so a
+  // timeout must not fail their page faults.
+  bool must_outlast_outage(InodeId inode_id) const;
+  // Delays a request for pages while the store epoch has lapsed under a live
+  // lease, and drops the pages above `end_offset` meanwhile. Returns false
+  // once `is_abandoned` returns true, or the mount stops.
+  Task<bool> wait_for_epoch(InodeId inode_id,
+                            std::optional<uint64_t> end_offset,
+                            absl::FunctionRef<bool()> is_abandoned);
+
   // Call them around each READ of several pages. Those requests take the
   // kernel's background slots, which RELEASE needs too. So the first fails
   // while many make no progress, after which the kernel reads single pages on
@@ -114,6 +125,7 @@ class PageCache {
     bool is_revalidating = false;
     // The invalidations for the end of a lease that have not completed.
     uint64_t expiry_count = 0;
+    bool has_epoch_lapsed = false;
     // The drops of all pages that opens and locks wait for.
     uint64_t requested_drop_count = 0;
     uint64_t completed_drop_count = 0;
@@ -144,6 +156,10 @@ class PageCache {
   // For an inode that the daemon cannot refresh. Requires that the pages with
   // zeros above an earlier size were dropped.
   Task<Result<void>> raise_size(InodeId inode_id);
+  // An invalidation stops at the page that a waiting READ has locked. If one
+  // is pending, this drops the pages above `end_offset`, and resets it.
+  void expire_later_pages(InodeId inode_id,
+                          std::optional<uint64_t>& end_offset);
   Task<void> run_revalidation();
   Task<void> revalidate_file(InodeId inode_id, std::shared_ptr<OpenFile> file);
   Task<void> run_lease_watch();

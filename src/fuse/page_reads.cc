@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
+#include <fstream>
 
 #include "base/counter.h"
 #include "client/membership.h"
@@ -76,6 +78,41 @@ Task<bool> wait_for_lease(Request request, InodeId inode_id, uint64_t offset,
   co_return membership.is_live();
 }
 
+// Whether the caller has exited or has a fatal signal. Any other signal would
+// be followed by SIGBUS, but FUSE does not tell them apart.
+bool is_abandoned(Request request) {
+  const pid_t thread_id = request.get_context().pid;
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  bool has_memory = false;
+  for (std::string name, value;
+       status >> name && std::getline(status, value);) {
+    has_memory |= name == "VmSize:";
+    if (name != "SigPnd:") continue;
+    const uint64_t signals = std::strtoull(value.c_str(), nullptr, 16);
+    return !has_memory || ((signals >> (SIGKILL - 1)) & 1) != 0;
+  }
+  return fuse_req_interrupted(request.get()) != 0 ||
+         (thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH);
+}
+
+// Delays a READ whose failure can raise SIGBUS, if the mount can have dropped
+// its page in an outage of the array. Returns true if it must be repeated.
+Task<bool> wait_for_array(Request request, InodeId inode_id, uint64_t offset,
+                          uint64_t length, int open_flags) {
+  FileSystem& file_system = request.get_file_system();
+  if (!is_single_page(length) ||
+      !file_system.pages.must_outlast_outage(inode_id)) {
+    co_return false;
+  }
+  const Origin origin = co_await find_origin(request, open_flags);
+  if (origin == Origin::kReadingCall) co_return false;
+  const auto must_end = [&] {
+    return file_system.is_draining() || is_abandoned(request);
+  };
+  co_return co_await file_system.pages.wait_for_epoch(inode_id, offset + length,
+                                                      must_end);
+}
+
 // Whether the READ may get a short reply although the kernel's size can
 // exceed it. That leaves zeros in the page, which only a mapping expects.
 Task<bool> can_force_short_read(Request request, uint64_t length,
@@ -134,7 +171,10 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
     Result<BufferList> result =
         co_await file_system.client.read(handle.file, offset, length);
     if (result.has_error()) {
-      const bool has_resumed = co_await wait_for_lease(
+      const auto wait_for_service = result.has_error(ErrorCode::kTimeout)
+                                        ? wait_for_array
+                                        : wait_for_lease;
+      const bool has_resumed = co_await wait_for_service(
           request, inode_id, offset, length, open_flags);
       if (!has_resumed) co_return result.get_error();
       CO_RETURN_IF_ERROR(

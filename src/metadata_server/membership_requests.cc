@@ -152,8 +152,7 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   const LeaseDurations leases = get_grantable_leases(term.state, term.timers);
   renewed.set_membership_lease_ns(leases.membership.count());
   const TimePoint epoch_expiry = term.watermark_waits.get_epoch_expiry();
-  if (epoch_expiry > now)
-    renewed.set_epoch_lease_ns((epoch_expiry - now).count());
+  renewed.set_epoch_lease_ns((std::max(epoch_expiry, now) - now).count());
   // No cache lease may outlast the store epoch. A very short one would only
   // cause more renewals.
   const TimePoint expiry = std::min(now + leases.cache, epoch_expiry);
