@@ -15,6 +15,7 @@
 #include "fuse/rename_lookups.h"
 #include "fuse/request_reader.h"
 #include "fuse/set_group_id.h"
+#include "fuse/truncation_check.h"
 #include "protocol/file_mode.h"
 #include "protocol/limits.h"
 #include "protocol/quota.h"
@@ -231,25 +232,6 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   }
   co_return co_await request.get_client().set_attributes(std::move(update),
                                                          file);
-}
-
-// Returns false if the truncation can be the rollback of a failed write, and
-// would change nothing. Fails if such a one would change the size.
-Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
-                                    uint64_t size, const fuse_file_info& info) {
-  FileSystem& file_system = request.get_file_system();
-  // A rollback has the size that the kernel has cached.
-  if (file_system.truncations.consume_check(inode_id, request.get_context().pid,
-                                            {info.fh, info.lock_owner}) ||
-      info.fh == 0 ||
-      !file_system.kernel_inodes.was_size(to_integer(inode_id), size)) {
-    co_return true;
-  }
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      co_await file_system.client.get_attributes(inode_id));
-  if (attributes.size() == size) co_return false;
-  co_return make_error(ErrorCode::kNotPermitted,
-                       "the rollback of a failed write is refused");
 }
 
 // Completes once the client has the stores that a change of `fields` follows.

@@ -5,6 +5,7 @@
 #include "fuse/operations.h"
 #include "fuse/owner_check.h"
 #include "fuse/request_filter.h"
+#include "fuse/truncation_check.h"
 #include "protocol/quota.h"
 
 namespace arenafs::fuse {
@@ -50,14 +51,7 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
   CO_RETURN_IF_ERROR(check_name(name));
   FileSystem& file_system = request.get_file_system();
   if (name == "security.capability") {
-    file_system.truncations.record_check(get_inode_id(inode),
-                                         request.get_context().pid);
-    // This request precedes a truncate(2), which would hide a newer size.
-    if (!file_system.is_open(get_inode_id(inode))) {
-      file_system.kernel_inodes.expect_truncation(inode);
-      CO_RETURN_IF_ERROR(co_await file_system.kernel_inodes.wait_for_refresh(
-          inode, KernelInodes::Usage::kPermissions, request.get_context().pid));
-    }
+    CO_RETURN_IF_ERROR(co_await prepare_truncation(request, inode));
   }
   Result<std::string> result = co_await read_extended_attribute(
       file_system.client, get_inode_id(inode), name);

@@ -203,6 +203,12 @@ void KernelInodes::confirm_permissions(fuse_ino_t node) {
   }
 }
 
+Task<bool> KernelInodes::pass_lock(fuse_ino_t node) {
+  const LockBarrier::Outcome outcome =
+      co_await barrier_.run_by_path(node, pass_inode_lock, kLockTimeout);
+  co_return outcome == LockBarrier::Outcome::kPassed;
+}
+
 bool KernelInodes::are_permissions_unverified(fuse_ino_t node) const {
   const auto position = inodes_.find(node);
   return position != inodes_.end() && position->second.is_unverified &&
@@ -269,10 +275,8 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
   // the lock is free, no mutation remains that was checked by the old owner.
   if (has_hidden_callers_ && outcome == RefreshOutcome::kVerified &&
       !(is_directory ? is_owner_certain(node) : is_access_certain(node))) {
-    const LockBarrier::Outcome lock_outcome =
-        co_await barrier_.run_by_path(node, pass_inode_lock, kLockTimeout);
-    if (lock_outcome == LockBarrier::Outcome::kPassed)
-      confirm_permissions(node);
+    const bool has_passed = co_await pass_lock(node);
+    if (has_passed) confirm_permissions(node);
   }
   forget_lookups(node, 1);
   refreshing_nodes_.erase(node);

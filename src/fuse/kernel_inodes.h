@@ -131,6 +131,9 @@ class KernelInodes {
   // Call it during a mutation. The kernel holds the inode's lock from its check
   // to the reply, so the next one is checked against every completed refresh.
   void confirm_permissions(fuse_ino_t node);
+  // Takes and releases the kernel's lock of `node`. Returns false after a short
+  // timeout, or if the daemon cannot open the inode.
+  Task<bool> pass_lock(fuse_ino_t node);
   // Whether the last refresh could not reach the kernel's inode.
   bool is_unverified(fuse_ino_t node) const {
     const auto position = inodes_.find(node);

@@ -41,5 +41,26 @@ TEST(TruncationFilterTest, FailureKeepsTheChecksOfOtherSources) {
       filter.consume_check(kInodeId, 0, {.handle_id = 1, .lock_owner = 2}));
 }
 
+TEST(TruncationFilterTest, CheckOfAnotherCallerKeepsTheFailure) {
+  TruncationFilter filter;
+  filter.add_inode(kInodeId);
+  filter.record_failure(kInodeId, 0, kSource);
+  const uint64_t first_failure_id =
+      filter.find_failure_id(kInodeId).value_or(0);
+  filter.record_failure(kInodeId, 0, kSource);
+  filter.record_check(kInodeId, 0);
+  filter.remove_failure(kInodeId, first_failure_id);
+  EXPECT_FALSE(filter.consume_check(kInodeId, 0, kSource));
+  EXPECT_TRUE(filter.consume_check(kInodeId, 0, kSource));
+}
+
+TEST(TruncationFilterTest, SizeOfAnEarlierCheckIsIgnored) {
+  TruncationFilter filter;
+  const uint64_t first_check_id = filter.record_check(kInodeId, 0);
+  filter.record_size(kInodeId, filter.record_check(kInodeId, 0), /*size=*/2);
+  filter.record_size(kInodeId, first_check_id, /*size=*/1);
+  EXPECT_EQ(filter.find_size(kInodeId, 0), 2u);
+}
+
 }  // namespace
 }  // namespace arenafs::fuse

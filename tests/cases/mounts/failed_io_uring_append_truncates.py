@@ -18,21 +18,25 @@ CONFIRMED_DATA = b"b" * (1000 * KIB)
 RECORD = b"a" * (64 * KIB)
 
 
-def write_with_io_uring(descriptor, data):
+def submit_write(descriptor: int, address: int, length: int) -> int:
     """Returns the byte count or the negative errno."""
     parameters = ctypes.create_string_buffer(120)
     ring = libc.syscall(IO_URING_SETUP, 1, parameters)
     tail_offset, cqes_offset = (struct.unpack_from("I", parameters, offset)[0]
                                 for offset in (44, 100))
-    buffer = ctypes.create_string_buffer(data)
     with mmap.mmap(ring, 4096) as rings, mmap.mmap(ring, 4096, offset=IORING_OFF_SQES) as entries:
-        struct.pack_into("BBHiqQI", entries, 0, IORING_OP_WRITE, 0, 0, descriptor, -1,
-                         ctypes.addressof(buffer), len(data))
+        struct.pack_into("BBHiqQI", entries, 0, IORING_OP_WRITE, 0, 0, descriptor, -1, address,
+                         length)
         struct.pack_into("I", rings, tail_offset, 1)
         libc.syscall(IO_URING_ENTER, ring, 1, 1, 1, 0, 0)
-        result = struct.unpack_from("i", rings, cqes_offset + 8)[0]
+        result: int = struct.unpack_from("i", rings, cqes_offset + 8)[0]
     os.close(ring)
     return result
+
+
+def write_with_io_uring(descriptor: int, data: bytes) -> int:
+    buffer = ctypes.create_string_buffer(data)
+    return submit_write(descriptor, ctypes.addressof(buffer), len(data))
 
 
 def write_synchronously(descriptor, data):

@@ -21,10 +21,13 @@ def append_records(open_log, stop_requested):
         libc.close(descriptor)
 
 
-def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = False) -> bool:
+def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = False,
+                          is_unreachable: bool = False) -> bool:
     with start_cluster(mounts=2 if has_remote_writer else 1) as cluster:
         if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+            prefix = ("setpriv", "--bounding-set=-dac_read_search") if is_unreachable else ()
+            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
+                                      *prefix)
         directory = cluster.get_mount_path(0) / "logs"
         directory.mkdir()
         write_file(directory / "frame", bytes(MIB - 8 * KIB if has_remote_writer else MIB))
@@ -33,6 +36,9 @@ def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = Fal
         cluster.run_command("quota", "set", directory, "--bytes", "1MiB")
         flags = os.O_WRONLY | os.O_APPEND
         descriptor = os.open(path, flags if shares_descriptor else os.O_WRONLY)
+        remote_path = cluster.get_mount_path(1) / "logs/render.log"
+        if is_unreachable:
+            remote_path = remote_path.rename(remote_path.with_suffix(".old"))
 
         def open_log():
             return os.dup(descriptor) if shares_descriptor else os.open(path, flags)
@@ -44,7 +50,7 @@ def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = Fal
         deadline = time.monotonic() + 4
         while time.monotonic() < deadline:
             if has_remote_writer:
-                write_file(cluster.get_mount_path(1) / "logs/render.log", b"record of B")
+                write_file(remote_path, b"record of B")
             outcomes[try_call(os.ftruncate, descriptor, 0)] += 1
             time.sleep(0.01)
         stop_requested.set()

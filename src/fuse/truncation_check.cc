@@ -1,0 +1,64 @@
+#include "fuse/truncation_check.h"
+
+#include "protocol/file_mode.h"
+
+namespace arenafs::fuse {
+
+Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
+  FileSystem& file_system = request.get_file_system();
+  TruncationFilter& truncations = file_system.truncations;
+  KernelInodes& inodes = file_system.kernel_inodes;
+  const InodeId inode_id = get_inode_id(node);
+  const pid_t thread_id = request.get_context().pid;
+  const uint64_t check_id = truncations.record_check(inode_id, thread_id);
+  // A truncate(2) would hide a newer size.
+  if (!file_system.is_open(inode_id)) {
+    inodes.expect_truncation(node);
+    co_return co_await inodes.wait_for_refresh(
+        node, KernelInodes::Usage::kPermissions, thread_id);
+  }
+  if (thread_id != 0 || !truncations.has_inode(inode_id)) co_return {};
+  // A later rollback then has a size that the file had during this call.
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await file_system.client.get_attributes(inode_id));
+  truncations.record_size(inode_id, check_id, attributes.size());
+  // The kernel has already decided on the set-ID bits. New ones would seem to
+  // be bits that it has kept, see Request::must_clear_privileges().
+  if (clear_privilege_bits(attributes.mode()) == attributes.mode() ||
+      inodes.has_set_id_bits(node)) {
+    CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
+        node, attributes, KernelInodes::Usage::kOpenFile));
+  }
+  // A failed write holds the inode's lock until the end of its rollback.
+  if (const auto failure_id = truncations.find_failure_id(inode_id)) {
+    const bool has_passed = co_await inodes.pass_lock(node);
+    if (has_passed) truncations.remove_failure(inode_id, *failure_id);
+  }
+  co_return {};
+}
+
+Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
+                                    uint64_t size, const fuse_file_info& info) {
+  FileSystem& file_system = request.get_file_system();
+  const pid_t thread_id = request.get_context().pid;
+  const bool had_size =
+      file_system.truncations.find_size(inode_id, thread_id) == size;
+  const bool is_requested = file_system.truncations.consume_check(
+      inode_id, thread_id, {info.fh, info.lock_owner});
+  // A rollback has a handle, and the size that the kernel has cached.
+  if (info.fh == 0 ||
+      !file_system.kernel_inodes.was_size(to_integer(inode_id), size) ||
+      (is_requested && !had_size)) {
+    co_return true;
+  }
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await file_system.client.get_attributes(inode_id));
+  // A truncation to the current size still sets the times.
+  if (attributes.size() == size) co_return is_requested;
+  // The call is ordered before the change of the size that it overlaps.
+  if (had_size) co_return false;
+  co_return make_error(ErrorCode::kNotPermitted,
+                       "the rollback of a failed write is refused");
+}
+
+}  // namespace arenafs::fuse

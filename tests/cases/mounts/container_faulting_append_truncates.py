@@ -1,0 +1,35 @@
+"""As container_failed_append_truncates, for an append that fails with EFAULT (P1).
+
+The daemon gets no WRITE before that rollback. The control leaves the getxattr out.
+"""
+
+import errno
+import os
+
+from case_calls import read_file, try_call, write_file
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from failed_io_uring_append_truncates import submit_write
+
+
+def is_data_lost(has_intermediate_size: bool) -> bool:
+    with start_cluster(mounts=2, size="64M") as cluster:
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
+        descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+        if not IS_CONTROL:
+            try_call(os.getxattr, descriptor, "security.capability")
+        if has_intermediate_size:
+            write_file(b, b"record")
+            os.fstat(descriptor)
+        write_file(b, b"record of B")
+        result = submit_write(descriptor, address=0, length=4096)
+        os.close(descriptor)
+        assert result == -errno.EFAULT, f"the append returned result={result}"
+        content = read_file(b)
+    print(f"content after A's failed append: {content!r}")
+    return bool(content != b"record of B")
+
+
+if __name__ == "__main__":
+    run_and_exit(lambda: is_data_lost(has_intermediate_size=False))

@@ -1,0 +1,7 @@
+"""As container_faulting_append_truncates, if A sees another size after the getxattr (P1)."""
+
+from case_setup import run_and_exit
+from container_faulting_append_truncates import is_data_lost
+
+if __name__ == "__main__":
+    run_and_exit(lambda: is_data_lost(has_intermediate_size=True))
