@@ -88,6 +88,9 @@ struct FileWriter::Lease {
   // That option of the last write, and when the release that it defers starts.
   bool has_next_part = false;
   TimePoint release_deadline = kNoDeadline;
+  // The next part is the retry of a write that gave kInterrupted. A close or
+  // an unlock does not wait for it.
+  bool awaits_retry = false;
   bool is_release_requested = false;
   // When the log last became nonempty, or shorter.
   TimePoint progress_time;
@@ -156,6 +159,7 @@ Task<Result<void>> FileWriter::flush(Operation& operation, bool release) {
   const std::shared_ptr<Lease> lease = lease_;
   if (!lease) co_return {};
   const uint64_t end = lease->log.get_end();
+  if (release && lease->awaits_retry) set_next_part(false);
   request_commit(release);
   while (release ? lease_ == lease : lease->log.get_start() < end) {
     CO_RETURN_IF_ERROR(co_await wait_for_progress(operation, *lease));
@@ -166,6 +170,7 @@ Task<Result<void>> FileWriter::flush(Operation& operation, bool release) {
 Task<Result<void>> FileWriter::flush_or_drop(Operation operation) {
   const std::shared_ptr<Lease> lease = lease_;
   if (!lease) co_return {};
+  if (lease->awaits_retry) set_next_part(false);
   request_commit(/*release=*/true);
   while (lease_ == lease) {
     if (is_stalled()) {
@@ -532,7 +537,10 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
     const Result<bool> is_append = co_await options.is_append();
     if (is_append.has_error()) {
       // Another member must not change the size before the call is repeated.
-      if (!lease->failure) set_next_part(true);
+      if (!lease->failure) {
+        set_next_part(true);
+        lease->awaits_retry = true;
+      }
       co_return is_append.get_error();
     }
     if (is_append.get_value()) offset.reset();
@@ -599,6 +607,7 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
 
 void FileWriter::set_next_part(bool has_next_part) {
   lease_->has_next_part = has_next_part;
+  lease_->awaits_retry = false;
   // A release that was requested during this write has not started.
   const bool must_release =
       has_next_part ? lease_->release_deadline == kNoDeadline &&
