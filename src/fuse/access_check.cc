@@ -34,6 +34,10 @@ bool is_equivalent(const ExpectedInode& left, const ExpectedInode& right) {
          has_same_writers(left.mode(), right.mode(), left.acl_version());
 }
 
+bool changes_names(Access access) {
+  return access == Access::kChangeEntries || access == Access::kMove;
+}
+
 // Returns an empty string if the inode has no ACL.
 Task<Result<std::string>> read_acl(Client& client,
                                    const proto::Attributes& inode) {
@@ -84,8 +88,9 @@ void AccessCheck::add_node(fuse_ino_t node, Access access) {
                                               inodes.get_permissions(node),
                                               inodes.get_acl_version(node));
   }
-  requirement.checked_states =
-      inodes.list_checked_states(node, request_.get_context().uid);
+  requirement.checked_states = changes_names(access)
+                                   ? inodes.list_states(node)
+                                   : inodes.list_cached_states(node);
 }
 
 void AccessCheck::add_moved_entry(const NodeTable::Location& location,
@@ -140,8 +145,7 @@ Task<Result<void>> AccessCheck::check_requirement(
                                requirement.location.second)
               : client.get_attributes(get_inode_id(requirement.node));
   Result<proto::Attributes> found = co_await query;
-  const bool is_name_change =
-      is_move || requirement.access == Access::kChangeEntries;
+  const bool is_name_change = changes_names(requirement.access);
   if (is_name_change) found = convert_stale_to_absent(std::move(found));
   CO_ASSIGN_OR_RETURN(const proto::Attributes inode, std::move(found));
   if (is_move && !S_ISDIR(inode.mode())) co_return {};
@@ -168,7 +172,8 @@ Task<Result<void>> AccessCheck::check_requirement(
     co_return check_change(caller, inode, acl, requirement.access);
   }
   // The kernel knows this caller's credentials better.
-  if (requirement.checked && is_equivalent(*requirement.checked, current)) {
+  if (requirement.checked && is_equivalent(*requirement.checked, current) &&
+      (!caller.is_hidden || requirement.checked_states.size() == 1)) {
     co_return {};
   }
   // The kernel does not repeat a call on a descriptor.

@@ -43,6 +43,7 @@ void KernelInodes::Inode::set_size(uint64_t new_size) {
 
 void KernelInodes::Inode::record_earlier_state() {
   add_permission_state(earlier_states, get_permission_state());
+  add_permission_state(unverified_states, get_permission_state());
 }
 
 void KernelInodes::Inode::observe_attributes(
@@ -116,7 +117,11 @@ Task<Result<void>> KernelInodes::wait_for_refresh(fuse_ino_t node, Usage usage,
   for (; !is_stopped_ && position != inodes_.end();
        position = inodes_.find(node)) {
     const Inode& inode = position->second;
-    const bool can_retry = inode.is_unverified && usage == Usage::kDescriptor;
+    // A file can have become reachable under a new name.
+    const bool can_retry =
+        (inode.is_unverified && usage == Usage::kDescriptor) ||
+        (caller_id == 0 && are_permissions_unverified(node) &&
+         !S_ISDIR(inode.permissions.mode) && !inode.unverified_states.empty());
     if (inode.refreshed_version >= version && !can_retry) break;
     if (is_own_thread(caller_id)) break;
     if (!is_refreshing(node)) co_return co_await run_refresh(node, caller_id);
@@ -141,6 +146,7 @@ void KernelInodes::begin_overwrite(fuse_ino_t node,
   inode.set_size(attributes.size());
   // The caller holds the inode's lock, and the kernel applies the size.
   inode.earlier_sizes = {};
+  inode.unverified_states = PermissionStates();
   inode.permissions = extract_permissions(attributes);
   inode.acl_version = attributes.acl_version();
   // The caller holds the inode's lock, so the previous overwrite is applied.
@@ -182,10 +188,12 @@ void KernelInodes::record_first_open(fuse_ino_t node) {
   inodes_[node].was_resized = !forget_earlier_sizes(node);
 }
 
-PermissionStates KernelInodes::list_checked_states(fuse_ino_t node,
-                                                   uint32_t uid) {
-  if (uid == 0 && are_permissions_unverified(node)) return {};
-  return list_states(node);
+PermissionStates KernelInodes::list_cached_states(fuse_ino_t node) {
+  PermissionStates states = list_states(node);
+  for (const PermissionState& state : inodes_[node].unverified_states) {
+    add_permission_state(states, state);
+  }
+  return states;
 }
 
 PermissionStates KernelInodes::list_states(fuse_ino_t node) {
@@ -200,6 +208,9 @@ void KernelInodes::confirm_permissions(fuse_ino_t node) {
   if (inode.refreshed_version >= inode.permission_version) {
     inode.is_owner_certain = true;
     inode.earlier_states = PermissionStates();
+  }
+  if (inode.verified_version >= inode.permission_version) {
+    inode.unverified_states = PermissionStates();
   }
 }
 

@@ -122,12 +122,11 @@ class KernelInodes {
   bool is_access_certain(fuse_ino_t node) {
     return inodes_[node].earlier_states.empty();
   }
-  // The kernel has checked the current mutation of `uid` against one of these.
-  // Empty for uid 0 if no refresh can tell, because its first call on a
-  // descriptor would otherwise fail however long ago the change was.
-  PermissionStates list_checked_states(fuse_ino_t node, uint32_t uid);
-  // The same without that exception.
+  // The kernel has checked the current mutation against one of these, if a
+  // LOOKUP or a GETATTR preceded its check.
   PermissionStates list_states(fuse_ino_t node);
+  // The same for a check without a request, such as that of the owner.
+  PermissionStates list_cached_states(fuse_ino_t node);
   // Call it during a mutation. The kernel holds the inode's lock from its check
   // to the reply, so the next one is checked against every completed refresh.
   void confirm_permissions(fuse_ino_t node);
@@ -164,6 +163,8 @@ class KernelInodes {
     uint64_t acl_version = 0;
     // Those since the last confirm_permissions().
     PermissionStates earlier_states;
+    // The same, but cleared only after a verified refresh, or by an overwrite.
+    PermissionStates unverified_states;
     // The caller of the last overwrite, until a refresh has waited for it.
     pid_t overwriter_id = 0;
     // The caller of the last overwrite that raised `size`, until a request that

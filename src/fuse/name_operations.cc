@@ -312,6 +312,15 @@ Task<Result<void>> apply_rename(Request request, StickyCheck& sticky_check,
                                                 std::move(rename));
 }
 
+void record_renamed_file(FileSystem& file_system, const Location& old_name,
+                         const Location& new_name) {
+  const fuse_ino_t* node =
+      file_system.removal_tracker.named_nodes.find(absl::HashOf(old_name));
+  if (node != nullptr && *node != 0) {
+    file_system.barrier.record_file_name(*node, new_name);
+  }
+}
+
 Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
                                 std::string source_name,
                                 fuse_ino_t target_parent,
@@ -367,6 +376,8 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   record_move(file_system, source_directory, target);
   if (moves_target) record_move(file_system, target_directory, source);
   if (removal) co_await removal->refresh_link_count();
+  record_renamed_file(file_system, source, target);
+  if (rename.exchange()) record_renamed_file(file_system, target, source);
   co_await request.reply(fuse_reply_err, 0);
   if (removal) co_await removal->wait_for_decrement();
   co_return {};

@@ -105,8 +105,7 @@ Task<Result<Value>> apply_update(Request request, fuse_ino_t node,
   update.mutable_expected_owner()->set_uid(permissions.uid);
   update.mutable_expected_owner()->set_gid(permissions.gid);
   bool is_stale = !is_owner_trusted(inodes, node);
-  const PermissionStates checked_states =
-      inodes.list_checked_states(node, request.get_context().uid);
+  const PermissionStates checked_states = inodes.list_cached_states(node);
   inodes.confirm_permissions(node);
   for (;; is_stale = true) {
     Update attempt = update;

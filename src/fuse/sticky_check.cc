@@ -60,16 +60,14 @@ StickyCheck::StickyCheck(Request request,
   for (const NodeTable::Location& location : removed_names) {
     Name& name = names_.emplace_back(Name{location});
     if (request.get_context().pid != 0) continue;
-    name.parent_states = file_system.kernel_inodes.list_checked_states(
-        location.first, request.get_context().uid);
+    name.parent_states = file_system.kernel_inodes.list_states(location.first);
     const CheckedEntry* entry =
         file_system.removal_tracker.checked_entries.find(
             absl::HashOf(location));
     if (entry == nullptr || !file_system.kernel_inodes.has_node(entry->node)) {
       name.inode_states = PermissionStates(1);
     } else {
-      name.inode_states = file_system.kernel_inodes.list_checked_states(
-          entry->node, request.get_context().uid);
+      name.inode_states = file_system.kernel_inodes.list_states(entry->node);
       name.inode_states.insert(name.inode_states.end(),
                                entry->replaced_states.begin(),
                                entry->replaced_states.end());

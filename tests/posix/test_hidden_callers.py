@@ -11,7 +11,9 @@ import time
 
 import pytest
 
+from case_calls import try_call
 from case_faults import restart_mount_with_prefix
+from harness import wait_until
 from pid_namespace import restart_mounts_in_pid_namespaces
 from system_calls import (LIBC, UNPRIVILEGED_ID, open_descriptor, repeat_in_background,
                           requires_root, switch_user)
@@ -20,11 +22,12 @@ pytestmark = requires_root
 
 GROUP_ID = 4400
 WITHOUT_CAPABILITIES = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
+WITHOUT_FILE_HANDLES = ("setpriv", "--bounding-set=-dac_read_search")
 AS_USER = ("setpriv", f"--reuid={UNPRIVILEGED_ID}", f"--regid={UNPRIVILEGED_ID}")
 # Opens a file, and runs a statement once its input ends. Exits with the error number.
 DESCRIPTOR_PROGRAM = """
 import os, sys
-descriptor = os.open(sys.argv[1], os.O_WRONLY)
+descriptor = os.open(sys.argv[1], int(sys.argv[3]))
 print(flush=True)
 sys.stdin.read()
 try:
@@ -32,6 +35,9 @@ try:
 except OSError as error:
     sys.exit(error.errno)
 """
+
+parametrize_open_flags = pytest.mark.parametrize("open_flags", [os.O_RDONLY, os.O_WRONLY],
+                                                 ids=["O_RDONLY", "O_WRONLY"])
 
 
 @pytest.fixture
@@ -47,18 +53,20 @@ def create_sticky_directory(path):
     path.chmod(0o1777)
 
 
-def run_after_change(cluster, prefix, path, statement, change_permissions):
+def run_after_change(cluster, prefix, path, statement, change_permissions, open_flags):
     process = cluster.start_child(*prefix, sys.executable, "-c", DESCRIPTOR_PROGRAM, path,
-                                  statement, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+                                  statement, str(open_flags), stdin=subprocess.PIPE,
+                                  stdout=subprocess.PIPE)
     assert process.stdout.readline()
     change_permissions()
     process.communicate()
     return process.returncode
 
 
-@pytest.mark.parametrize("prefix", [(), ("setpriv", "--bounding-set=-dac_read_search")],
+@pytest.mark.parametrize("prefix", [(), WITHOUT_FILE_HANDLES],
                          ids=["default", "without_file_handles"])
-def test_descriptor_keeps_no_former_permission(cluster, prefix):
+@parametrize_open_flags
+def test_descriptor_keeps_no_former_permission(cluster, prefix, open_flags):
     restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
     paths = [mount_path / "entry" for mount_path in cluster.get_mount_paths()]
     paths[1].touch()
@@ -66,8 +74,25 @@ def test_descriptor_keeps_no_former_permission(cluster, prefix):
                       "os.utime(descriptor)", "os.setxattr(descriptor, 'user.a', b'')"):
         os.chown(paths[1], 0, GROUP_ID)
         assert run_after_change(cluster, WITHOUT_CAPABILITIES, paths[0], statement,
-                                lambda: os.chown(paths[1], 1001, -1)
+                                lambda: os.chown(paths[1], 1001, -1), open_flags
                                 ) in (errno.EPERM, errno.EACCES, errno.ESTALE), statement
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["local", "remote"])
+def test_root_keeps_its_capabilities_after_a_rename_without_file_handles(cluster, mount_index):
+    restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
+                              *WITHOUT_FILE_HANDLES)
+    mounts = cluster.get_mount_paths()
+    with open(mounts[0] / "temporary", "wb") as file:
+        (mounts[mount_index] / "temporary").rename(mounts[mount_index] / "frame")
+        os.chown(mounts[1] / "frame", 1001, 1001)
+
+        def try_change_mode():
+            os.stat(file.fileno() if mount_index == 0 else mounts[0] / "frame")
+            return try_call(os.fchmod, file.fileno(), 0o600) == "ok"
+
+        # The refresh by name has a timeout.
+        wait_until(try_change_mode, "fchmod succeeded")
 
 
 def test_root_without_capabilities_changes_no_protected_directory(cluster, paths):
@@ -100,7 +125,8 @@ for index in itertools.count():
     assert process.returncode == 0
 
 
-def test_root_keeps_its_capabilities_after_a_remote_chown(cluster, paths):
+@parametrize_open_flags
+def test_root_keeps_its_capabilities_after_a_remote_chown(cluster, paths, open_flags):
     paths[0].touch()
     for command in (("touch",), ("touch", "-d", "2020-01-01"), ("chmod", "644"), ("chown", "0")):
         os.chown(paths[0], 0, 0)
@@ -108,7 +134,7 @@ def test_root_keeps_its_capabilities_after_a_remote_chown(cluster, paths):
         subprocess.run([*command, paths[0]], check=True)
     os.chown(paths[1], 1001, 1001)
     assert run_after_change(cluster, (), paths[0], "os.fchmod(descriptor, 0o600)",
-                            lambda: os.chown(paths[1], 1002, -1)) == 0
+                            lambda: os.chown(paths[1], 1002, -1), open_flags) == 0
 
 
 @pytest.mark.parametrize("prefix, modes", [((*AS_USER, f"--groups={GROUP_ID}"), (0o777, 0o770)),
@@ -204,7 +230,7 @@ def test_set_user_id_needs_a_capability(cluster, paths, prefix, is_set_before_op
                       "os.write(descriptor, b'x')"):
         paths[1].chmod(0o4755 if is_set_before_open else 0o755)
         assert run_after_change(cluster, prefix, paths[0], statement,
-                                lambda: paths[1].chmod(0o4755)) == 0
+                                lambda: paths[1].chmod(0o4755), os.O_WRONLY) == 0
         assert paths[1].stat().st_mode & stat.S_ISUID == expected_bits, statement
 
 
