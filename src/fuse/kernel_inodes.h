@@ -94,6 +94,7 @@ class KernelInodes {
     return std::exchange(inodes_[node].has_cached_acl, has_cached_acl);
   }
 
+  uint64_t get_size(fuse_ino_t node) { return inodes_[node].size; }
   // Whether the kernel can have chosen `offset` for an append.
   bool can_be_size(fuse_ino_t node, uint64_t offset) {
     const Inode& inode = inodes_[node];

@@ -45,12 +45,18 @@ Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
       file_system.truncations.find_size(inode_id, thread_id) == size;
   const bool is_requested = file_system.truncations.consume_check(
       inode_id, thread_id, {info.fh, info.lock_owner});
+  KernelInodes& inodes = file_system.kernel_inodes;
+  const fuse_ino_t node = to_integer(inode_id);
   // A rollback has a handle, and the size that the kernel has cached.
-  if (info.fh == 0 ||
-      !file_system.kernel_inodes.was_size(to_integer(inode_id), size) ||
-      (is_requested && !had_size)) {
+  if (info.fh == 0 || !inodes.was_size(node, size) ||
+      !file_system.truncations.has_inode(inode_id)) {
     co_return true;
   }
+  // After EFAULT no WRITE precedes it, so it can consume another caller's
+  // check.
+  const bool can_follow_fault =
+      thread_id == 0 && (had_size || size == inodes.get_size(node));
+  if (is_requested && !can_follow_fault) co_return true;
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await file_system.client.get_attributes(inode_id));
   // A truncation to the current size still sets the times.

@@ -12,11 +12,15 @@ from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from failed_io_uring_append_truncates import submit_write
 
 
-def is_data_lost(has_intermediate_size: bool) -> bool:
+def is_data_lost(has_intermediate_size: bool, is_unreachable: bool = False) -> bool:
     with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        prefix = ("setpriv", "--bounding-set=-dac_read_search") if is_unreachable else ()
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+        if is_unreachable:
+            b = b.rename(b.with_suffix(".old"))
+            write_file(b, b"record")
         if not IS_CONTROL:
             try_call(os.getxattr, descriptor, "security.capability")
         if has_intermediate_size:

@@ -1,0 +1,10 @@
+"""As container_faulting_append_truncates, if no refresh reaches the log (P1).
+
+The daemon lacks CAP_DAC_READ_SEARCH, and the other mount has renamed the log.
+"""
+
+from case_setup import run_and_exit
+from container_faulting_append_truncates import is_data_lost
+
+if __name__ == "__main__":
+    run_and_exit(lambda: is_data_lost(has_intermediate_size=False, is_unreachable=True))
