@@ -27,5 +27,20 @@ a size that the kernel can have is suspected now. If the file has that size, it 
 **N166.** If another mount also writes the file, the new size can be one that the kernel has had, and the truncation still got EPERM. But a rollback has the handle
 and the lock owner of its write, so a failure now affects only such a truncation. The tests are `container_truncation_of_shared_log_gives_eperm` and `container_failed_append_truncates`.
 
-**Still open** for two threads with one descriptor (`container_truncation_of_shared_descriptor_gives_eperm`). `fuse_do_truncate` (fs/fuse/file.c) then makes `fuse_do_setattr`
-(fs/fuse/dir.c) send the same request as `ftruncate`, and the error is safer than the loss of closed data.
+## Callers outside the daemon's PID namespace (N166, N220)
+
+For two threads with one descriptor, `fuse_do_truncate` (fs/fuse/file.c) makes `fuse_do_setattr` (fs/fuse/dir.c) send the same request as `ftruncate`. The two losses were found by a reading of the code, by a model.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| 113 of 119 truncations gave EPERM | The kernel's size was stale, and equal to the requested one | The GETXATTR refreshes that size. A suspected truncation to the size that this request has read succeeds without a mutation, because it can be ordered at that read | `container_truncation_of_shared_descriptor_gives_eperm` |
+| 28 of 40 failed appends erased closed bytes | Another process's GETXATTR between the failure and its rollback cleared the record of the failure | The record stays until a later request or a daemon thread has had the inode's lock, which the write holds through its rollback | `container_rollback_beside_getxattr_truncates` |
+| An append that gave EFAULT erased closed bytes | No WRITE precedes that rollback, so it consumed the record of any earlier `getxattr` | A hidden caller's truncation to the kernel's size is never applied to a file of another size | `container_faulting_append_truncates`, also with `_to_later_size` |
+
+The first version also refreshed set-ID bits that another mount had just set, which then survived a truncation (`test_set_user_id_needs_a_capability`).
+
+**Cost.** One more read of the attributes for each such GETXATTR, and a refresh after a remote resize. A `fallocate` or `chown` after a failed write holds the lock, and so waits 100 ms.
+A truncation can give EPERM if another mount resizes the file during it while the kernel's size is the requested one. Three threads beside a loop of remote truncations got none in 2,313 calls.
+
+**Still open** if no refresh reaches the file: EPERM (N166, `container_truncation_of_renamed_log_gives_eperm`), and the loss after EFAULT (N220, `container_faulting_append_truncates_renamed_log`).
+Refusing every earlier size there was rejected on paper: a plain `ftruncate` would fail until the next lookup of the file, and also after each refresh by name that times out.

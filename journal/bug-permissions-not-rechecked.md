@@ -97,3 +97,28 @@ uid 0 still stands for CAP_SYS_ADMIN in LISTXATTR (`names/hidden_root_lists_trus
 of data clears set-ID bits that its kernel has not seen yet. Two tables take up to 5 MiB.
 
 **What remains.** The last two fixes do not reach a file that is used through a descriptor after its name has gone, until a lookup of a new name.
+
+## A former owner of a file that no refresh reaches (N32)
+
+**Symptom.** Found by a reading of the code, by a model. With a daemon in its own PID namespace and without `CAP_DAC_READ_SEARCH`, a former owner changed an open file that another mount had renamed or removed, and given away.
+
+**Cause.** uid 0 was exempt from the check while no refresh could be verified. And the first ESTALE discarded the earlier permissions, although the kernel checks the owner without a request, and so keeps the old one.
+
+**Fix.** `list_cached_states` keeps them until a verified refresh or a successful SETATTR, for every uid. A hidden caller's request repeats such a refresh, and a local rename updates the name that it uses.
+
+**Tests.** `names/former_owner_changes_renamed_file` and `test_hidden_callers.py`, which also has its `O_RDONLY` descriptors again.
+
+**Cost.** On such a file, N157's ESTALE lasts until a lookup of the new name, and each request of a hidden caller attempts a refresh. Each kernel inode takes 24 more bytes.
+
+## Prototypes for what stays open
+
+Each was built, and run on Linux 7.3 on a busy machine. The sources are those of Linux 6.12.124, whose `fuse_get_req` (fs/fuse/dev.c) gives a request only a uid, a gid and, for these callers, the thread ID 0.
+
+| Id | Why the request does not suffice | Prototype | Result |
+|---|---|---|---|
+| N32 | Neither `vfs_listxattr` (fs/xattr.c) nor `fuse_listxattr` (fs/fuse/xattr.c) filters names by capability | Omit `trusted.` names | Real root's `cp -a`, `rsync -aX` and `tar --xattrs` dropped the attribute, with exit code 0 and no message |
+| N32 | The same | EPERM if there is such a name | `cp -a` silently dropped the `user.` attribute too. `tar` did with a warning and exit code 0, and `rsync` copied nothing |
+| N153 | `do_mkdirat` (fs/namei.c), like the other calls by path, retries once | After the first ESTALE, delay the acknowledgement of recalls by 100 ms, so that no change meets the retry | `names/hidden_member_gets_estale_by_path` still failed 4 of 4 runs. An acknowledgement delays the reply to a change, not the change |
+| N157, N185 | `vfs_fchmod` (fs/open.c) does not retry, and `setattr_prepare` precedes every request | Refresh an open inode before acknowledging its recall | `fchmod` gave ESTALE on 97 of 100 new files, and the remote `chown` took 533 ms instead of 8 ms, probably because the refresh waits for that same acknowledgement. On one file that changed repeatedly, 100 of 100 calls failed |
+
+Both prototypes for N32 lose data in plain use, whereas the bug shows only names, and only to uid 0.

@@ -37,6 +37,8 @@ Not tried: reusing the thread, and skipping the load for a range that is known t
 ## What stays open: N22 and N180
 
 `filemap_read` (`mm/filemap.c`) and `fuse_direct_io` (`fs/fuse/file.c`) return the count of the bytes that they have copied, whatever error follows. So only a failure before the first byte fails a call.
+Before it, `fuse_cache_read_iter` (Linux 6.12.124) sends only a GETATTR, into which `fuse_do_getattr` (`fs/fuse/dir.c`) puts the handle and no range. Failing that request for a call of unknown range
+would take a read of the whole file for each call, and would make the intact parts of a damaged file unreadable.
 The returned bytes are right, and the next call gives the error.
 
 | Case | Why the first request cannot fail |

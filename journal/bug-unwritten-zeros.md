@@ -28,3 +28,17 @@ preempted between the page and the size.
 ## Later runs
 
 `sendfile_zeros_after_log_rotation` passed 20 of 20 runs, and `reads_return_unwritten_zeros` 10 of 10. Still nothing waits for a hidden caller. The short read has [its own entry](bug-short-buffered-read.md).
+
+## A barrier for hidden callers
+
+`POSIX_FADV_DONTNEED` leaves a page in the cache while a reader has a reference to it. A prototype repeated that call until `cachestat` showed the zero-filled page gone, for at most 1 s, before the size could rise.
+Seven hidden readers, five of them on one CPU, ran beside remote appends for 20 s at a time:
+
+| | Unchanged | Prototype |
+|---|---|---|
+| Reads with zeros, in three runs | 1 in 7,618 appends | 1 in 7,797 appends |
+| Appends, each followed by an `fstat` while a pipe holds the page, in one run | 667 | 21 |
+
+It was not adopted. It cannot see a page that the kernel has already detached, nor a hidden thread that zeroes pages after it has applied a size. Which of those caused the remaining zeros was not established.
+An error is not possible either: `filemap_splice_read` (mm/filemap.c) sends no request for a cached page, and `fuse_do_readpage` (fs/fuse/file.c) sends the same READ for a page fault, where an error is SIGBUS.
+In Linux 6.12.124, `fuse_splice_read` bypasses the page cache for a handle with `FOPEN_DIRECT_IO`, which removes the cause.
