@@ -134,6 +134,10 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   const auto written = co_await file_system.client.write(
       handle.file, kernel_offset, std::move(data), std::move(options));
   page_writer.record_change(inode_id);
+  if (written.has_error() && handle.is_buffered) {
+    co_await drop_refused_data(file_system, inode_id, kernel_offset,
+                               page_data.get_span());
+  }
   if (written.has_error(ErrorCode::kInterrupted)) {
     co_return co_await prepare_write_retry(request, handle);
   }

@@ -14,6 +14,8 @@ namespace {
 // An invalidation that takes longer can be waiting for a page that the write
 // has locked. The value affects only the cost.
 constexpr Duration kInvalidationDelay = 20ms;
+// A refused write can have locked its last page until the reply.
+constexpr Duration kRefusalTimeout = 100ms;
 constexpr Duration kExtensionPollInterval = 1ms;
 
 using Notification = WritebackBarrier::SharedProgress;
@@ -110,6 +112,19 @@ Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
       co_await check_last_page(file_system, inode_id, last_offset, last_data,
                                invalidation));
   co_return is_confirmed ? data.size() : leading_length;
+}
+
+Task<void> drop_refused_data(FileSystem& file_system, InodeId inode_id,
+                             uint64_t offset, ByteSpan data) {
+  // Bytes that equal the base are not stores.
+  file_system.page_writer.complete_buffered_write(inode_id, offset, data);
+  // A later store of the same bytes must therefore go to a new page.
+  const Result<Notification> invalidation =
+      start_invalidation(file_system, inode_id, offset, data.size());
+  if (invalidation.has_error()) co_return;
+  co_await file_system.writeback.wait_for_notification(
+      invalidation.get_value(),
+      file_system.runtime.get_time() + kRefusalTimeout);
 }
 
 }  // namespace arenafs::fuse

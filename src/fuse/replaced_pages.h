@@ -17,4 +17,10 @@ Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
                                            InodeId inode_id, uint64_t offset,
                                            ByteSpan data, pid_t thread_id);
 
+// Call it after PageWriter::record_change() for a buffered write that the
+// client has refused. Keeps the writeback of a dirty page from committing
+// `data`.
+Task<void> drop_refused_data(FileSystem& file_system, InodeId inode_id,
+                             uint64_t offset, ByteSpan data);
+
 }  // namespace arenafs::fuse

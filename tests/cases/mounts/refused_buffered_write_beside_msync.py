@@ -1,0 +1,34 @@
+"""As refused_buffered_write_is_committed, while another thread writes the page back (D18)."""
+
+import ctypes
+import os
+import threading
+
+from case_calls import libc, read_file, try_call
+from case_setup import run_and_exit
+from refused_buffered_write_is_committed import MS_SYNC, PAGE_SIZE, map_table
+
+
+def run_case() -> bool:
+    with map_table() as (address, failed_descriptor, path_b):
+        barrier = threading.Barrier(2)
+
+        def sync_page() -> None:
+            barrier.wait()
+            libc.msync(address, PAGE_SIZE, MS_SYNC)
+
+        for index in range(100):
+            ctypes.memset(address, index, 1)
+            thread = threading.Thread(target=sync_page)
+            thread.start()
+            barrier.wait()
+            assert try_call(os.pwrite, failed_descriptor, b"XXX", 2) != "ok"
+            thread.join()
+            if b"XXX" in read_file(path_b):
+                print(f"B reads the refused bytes in round {index}")
+                return True
+    return False
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
