@@ -6,7 +6,9 @@ import threading
 
 from case_calls import libc, read_file, try_call
 from case_setup import run_and_exit
-from refused_buffered_write_is_committed import MS_SYNC, PAGE_SIZE, map_table
+from refused_buffered_write_is_committed import map_table
+
+SYNC_FILE_RANGE_WRITE = 2
 
 
 def run_case() -> bool:
@@ -15,7 +17,7 @@ def run_case() -> bool:
 
         def sync_page() -> None:
             barrier.wait()
-            libc.msync(address, PAGE_SIZE, MS_SYNC)
+            libc.sync_file_range(failed_descriptor, 0, 0, SYNC_FILE_RANGE_WRITE)
 
         for index in range(100):
             ctypes.memset(address, index, 1)
