@@ -122,3 +122,8 @@ Each was built, and run on Linux 7.3 on a busy machine. The sources are those of
 | N157, N185 | `vfs_fchmod` (fs/open.c) does not retry, and `setattr_prepare` precedes every request | Refresh an open inode before acknowledging its recall | `fchmod` gave ESTALE on 97 of 100 new files, and the remote `chown` took 533 ms instead of 8 ms, probably because the refresh waits for that same acknowledgement. On one file that changed repeatedly, 100 of 100 calls failed |
 
 Both prototypes for N32 lose data in plain use, whereas the bug shows only names, and only to uid 0.
+
+## An ACL with an empty mask
+
+Found by a reading of the code, by a model. `acl_permission_check` (fs/namei.c, Linux 6.12.124) ignores such an ACL, so its named users and groups get the permissions of others. The daemon's repeated
+check refused them. `has_access` now follows the kernel, at no cost. The test is `PermissionsTest.AclWithAnEmptyMaskIsIgnored`.

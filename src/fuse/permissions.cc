@@ -128,6 +128,8 @@ bool has_access(const Caller& caller, const proto::Attributes& attributes,
   if (caller.uid == attributes.uid()) {
     return includes_access(mode >> kOwnerShift, access);
   }
+  // The kernel ignores an ACL whose mask is empty.
+  if ((mode & S_IRWXG) == 0) acl = {};
   // With an ACL, these bits are its mask.
   const uint32_t group_bits = mode >> kGroupShift;
   if (acl.empty() && caller.is_in_group(attributes.gid())) {

@@ -61,6 +61,15 @@ TEST(PermissionsTest, AclEntriesApplyUnderTheMask) {
   EXPECT_TRUE(may_write({13, {}}, 0666, entries));
 }
 
+TEST(PermissionsTest, AclWithAnEmptyMaskIsIgnored) {
+  const std::vector<posix_acl_xattr_entry> entries{
+      {ACL_USER_OBJ, 6, 0}, {ACL_USER, 6, 11}, {ACL_GROUP_OBJ, 6, 0},
+      {ACL_GROUP, 6, 21},   {ACL_MASK, 0, 0},  {ACL_OTHER, 6, 0}};
+  EXPECT_TRUE(may_write({11, {}}, 0606, entries));
+  EXPECT_TRUE(may_write({12, {21}}, 0606, entries));
+  EXPECT_FALSE(may_write({11, {kOwnerGid}}, 0606, entries));
+}
+
 TEST(PermissionsTest, SearchPermissionAloneChangesNoWriter) {
   EXPECT_TRUE(has_same_writers(0770, 0775, /*acl_version=*/0));
   EXPECT_FALSE(has_same_writers(0770, 0775, /*acl_version=*/1));
