@@ -70,7 +70,6 @@ But a read makes its pages dirty when it pins them, so a WRITE of each page prec
 
 **Cost.** Medians of three alternating runs at a load average of about 40: storing zeros to 256 MiB of a sparse file and `msync` take 1.28 s instead of 1.09 s. With the 4 MiB that it leaves held,
 `msync` of one page takes 8.3 ms instead of 6.0 ms. The close of the copied descriptor writes the file's other dirty pages back early.
-Each such WRITE also searches the opener's descriptors. In an independent test, by a model, `msync` of 1,500 open files with an unchanged page took 25 s instead of 1.7 s.
 
 **Regressions**, found by an independent test of this fix, by a model:
 
@@ -78,6 +77,7 @@ Each such WRITE also searches the opener's descriptors. In an independent test, 
 |---|---|---|
 | `execve` right after the close of a mapped program gave ETXTBSY in 4 of 900 runs, because the copied descriptor was still open | A FLUSH waits for the close of the copies, for at most 3 s | `test_program_with_held_pages_runs_right_after_its_close`, which meets the race only in some runs |
 | With `O_DIRECT`, the splice waited 0.5 s for its own WRITE | Such a descriptor is skipped | `test_direct_descriptor_is_not_spliced` |
+| Each such WRITE inspected the opener's descriptors, so `msync` of 1,500 open files took 25 s instead of 1.7 s | `DescriptorIndex` remembers them | `test_descriptors_are_not_searched_for_each_file` |
 
 **What remains silent.**
 

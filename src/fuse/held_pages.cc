@@ -1,13 +1,11 @@
 #include "fuse/held_pages.h"
 
-#include <absl/strings/numbers.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <filesystem>
 
 #include "base/checksum.h"
 #include "base/counter.h"
@@ -58,14 +56,13 @@ Buffer peek_pipe(const Descriptor& pipe, uint64_t length) {
 // Uses a program's descriptor, because an open would request the attributes,
 // whose reply can wait for the invalidation that has caused the WRITE.
 // Requires clear_descriptor_table().
-bool splice_pages(const MountLocation& mount, InodeId inode_id, off_t offset,
-                  uint64_t length, std::span<const pid_t> thread_ids,
-                  int pipe) {
+bool splice_pages(DescriptorIndex& descriptors, const MountLocation& mount,
+                  InodeId inode_id, off_t offset, uint64_t length,
+                  std::span<const pid_t> thread_ids, int pipe) {
   for (const pid_t thread_id : thread_ids) {
-    const std::filesystem::path path =
-        find_descriptor_path(mount, to_integer(inode_id), thread_id);
-    int descriptor = -1;
-    if (!absl::SimpleAtoi(path.filename().string(), &descriptor)) continue;
+    const int descriptor =
+        descriptors.find_descriptor(mount, inode_id, thread_id);
+    if (descriptor < 0) continue;
     const int source = copy_descriptor(thread_id, descriptor);
     // The program can have reused the number.
     const struct statx status = read_cached_status(source);
@@ -210,13 +207,14 @@ Task<void> HeldPages::fill_pipe(RangePointer range,
   std::optional<Pipe> pipe = create_pipe(range->length);
   const auto is_complete = std::make_shared<std::atomic<bool>>(false);
   const auto splice_and_close =
-      [is_complete, thread_ids, mount = barrier_.get_mount(),
-       inode_id = range->inode_id, offset = range->offset,
-       length = range->length, write_end = pipe ? pipe->write_end.get() : -1](
+      [is_complete, thread_ids, descriptors = descriptors_,
+       mount = barrier_.get_mount(), inode_id = range->inode_id,
+       offset = range->offset, length = range->length,
+       write_end = pipe ? pipe->write_end.get() : -1](
           const WritebackBarrier::SharedProgress& progress) {
         *is_complete = write_end >= 0 && clear_descriptor_table() &&
-                       splice_pages(mount, inode_id, offset, length, thread_ids,
-                                    write_end);
+                       splice_pages(*descriptors, mount, inode_id, offset,
+                                    length, thread_ids, write_end);
         *progress = Progress::kSynced;
         // The close waits for the reply to the WRITE.
         clear_descriptor_table();

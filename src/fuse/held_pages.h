@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "fuse/descriptor_index.h"
 #include "fuse/page_cache.h"
 #include "fuse/writeback_barrier.h"
 #include "system/descriptor.h"
@@ -93,6 +94,8 @@ class HeldPages {
   bool is_releasing_ = false;
   // The threads that can have a copy of a descriptor.
   std::multimap<InodeId, WritebackBarrier::SharedProgress> threads_;
+  const std::shared_ptr<DescriptorIndex> descriptors_ =
+      std::make_shared<DescriptorIndex>();
   const bool is_enabled_;
 };
 

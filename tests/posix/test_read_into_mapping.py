@@ -6,14 +6,14 @@ import multiprocessing
 import os
 import re
 import time
-import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
+from event_counts import read_event_count
 from fault_cluster import FaultCluster
 from harness import wait_until
 from system_calls import MIB, PAGE_SIZE, expect_errno, open_descriptor, requires_root
@@ -170,6 +170,21 @@ def test_direct_descriptor_is_not_spliced(cluster: FaultCluster, paths: list[Pat
           mmap.mmap(descriptor, PAGE_SIZE) as mapping):
         mapping[0] = 0
         mapping.flush()
-    url = re.findall(r"serving (http://\S+/metrics)", cluster.read_log("mount-0"))[-1]
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
-        assert b"fuse.page_splice_timed_out" not in response.read()
+    assert read_event_count(cluster, "fuse.page_splice_timed_out") == 0
+
+
+@requires_held_pages
+def test_descriptors_are_not_searched_for_each_file(cluster: FaultCluster,
+                                                    paths: list[Path]) -> None:
+    file_count = 50
+    with ExitStack() as stack:
+        mappings = []
+        for index in range(file_count):
+            path = paths[0].with_name(f"frame-{index}")
+            path.touch()
+            os.truncate(path, 16 * PAGE_SIZE)
+            mappings.append(stack.enter_context(map_frame(path)))
+        for mapping in mappings:
+            mapping[0] = 0
+            mapping.flush()
+        assert file_count <= read_event_count(cluster, "fuse.descriptor_inspected") < 8 * file_count

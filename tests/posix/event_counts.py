@@ -1,0 +1,12 @@
+"""Reads the event counters of the first mount."""
+
+import re
+import urllib.request
+
+from fault_cluster import FaultCluster
+
+
+def read_event_count(cluster: FaultCluster, name: str) -> int:
+    url = re.findall(r"serving (http://\S+/metrics)", cluster.read_log("mount-0"))[-1]
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+        return sum(map(int, re.findall(rf'"{name}"}} (\d+)', response.read().decode())))
