@@ -16,3 +16,6 @@ reply (`fuse_do_getattr` in `fs/fuse/dir.c`). A refresh compared that result wit
 **Test.** The case `stat_beside_waiting_truncation_is_stale`.
 
 **Cost.** A `stat` or an `open` can wait for a local call that extends the file, as on older kernels. Each of those refreshes starts a thread.
+
+**Regression**, found by an independent test, by a model. A `chown` sends the same GETXATTR, so each later `stat` that saw a new size took 4 ms instead of 0.6 ms.
+Its SETATTR now withdraws that expectation. The test is `tests/posix/test_size_refresh.py`.

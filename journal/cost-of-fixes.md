@@ -51,5 +51,5 @@ The same at `878bcb1`, which still had the [lease on a size](bug-stale-kernel-si
 | One stream, GB/s written | 1.92, 1.96, 1.93 | 1.98, 1.97, 1.94 | 1.02 |
 | One stream, GB/s read | 2.22, 2.20, 2.29 | 2.14, 2.18, 2.20 | 0.98 |
 
-These workloads miss one cost, which an independent test by a model measured on a loaded machine: after a local `chown` of a file, each `stat` that sees another
+These workloads miss one cost, which an independent test by a model measured on a loaded machine: after a local `truncate` of a closed file (in that test a `chown`, which is now exempt), each `stat` that sees another
 mount's append takes 4 ms instead of 0.6 ms, until the kernel forgets the inode ([the refresh of its size](bug-stat-beside-truncation.md)).

@@ -31,6 +31,8 @@ InodeOverwrite::~InodeOverwrite() {
 Task<Result<proto::Attributes>> InodeOverwrite::run_mutation(
     Task<Result<proto::Attributes>> mutation, int fields) {
   KernelInodes& inodes = file_system_.kernel_inodes;
+  if ((fields & (FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0)
+    inodes.cancel_truncation(node_, thread_id_);
   uint64_t version = inodes.get_version(node_);
   CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await mutation);
   observe_other_changes(inodes, node_, attributes, fields);

@@ -101,6 +101,18 @@ Task<Result<void>> KernelInodes::update_inode(
   co_return co_await wait_for_refresh(node, usage, caller_id);
 }
 
+void KernelInodes::expect_truncation(fuse_ino_t node,
+                                     std::optional<pid_t> thread_id) {
+  Inode& inode = inodes_[node];
+  inode.truncator_id = inode.needs_size ? std::nullopt : thread_id;
+  inode.needs_size = true;
+}
+
+void KernelInodes::cancel_truncation(fuse_ino_t node, pid_t thread_id) {
+  Inode& inode = inodes_[node];
+  if (inode.truncator_id == thread_id) inode.needs_size = false;
+}
+
 Task<Result<void>> KernelInodes::wait_for_refresh(fuse_ino_t node, Usage usage,
                                                   pid_t caller_id) {
   auto position = inodes_.find(node);

@@ -58,7 +58,11 @@ class KernelInodes {
                                   Usage usage, pid_t caller_id);
   // Call it before a truncation that can lack a handle. During one, stat(2) can
   // return the kernel's size, so every usage includes the size from now on.
-  void expect_truncation(fuse_ino_t node) { inodes_[node].needs_size = true; }
+  // `thread_id` is set if its request can also precede a chown(2).
+  void expect_truncation(fuse_ino_t node, std::optional<pid_t> thread_id = {});
+  // Call it for a chown(2). Undoes the only expect_truncation(), if that was
+  // for `thread_id`.
+  void cancel_truncation(fuse_ino_t node, pid_t thread_id);
   // Waits for a refresh if the kernel may lack the last recorded attributes.
   Task<Result<void>> wait_for_refresh(fuse_ino_t node, Usage usage,
                                       pid_t caller_id);
@@ -171,6 +175,8 @@ class KernelInodes {
     // The caller of the last overwrite that raised `size`, until a request that
     // needs the size.
     std::optional<pid_t> extender_id;
+    // Set if only this thread's request has caused `needs_size`.
+    std::optional<pid_t> truncator_id;
     uint8_t overwrite_count = 0;
     // The outcome of the last refresh was kUnverified.
     bool is_unverified = false;

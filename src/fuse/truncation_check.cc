@@ -13,7 +13,7 @@ Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
   const uint64_t check_id = truncations.record_check(inode_id, thread_id);
   // A truncate(2) would hide a newer size.
   if (!file_system.is_open(inode_id)) {
-    inodes.expect_truncation(node);
+    inodes.expect_truncation(node, thread_id);
     co_return co_await inodes.wait_for_refresh(
         node, KernelInodes::Usage::kPermissions, thread_id);
   }
