@@ -1,4 +1,4 @@
-# N175, N176: page writes fill the kernel's background queue (open)
+# N175, N176: page writes fill the kernel's background queue (N175 is open)
 
 **Found by** an independent test of the client, by a model.
 
@@ -7,8 +7,11 @@
 **Cause.** The kernel sends at most 128 background requests, in order. Each page write keeps its slot until its commit, and RELEASE waits behind them.
 The next 128 writes start their timeout only when the first have failed.
 
+**Fix of N176.** For 1 s after a page write has failed at its timeout, the file's other page writes fail at once. They have waited as long in the kernel's queue.
+That `fsync` now fails after 10.7 s instead of 20.6 s. The cost is that those pages get no second timeout in which the array could return. Their loss is reported.
+
 **Failed attempt.** With `max_background` at 65,535, both scripts passed: the lock was granted after 0.2 s, and `fsync` failed after 11.3 s with a timeout of 10 s.
 But `msync` of 20,480 separate pages took 207 s instead of 8.7 s, and the daemon's peak memory was 16 GiB instead of 172 MiB (one run each).
 A WRITE keeps its receive buffer of 1 MiB, so another attempt must first copy short page writes out of that buffer.
 
-**Tests.** `page_writeback_delays_flock_release` and `mapped_fsync_waits_two_timeouts`, as expected failures.
+**Tests.** `mapped_fsync_waits_two_timeouts`, and `page_writeback_delays_flock_release` as an expected failure.

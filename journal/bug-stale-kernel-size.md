@@ -72,6 +72,31 @@ in 7 of 30 files, and in 9 of 12 with the daemon in a PID namespace, against 0 o
 In a PID namespace, each page fault also took about 1 s. Skipping the lease for hidden callers removed only their zeros. The likely cause, which was not traced: the kernel zeroes the page above
 its size, the base keeps B's bytes, and once the size has risen, the next WRITE shows the zeros as stores. Destroying the data of a plain appender is worse than losing an unlocked store.
 
+## Zeros replace appended bytes (part of N56)
+
+**Found by** two independent tests of mounts, by models. The second showed it without a race, and with every byte locked.
+
+**Symptom.** A stores to a mapped header just after B's synced append, and the appended bytes of that page become zeros. An append on A itself could end the same way.
+
+**Cause.** A READ loads the whole page, with the bytes above the kernel's size, and they enter its base. The kernel zeroes them without a request: at each writeback
+(`iomap_writeback_handle_eof` in `fs/iomap/buffered-io.c`) and, as observed on Linux 7.3, when a SETATTR, `fallocate` or a buffered write raises the size. The next WRITE showed these zeros as stores.
+
+**Fix.** `KnownSizes` tracks the size that the kernel certainly has. The bytes that a READ loads above it are volatile: a zero in their place is no store.
+
+- Their pages are dropped before a lock, an open or a `stat` reveals a larger size, so a later store of zero counts.
+- Before the reply to a direct write that extends such a file, the daemon raises the kernel's size with `FUSE_NOTIFY_STORE`, and then drops those pages.
+
+**Failed attempt.** Trusting a GETATTR reply in a daemon that cannot refresh its inodes left 8 zeros in 1 of 24 files. There, only a revalidation now raises the known size of a file with pages.
+
+**Tests.** The cases `locked_store_zeroes_remote_slot`, `attribute_change_zeroes_remote_append` and `zeros_replace_appended_bytes`, and the tests with `append` in
+`tests/posix/test_shared_mappings.py`.
+
+**Cost.** One notification for each extending write to a file that has an `O_RDWR` handle and loaded pages. The volatile bytes take up to 1/128 of `memory_limit`.
+An unlocked store of zero above the known size is now always lost, where other values can be kept.
+
+**Known only from reading.** Two windows remain. A page is not volatile if it is loaded between the reply to a local `fallocate`, truncation or buffered write and the kernel's zeroing
+for it. And the record of a page can be evicted by later volatile pages.
+
 ## A store that repeats a stale byte (the rest of N56)
 
 The case is `store_repeats_stale_byte`. The store leaves the page equal to its base, so only a drop of the page before B's commit is acknowledged can save it.

@@ -144,6 +144,8 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   if (written.has_error()) co_return written.get_error();
   inodes.extend_size(node, kernel_offset + length);
   if (handle.is_buffered) {
+    page_writer.get_known_sizes().record_extension(inode_id,
+                                                   kernel_offset + length);
     buffered_io.record_buffered_write(inode_id, kernel_offset + length,
                                       thread_id);
     CO_ASSIGN_OR_RETURN(
@@ -161,6 +163,10 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   // O_SYNC includes O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) {
     CO_RETURN_IF_ERROR(co_await file_system.client.flush_write(handle.file));
+  }
+  if (!handle.is_buffered && page_writer.has_mappable_handle(inode_id)) {
+    co_await page_writer.get_known_sizes().complete_direct_write(
+        inode_id, kernel_offset + length);
   }
   co_return {};
 }
@@ -229,6 +235,8 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
     CO_RETURN_IF_ERROR(
         co_await client.extend_file(file, offset + length, clears_privileges));
     file_system.kernel_inodes.extend_size(node, offset + length);
+    file_system.page_writer.get_known_sizes().record_extension(inode_id,
+                                                               offset + length);
     file_system.buffered_io.record_buffered_write(inode_id, offset + length,
                                                   thread_id);
   }
@@ -331,6 +339,10 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
   }
   co_await file_system.buffered_io.complete_direct_write(
       target_id, target_offset, copied_length, request.get_context().pid);
+  if (copied_length > 0) {
+    co_await page_writer.get_known_sizes().complete_direct_write(
+        target_id, target_offset + copied_length);
+  }
   co_await request.reply(fuse_reply_write, copied_length);
   co_return {};
 }

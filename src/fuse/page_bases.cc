@@ -37,10 +37,21 @@ Buffer copy_range(const BufferList& data, uint64_t offset, uint64_t length) {
 }  // namespace
 
 void PageBases::record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
-                             const BufferList& data) {
+                             const BufferList& data, uint64_t volatile_offset) {
+  const uint64_t data_end = offset + get_total_size(data);
   for (uint64_t position = 0; position < length; position += page_size_) {
-    set_base(file_id, (offset + position) / page_size_,
-             copy_range(data, position, page_size_));
+    const uint64_t page_offset = offset + position;
+    const uint64_t page_index = page_offset / page_size_;
+    set_base(file_id, page_index, copy_range(data, position, page_size_));
+    const uint64_t start_offset = std::max(page_offset, volatile_offset);
+    if (start_offset >= std::min(data_end, page_offset + page_size_)) {
+      volatile_bytes_.erase({file_id, page_index});
+      continue;
+    }
+    Buffer bytes = copy_range(data, position, page_size_);
+    std::fill_n(bytes.data(), start_offset - page_offset, std::byte{0});
+    volatile_bytes_.insert({file_id, page_index}, std::move(bytes),
+                           2 * page_size_);
   }
 }
 
@@ -81,8 +92,9 @@ void PageBases::record_writeback(uint64_t file_id, uint64_t offset,
   if (last_position < pages.size() &&
       copies_.find({file_id, (offset + last_position) / page_size_}) ==
           nullptr) {
-    record_pages(file_id, offset + last_position, page_size_,
-                 {Buffer::copy_from(pages.subspan(last_position))});
+    set_base(file_id, (offset + last_position) / page_size_,
+             copy_range({Buffer::copy_from(pages.subspan(last_position))},
+                        /*offset=*/0, page_size_));
   }
 }
 
@@ -130,9 +142,10 @@ Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
   for (uint64_t position = 0; position < pages.size(); position += page_size_) {
     const uint64_t page_index = (offset + position) / page_size_;
     const Buffer current_page = copy_range(current, position, page_size_);
+    const uint64_t length = std::min(page_size_, pages.size() - position);
+    std::byte* const page = merged.data() + position;
+    restore_volatile_bytes({file_id, page_index}, {page, length}, current_page);
     if (const Buffer* base = copies_.find({file_id, page_index})) {
-      const uint64_t length = std::min(page_size_, pages.size() - position);
-      std::byte* const page = merged.data() + position;
       for (uint64_t index = 0; index < length; ++index) {
         if (page[index] == base->data()[index]) {
           page[index] = current_page.data()[index];
@@ -161,6 +174,21 @@ std::optional<uint32_t> PageBases::find_checksum(uint64_t file_id,
   const auto* group = checksums_.find({file_id, page_index / kGroupPageCount});
   if (group == nullptr) return std::nullopt;
   return (**group)[page_index % kGroupPageCount];
+}
+
+// A byte that this mount has written since lies below the kernel's size.
+void PageBases::restore_volatile_bytes(const Key& key, MutableByteSpan page,
+                                       const Buffer& current) {
+  const Buffer* loaded = volatile_bytes_.find(key);
+  if (loaded == nullptr) return;
+  const Buffer* base = copies_.find(key);
+  for (uint64_t index = 0; index < page.size(); ++index) {
+    const std::byte loaded_byte = loaded->data()[index];
+    if (page[index] == std::byte{0} && loaded_byte != std::byte{0} &&
+        (base == nullptr || base->data()[index] == loaded_byte)) {
+      page[index] = current.data()[index];
+    }
+  }
 }
 
 void PageBases::set_base(uint64_t file_id, uint64_t page_index, Buffer base) {

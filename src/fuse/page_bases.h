@@ -20,15 +20,19 @@ namespace arenafs::fuse {
 // of the page size, except where a method takes any range.
 class PageBases {
  public:
-  // Uses at most `capacity` bytes.
+  // Uses at most `capacity` bytes, and 1/8 more for volatile bytes.
   PageBases(uint64_t page_size, uint64_t capacity)
       : page_size_(page_size),
         copies_(capacity / 2),
-        checksums_(capacity / 2) {}
+        checksums_(capacity / 2),
+        volatile_bytes_(capacity / 8) {}
 
-  // Records that the pages of the range hold `data`, followed by zeros.
+  // Records that the pages of the range hold `data`, followed by zeros. The
+  // bytes from `volatile_offset` on are volatile: the kernel can zero them at
+  // any time, so a zero in their place is no store.
   void record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
-                    const BufferList& data);
+                    const BufferList& data,
+                    uint64_t volatile_offset = UINT64_MAX);
   // Whether the page has only a checksum, which no partial update can follow.
   bool needs_copy(uint64_t file_id, uint64_t offset);
   // Takes `current`, the file's bytes in the page, as the copy if they match
@@ -62,6 +66,9 @@ class PageBases {
 
   // Returns nothing if it was evicted, or no page near it has a base.
   std::optional<uint32_t> find_checksum(uint64_t file_id, uint64_t page_index);
+  // Copies `current` to `page` where that has a zero for a volatile byte.
+  void restore_volatile_bytes(const Key& key, MutableByteSpan page,
+                              const Buffer& current);
   void set_base(uint64_t file_id, uint64_t page_index, Buffer base);
   void set_checksum(uint64_t file_id, uint64_t page_index, uint32_t checksum);
 
@@ -70,6 +77,8 @@ class PageBases {
   LruCache<Key, Buffer> copies_;
   // By file and page index divided by kGroupPageCount.
   LruCache<Key, std::shared_ptr<ChecksumGroup>> checksums_;
+  // By file and page index. The other bytes of each page are zeros.
+  LruCache<Key, Buffer> volatile_bytes_;
 };
 
 }  // namespace arenafs::fuse

@@ -49,6 +49,26 @@ TEST_F(PageBasesTest, StoreOfTheOriginalByteFollowsAnUpdate) {
   EXPECT_EQ(merge_stores("abcdUfgh", "WbcUWfgh"), "WbcdWfgh");
 }
 
+TEST_F(PageBasesTest, ZeroForVolatileByteIsNoStore) {
+  const std::string_view pages("S\0\0S", 4);
+  const std::string_view expected("S\0cS", 4);
+  bases_.record_pages(kFileId, /*offset=*/0, kPageSize, make_data("abcd"),
+                      /*volatile_offset=*/2);
+  EXPECT_EQ(merge_stores(pages, "abcd"), expected);
+  evict_copies(100);
+  EXPECT_EQ(merge_stores(pages, "abcd"), expected);
+  record_pages("abcd");
+  EXPECT_EQ(merge_stores(pages, "abcd"), pages);
+}
+
+TEST_F(PageBasesTest, UpdatedByteIsNotVolatile) {
+  bases_.record_pages(kFileId, /*offset=*/0, kPageSize, make_data("abcd"),
+                      /*volatile_offset=*/2);
+  bases_.complete_update(kFileId, /*offset=*/2, to_bytes("U"));
+  EXPECT_EQ(merge_stores(std::string_view("ab\0\0", 4), "abUd"),
+            std::string_view("ab\0d", 4));
+}
+
 TEST_F(PageBasesTest, ChecksumDetectsConflict) {
   record_pages("abcdef");
   evict_copies(100);

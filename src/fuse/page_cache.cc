@@ -158,6 +158,7 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   if (file->has_unverified_size) {
     CO_RETURN_IF_ERROR(co_await raise_size(inode_id));
   }
+  co_await size_observer_(inode_id, attributes.size());
   file->data_version = std::max(file->data_version, data_version);
   co_return {};
 }
@@ -185,6 +186,17 @@ Task<void> PageCache::invalidate_pages(InodeId inode_id, uint64_t offset,
   // A file whose reads are blocked must not take every permit.
   const Semaphore::Permit permit = co_await file->invalidation_mutex.acquire();
   co_await send_invalidation(inode_id, offset, length);
+}
+
+Task<bool> PageCache::try_raise_size(InodeId inode_id, uint64_t size) {
+  if (session_ == nullptr) co_return true;
+  const auto permit = invalidation_permits_.try_acquire();
+  if (!permit) co_return false;
+  const auto send_size = [&] {
+    send_minimum_size(session_, to_integer(inode_id), size);
+  };
+  co_await run_notification(inode_id, send_size);
+  co_return true;
 }
 
 void PageCache::invalidate_attributes(fuse_ino_t node) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <fuse_lowlevel.h>
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <vector>
@@ -29,6 +30,11 @@ class PageCache {
 
   // `session` must stay valid until stop() has completed.
   void set_session(fuse_session* session) { session_ = session; }
+  // Each revalidation awaits `observer` once the kernel has the new size.
+  using SizeObserver = std::function<Task<void>(InodeId, uint64_t)>;
+  void set_size_observer(SizeObserver observer) {
+    size_observer_ = std::move(observer);
+  }
   // Null after stop().
   fuse_session* get_session() const { return session_; }
   // Writes the dirty pages back and ends all invalidation. Requests must still
@@ -74,6 +80,9 @@ class PageCache {
   // that overlap it. A `length` of zero extends to the end.
   Task<void> invalidate_pages(InodeId inode_id, uint64_t offset = 0,
                               uint64_t length = 0);
+  // Calls send_minimum_size() on a thread of the runtime. Returns false if
+  // invalidations occupy them.
+  Task<bool> try_raise_size(InodeId inode_id, uint64_t size);
   // Makes the kernel discard the attributes of the replies to its earlier
   // requests, as every invalidation does. Also drops its ACLs. Does not block.
   void invalidate_attributes(fuse_ino_t node);
@@ -171,6 +180,7 @@ class PageCache {
   // Without the privilege, a refresh needs the descriptor of an opener.
   const bool can_open_nodes_ = can_probe_sizes();
   fuse_session* session_ = nullptr;
+  SizeObserver size_observer_;
   absl::btree_map<InodeId, std::shared_ptr<OpenFile>> files_;
   // Unset only if the kernel has never had pages of an inode. Inodes share
   // these flags, which are never cleared.

@@ -15,6 +15,9 @@ constexpr Duration kReleaseTimeout = 60s;
 // See detect_laundering().
 constexpr uint64_t kLaunderedPageCount = 8;
 constexpr Duration kMaxLaunderingGap = 20ms;
+// The kernel sends a limited number of writes at once. Those that follow a
+// timeout within this interval have spent it in the kernel's queue.
+constexpr Duration kQueuedWriteInterval = 1s;
 
 Error make_lapse_error() {
   return make_error(ErrorCode::kSuspended,
@@ -82,6 +85,7 @@ Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
   file->opener_ids.erase(handle);
   if (!file->handles.empty()) co_return;
   held_pages_.forget_pages(inode_id);
+  known_sizes_.remove_inode(inode_id);
   if (file->base_version) --loaded_file_count_;
   files_.erase(inode_id);
 }
@@ -124,7 +128,9 @@ void PageWriter::record_page_read(InodeId inode_id, uint64_t offset,
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   record_page_load(*file);
-  bases_.record_pages(file->file_id, offset, length, data);
+  bases_.record_pages(file->file_id, offset, length, data,
+                      known_sizes_.record_page_read(inode_id, offset, length,
+                                                    get_total_size(data)));
   held_pages_.record_page_read(inode_id, offset, length);
 }
 
@@ -170,10 +176,16 @@ void PageWriter::complete_buffered_write(InodeId inode_id, uint64_t offset,
   if (file) bases_.complete_update(file->file_id, offset, data);
 }
 
+void PageWriter::record_size(InodeId inode_id, uint64_t size) {
+  held_pages_.forget_pages(inode_id, size);
+  if (has_mappable_handle(inode_id)) known_sizes_.add_inode(inode_id, size);
+}
+
 // The kernel zeroes the rest of the last page.
 void PageWriter::record_truncation(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   record_change(inode_id);
+  known_sizes_.record_truncation(inode_id, size);
   if (!file || size % page_size_ == 0) return;
   bases_.zero_page_end(file->file_id, size);
 }
@@ -437,6 +449,8 @@ void PageWriter::detect_laundering(File& file, uint64_t offset,
 Task<Result<bool>> PageWriter::write_and_commit(std::shared_ptr<File> file,
                                                 FileHandle* handle,
                                                 uint64_t offset, Buffer data) {
+  if (runtime_.get_time() < file->timeout_expiry) co_return file->last_failure;
+  const TimePoint deadline = client_.get_operation_deadline();
   detect_laundering(*file, offset, data.size());
   ++file->active_write_count;
   Result<bool> result =
@@ -451,6 +465,9 @@ Task<Result<bool>> PageWriter::write_and_commit(std::shared_ptr<File> file,
   }
   --file->active_write_count;
   file->last_write_time = runtime_.get_time();
+  if (result.has_error() && file->last_write_time >= deadline) {
+    file->timeout_expiry = file->last_write_time + kQueuedWriteInterval;
+  }
   co_return std::move(result);
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "fuse/held_pages.h"
+#include "fuse/known_sizes.h"
 #include "fuse/mapped_reads.h"
 #include "fuse/page_bases.h"
 #include "fuse/page_cache.h"
@@ -69,9 +70,8 @@ class PageWriter {
   void complete_buffered_write(InodeId inode_id, uint64_t offset,
                                ByteSpan data);
   // Call it before each reply with the inode's `size`.
-  void record_size(InodeId inode_id, uint64_t size) {
-    held_pages_.forget_pages(inode_id, size);
-  }
+  void record_size(InodeId inode_id, uint64_t size);
+  KnownSizes& get_known_sizes() { return known_sizes_; }
   // Call it before the reply to a truncation to `size`.
   void record_truncation(InodeId inode_id, uint64_t size);
 
@@ -151,6 +151,8 @@ class PageWriter {
     uint64_t serial_write_count = 0;
     uint64_t last_write_offset = 0;
     TimePoint last_write_time;
+    // Until then, a write has been queued behind one that has timed out.
+    TimePoint timeout_expiry = TimePoint::min();
     // The handles that a task uses outside a request of their own.
     std::multiset<FileHandle*> borrowed_handles;
     Condition changed;
@@ -215,6 +217,7 @@ class PageWriter {
   const uint64_t page_size_;
   const uint64_t max_deferred_size_;
   PageBases bases_;
+  KnownSizes known_sizes_{runtime_, client_, pages_, barrier_};
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
   absl::flat_hash_map<InodeId, absl::flat_hash_map<FileHandle*, LockingHandle>>
       locking_handles_;

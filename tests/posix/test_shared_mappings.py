@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import sqlite3
+import threading
 import time
 from contextlib import closing, contextmanager, suppress
 
@@ -15,6 +16,8 @@ from harness import wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, LIBC, MIB, PAGE_SIZE,
                           allocate_range, call_libc, expect_errno, map_shared, open_descriptor,
                           requires_root, run_in_parallel)
+
+SYNC_FILE_RANGE_WRITE = 2
 
 pytestmark = [requires_root,
               pytest.mark.parametrize("kernel_features", ["current", "baseline"], indirect=True)]
@@ -61,6 +64,68 @@ def test_writeback_keeps_a_remote_truncation(paths):
         os.truncate(paths[1], 2)
         os.fsync(descriptor)
     assert paths[1].read_bytes() == b"a."
+
+
+SIZE_UPDATES = {
+    "fstat": os.fstat,
+    "lock": lambda descriptor: fcntl.lockf(descriptor, fcntl.LOCK_EX),
+    "seek": lambda descriptor: os.lseek(descriptor, 0, os.SEEK_END),
+}
+
+
+@pytest.mark.parametrize("update", SIZE_UPDATES)
+def test_writeback_keeps_a_remote_append_above_the_cached_size(paths, update):
+    paths[0].write_bytes(b"..")
+    with map_file(paths[0]) as (descriptor, data):
+        write_at_offset(paths[1], b"b" * PAGE_SIZE, 2)
+        data[0] = b"a"
+        os.fsync(descriptor)
+        data[1] = b"a"
+        SIZE_UPDATES[update](descriptor)
+        os.fsync(descriptor)
+    assert paths[1].read_bytes()[:2 + PAGE_SIZE] == b"aa" + b"b" * PAGE_SIZE
+
+
+@pytest.mark.parametrize("update", SIZE_UPDATES)
+def test_zeros_are_stored_to_a_remote_append_after_a_size_update(paths, update):
+    paths[0].write_bytes(b"..")
+    with map_file(paths[0]) as (descriptor, data):
+        write_at_offset(paths[1], b"bb", 2)
+        data[0] = b"a"
+        SIZE_UPDATES[update](descriptor)
+        ctypes.memset(ctypes.addressof(data) + 2, 0, 2)
+        os.fsync(descriptor)
+    assert paths[1].read_bytes() == b"a.\0\0"
+
+
+def test_writeback_keeps_concurrent_local_appends(paths):
+    """The appender also stores zeros to every fourth record."""
+    record = b"b" * 8
+    record_count = 100
+    appends_ended = threading.Event()
+
+    def append_records():
+        try:
+            with open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND | os.O_DSYNC) as appender:
+                for index in range(record_count):
+                    os.write(appender, record)
+                    if index % 4 == 0:
+                        ctypes.memset(ctypes.addressof(data) + 1 + index * len(record), 0,
+                                      len(record))
+        finally:
+            appends_ended.set()
+
+    def store_and_write_back():
+        while not appends_ended.wait(0.0005):
+            data[0] = b"a"
+            call_libc("sync_file_range", descriptor, ctypes.c_int64(0), ctypes.c_int64(0),
+                      SYNC_FILE_RANGE_WRITE)
+
+    paths[0].write_bytes(b"a")
+    with map_file(paths[0]) as (descriptor, data):
+        run_in_parallel(lambda function: function(), [append_records, store_and_write_back])
+        os.fsync(descriptor)
+    assert paths[1].read_bytes() == b"a" + (bytes(len(record)) + 3 * record) * (record_count // 4)
 
 
 def test_records_of_one_page_are_locked_separately(paths):

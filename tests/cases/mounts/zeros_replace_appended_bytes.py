@@ -32,11 +32,12 @@ def append_records(path, record_count, deadline):
 def mark_records(path, record_count, deadline):
     descriptor = os.open(path, os.O_RDWR)
     address = map_shared(descriptor, MIB)
+    is_syncing = path.name.startswith("synced")
 
     def poll_size():
         while time.monotonic() < deadline:
             os.fstat(descriptor)
-            time.sleep(0.002)
+            time.sleep(0.2 if is_syncing else 0.002)
 
     thread = threading.Thread(target=poll_size)
     thread.start()
@@ -47,10 +48,17 @@ def mark_records(path, record_count, deadline):
             continue
         marked_count = record_count.value
         record_address = address + (marked_count - 1) * len(RECORD)
+        if is_syncing:
+            # Drops the page, so that the next access loads bytes above the kernel's size.
+            libc.munmap(map_shared(descriptor, 1), 1)
         if IS_CONTROL:
             ctypes.string_at(record_address, 1)
         else:
             ctypes.memset(record_address, ord("a"), 1)
+            if is_syncing:
+                # The writeback zeroes the page above the kernel's size.
+                os.fsync(descriptor)
+                ctypes.memset(address, ord("a"), 1)
     thread.join()
     os.fsync(descriptor)
     libc.munmap(address, MIB)
@@ -60,7 +68,7 @@ def mark_records(path, record_count, deadline):
 def run_case():
     with start_cluster(mounts=3, size="1G") as cluster:
         a, b, c = cluster.get_mount_paths()
-        names = [f"log-{index}" for index in range(FILE_COUNT)]
+        names = [f"{prefix}-{index}" for prefix in ("log", "synced") for index in range(FILE_COUNT)]
         deadline = time.monotonic() + DURATION_SECONDS
         processes, record_counts = [], []
         for name in names:

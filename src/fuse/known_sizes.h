@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "fuse/page_cache.h"
+#include "fuse/writeback_barrier.h"
+
+namespace arenafs::fuse {
+
+// The known size of a file is the largest that the kernel certainly has. No
+// call on this mount has returned a larger one.
+//
+// A READ can load bytes above it. The kernel zeroes a page above its own size
+// at a writeback and at a resize, without a request, so those bytes are
+// volatile (see PageBases). Their pages are dropped before a caller learns a
+// size that covers them. See journal/bug-stale-kernel-size.md.
+//
+// The methods do nothing for an inode that was not added.
+class KnownSizes {
+ public:
+  KnownSizes(Scheduler& scheduler, Client& client, PageCache& pages,
+             WritebackBarrier& barrier)
+      : scheduler_(scheduler),
+        client_(client),
+        pages_(pages),
+        barrier_(barrier) {
+    pages.set_size_observer(std::bind_front(&KnownSizes::confirm_size, this));
+  }
+
+  // Does nothing if it is repeated.
+  void add_inode(InodeId inode_id, uint64_t size);
+  void remove_inode(InodeId inode_id) { files_.erase(inode_id); }
+
+  // Call it for a READ of pages whose reply has `data_length` bytes. Returns
+  // the offset from which they are volatile.
+  uint64_t record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
+                            uint64_t data_length);
+
+  bool has_loaded_pages(InodeId inode_id) const;
+
+  // Call the first before the kernel can receive `size`, and the second once it
+  // has applied it. The second waits for page locks.
+  Task<void> prepare_size(InodeId inode_id, uint64_t size);
+  Task<void> confirm_size(InodeId inode_id, uint64_t size);
+
+  // Call them before the reply to a change that the kernel applies to its pages
+  // itself.
+  void record_truncation(InodeId inode_id, uint64_t size);
+  void record_extension(InodeId inode_id, uint64_t min_size);
+  // Call it right before the reply to a write that bypasses the pages.
+  Task<void> complete_direct_write(InodeId inode_id, uint64_t end_offset);
+
+ private:
+  static constexpr uint64_t kNoOffset = UINT64_MAX;
+
+  struct File {
+    explicit File(Scheduler& scheduler) : drop_mutex(scheduler, 1) {}
+
+    uint64_t size = 0;
+    // Counts the truncations and the extensions, also those without an effect.
+    uint64_t update_count = 0;
+    bool has_loaded_pages = false;
+    // Of the first volatile byte, and of the drop in progress.
+    uint64_t volatile_offset = kNoOffset;
+    uint64_t drop_offset = kNoOffset;
+    Semaphore drop_mutex;
+  };
+
+  std::shared_ptr<File> find_file(InodeId inode_id) const;
+
+  Scheduler& scheduler_;
+  Client& client_;
+  PageCache& pages_;
+  WritebackBarrier& barrier_;
+  absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
+};
+
+}  // namespace arenafs::fuse
