@@ -38,6 +38,7 @@ For two threads with one descriptor, `fuse_do_truncate` (fs/fuse/file.c) makes `
 | An append that gave EFAULT erased closed bytes | No WRITE precedes that rollback, so it consumed the record of any earlier `getxattr` | A hidden caller's truncation to the kernel's size is never applied to a file of another size | `container_faulting_append_truncates`, also with `_to_later_size` |
 
 The first version also refreshed set-ID bits that another mount had just set, which then survived a truncation (`test_set_user_id_needs_a_capability`).
+The second skipped that refresh, so `ftruncate` gave EPERM, as an independent test, by a model, showed (`hidden_ftruncate_after_set_id_change`). The GETXATTR now records whether the kernel had the bits before it.
 
 **Cost.** One more read of the attributes for each such GETXATTR, and a refresh after a remote resize. A `fallocate` or `chown` after a failed write holds the lock, and so waits 100 ms.
 A truncation can give EPERM if another mount resizes the file during it while the kernel's size is the requested one. Three threads beside a loop of remote truncations got none in 2,313 calls.

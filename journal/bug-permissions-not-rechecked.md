@@ -110,6 +110,9 @@ of data clears set-ID bits that its kernel has not seen yet. Two tables take up 
 
 **Cost.** On such a file, N157's ESTALE lasts until a lookup of the new name, and each request of a hidden caller attempts a refresh. Each kernel inode takes 24 more bytes.
 
+**A regression.** An independent test, by a model, showed that root's calls by path then gave ESTALE for ever below a directory that the daemon cannot search (`regressions/hidden_root_gets_permanent_estale`).
+The reply to a path walk now ends the earlier permissions too. The kernel can discard that reply beside a write, so a race stays open (N32, `names/former_owner_keeps_permissions_beside_writes`).
+
 ## Prototypes for what stays open
 
 Each was built, and run on Linux 7.3 on a busy machine. The sources are those of Linux 6.12.124, whose `fuse_get_req` (fs/fuse/dev.c) gives a request only a uid, a gid and, for these callers, the thread ID 0.

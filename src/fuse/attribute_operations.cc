@@ -146,6 +146,8 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
   const bool is_directory = S_ISDIR(attributes.mode());
   bool is_settled = true;
   if (is_directory) {
+    // A path such as "." needs no LOOKUP.
+    file_system.kernel_inodes.record_path_reply(node);
     // find_attributes_for_check() returns an old data version.
     const bool is_hot =
         file_system.client.find_permissions(inode_id).has_value();

@@ -81,6 +81,7 @@ void KernelInodes::add_lookup(fuse_ino_t node,
   Inode& inode = inodes_[node];
   ++inode.lookup_count;
   inode.observe_attributes(attributes);
+  record_path_reply(node);
 }
 
 void KernelInodes::forget_lookups(fuse_ino_t node, uint64_t lookup_count) {
@@ -133,7 +134,8 @@ Task<Result<void>> KernelInodes::wait_for_refresh(fuse_ino_t node, Usage usage,
     const bool can_retry =
         (inode.is_unverified && usage == Usage::kDescriptor) ||
         (caller_id == 0 && are_permissions_unverified(node) &&
-         !S_ISDIR(inode.permissions.mode) && !inode.unverified_states.empty());
+         !S_ISDIR(inode.permissions.mode) &&
+         list_cached_states(node).size() > 1);
     if (inode.refreshed_version >= version && !can_retry) break;
     if (is_own_thread(caller_id)) break;
     if (!is_refreshing(node)) co_return co_await run_refresh(node, caller_id);

@@ -132,6 +132,11 @@ class KernelInodes {
   PermissionStates list_states(fuse_ino_t node);
   // The same for a check without a request, such as that of the owner.
   PermissionStates list_cached_states(fuse_ino_t node);
+  // Call it for a reply to a path walk. The kernel rarely discards one, and a
+  // call by path would otherwise never succeed if no refresh reaches `node`.
+  void record_path_reply(fuse_ino_t node) {
+    inodes_[node].unverified_states = PermissionStates();
+  }
   // Call it during a mutation. The kernel holds the inode's lock from its check
   // to the reply, so the next one is checked against every completed refresh.
   void confirm_permissions(fuse_ino_t node);
@@ -147,6 +152,15 @@ class KernelInodes {
   bool are_permissions_unverified(fuse_ino_t node) const;
   // Whether the kernel has set-ID bits that a change of the data clears.
   bool has_set_id_bits(fuse_ino_t node) const;
+  // Call it once the kernel has decided whether a change keeps those bits.
+  void record_set_id_check(fuse_ino_t node) {
+    const bool has_bits = has_set_id_bits(node);
+    inodes_[node].had_set_id_bits = has_bits;
+  }
+  // Whether it has had them since that decision.
+  bool has_checked_set_id_bits(fuse_ino_t node) const {
+    return has_set_id_bits(node) && inodes_.at(node).had_set_id_bits;
+  }
 
  private:
   struct Inode {
@@ -168,7 +182,7 @@ class KernelInodes {
     uint64_t acl_version = 0;
     // Those since the last confirm_permissions().
     PermissionStates earlier_states;
-    // The same, but cleared only after a verified refresh, or by an overwrite.
+    // The same, until a verified refresh, an overwrite or a path walk.
     PermissionStates unverified_states;
     // The caller of the last overwrite, until a refresh has waited for it.
     pid_t overwriter_id = 0;
@@ -185,6 +199,8 @@ class KernelInodes {
     // See expect_truncation().
     bool needs_size = false;
     bool has_cached_acl = false;
+    // At the last record_set_id_check().
+    bool had_set_id_bits = false;
     bool is_owner_certain = true;
 
     PermissionState get_permission_state() const {

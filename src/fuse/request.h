@@ -29,7 +29,7 @@ class Request {
     // The kernel has kept those that it knows only for CAP_FSETID.
     if (get_context().pid == 0) {
       return get_context().uid != 0 ||
-             !file_system_.kernel_inodes.has_set_id_bits(node);
+             !file_system_.kernel_inodes.has_checked_set_id_bits(node);
     }
     return !read_capability(get_context().pid, get_context().uid, CAP_FSETID);
   }

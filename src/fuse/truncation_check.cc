@@ -1,7 +1,5 @@
 #include "fuse/truncation_check.h"
 
-#include "protocol/file_mode.h"
-
 namespace arenafs::fuse {
 
 Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
@@ -11,6 +9,7 @@ Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
   const InodeId inode_id = get_inode_id(node);
   const pid_t thread_id = request.get_context().pid;
   const uint64_t check_id = truncations.record_check(inode_id, thread_id);
+  if (thread_id == 0) inodes.record_set_id_check(node);
   // A truncate(2) would hide a newer size.
   if (!file_system.is_open(inode_id)) {
     inodes.expect_truncation(node, thread_id);
@@ -22,13 +21,8 @@ Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await file_system.client.get_attributes(inode_id));
   truncations.record_size(inode_id, check_id, attributes.size());
-  // The kernel has already decided on the set-ID bits. New ones would seem to
-  // be bits that it has kept, see Request::must_clear_privileges().
-  if (clear_privilege_bits(attributes.mode()) == attributes.mode() ||
-      inodes.has_set_id_bits(node)) {
-    CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
-        node, attributes, KernelInodes::Usage::kOpenFile));
-  }
+  CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
+      node, attributes, KernelInodes::Usage::kOpenFile));
   // A failed write holds the inode's lock until the end of its rollback.
   if (const auto failure_id = truncations.find_failure_id(inode_id)) {
     const bool has_passed = co_await inodes.pass_lock(node);
