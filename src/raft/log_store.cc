@@ -19,6 +19,8 @@ constexpr uint64_t kReadSize = kMiB;
 // A segment grows by zero-filled steps, so that most syncs change no metadata.
 constexpr uint64_t kMinGrowthSize = 16 * kKiB;
 constexpr uint64_t kMaxGrowthSize = 4 * kMiB;
+// One bad sector fails every read of its folio, which has up to 2 MiB.
+constexpr int kMaxUnreadableBlockCount = 512;
 
 std::string get_segment_name(uint64_t number) {
   return fmt::format("{}{:012}", kSegmentPrefix, number);
@@ -56,6 +58,25 @@ bool is_torn_tail(const Directory& directory, uint64_t segment_number,
     }
   }
   return is_partial;
+}
+
+// Reads all of `contents`, with zeros in place of a few unreadable blocks.
+// Returns the offset of the first of those, or the size of `contents`.
+Task<Result<uint64_t>> read_around_errors(File& file, Buffer contents) {
+  const Result<void> result = co_await file.read(0, contents.get_span());
+  if (!result.has_error()) co_return contents.size();
+  uint64_t readable_size = contents.size();
+  int error_count = 0;
+  for (uint64_t offset = 0; offset < contents.size(); offset += kBlockSize) {
+    const auto block = contents.get_span().subspan(
+        offset, std::min(kBlockSize, contents.size() - offset));
+    const Result<void> block_result = co_await file.read(offset, block);
+    if (!block_result.has_error()) continue;
+    if (++error_count > kMaxUnreadableBlockCount) co_return result.get_error();
+    std::ranges::fill(block, std::byte{0});
+    readable_size = std::min(readable_size, offset);
+  }
+  co_return readable_size;
 }
 
 // Returns the size of the valid record at the start of `bytes`, with its
@@ -147,7 +168,8 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
   const Buffer contents = Buffer::allocate(
       round_down(std::min(file_size, kMaxSegmentSize), kSectorSize));
   const ByteSpan bytes = contents.get_span();
-  CO_RETURN_IF_ERROR(co_await tail_file_->read(0, contents.get_span()));
+  CO_ASSIGN_OR_RETURN(const uint64_t readable_size,
+                      co_await read_around_errors(*tail_file_, contents));
   segment_numbers_.push_back(number);
   end_offset_ = 0;
   wire::LogRecord record;
@@ -160,6 +182,13 @@ Task<Result<bool>> LogStore::replay_segment(uint64_t number,
     if (!is_well_formed(record.batch(), record.term())) break;
     replay_record(record, state);
     index_record(record.batch(), bytes.subspan(end_offset_));
+  }
+  // Only readable zeros after the last record prove that no other follows.
+  if (readable_size < bytes.size() &&
+      (readable_size <= end_offset_ || !is_zero_sector(bytes, end_offset_))) {
+    co_return make_error(ErrorCode::kIoError, "cannot read {} at offset={}",
+                         directory_.get_path(get_segment_name(number)),
+                         readable_size);
   }
   if (is_torn_tail(directory_, number, bytes, end_offset_)) co_return true;
   COUNT_EVENT("raft.log_corruption_found");
