@@ -1,8 +1,10 @@
 #include "system/overwrite_reserve.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -16,11 +18,32 @@ namespace arenafs {
 namespace {
 
 constexpr uint64_t kMaxBlockCount = 1024;
+constexpr int kMaxFileCount = 4;
 
 // The gaps make each block an extent. Btrfs writes no part of an extent in
 // place once another part is shared.
 off_t get_block_offset(uint64_t index) {
   return static_cast<off_t>(2 * index * kBlockSize);
+}
+
+// Opens the first reserve of `path` that is not in use. A server that starts on
+// a full file system needs the one that its predecessor has left.
+Descriptor open_reserve_file(const std::filesystem::path& path) {
+  for (int index = 0; index < kMaxFileCount; ++index) {
+    const std::filesystem::path reserve_path =
+        path.parent_path() /
+        fmt::format(".{}.reserve-{}", path.filename().string(), index);
+    Descriptor descriptor(open(reserve_path.c_str(),
+                               O_CREAT | O_RDWR | O_NOFOLLOW | O_CLOEXEC,
+                               S_IRUSR | S_IWUSR));
+    struct stat status {};
+    if (fstat(descriptor.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+        status.st_uid == geteuid() && status.st_nlink == 1 &&
+        flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) {
+      return descriptor;
+    }
+  }
+  return Descriptor(-1);
 }
 
 }  // namespace
@@ -32,15 +55,22 @@ std::unique_ptr<OverwriteReserve> OverwriteReserve::try_create(
       file_system.f_type != BTRFS_SUPER_MAGIC) {
     return nullptr;
   }
-  std::error_code ignored;
-  const auto directory =
-      std::filesystem::canonical(path, ignored).parent_path();
-  Descriptor descriptor(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC,
-                             S_IRUSR | S_IWUSR));
+  std::error_code error;
+  const auto canonical_path = std::filesystem::canonical(path, error);
+  if (error) return nullptr;
+  Descriptor descriptor = open_reserve_file(canonical_path);
   if (descriptor.get() < 0) return nullptr;
   auto reserve = std::make_unique<OverwriteReserve>(std::move(descriptor));
   reserve->refill_blocks();
   return reserve;
+}
+
+OverwriteReserve::OverwriteReserve(Descriptor reserve)
+    : reserve_(std::move(reserve)) {
+  // Rounding down omits a last block that write_block() can have used.
+  block_count_ = std::max<off_t>(lseek(reserve_.get(), 0, SEEK_END), 0) /
+                 get_block_offset(1);
+  std::ignore = ftruncate(reserve_.get(), get_block_offset(block_count_));
 }
 
 void OverwriteReserve::refill_blocks() {

@@ -10,7 +10,7 @@
 namespace arenafs {
 
 // Overwrites blocks of a file on a full Btrfs file system, where even an
-// overwrite allocates. An unnamed file holds preallocated blocks, whose first
+// overwrite allocates. A hidden file holds preallocated blocks, whose first
 // write does not. Such a block is written, and then cloned into the file.
 // Releasing the space instead would let any other writer take it first.
 //
@@ -21,8 +21,7 @@ class OverwriteReserve {
   static std::unique_ptr<OverwriteReserve> try_create(const Descriptor& file,
                                                       const std::string& path);
 
-  explicit OverwriteReserve(Descriptor reserve)
-      : reserve_(std::move(reserve)) {}
+  explicit OverwriteReserve(Descriptor reserve);
 
   // Allocates the missing blocks, as far as there is space.
   void refill_blocks();

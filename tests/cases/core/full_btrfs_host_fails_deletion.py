@@ -1,11 +1,12 @@
-"""After sparse LUN files have filled a Btrfs file system, unlink gives EIO (K9, S17).
-The control uses ext4.
+"""After sparse LUN files have filled a Btrfs file system, unlink gives EIO (K9, S17). A block
+server that starts there keeps its LUNs closed (N205). The control uses ext4.
 """
 
 import os
 import subprocess
 import tempfile
 import time
+from pathlib import Path
 
 from case_calls import try_call, write_file
 from case_setup import IS_CONTROL, MIB, DiskCluster, run_and_exit
@@ -14,7 +15,7 @@ HOST_SIZE = 512 * MIB
 LOG_WRITER = 'while :; do dd if=/dev/zero bs=4k >>"$0"; sleep 0.1; done'
 
 
-def run_case():
+def run_case(has_reserve: bool = True) -> bool:
     with DiskCluster("--mounts", "2", "--size", "8G", "--arena-size", "4M") as cluster:
         image = cluster.cleanups.enter_context(tempfile.NamedTemporaryFile())
         image.truncate(HOST_SIZE)
@@ -27,17 +28,30 @@ def run_case():
         cluster.stop()
         with open(cluster.directory + "/arenafs.toml", "a") as config:
             config.write('\n[timers]\noperation_timeout = "4s"\n')
+        if not has_reserve:
+            for path in Path(lun_directory).rglob(".*.reserve-*"):
+                path.unlink()
+            Path(lun_directory, "log").touch()
+            subprocess.run(["chattr", "+i", lun_directory], check=True)
         cluster.start()
 
         print("fill:", try_call(write_file, cluster.get_path(0, "runaway"), bytes(HOST_SIZE)))
         # Another file on the host takes the remaining blocks.
         log_writer = subprocess.Popen(["sh", "-c", LOG_WRITER, lun_directory + "/log"],
                                       stderr=subprocess.DEVNULL)
+        cluster.cleanups.callback(log_writer.wait)
+        cluster.cleanups.callback(log_writer.terminate)
         time.sleep(3)
         outcomes = []
         for index in range(2):
             outcomes.append(try_call(os.mkdir, cluster.get_path(1, f"shot-{index}")))
             time.sleep(1)
+        if set(outcomes) == {"ok"}:
+            cluster.stop()
+            # The log takes any space that the servers have freed.
+            subprocess.run(["sync", "--file-system", lun_directory], check=True)
+            time.sleep(1)
+            cluster.start()
         outcomes.append(try_call(os.unlink, cluster.get_path(1, "runaway")))
         log_writer.terminate()
         log_writer.wait()
