@@ -62,15 +62,15 @@ absl::flat_hash_map<LunId, Load> compute_lun_loads(const Context& context) {
 
 // Returns the best arena of each LUN that is not excluded.
 std::vector<GrantableArena> list_candidates(
-    const State& state, const proto::AcquireGrant& request) {
+    const Context& context, const proto::AcquireGrant& request) {
   std::bitset<kMaxLunCount> is_excluded;
   for (const uint32_t lun_id : request.excluded_lun_ids()) {
     if (lun_id < kMaxLunCount) is_excluded.set(lun_id);
   }
   std::vector<GrantableArena> candidates;
-  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+  for (const auto& [lun_id, lun] : context.state.luns.get_rows()) {
     if (is_excluded[to_integer(lun_id)]) continue;
-    if (const auto arena = find_best_arena(state, lun_id)) {
+    if (const auto arena = find_best_arena(context, lun_id)) {
       candidates.push_back(*arena);
     }
   }
@@ -83,7 +83,7 @@ std::optional<GrantableArena> choose_arena(const Context& context,
                                            const proto::AcquireGrant& request) {
   const State& state = context.state;
   const std::vector<GrantableArena> candidates =
-      list_candidates(state, request);
+      list_candidates(context, request);
   if (candidates.empty()) return std::nullopt;
   const uint64_t max_free_bytes =
       std::ranges::max(candidates, {}, &GrantableArena::free_bytes).free_bytes;

@@ -82,12 +82,19 @@ ArenaBounds get_arena(const State& state, uint64_t address) {
   return *arena;
 }
 
-std::optional<GrantableArena> find_best_arena(const State& state,
+std::optional<GrantableArena> find_best_arena(const Context& context,
                                               LunId lun_id) {
+  const State& state = context.state;
   const auto arenas = get_key_range(state.indexes.grantable_arenas, {lun_id},
                                     {lun_id, kMaxUint64});
   std::optional<GrantableArena> best;
-  if (!arenas.empty()) best = *std::prev(arenas.end());
+  for (auto arena = arenas.end(); !best && arena != arenas.begin();) {
+    --arena;
+    if (context.rules_version >= 2 ||
+        !state.undrainable_arena_addresses.contains(arena->address)) {
+      best = *arena;
+    }
+  }
 
   // An emptied arena wins the tie, so that a thin LUN grows only when needed.
   const LunRow& lun = state.luns.get_row(lun_id);

@@ -25,7 +25,8 @@ std::optional<ArenaBounds> find_arena(const State& state, uint64_t address);
 ArenaBounds get_arena(const State& state, uint64_t address);
 
 // Returns the ungranted arena of the LUN with the most free bytes, if any.
-std::optional<GrantableArena> find_best_arena(const State& state, LunId lun_id);
+std::optional<GrantableArena> find_best_arena(const Context& context,
+                                              LunId lun_id);
 
 // Grants the largest free ranges of a result of find_best_arena() to the
 // sender.

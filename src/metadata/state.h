@@ -124,6 +124,14 @@ struct State {
   Table<uint64_t, std::string> scrub_violations;
 
   Indexes indexes;
+
+  // For the replay of commands with rules_version 1, whose grants depended on
+  // them. Snapshots omit both. See journal/bug-move-before-adoption.md.
+  //
+  // The arenas that had a grant when their LUN moved before its adoption.
+  absl::btree_set<uint64_t> unadopted_arena_addresses;
+  // Those that a later move has withheld. No drain returns them.
+  absl::btree_set<uint64_t> undrainable_arena_addresses;
 };
 
 // Calls visit(table) for each table of a State, in the order of the snapshot

@@ -20,13 +20,21 @@ std::vector<uint64_t> list_withheld_arenas(
 
 }  // namespace
 
-void withhold_granted_arenas(State& state, LunId lun_id, uint64_t incarnation) {
+void withhold_granted_arenas(Context& context, LunId lun_id,
+                             uint64_t incarnation) {
+  State& state = context.state;
   for (const auto& [address, grant] : state.grants.get_rows()) {
     if (get_lun_id(address) != lun_id) continue;
     uint64_t& undrained = state.arenas.edit_row(address).undrained_incarnation;
     undrained = undrained == 0 ? incarnation : kMaxUint64;
     // After a restore, `incarnation` is zero until a server has registered.
     if (undrained != 0) state.indexes.withheld_arena_addresses.insert(address);
+    if (context.rules_version != 1) continue;
+    if (undrained == 0) {
+      state.unadopted_arena_addresses.insert(address);
+    } else if (state.unadopted_arena_addresses.contains(address)) {
+      state.undrainable_arena_addresses.insert(address);
+    }
   }
 }
 
@@ -47,6 +55,12 @@ void reuse_withheld_arenas(Context& context, LunId lun_id,
     context.effects.freed_bytes += arena.free_bytes;
     index_grantable_arena(state, state.indexes, address);
   }
+  if (incarnation) return;
+  const auto is_in_lun = [&](uint64_t address) {
+    return get_lun_id(address) == lun_id;
+  };
+  absl::erase_if(state.unadopted_arena_addresses, is_in_lun);
+  absl::erase_if(state.undrainable_arena_addresses, is_in_lun);
 }
 
 uint64_t count_withheld_bytes(const State& state) {

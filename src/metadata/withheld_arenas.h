@@ -11,7 +11,8 @@
 namespace arenafs::metadata {
 
 // Withholds each arena of the LUN that has a grant, open or revoked.
-void withhold_granted_arenas(State& state, LunId lun_id, uint64_t incarnation);
+void withhold_granted_arenas(Context& context, LunId lun_id,
+                             uint64_t incarnation);
 
 // Whether an arena is withheld for `incarnation` alone.
 bool has_withheld_arena(const State& state, LunId lun_id, uint64_t incarnation);

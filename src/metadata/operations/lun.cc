@@ -160,7 +160,7 @@ Result<void> change_server(Context& context, const proto::Lun& lun,
                       attested_incarnation);
   }
   if (!known.is_released && context.rules_version >= 1) {
-    withhold_granted_arenas(context.state, lun_id, known.incarnation);
+    withhold_granted_arenas(context, lun_id, known.incarnation);
   }
   LunRow& row = context.state.luns.edit_row(lun_id);
   assign_server(context, lun, row);
@@ -208,7 +208,7 @@ Result<proto::Lun> apply_register_lun(Context& context,
   }
   const LunRow& known = state.luns.get_row(lun_id);
   if (context.rules_version >= 2 && is_undrained_reboot(known, lun)) {
-    withhold_granted_arenas(state, lun_id, known.incarnation);
+    withhold_granted_arenas(context, lun_id, known.incarnation);
   }
   LunRow& row = state.luns.edit_row(lun_id);
   assign_server(context, lun, row);

@@ -68,6 +68,31 @@ TEST_F(StoreEpochTest, MoveBeforeAdoptionKeepsTheIndexesConsistent) {
   EXPECT_TRUE(get_state().indexes == build_indexes(get_state()));
 }
 
+TEST_F(StoreEpochTest, MovesAroundAdoptionReplayWithTheirOriginalGrants) {
+  rules_version = 1;
+  const auto move_lun = [&](const std::string& name, uint64_t incarnation) {
+    return run_command("move_lun {server_name: '$' attested_incarnation: $}",
+                       name, incarnation);
+  };
+  const proto::Grant old_grant = acquire_grant();
+  begin_epoch(1);
+  ASSERT_EQ(move_lun("first", 0), kSuccess);
+  ASSERT_EQ(register_with_index(0, kBase), kSuccess);
+  sender = join_member("third");
+  const proto::Grant new_grant = acquire_grant();
+  const uint64_t incarnation = machine.find_lun(LunId{0})->incarnation();
+  ASSERT_EQ(move_lun("second", incarnation), kSuccess);
+  ASSERT_EQ(release_grant(new_grant), kSuccess);
+  ASSERT_EQ(confirm_lun(0), kSuccess);
+  ASSERT_EQ(run_command("release_lun {incarnation: $}", incarnation), kSuccess);
+
+  // Version 0.2.0 kept withholding the other arena, and 0.3.0 did not.
+  EXPECT_EQ(acquire_grant().arena_address(), new_grant.arena_address());
+  ASSERT_EQ(run_mutation("acquire_grant {}"), ErrorCode::kWouldBlock);
+  rules_version = 2;
+  EXPECT_EQ(acquire_grant().arena_address(), old_grant.arena_address());
+}
+
 TEST_F(StoreEpochTest, NextEpochSkipsTheInodeIdsOfALongLog) {
   constexpr uint64_t kIdCount = uint64_t{1} << kInodeEpochShift;
   EXPECT_EQ(get_next_store_epoch(1'000'000), 1);
