@@ -11,7 +11,14 @@ namespace {
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kEpochPollInterval = 50ms;
 
-// Whether an application relies on the effect of `command`.
+BarrierPointer make_unsettled_barrier(Scheduler& scheduler) {
+  auto barrier = std::make_shared<Barrier>(scheduler);
+  barrier->increment_count();
+  return barrier;
+}
+
+}  // namespace
+
 bool is_visible_to_applications(const proto::Command& command) {
   switch (command.mutation().operation_case()) {
     case proto::Mutation::OPERATION_NOT_SET:
@@ -29,14 +36,6 @@ bool is_visible_to_applications(const proto::Command& command) {
       return true;
   }
 }
-
-BarrierPointer make_unsettled_barrier(Scheduler& scheduler) {
-  auto barrier = std::make_shared<Barrier>(scheduler);
-  barrier->increment_count();
-  return barrier;
-}
-
-}  // namespace
 
 void WatermarkWaits::Wait::settle_visibility() {
   if (const auto barrier = std::exchange(visibility_barrier, nullptr)) {
@@ -78,13 +77,27 @@ TimePoint WatermarkWaits::get_epoch_expiry() const {
   return store_.get_epoch_confirmation_time() + term_.timers.membership_lease;
 }
 
+bool WatermarkWaits::can_reveal_inherited_commands() const {
+  const raft::LogPosition durable = store_.get_observations().durable.position;
+  return (durable.term >= inherited_position_.term &&
+          durable.index >= inherited_position_.index) ||
+         store_.get_write_failure_time() > inheritance_time_;
+}
+
+void WatermarkWaits::inherit_commands(raft::LogPosition last_position) {
+  inherited_position_ = last_position;
+  inheritance_time_ = term_.runtime.get_time();
+}
+
 Task<Result<void>> WatermarkWaits::wait_for_epoch_confirmation() {
   const TimePoint start_time = term_.runtime.get_time();
-  while (term_.is_active() && term_.runtime.get_time() >= get_epoch_expiry()) {
+  while (term_.is_active() && (term_.runtime.get_time() >= get_epoch_expiry() ||
+                               !can_reveal_inherited_commands())) {
     if (term_.runtime.get_time() - start_time >= kMaxServerWait) {
       COUNT_EVENT("metadata_server.epoch_unconfirmed");
       co_return Error{ErrorCode::kSuspended,
-                      "no block server confirms the store epoch to the leader"};
+                      "no block server confirms the store epoch to the leader, "
+                      "or the watermark of its earlier entries"};
     }
     co_await term_.runtime.sleep_for(kEpochPollInterval);
   }

@@ -6,11 +6,15 @@
 #include "base/result.h"
 #include "metadata/command.pb.h"
 #include "metadata_server/barrier.h"
+#include "raft/log_position.h"
 
 namespace arenafs::metadata_server {
 
 class ArrayWatermarkStore;
 class LeaderTerm;
+
+// Whether an application relies on the effect of `command`.
+bool is_visible_to_applications(const proto::Command& command);
 
 // Holds the replies to members that are true only if a block server confirms
 // them. Membership and administration go on without the array.
@@ -34,10 +38,18 @@ class WatermarkWaits {
   // Whether a reply has waited for kMaxServerWait.
   bool has_overdue_wait() const;
 
+  // `last_position` is that of the last command of earlier terms that can be
+  // visible to applications.
+  void inherit_commands(raft::LogPosition last_position);
+  // The equivalent of make_barrier() for those commands. Their keys are
+  // unknown, so every query and cache lease depends on it.
+  bool can_reveal_inherited_commands() const;
+
   // Returns the time before which no restored store can start.
   TimePoint get_epoch_expiry() const;
-  // Waits until that time is in the future. After kMaxServerWait it fails with
-  // kSuspended, which members retry. Success implies that the term is active.
+  // Waits until that time is in the future and the inherited commands can be
+  // revealed. After kMaxServerWait it fails with kSuspended, which members
+  // retry. Success implies that the term is active.
   Task<Result<void>> wait_for_epoch_confirmation();
 
  private:
@@ -57,6 +69,8 @@ class WatermarkWaits {
 
   LeaderTerm& term_;
   const ArrayWatermarkStore& store_;
+  raft::LogPosition inherited_position_;
+  TimePoint inheritance_time_;
   // In log order. run_waits() runs while it is not empty.
   std::deque<Wait> waits_;
 };
