@@ -51,8 +51,8 @@ From the code, a dirty page delays the drop of its file's later pages until its 
 An independent test of that fix, by a model, paused every block server for 75 s. Readers of resident pages died, which they had not before (N208,
 `regressions/array_outage_kills_mapped_readers`).
 
-**Fix of N208.** The stall stays: a mount cannot tell that outage from a restore behind a partition. But in a file whose pages the lapse has dropped, a page fault no longer times out. Neither does a
-system call with a pointer into the mapping. That holds until the file's last close, because the block servers can return one by one. `read` and `sendfile` still fail after `operation_timeout`, unless
+**Fix of N208.** The stall stays: a mount cannot tell that outage from a restore behind a partition. But during the lapse, a page fault no longer times out. Neither does a
+system call with a pointer into the mapping. That holds for one `operation_timeout` after the lapse too, because the block servers can return one by one. `read` and `sendfile` still fail after `operation_timeout`, unless
 they wait behind a fault, or the daemon cannot inspect their caller. The wait ends if `/proc` shows a fatal signal. FUSE reports every signal alike, so any signal ends it for a caller outside the daemon's PID namespace.
 That stays open (`regressions/array_outage_kills_hidden_signal_handlers`): the alternative is a wait that not even SIGKILL ends, also for that caller's `read`.
 
@@ -60,4 +60,6 @@ A dirty page is written at the lapse, and that fails after `operation_timeout`. 
 
 A leader of 0.3.0 sends no `epoch_lease_ns`. After one of 0.3.1, a mount took that for a lapse and dropped its pages once. The field now has presence.
 
-**Test.** `regressions/array_outage_kills_mapped_readers`.
+The first version kept that wait until the file's last close. An independent test of the fix, by a model, found that the later loss of one block server then blocked the file and its directory.
+
+**Tests.** `regressions/array_outage_kills_mapped_readers` and `regressions/page_fault_outlasts_array_outage`.

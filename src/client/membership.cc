@@ -177,6 +177,8 @@ void Membership::update_epoch_expiry(const proto::Renewed& renewed,
     epoch_expiry_ = std::min(epoch_expiry_, expiry);
     return;
   }
+  if (has_epoch_lapsed() && epoch_expiry_ != TimePoint::min())
+    epoch_resume_time_ = runtime_.get_time();
   previous_epoch_lapse_time_ = get_epoch_lapse_time();
   epoch_expiry_ = renewed.has_epoch_lease_ns() ? expiry : kNoDeadline;
 }

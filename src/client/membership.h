@@ -62,6 +62,12 @@ class Membership {
   // restore can have replaced it. The lease continues, but the store answers no
   // query.
   bool has_epoch_lapsed() const { return runtime_.get_time() >= epoch_expiry_; }
+  // Also true for one operation_timeout after such a lapse, because the block
+  // servers return one by one.
+  bool has_recent_epoch_lapse() const {
+    return has_epoch_lapsed() ||
+           runtime_.get_time() < epoch_resume_time_ + timers_.operation_timeout;
+  }
   // Returns a value that changes with each such lapse.
   TimePoint get_epoch_lapse_time() const {
     return has_epoch_lapsed() ? epoch_expiry_ : previous_epoch_lapse_time_;
@@ -120,6 +126,7 @@ class Membership {
   TimePoint live_start_time_;
   TimePoint epoch_expiry_ = TimePoint::min();
   TimePoint previous_epoch_lapse_time_ = TimePoint::min();
+  TimePoint epoch_resume_time_ = TimePoint::min();
   bool is_stopped_ = false;
   Error last_error_{ErrorCode::kTimeout, "no metadata server has answered"};
   Condition state_changed_{runtime_};

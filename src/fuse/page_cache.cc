@@ -216,11 +216,6 @@ Task<void> PageCache::wait_for_lease(InodeId inode_id, bool is_page_fault,
   }
 }
 
-bool PageCache::must_outlast_outage(InodeId inode_id) const {
-  const std::shared_ptr<OpenFile> file = find_file(inode_id);
-  return file && file->has_epoch_lapsed;
-}
-
 Task<bool> PageCache::wait_for_epoch(InodeId inode_id,
                                      std::optional<uint64_t> end_offset,
                                      absl::FunctionRef<bool()> is_abandoned) {
@@ -372,7 +367,6 @@ Task<void> PageCache::run_lease_watch() {
                                     membership.get_live_start_time()));
   };
   auto live_period = get_live_period();
-  TimePoint epoch_lapse_time = membership.get_epoch_lapse_time();
   while (!files_.empty() && !is_stopping_) {
     const bool is_live = membership.is_live();
     const auto previous_period =
@@ -380,13 +374,6 @@ Task<void> PageCache::run_lease_watch() {
     if (previous_period && previous_period != live_period) {
       for (const auto& [inode_id, file] : files_) {
         if (file->can_have_pages) runtime_.spawn(expire_pages(inode_id, file));
-      }
-    }
-    if (is_live && membership.has_epoch_lapsed() &&
-        epoch_lapse_time != membership.get_epoch_lapse_time()) {
-      epoch_lapse_time = membership.get_epoch_lapse_time();
-      for (const auto& [inode_id, file] : files_) {
-        file->has_epoch_lapsed = file->can_have_pages;
       }
     }
     TimePoint deadline = runtime_.get_time() + kLeasePollInterval;

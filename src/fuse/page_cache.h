@@ -97,10 +97,6 @@ class PageCache {
   Task<void> wait_for_lease(InodeId inode_id, bool is_page_fault,
                             std::optional<uint64_t> end_offset);
 
-  // Whether a lapse of the store epoch has dropped pages of the open inode.
-  // Programs could have used those throughout an outage of the array, so a
-  // timeout must not fail their page faults.
-  bool must_outlast_outage(InodeId inode_id) const;
   // Delays a request for pages while the store epoch has lapsed under a live
   // lease, and drops the pages above `end_offset` meanwhile. Returns false
   // once `is_abandoned` returns true, or the mount stops.
@@ -134,7 +130,6 @@ class PageCache {
     bool is_revalidating = false;
     // The invalidations for the end of a lease that have not completed.
     uint64_t expiry_count = 0;
-    bool has_epoch_lapsed = false;
     // The drops of all pages that opens and locks wait for.
     uint64_t requested_drop_count = 0;
     uint64_t completed_drop_count = 0;

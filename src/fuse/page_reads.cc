@@ -101,7 +101,7 @@ Task<bool> wait_for_array(Request request, InodeId inode_id, uint64_t offset,
                           uint64_t length, int open_flags) {
   FileSystem& file_system = request.get_file_system();
   if (!is_single_page(length) ||
-      !file_system.pages.must_outlast_outage(inode_id)) {
+      !file_system.client.get_membership().has_recent_epoch_lapse()) {
     co_return false;
   }
   const Origin origin = co_await find_origin(request, open_flags);
