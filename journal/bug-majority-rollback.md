@@ -97,3 +97,16 @@ was not built, because the writer that filled the host would compete for it. Eac
 **Cost.** 8 MiB per LUN. On the full host, a `mkdir` took 118 ms.
 
 **What remains.** ZFS cannot preallocate. On Btrfs, the reserve is finite while another writer takes each freed block, although it lasted for 2,300 `mkdir` calls beside a writer that tried ten times a second. A server that starts on a full host has none, and cannot open its LUNs.
+
+**A start on the full host.** The reserve is now a named file, which a lock assigns to one descriptor, so a restarted server has its predecessor's. It discards the last block, which can have been written.
+`core/full_btrfs_host_fails_deletion` now restarts the cluster on the full host. Before, every LUN stayed closed. The 8 MiB per LUN stay allocated while the server is off.
+`core/full_host_without_reserve_fails_deletion` shows the remainder on Btrfs with an immutable directory. ZFS itself was not tested.
+
+## A new leader on a slow array (part of N8)
+
+**Fix.** Each replica remembers the position of the last command that is visible to applications. A new leader answers no query and grants no cache lease until the durable watermark covers it,
+or no block server can write. Without a pending change, the watermark already does, and nothing waits.
+
+**Test.** `core/new_leader_reveals_unacknowledged_name`.
+
+**Cost.** If the leader changes while a mutation waits for a stalled array, every lookup waits with it, for at most 60 s. So it can after a snapshot was loaded, which counts as such a command.

@@ -10,3 +10,20 @@ this is the one that a replica had after loading a snapshot. Nothing needs withh
 servers that it leaves out to be off.
 
 **Test.** `MoveBeforeAdoptionKeepsTheIndexesConsistent`.
+
+## The replay of earlier logs
+
+That fix had no guard. Logs of 0.1.0 are unaffected, because rules version 0 withholds nothing. One of 0.2.0 could replay differently. This comes from reading both versions, by a model:
+
+1. A LUN moves before its adoption, so 0.2.0 has a granted arena in its index only.
+2. It moves again without a release, while that arena and another have a grant. 0.2.0 withheld the first until `--reuse-space`, and 0.3.0 both only until a drain.
+3. The server that was attested off reports its drain.
+4. The replay of a later `AcquireGrant` can then choose the first arena, and refuses the commits into the one that 0.2.0 granted.
+
+**Fix.** Under rules version 1, the state machine tracks those arenas outside its tables, and grants skip them. Rows and later rules are as in 0.3.0, so both versions reach the same state
+from every log whose grants 0.3.0 replays correctly.
+
+**What remains.** If 0.3.0 has already replayed such a log wrongly and has continued it, no replay can honor both versions. Unless a snapshot has replaced those entries, the later commits can now be refused instead.
+A snapshot between the first move and the grant also hides the arenas, as it did in 0.2.0.
+
+**Test.** `MovesAroundAdoptionReplayWithTheirOriginalGrants`.
