@@ -7,26 +7,35 @@ import subprocess
 import sys
 import time
 
-from array_outage_kills_mapped_readers import READER
-from case_calls import write_file
-from case_setup import run_and_exit, start_cluster
+from case_setup import MIB, run_and_exit, start_cluster
 
 OUTAGE_SECONDS = 9
+# The first page is a hole, so no cache of the mount has the last one.
+READER = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print(mapping[0], flush=True)
+input()
+print(mapping[-1])
+"""
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=1, size="64M") as cluster:
+    with start_cluster(mounts=2, size="64M") as cluster:
         cluster.set_timers(operation_timeout="3s")
-        path = cluster.get_mount_path(0) / "frame"
-        write_file(path, b"old" + bytes(65536))
+        path, writer_path = (mount / "frame" for mount in cluster.get_mount_paths())
+        with open(writer_path, "wb") as file:
+            file.seek(256 * MIB)
+            file.write(b"x")
         lun_id = cluster.run_json_command("info", path)["extents"][0]["lun_id"]
         owner, other = f"block-{lun_id % 2}", f"block-{1 - lun_id % 2}"
         reader = cluster.start_child(sys.executable, "-c", READER, path,
                                      stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        assert reader.stdout.readline() == "old\n"
+        assert reader.stdout.readline() == "0\n"
         with cluster.pause_processes(owner):
             with cluster.pause_processes(other):
                 time.sleep(OUTAGE_SECONDS)
+                print(file=reader.stdin, flush=True)
             try:
                 return reader.wait(40) != -signal.SIGBUS
             except subprocess.TimeoutExpired:
