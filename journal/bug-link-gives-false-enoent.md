@@ -29,8 +29,10 @@ next reply.
 **A daemon that sees neither file handles nor openers** refreshes the count before the mutation, through the name that is being removed. The caller has pinned
 that entry, so the lookup needs no lock. If another mount has changed the name, the removal waits for 250 ms. The test is `mounts/container_link_gives_enoent`.
 
-**Still open.**
+**A second link that another mount adds during the removal of the first.** The daemon takes the removal of a closed file with one link for final, without a query.
+A LOOKUP of the new name that overlapped the end of that `unlink` was then decremented or discarded. Such removals are now recorded, and a LOOKUP that still finds
+the file refreshes the count before its reply (`verify_removal`). The test is `names/link_beside_last_unlink_gives_enoent`, which failed 4 of 4 runs on 0.3.0.
+The cost is a third table of 1 MiB.
 
-- From the code: the daemon assumes that a caller outside its PID namespace runs within 250 ms of the reply. If another mount adds
-  the second link of a closed file between the LOOKUP and the UNLINK of its first name, a local `link` that overlaps the end of that
-  `unlink` can still fail.
+**A caller outside the daemon's PID namespace** was assumed to run within 250 ms of the reply. After that time the daemon now also takes the lock of the directory,
+which the caller holds until it has decremented the count. That has no test of its own. Like the wait for any other caller, it ends after 5 s.

@@ -16,7 +16,7 @@ constexpr Duration kPathRefreshTimeout = 250ms;
 constexpr Duration kPollInterval = 200us;
 // Bounds the wait for a thread that runs only in the kernel.
 constexpr Duration kWakeUpTimeout = 5s;
-// The wait for a thread outside the daemon's PID namespace.
+// Precedes the check of a thread outside the daemon's PID namespace.
 constexpr Duration kHiddenWakeUpDelay = 250ms;
 
 // Returns whether the cached count will be zero after a decrement exactly if
@@ -50,6 +50,11 @@ Task<void> refresh_through_openers(FileSystem& file_system, fuse_ino_t node) {
   };
   const auto refresh = [&] { run_on_isolated_thread(verify); };
   co_await file_system.runtime.run_blocking(refresh);
+}
+
+Task<Result<void>> complete_removal(std::unique_ptr<LinkRemoval> removal) {
+  co_await removal->wait_for_decrement();
+  co_return {};
 }
 
 }  // namespace
@@ -90,11 +95,34 @@ Task<void> discard_pending_replies(FileSystem& file_system, fuse_ino_t node) {
   file_system.pages.invalidate_attributes(node);
 }
 
+Task<void> verify_removal(Request request, fuse_ino_t node) {
+  FileSystem& file_system = request.get_file_system();
+  RemovalTracker& tracker = file_system.removal_tracker;
+  const RemovalTracker::Removal* unverified = tracker.unverified_removals.find(node);
+  if (unverified == nullptr) co_return;
+  auto removal = std::make_unique<LinkRemoval>(file_system, node, *unverified);
+  co_await removal->refresh_link_count();
+  tracker.unverified_removals.erase(node);
+  // The mount waits for a handler before it destroys `tracker`.
+  request.start_handler(complete_removal(std::move(removal)));
+}
+
+LinkRemoval::LinkRemoval(FileSystem& file_system, fuse_ino_t node,
+                         const RemovalTracker::Removal& removal)
+    : file_system_(file_system),
+      tracker_(file_system.removal_tracker),
+      node_(node),
+      removal_(removal) {
+  removal_.was_observed = true;
+  tracker_.removals.try_emplace(node, &removal_);
+}
+
 LinkRemoval::LinkRemoval(const Request& request,
                          const NodeTable::Location& location)
     : file_system_(request.get_file_system()),
       tracker_(file_system_.removal_tracker),
-      removal_{.thread_id = request.get_context().pid} {
+      removal_{.thread_id = request.get_context().pid,
+               .parent = location.first} {
   const fuse_ino_t* node = tracker_.named_nodes.find(absl::HashOf(location));
   if (node == nullptr || *node == 0) return;
   node_ = *node;
@@ -125,10 +153,13 @@ Task<void> LinkRemoval::prepare_removal() {
 Task<void> LinkRemoval::refresh_link_count() {
   if (node_ == 0) co_return;
   if (tracker_.linked_nodes.find(node_) == nullptr) {
-    // Another mount can have added a link. The next LOOKUP corrects the count,
-    // unless it has been answered already, or loses to a write.
+    // Another mount can have added a link. verify_removal() corrects the count
+    // unless a LOOKUP has been answered already, or a descriptor needs none.
     const InodeId inode_id = get_inode_id(node_);
-    if (!removal_.was_observed && !file_system_.is_open(inode_id)) co_return;
+    if (!removal_.was_observed && !file_system_.is_open(inode_id)) {
+      tracker_.unverified_removals.insert(node_, removal_, /*heap_size=*/0);
+      co_return;
+    }
     const Result<proto::Attributes> current =
         co_await file_system_.client.get_attributes(inode_id);
     if (current.has_error() || current.get_value().link_count() == 0) co_return;
@@ -148,7 +179,12 @@ Task<void> LinkRemoval::refresh_link_count() {
 Task<void> LinkRemoval::wait_for_decrement() {
   if (tracker_.linked_nodes.find(node_) == nullptr) co_return;
   SystemRuntime& runtime = file_system_.runtime;
-  if (removal_.thread_id == 0) co_await runtime.sleep_for(kHiddenWakeUpDelay);
+  if (removal_.thread_id == 0) {
+    co_await runtime.sleep_for(kHiddenWakeUpDelay);
+    if (!is_pending()) co_return;
+    co_await file_system_.barrier.pass_lock(
+        removal_.parent, LockBarrier::Mode::kShared, kWakeUpTimeout);
+  }
   CallerSet callers(runtime);
   callers.add_thread(removal_.thread_id);
   const TimePoint deadline = runtime.get_time() + kWakeUpTimeout;

@@ -23,11 +23,19 @@ bool observe_link_count(const Request& request,
 // still returns their attributes.
 Task<void> discard_pending_replies(FileSystem& file_system, fuse_ino_t node);
 
+// Call it in a LOOKUP that has found `node`, with no suspension before
+// observe_link_count(). Corrects the count if another mount has linked the file
+// during the removal of what seemed to be its last name.
+Task<void> verify_removal(Request request, fuse_ino_t node);
+
 // The removal or replacement of the name at `location`. Create it before the
 // mutation.
 class LinkRemoval {
  public:
   LinkRemoval(const Request& request, const NodeTable::Location& location);
+  // Resumes `removal`, which has been applied.
+  LinkRemoval(FileSystem& file_system, fuse_ino_t node,
+              const RemovalTracker::Removal& removal);
   LinkRemoval(const LinkRemoval&) = delete;
   LinkRemoval& operator=(const LinkRemoval&) = delete;
   ~LinkRemoval();

@@ -84,6 +84,8 @@ Task<Result<fuse_entry_param>> make_lookup_entry(
     CO_ASSIGN_OR_RETURN(is_cacheable,
                         co_await choose_directory_node(
                             request, location, InodeId{attributes.inode_id()}));
+  } else {
+    co_await verify_removal(request, attributes.inode_id());
   }
   entry = request.make_entry(location.first, location.second, attributes);
   file_system.directories.clear_former_node(location);

@@ -12,6 +12,9 @@ namespace arenafs::fuse {
 struct RemovalTracker {
   struct Removal {
     pid_t thread_id = 0;
+    // The directory, whose lock the caller holds until it has counted the
+    // removal.
+    fuse_ino_t parent = 0;
     // Another request has received the file's attributes meanwhile.
     bool was_observed = false;
     bool is_refreshing = false;
@@ -30,6 +33,9 @@ struct RemovalTracker {
   LruCache<size_t, fuse_ino_t> named_nodes{kMiB};
   // The files that have had several links.
   LruCache<fuse_ino_t, bool> linked_nodes{kMiB};
+  // The removals that were taken for that of a file's last name, without a
+  // query.
+  LruCache<fuse_ino_t, Removal> unverified_removals{kMiB};
   // The removals that the kernel may not have counted yet.
   absl::flat_hash_map<fuse_ino_t, Removal*> removals;
 };
