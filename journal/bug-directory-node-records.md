@@ -22,9 +22,12 @@ directory by a lookup of its name (`reconnect_path` in `fs/exportfs/expfs.c`). B
 parent under a temporary name, which it drops at once. The result is an alias, with the limits of `bug-remote-directory-rename.md`. Each such connection starts
 two threads. The test is `test_file_handle_of_an_alias_outlasts_its_eviction`.
 
+After a lazy unmount, the daemon has no path to its mount. For that lookup it now opens the caller's working directory or one of its descriptors through `/proc`,
+since `open_by_handle_at` needs one on the mount. The test is `names/file_handle_of_alias_gives_estale`. The cost is a scan of those descriptors.
+
 ## What remains
 
-- After a lazy unmount, the daemon cannot make that lookup, so the handle of an alias still gives ESTALE (`names/file_handle_of_alias_gives_estale`).
+- After a lazy unmount, the handle of an alias still gives ESTALE to a caller that the daemon cannot inspect (`names/hidden_file_handle_gives_estale`).
   A descriptor of its own mount would keep that alive for ever. Returning the alias for the real name would detach the mounts below the other node.
 - A handle that the mount never saw being issued (from a descriptor, or from another mount) and whose directory is cached escapes
   `WalkOrigins`. Recalls still invalidate its attributes, so only the pauses that affect `kernel_cache = "all"` matter.

@@ -60,7 +60,7 @@ in 104,000 calls. The next suspect is a delayed reply that retains a node: if th
   the race and cannot be repeated (see the last section), a second rename follows before the first is verified, or the daemon
   cannot read the stack of a caller that races with the rename.
 - So it is after a walk has stopped waiting, as described above.
-- Between the two steps of an exchange, `getcwd` gives the temporary name. During a move, the daemon's thread makes `umount` give EBUSY.
+- Between the two steps of an exchange, `getcwd` gives the temporary name.
 - `fuse_dir_operations` has no `flock` or `lock` (`fs/fuse/dir.c`, Linux commit 006ff7498fe8), so the kernel locks a directory locally and
   sends no request that could wait or fail (N24).
 - A daemon that cannot reach the new parent, after a lazy unmount or without search permission, gives up after three attempts.
@@ -92,8 +92,6 @@ The tests are that case and `tests/posix/test_directory_aliases.py`.
 The costs were not measured: a walk checks each ancestor whose entry has no lease, and a retention reads the caller's stack. In an alias, `getcwd`
 gives ENOENT and `flock` is separate.
 
-`umount` still gives EBUSY during a move (`names/following_a_rename_fails_umount`), although it did in none of 100 calls after or beside single renames.
-Two designs were reasoned about and not built. A clone of the mount from `open_tree` would only shorten that time, because the call itself refers to the mount.
 An exchange by the daemon's own `renameat2` would avoid the temporary name, but needs locks whose holders can be waiting for the move.
 
 ## A local `rename` or `rmdir` that loses the race
@@ -105,6 +103,13 @@ and its lookup then gives ENOENT. `test_mount_survives_a_removal_that_loses_to_t
 The kernel repeats a call once, so a second loss with the same names within 5 s still gets ENOENT. So do the kernel's NFS server, which does not repeat it, and callers
 without a thread ID. The loser now waits for the move. Random renames and removals of four names on two mounts gave ESTALE in 5 of 17,532 calls, against 5 of 18,693 before.
 
+## EBUSY from `umount`
+
+Each system call of the daemon on its own mount held a reference to it. Those calls now use one detached clone (`mount_clone.cc`), which also works while another
+mount covers the mount point. A thread holds it in a descriptor table of its own, and closes it when `/proc/self/mountinfo` no longer has the file system.
+The test is `names/following_a_rename_fails_umount`. The cost is one thread, which reads the mount table after each change, at most every 10 ms. The kernel's file system
+now outlasts `umount` by that time, or until a paused daemon continues. A daemon without `CAP_SYS_ADMIN` cannot call `open_tree`, and uses the mount point as before.
+
 ## The basis of each remaining part (N18, N24)
 
 | Part | Basis |
@@ -113,7 +118,7 @@ without a thread ID. The loser now waits for the move. Random renames and remova
 | Aliases, waits and detached mounts beside a blocked `rename` | `__d_unalias` needs the mutex that the `rename` holds. The versions with a longer wait and with no alias were built, and caused the regressions above |
 | Over 32 moves at once | The first version waited for all of them, and walks took 10 s |
 | `..` one rename behind | Two causes were fixed, as described above. The cause of the rest is unknown |
-| EBUSY from `umount`, the temporary name, a lazy unmount | No alternative was built. `fuse_notify` in `fs/fuse/notify.c` has no code that moves an entry, so only a lookup through the mount can, and it gives a directory one name at a time |
+| The temporary name, a lazy unmount | No alternative was built. `fuse_notify` in `fs/fuse/notify.c` has no code that moves an entry, so only a lookup through the mount can, and it gives a directory one name at a time |
 | `flock` on a directory | `fuse_dir_operations` in `fs/fuse/dir.c` has no `flock` |
 | `inotify` | `fuse_notify` has no code that raises an event, and the protocol has no request that reports a watch |
 | ETXTBSY | It can be done, because OPEN shows an execution. See below |

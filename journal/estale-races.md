@@ -75,3 +75,4 @@ What remains:
 - A new session lists only the open and the retained inodes, so its leader does not ask about another one until the mount has read it again.
 - Without `CAP_DAC_READ_SEARCH` the daemon cannot end a watch, so it releases the file after about 10 ms.
 - The second loss of a race: `retry_estale` in `include/linux/namei.h` allows one retry, and the request has no path with which the daemon could do more.
+  `names/create_loses_twice_to_symbolic_link` shows it behind a slow link.

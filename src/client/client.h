@@ -167,6 +167,9 @@ class Client {
   // Commits the write that preceded it, for O_SYNC. A failure counts as one of
   // that write, which may still be committed, and so must not be repeated.
   Task<Result<void>> flush_write(FileHandle* handle);
+  // Commits the accepted writes of every file. Also fails if any data was
+  // dropped since the previous call.
+  Task<Result<void>> commit_all_writes();
   // kNoSpace or kQuotaExceeded if the holes of the range could not be written
   // now. Reserves no space.
   Task<Result<void>> check_space(FileHandle* handle, uint64_t offset,

@@ -26,6 +26,7 @@ void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss) {
     loss.write_version = std::max(loss.write_version, earlier->write_version);
   }
   loss.loss_id = ++last_loss_id_;
+  last_cause_ = loss.cause;
   store_loss(inode_id, std::move(loss));
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "client/failure_reporter.h"
 #include "client/lru_cache.h"
@@ -36,6 +37,10 @@ class LostWriteTable {
 
   bool empty() const { return losses_.get_total_size() == 0; }
   void record_loss(InodeId inode_id, WriteLoss loss);
+  // Returns the cause of the last loss since the previous call, of any file.
+  std::optional<Error> take_last_cause() {
+    return std::exchange(last_cause_, std::nullopt);
+  }
   void mark_reported(InodeId inode_id);
   void erase_loss(InodeId inode_id) { losses_.erase(inode_id); }
   // Sends no request, so the file may have been written again.
@@ -51,6 +56,7 @@ class LostWriteTable {
   FailureReporter& failures_;
   LruCache<InodeId, WriteLoss> losses_;
   uint64_t last_loss_id_ = 0;
+  std::optional<Error> last_cause_;
 };
 
 }  // namespace arenafs

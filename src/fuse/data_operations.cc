@@ -106,6 +106,10 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   KernelInodes& inodes = file_system.kernel_inodes;
   PageWriter& page_writer = file_system.page_writer;
   BufferedIo& buffered_io = file_system.buffered_io;
+  // The call after the write then rarely delays its reply.
+  if ((info.flags & O_DSYNC) == 0) {
+    co_await file_system.sync_barrier.cover_write();
+  }
   // A buffered write holds a page lock, for which a refresh can wait.
   if (!handle.is_buffered && inodes.is_refreshing(node)) {
     co_await inodes.wait_until_idle(node);
@@ -163,6 +167,8 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   // O_SYNC includes O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) {
     CO_RETURN_IF_ERROR(co_await file_system.client.flush_write(handle.file));
+  } else {
+    co_await file_system.sync_barrier.cover_write();
   }
   if (!handle.is_buffered && page_writer.has_mappable_handle(inode_id)) {
     co_await page_writer.get_known_sizes().complete_direct_write(

@@ -20,8 +20,8 @@ constexpr Duration kIdleTime = 100ms;
 // mount. A failure only leaves the entries.
 void prune_entries(const MountLocation& mount) {
   if (!clear_descriptor_table()) return;
-  const int root = open_path(mount.path, O_PATH);
-  if (root >= 0 && mount.contains_inode(read_cached_status(root))) {
+  const int root = open_root(mount, O_PATH);
+  if (root >= 0) {
     const int context = syscall(SYS_fspick, root, "", FSPICK_EMPTY_PATH);
     // `root` would fail an unmount with EBUSY, and `context` does not.
     syscall(SYS_close, root);

@@ -25,6 +25,7 @@
 #include "fuse/removal_tracker.h"
 #include "fuse/reply_writer.h"
 #include "fuse/short_offsets.h"
+#include "fuse/sync_barrier.h"
 #include "fuse/truncation_filter.h"
 #include "fuse/walk_origins.h"
 #include "fuse/writeback_barrier.h"
@@ -158,6 +159,7 @@ class FileSystem {
       client.get_write_budget().get_limit() / 12};
   PageCache pages;
   WritebackBarrier writeback{runtime};
+  SyncBarrier sync_barrier{runtime, client};
   PageWriter page_writer{runtime, client, pages, writeback};
   MappingOwner mapping_owner{runtime, client};
   TruncationFilter truncations;

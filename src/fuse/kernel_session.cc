@@ -11,6 +11,7 @@
 
 #include "fuse/direct_io.h"
 #include "fuse/init_flags.h"
+#include "fuse/mount_clone.h"
 #include "fuse/operations.h"
 #include "fuse/page_retrieval.h"
 #include "fuse/request_reader.h"
@@ -127,7 +128,10 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);
   }
-  const MountLocation location = locate_mount(mount_point);
+  MountLocation location = locate_mount(mount_point);
+  location.clone_path = clone_mount(
+      location,
+      file_system.sync_barrier.prepare_markers(fuse_session_fd(session.get())));
   session.get_deleter().location = location;
   file_system.writeback.set_mount(location);
   file_system.buffered_io.set_mount(location);

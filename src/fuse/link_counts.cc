@@ -98,7 +98,8 @@ Task<void> discard_pending_replies(FileSystem& file_system, fuse_ino_t node) {
 Task<void> verify_removal(Request request, fuse_ino_t node) {
   FileSystem& file_system = request.get_file_system();
   RemovalTracker& tracker = file_system.removal_tracker;
-  const RemovalTracker::Removal* unverified = tracker.unverified_removals.find(node);
+  const RemovalTracker::Removal* unverified =
+      tracker.unverified_removals.find(node);
   if (unverified == nullptr) co_return;
   auto removal = std::make_unique<LinkRemoval>(file_system, node, *unverified);
   co_await removal->refresh_link_count();

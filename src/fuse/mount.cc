@@ -40,7 +40,7 @@ class Mount {
         client_(runtime, config, credentials),
         file_system_(runtime, client_, config.mount.kernel_cache),
         reader_(runtime.get_event_loop(), file_system_.replies,
-                client_.get_write_budget()),
+                file_system_.sync_barrier, client_.get_write_budget()),
         flags_(std::move(flags)),
         operation_timeout_(config.timers.operation_timeout) {
     file_system_.needs_shared_mmap = config.mount.shared_mmap;
@@ -131,6 +131,7 @@ class Mount {
     co_await file_system_.barrier.stop();
     co_await file_system_.pages.stop();
     co_await file_system_.writeback.stop();
+    co_await file_system_.sync_barrier.stop();
   }
 
   // A live lease is not enough, because it outlasts the start of an outage.

@@ -39,10 +39,41 @@ bool is_descriptor_of(int descriptor, fuse_ino_t node) {
          (uint64_t{handle.node_id_high} << 32 | handle.node_id_low) == node;
 }
 
+std::string find_descriptor(
+    const MountLocation& mount, pid_t thread_id,
+    absl::FunctionRef<bool(const struct statx&)> is_match) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(
+           fmt::format("/proc/{}/fd", thread_id), error);
+       entry != end(entry); entry.increment(error)) {
+    const struct statx status =
+        read_cached_status(AT_FDCWD, entry->path().c_str());
+    if (mount.contains_inode(status) && is_match(status)) return entry->path();
+  }
+  return {};
+}
+
+// Returns a descriptor for open_by_handle_at(2), or -1.
+int open_mount(const MountLocation& mount) {
+  const int root = open_root(mount, O_DIRECTORY);
+  if (root >= 0) return root;
+  for (const std::string& path : mount.borrowed_paths) {
+    const int file = open_path(path, O_RDONLY | O_NONBLOCK | O_NOCTTY);
+    if (file >= 0 && mount.contains_inode(read_cached_status(file)))
+      return file;
+  }
+  return -1;
+}
+
 }  // namespace
 
 bool MountLocation::contains_inode(const struct statx& status) const {
   return get_device(status) == device;
+}
+
+bool MountLocation::is_reachable() const {
+  return contains_inode(read_cached_status(AT_FDCWD, clone_path.c_str())) ||
+         contains_inode(read_cached_status(AT_FDCWD, path.c_str()));
 }
 
 MountLocation locate_mount(std::string path) {
@@ -59,18 +90,23 @@ struct statx read_cached_status(int descriptor, const char* path) {
 
 std::string find_descriptor_path(const MountLocation& mount, fuse_ino_t node,
                                  pid_t thread_id) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(
-           fmt::format("/proc/{}/fd", thread_id), error);
-       entry != end(entry); entry.increment(error)) {
-    const struct statx status =
-        read_cached_status(AT_FDCWD, entry->path().c_str());
-    if (mount.contains_inode(status) &&
-        InodeId{status.stx_ino} == get_inode_id(node)) {
-      return entry->path();
-    }
+  return find_descriptor(mount, thread_id, [node](const struct statx& status) {
+    return InodeId{status.stx_ino} == get_inode_id(node);
+  });
+}
+
+std::string find_mount_access(const MountLocation& mount, pid_t thread_id) {
+  std::string path = fmt::format("/proc/{}/cwd", thread_id);
+  if (mount.contains_inode(read_cached_status(AT_FDCWD, path.c_str())))
+    return path;
+  for (const int type : {S_IFDIR, S_IFREG}) {
+    path =
+        find_descriptor(mount, thread_id, [type](const struct statx& status) {
+          return (status.stx_mode & S_IFMT) == type;
+        });
+    if (!path.empty()) break;
   }
-  return {};
+  return path;
 }
 
 bool is_own_thread(pid_t thread_id) {
@@ -98,7 +134,9 @@ int open_path(const std::string& path, int flags) {
 }
 
 int open_root(const MountLocation& mount, int flags) {
-  const int root = open_path(mount.path, flags);
+  int root = open_path(mount.clone_path, flags);
+  // EIO comes from the daemon, and would only repeat.
+  if (root < 0 && errno != EIO) root = open_path(mount.path, flags);
   // The mount can be detached, or covered by another.
   if (root < 0 || mount.contains_inode(read_cached_status(root))) return root;
   errno = EXDEV;
@@ -107,17 +145,20 @@ int open_root(const MountLocation& mount, int flags) {
 
 int open_node(const MountLocation& mount, fuse_ino_t node, uint32_t generation,
               int flags) {
-  const int root = open_root(mount, O_DIRECTORY);
+  const int root = open_mount(mount);
   if (root < 0) return -1;
   const NodeHandle handle{.node_id_high = static_cast<uint32_t>(node >> 32),
                           .node_id_low = static_cast<uint32_t>(node),
                           .generation = generation};
-  return syscall(SYS_open_by_handle_at, root, &handle, flags);
+  const int file = syscall(SYS_open_by_handle_at, root, &handle, flags);
+  syscall(SYS_close, root);
+  return file;
 }
 
 int open_directory(const MountLocation& mount, fuse_ino_t node,
                    const std::optional<std::string>& path) {
-  if (node == FUSE_ROOT_ID) return open_root(mount, O_PATH);
+  if (node == FUSE_ROOT_ID && mount.borrowed_paths.empty())
+    return open_root(mount, O_PATH);
   const int descriptor = open_node(mount, node);
   if (descriptor >= 0 || errno == ESTALE || !path) return descriptor;
   const int root = open_root(mount, O_PATH);

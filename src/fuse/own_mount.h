@@ -7,15 +7,23 @@
 #include <sys/stat.h>
 
 #include <optional>
+#include <set>
 #include <string>
 
 namespace arenafs::fuse {
 
 struct MountLocation {
   bool contains_inode(const struct statx& status) const;
+  // False after a lazy unmount. Sends no FUSE request.
+  bool is_reachable() const;
 
   std::string path;
   dev_t device = 0;
+  // The result of clone_mount().
+  std::string clone_path;
+  // Results of find_mount_access(), which open_node() uses after a lazy
+  // unmount.
+  std::multiset<std::string> borrowed_paths;
 };
 
 // Call it right after the mount. Sends no FUSE request.
@@ -28,6 +36,10 @@ struct statx read_cached_status(int descriptor, const char* path = "");
 // FUSE request.
 std::string find_descriptor_path(const MountLocation& mount, fuse_ino_t node,
                                  pid_t thread_id);
+
+// The same for a directory of the mount that the thread uses, or else a regular
+// file.
+std::string find_mount_access(const MountLocation& mount, pid_t thread_id);
 
 // Other requests wait for those of such a thread, so never delay them in turn.
 bool is_own_thread(pid_t thread_id);

@@ -73,8 +73,8 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
     // ENOENT is a request that was interrupted while it was read.
     if (size == -EAGAIN || size == -ENOENT) size = 0;
     if (size < 0) break;
-    if (size > 0) {
-      auto& header = *reinterpret_cast<fuse_in_header*>(bytes.data());
+    auto& header = *reinterpret_cast<fuse_in_header*>(bytes.data());
+    if (size > 0 && !sync_barrier_.try_handle_request(header)) {
       process_metrics.fuse_requests.count_kind(header.opcode);
       // On a busy machine other threads take the CPUs of the reply threads.
       if (!loop_.get_cpu_load().is_busy(loop_.get_scheduler().get_time())) {

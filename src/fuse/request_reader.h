@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "client/memory_budget.h"
 #include "fuse/reply_writer.h"
+#include "fuse/sync_barrier.h"
 #include "fuse/write_spool.h"
 #include "system/event_loop.h"
 
@@ -40,8 +41,11 @@ class BorrowedRequest {
 class RequestReader {
  public:
   RequestReader(EventLoop& loop, ReplyWriter& replies,
-                MemoryBudget& write_budget)
-      : loop_(loop), replies_(replies), write_budget_(write_budget) {}
+                SyncBarrier& sync_barrier, MemoryBudget& write_budget)
+      : loop_(loop),
+        replies_(replies),
+        sync_barrier_(sync_barrier),
+        write_budget_(write_budget) {}
 
   // Succeeds after stop(), or when the file system is unmounted.
   Task<Result<void>> read_requests(fuse_session* session);
@@ -58,6 +62,7 @@ class RequestReader {
 
   EventLoop& loop_;
   ReplyWriter& replies_;
+  SyncBarrier& sync_barrier_;
   MemoryBudget& write_budget_;
   std::unique_ptr<WatchedDescriptor> device_;
   WriteSpool spool_{loop_};

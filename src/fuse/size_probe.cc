@@ -20,9 +20,7 @@ Error make_probe_error(std::string_view call_name) {
 // Returns an empty path if the mount point still leads to the mount.
 std::string find_detached_path(const MountLocation& mount, InodeId inode_id,
                                const std::vector<pid_t>& caller_ids) {
-  if (mount.contains_inode(read_cached_status(AT_FDCWD, mount.path.c_str()))) {
-    return {};
-  }
+  if (mount.is_reachable()) return {};
   for (const pid_t caller_id : caller_ids) {
     std::string path =
         find_descriptor_path(mount, to_integer(inode_id), caller_id);
