@@ -34,3 +34,6 @@ until `--accept-data-loss`.
 **A damaged table.** Three of 10,000 new simulation seeds (701473, 703116 and 708270 at `84f316e`) flipped a bit in such a table, and the whole LUN stayed closed.
 After a mismatch, the server now tries each single-bit correction, and the table that the extent's data gives. If one yields the root checksum, the write has arrived, so
 the storage is no outdated copy, and only that extent gives EIO. A blank table, or wider damage to both table and data, still closes the LUN. The test is `DamagedTableOfARecentExtentClosesNoLun`.
+
+**Equal data.** An independent test of the tools, by a model, opened a snapshot that held the same bytes at the same address, from a deleted file, and the closed file gave EIO. Only the table
+depends on the nonce. Intact data now counts only if one stored entry is within 8 bits of the computed one or of its inverse, which the same test checks. A table that is overwritten as a whole closes the LUN.

@@ -1,5 +1,7 @@
 #include "block_server/copy_verifier.h"
 
+#include <bit>
+
 #include "base/counter.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
@@ -15,6 +17,17 @@ bool has_one_flipped_bit(const proto::Extent& extent, ChecksumTable table) {
       if (find_extent_format(extent, table)) return true;
       entry ^= mask;
     }
+  }
+  return false;
+}
+
+// Under another nonce, an entry differs in about half of its bits. This holds
+// by chance for one in 10^9 such entries.
+bool has_correlated_entry(const ChecksumTable& stored,
+                          const ChecksumTable& expected) {
+  for (size_t index = 0; index < stored.size(); ++index) {
+    const int distance = std::popcount(stored[index] ^ expected[index]);
+    if (std::min(distance, 64 - distance) <= 8) return true;
   }
   return false;
 }
@@ -49,17 +62,17 @@ Task<Result<void>> CopyVerifier::read_table(proto::Extent extent) {
       parse_checksum_table(extent, contents.get_span());
   if (!table.has_error()) co_return {};
   const ChecksumTable entries = extract_table(extent, contents.get_span());
-  // An outdated copy has the right data by chance if that is all zeros.
-  if (entries == ChecksumTable(entries.size())) co_return table.get_error();
   if (!has_one_flipped_bit(extent, entries)) {
-    CO_ASSIGN_OR_RETURN(const bool is_intact, co_await verify_data(extent));
+    CO_ASSIGN_OR_RETURN(const bool is_intact,
+                        co_await verify_data(extent, entries));
     if (!is_intact) co_return table.get_error();
   }
   COUNT_EVENT("block.recent_table_damaged");
   co_return {};
 }
 
-Task<Result<bool>> CopyVerifier::verify_data(proto::Extent extent) {
+Task<Result<bool>> CopyVerifier::verify_data(proto::Extent extent,
+                                             ChecksumTable stored_table) {
   const Buffer contents =
       Buffer::allocate(round_up(extent.data_length(), kBlockSize));
   CO_RETURN_IF_ERROR(co_await disk_.read_uncached(
@@ -68,7 +81,9 @@ Task<Result<bool>> CopyVerifier::verify_data(proto::Extent extent) {
   for (const ExtentFormat format : {ExtentFormat::kKeyed, ExtentFormat::kCrc}) {
     const ChecksumTable table =
         compute_table_entries(format, extent.nonce(), data);
-    if (find_extent_format(extent, table) == format) co_return true;
+    // An outdated copy can have the same data, from an earlier extent.
+    if (find_extent_format(extent, table) == format)
+      co_return has_correlated_entry(stored_table, table);
   }
   co_return false;
 }

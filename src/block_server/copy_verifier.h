@@ -5,6 +5,7 @@
 #include "block_server/disk.h"
 #include "block_server/reserved_area.h"
 #include "net/leader_channel.h"
+#include "protocol/extent_format.h"
 
 namespace arenafs::block {
 
@@ -39,8 +40,10 @@ class CopyVerifier {
   // Also succeeds for a damaged table, if the extent's write has provably
   // reached this storage.
   Task<Result<void>> read_table(proto::Extent extent);
-  // Returns whether the data alone yields the extent's root checksum.
-  Task<Result<bool>> verify_data(proto::Extent extent);
+  // Returns whether the data alone yields the extent's root checksum, and
+  // `stored_table` is a damaged form of its table.
+  Task<Result<bool>> verify_data(proto::Extent extent,
+                                 ChecksumTable stored_table);
 
   Runtime& runtime_;
   LeaderChannel& leader_;

@@ -228,6 +228,10 @@ TEST(OwnershipTest, DamagedTableOfARecentExtentClosesNoLun) {
   // An outdated copy can have these contents.
   EXPECT_FALSE(is_open_after_damage(1, [](uint64_t entry) { return ~entry; }));
   EXPECT_FALSE(is_open_after_damage(0, [](uint64_t) { return uint64_t{0}; }));
+  EXPECT_FALSE(is_open_after_damage(0, [](uint64_t) {
+    const std::array<std::byte, sizeof(uint64_t)> data{};
+    return compute_table_entries(ExtentFormat::kKeyed, /*nonce=*/2, data)[0];
+  }));
 }
 
 TEST(OwnershipTest, ServerWithoutStoreReportsItAndStaysOpen) {
