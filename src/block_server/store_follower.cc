@@ -126,6 +126,7 @@ proto::LunAttachment StoreFollower::describe_attachment() const {
   attachment.set_is_open(is_open());
   if (!is_open()) attachment.set_problem(describe_closure());
   attachment.set_is_refused(is_refused_);
+  attachment.set_server_name(server_.name);
   attachment.set_server_address(server_.address);
   *attachment.mutable_host() = reserved_area_.get_ownership().get_host();
   return attachment;

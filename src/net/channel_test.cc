@@ -192,7 +192,7 @@ TEST_P(ChannelTest, ReturnsTheErrorOfTheHandler) {
       simulation_
           .run_task(caller_, channel_->call<Message>(ServiceId::kBlock,
                                                      Message(), kNoDeadline))
-          .has_error(ErrorCode::kNotSupported));
+          .has_error(ErrorCode::kUnavailable));
 }
 
 TEST_P(ChannelTest, WaitingRequestsKeepTheirOrderAndBlockNoOther) {

@@ -60,9 +60,10 @@ Task<void> ServerCall::serve_request(ServerCall call) {
   const ServiceMap& services = call.connection_->services;
   const auto service = services.find(frame.header.service_id);
   if (service == services.end()) {
+    // This server can have taken the address of one with another role.
     EncodedFrame refusal = encode_error_frame(
         call.get_request_id(),
-        make_error(ErrorCode::kNotSupported, "the server has no service_id={}",
+        make_error(ErrorCode::kUnavailable, "the server has no service_id={}",
                    frame.header.service_id));
     std::move(call).send_reply(std::move(refusal));
     co_return;
