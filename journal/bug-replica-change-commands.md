@@ -21,3 +21,13 @@ address differs.
 
 An independent test of the operator's tools, by a model, saw a repeated `replica replace NAME NAME` exit with 1. The command refused a replica that already had
 the configured address, which is also the state after its own success. It now says that nothing is moved, waits for a stable group and exits with 0. Test: `tools/replica_address_cannot_change`.
+
+## A block server missed the replacement of every replica
+
+Found by an independent test of the tools, by a model, with a script that stopped the old replica as soon as the command had returned. Writes gave EIO, and no fence was confirmed.
+
+**Cause.** A block server learned of replicas only from those that it knew.
+
+**Fix.** Each raise of the watermark carries the leader's address. A wait in the command would not have helped a server that is paused or cut off. A block server of 0.3.0 ignores the field.
+
+**Test.** `tools/block_servers_miss_replacement_of_only_replica`. **Cost.** One address per raise.

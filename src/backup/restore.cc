@@ -25,6 +25,8 @@ using LunEpochs = std::map<LunId, proto::LunEpoch>;
 Task<Result<proto::BlockResponse>> call_block_server(
     AdminContext context, const BlockServerConfig& server,
     proto::BlockRequest request) {
+  for (const LunConfig& lun : server.luns)
+    request.add_assigned_lun_ids(to_integer(lun.id));
   Channel channel(context.runtime, context.credentials, server.address);
   auto reply = co_await channel.call<proto::BlockResponse>(
       ServiceId::kBlock, request, context.runtime.get_time() + kCallTimeout);

@@ -269,6 +269,9 @@ class BlockServer::Implementation {
                           co_await watermark_.raise_watermark(
                               raft::decode_watermark(request.raise_watermark()),
                               request.allows_pending_raise()));
+      // Every replica that this server knows can have been replaced.
+      if (!request.sender_address().empty())
+        leader_.learn_replica({principal.name, request.sender_address()});
       *reply.message.mutable_durable_watermark() =
           raft::encode_watermark(durable);
       *reply.message.mutable_watermark() =
@@ -286,10 +289,9 @@ class BlockServer::Implementation {
       CO_RETURN_IF_ERROR(co_await check_replicas_stopped(
           runtime_, credentials_, leader_.list_replicas()));
     } else if (request.has_reserve_store_epoch()) {
-      CO_RETURN_IF_ERROR(
-          co_await reserve_store_epoch(request.reserve_store_epoch()));
+      CO_RETURN_IF_ERROR(co_await reserve_store_epoch(request));
     } else if (request.has_adopt_lun_id()) {
-      CO_RETURN_IF_ERROR(co_await adopt_lun(LunId{request.adopt_lun_id()}));
+      CO_RETURN_IF_ERROR(co_await adopt_lun(request));
       reply.message.set_store_epoch(get_reserved_epoch());
     } else if (request.has_inspect_lun()) {
       CO_ASSIGN_OR_RETURN(*reply.message.mutable_attachment(),
@@ -338,21 +340,28 @@ class BlockServer::Implementation {
     co_return {};
   }
 
-  Task<Result<void>> reserve_store_epoch(uint64_t store_epoch) {
+  Task<Result<void>> reserve_store_epoch(const proto::BlockRequest& request) {
+    const uint64_t store_epoch = request.reserve_store_epoch();
     if (store_epoch <= get_reserved_epoch() || store_epoch > kMaxStoreEpoch) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "cannot reserve store epoch {} after {}",
                            store_epoch, get_reserved_epoch());
     }
-    co_await acquire_luns();
+    co_await acquire_luns(request);
     co_return co_await raise_watermark_to_base(store_epoch);
   }
 
   // After a restore, the configuration file decides which server owns a LUN.
   // One that cannot be acquired counts as failed when the watermark is raised.
-  Task<void> acquire_luns() {
+  Task<void> acquire_luns(const proto::BlockRequest& request) {
+    const auto& assigned_ids = request.assigned_lun_ids();
     std::vector<Task<Result<void>>> acquisitions;
     for (auto& [lun_id, lun] : luns_) {
+      if (!assigned_ids.empty() &&
+          std::count(assigned_ids.begin(), assigned_ids.end(),
+                     to_integer(lun_id)) == 0) {
+        continue;
+      }
       acquisitions.push_back(lun.get_reserved_area().acquire_ownership());
     }
     std::ignore = co_await collect_all(runtime_, std::move(acquisitions));
@@ -370,10 +379,11 @@ class BlockServer::Implementation {
     }
   }
 
-  Task<Result<void>> adopt_lun(LunId lun_id) {
-    CO_ASSIGN_OR_RETURN(Lun* const lun, find_lun(lun_id));
+  Task<Result<void>> adopt_lun(const proto::BlockRequest& request) {
+    CO_ASSIGN_OR_RETURN(Lun* const lun,
+                        find_lun(LunId{request.adopt_lun_id()}));
     co_await reload_replicas();
-    co_await acquire_luns();
+    co_await acquire_luns(request);
     // The LUN can have been absent during the reservation.
     CO_RETURN_IF_ERROR(co_await raise_watermark_to_base(get_reserved_epoch()));
     co_return co_await lun->get_follower().adopt_reserved_epoch();

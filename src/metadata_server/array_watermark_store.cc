@@ -63,6 +63,7 @@ Task<Result<void>> ArrayWatermarkStore::raise_watermark(
   const auto raise = std::make_shared<Raise>(runtime_);
   *raise->request.mutable_raise_watermark() = raft::encode_watermark(watermark);
   raise->request.set_allows_pending_raise(true);
+  raise->request.set_sender_address(own_address_);
   raise->deadline = deadline;
   for (const raft::GroupMember& witness : witnesses) {
     BlockServer& server = get_server(witness);

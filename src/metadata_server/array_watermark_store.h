@@ -20,6 +20,11 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   ArrayWatermarkStore(Runtime& runtime, Credentials credentials,
                       const std::vector<BlockServerConfig>& servers);
 
+  // Each raise tells the block servers this address of its replica.
+  void set_own_address(std::string address) {
+    own_address_ = std::move(address);
+  }
+
   Task<Result<void>> raise_watermark(raft::Watermark watermark,
                                      std::vector<raft::GroupMember> witnesses,
                                      TimePoint deadline) override;
@@ -53,6 +58,7 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
 
   Runtime& runtime_;
   Credentials credentials_;
+  std::string own_address_;
   AddressOverrides addresses_;
   // By name and address.
   std::map<std::pair<std::string, std::string>, BlockServer> servers_;

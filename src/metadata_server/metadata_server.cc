@@ -81,6 +81,7 @@ class MetadataServer::Implementation final : public raft::Application {
   Task<Result<void>> start() {
     CO_ASSIGN_OR_RETURN(const MetadataServerConfig server_config,
                         find_server_config(config_, name_));
+    watermark_store_.set_own_address(server_config.address);
     raft::ReplicaOptions replica_options =
         make_replica_options(config_, server_config);
     replica_options.min_snapshot_log_size = options_.min_snapshot_log_size;

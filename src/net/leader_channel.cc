@@ -180,6 +180,15 @@ class LeaderChannel::Implementation
       add_replica(server, /*is_current=*/true);
   }
 
+  void learn_replica(const MetadataServerConfig& server) {
+    for (const Replica& replica : replicas_) {
+      if (!replica.is_removed && replica.name == server.name) return;
+    }
+    add_replica(
+        {server.name, addresses_.resolve_address(server.name, server.address)},
+        /*is_current=*/false);
+  }
+
  private:
   void reset_overtaking_replies() {
     for (Replica& replica : replicas_) replica.overtaking_reply_count = 0;
@@ -433,6 +442,10 @@ std::vector<MetadataServerConfig> LeaderChannel::list_replicas() const {
 void LeaderChannel::add_replicas(
     const std::vector<MetadataServerConfig>& servers) {
   implementation_->add_replicas(servers);
+}
+
+void LeaderChannel::learn_replica(const MetadataServerConfig& server) {
+  implementation_->learn_replica(server);
 }
 
 void LeaderChannel::cancel_calls(Lane lane) {

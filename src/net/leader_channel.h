@@ -43,6 +43,8 @@ class LeaderChannel {
   // Also searches `servers`, whose addresses replace those of the constructor
   // as overrides.
   void add_replicas(const std::vector<MetadataServerConfig>& servers);
+  // Also searches `server`, unless a current replica has its name.
+  void learn_replica(const MetadataServerConfig& server);
 
   // Fails every attempt in progress on `lane` at once, with kUnavailable.
   void cancel_calls(Lane lane);
