@@ -37,3 +37,6 @@ the storage is no outdated copy, and only that extent gives EIO. A blank table, 
 
 **Equal data.** An independent test of the tools, by a model, opened a snapshot that held the same bytes at the same address, from a deleted file, and the closed file gave EIO. Only the table
 depends on the nonce. Intact data now counts only if one stored entry is within 8 bits of the computed one or of its inverse, which the same test checks. A table that is overwritten as a whole closes the LUN.
+
+**After a restore.** The same test opened a copy that was older than the backup, because the adoption raised the index from which extents are verified. Until an adopted LUN has opened, its served index
+now applies. A LUN that no version from 0.3.0 on has served has none, and is not verified. The test is `tools/restore_opens_outdated_copy`.

@@ -223,7 +223,14 @@ bool ReservedArea::is_superseded_by(const ReservedArea& other) const {
 }
 
 uint64_t ReservedArea::get_complete_index() const {
-  return std::max(highest_seen_index_, durable_progress_.served_index());
+  const uint64_t served_index = durable_progress_.served_index();
+  // An adoption raises the seen index to the base without any verification.
+  // A LUN of an earlier version has no served index.
+  const bool is_only_adopted =
+      highest_seen_index_ ==
+      get_epoch_base(get_store_epoch(highest_seen_index_));
+  if (is_only_adopted && served_index != 0) return served_index;
+  return std::max(highest_seen_index_, served_index);
 }
 
 uint64_t ReservedArea::get_reserved_epoch() const {

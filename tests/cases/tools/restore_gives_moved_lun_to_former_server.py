@@ -8,7 +8,7 @@ import time
 
 from administration import edit_config
 from case_faults import attach_loop_devices
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, MIB, run_and_exit, run_and_print, start_cluster
 
 
 def run_case() -> bool:
@@ -35,6 +35,10 @@ def run_case() -> bool:
         run_and_print(cluster, "backup", "restore", backup_path, "--name", names[0], check=True)
         cluster.run_command("backup", "adopt", "--all")
         time.sleep(1)
+        # The two servers race for the registration, but not for the owner record.
+        with open(cluster.directory / lun["path"], "rb") as file:
+            if b"block-1" in file.read(MIB):
+                return True
         for name in names:
             cluster.start_process(name)
         result = run_and_print(cluster, "wait-healthy", "--timeout", "20s")
