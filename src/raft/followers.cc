@@ -39,6 +39,18 @@ void Followers::update_members() {
   }
 }
 
+uint64_t Followers::get_min_sent_index() const {
+  uint64_t sent_index = state_.log.get_last().index;
+  for (size_t index = 0; index < peers_.size(); ++index) {
+    const Peer& peer = peers_[index];
+    if (index != state_.self_index && peer.added_version &&
+        peer.progress.is_reachable && !peer.progress.is_disk_stalled) {
+      sent_index = std::min(sent_index, peer.sent_index);
+    }
+  }
+  return sent_index;
+}
+
 uint64_t Followers::request_round() {
   is_round_requested_ = true;
   return round_ + 1;

@@ -57,6 +57,9 @@ class Followers {
     return *(values.end() - voter_count);
   }
 
+  // Returns the index after which a responsive follower needs the log.
+  uint64_t get_min_sent_index() const;
+
   // Call after the leader has appended a configuration.
   void update_members();
 

@@ -246,6 +246,27 @@ TEST_F(ReplicaTest, LargeStateHasShortReplayAndKeepsLogForStoppedFollower) {
   EXPECT_EQ(get_counter("raft.snapshot_installed"), install_count);
 }
 
+TEST_F(ReplicaTest, FollowerCatchesUpAfterSlowSnapshotTransfer) {
+  Node& leader = start_group(
+      3, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 32 * kKiB});
+  group_->history.snapshot_padding_size = 256 * kKiB;
+  commit_commands(1000);
+  Node& follower = get_next_node(leader);
+  group_->cut_power(follower);
+  group_->get_disk(follower).wipe();
+  // Each chunk takes a round trip, so a transfer outlasts several snapshots.
+  NetworkOptions& network = group_->simulation.get_network().get_options();
+  network.min_latency = network.max_latency = 30ms;
+  const uint64_t install_count = get_counter("raft.snapshot_installed");
+  group_->start_node(follower);
+  for (int count = 0; count < 4000; ++count) {
+    leader.replica->propose("command").get_value();
+    group_->simulation.advance_clock(2ms);
+  }
+  EXPECT_EQ(get_counter("raft.snapshot_installed"), install_count + 1);
+  EXPECT_EQ(follower.replica->get_status().recovery_reason, "");
+}
+
 TEST_F(ReplicaTest, ReplicatesCommandsOfMaximumSize) {
   Node& leader = start_group(
       3, {.log_cache_size = 0, .max_backlog_size = 3 * kMaxRecordSize});

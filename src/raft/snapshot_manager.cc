@@ -16,6 +16,9 @@ constexpr Duration kRetryInterval = 5s;
 // which takes most of a restart. See journal/state-store.md.
 constexpr uint64_t kSnapshotBytesPerLogByte = 4;
 constexpr uint64_t kSnapshotBytesPerEntry = 2048;
+// Bounds the log that a leader keeps for a follower that is catching up. If its
+// link outpaces the log, less than one snapshot's size accrues in a transfer.
+constexpr uint64_t kRetainedBytesPerSnapshotByte = 2;
 // Beyond this size, a snapshot pauses after each chunk, for a multiple of the
 // chunk's time. It so leaves two thirds of the CPU and the disk to the log.
 constexpr uint64_t kUnpacedSize = kMiB;
@@ -82,9 +85,21 @@ bool SnapshotManager::should_pause(uint64_t snapshot_index,
 
 uint64_t SnapshotManager::advance_compaction_index(uint64_t older_index) {
   older_indexes_.push_back(older_index);
-  while (older_indexes_.size() > 1 && context_.log_store.get_size_between(
-                                          older_indexes_[1], position_.index) >=
-                                          size_ / kSnapshotBytesPerLogByte) {
+  Leadership* leadership = context_.core->get_leadership();
+  const uint64_t needed_index =
+      leadership == nullptr ? position_.index
+                            : leadership->get_followers().get_min_sent_index();
+  const uint64_t max_retained_size =
+      kRetainedBytesPerSnapshotByte *
+      std::max(size_, context_.options.min_snapshot_log_size);
+  while (older_indexes_.size() > 1) {
+    const uint64_t index = older_indexes_[1];
+    const uint64_t retained_size = index > needed_index
+                                       ? max_retained_size
+                                       : size_ / kSnapshotBytesPerLogByte;
+    if (context_.log_store.get_size_between(index, position_.index) <
+        retained_size)
+      break;
     older_indexes_.pop_front();
   }
   return older_indexes_.front();
