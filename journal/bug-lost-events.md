@@ -32,10 +32,10 @@ Tests: `operator/restore_omits_event_for_open_file`, `StoreEpochTest.ReportsOnly
 A later test, by a model, found no event after the writer had started a child process, or after `ftruncate` and `fsync` without a write. The kernel sends the same FLUSH for a duplicate as
 for the last descriptor, and only a write marked the file as open.
 
-**Fix.** A creation, a resize and `fallocate` mark it too. A FLUSH still releases the lease as if the file were closed, but if no RELEASE follows within 0.2 s, the client reports it as open.
-A listed file stays listed until its RELEASE. A backup within those 0.2 s still misses the file. Listing every file until its RELEASE would close that gap, but cost each close a mutation,
-and give an intact file an event in a backup that directly follows its `close`.
+**Fix.** A creation, a resize and `fallocate` mark it too, and every file stays listed until its RELEASE. The first fix took a FLUSH for the last close unless
+no RELEASE followed within 0.2 s. That saved a mutation, but a backup in that time missed the file.
 
-**Test.** `operator/restore_omits_event_after_child_process`.
+**Tests.** `operator/restore_omits_event_after_child_process` and `operator/restore_omits_event_just_after_child_process`.
 
-**Cost.** Two mutations, which nobody waits for, per handle that outlives a FLUSH by 0.2 s. 300 files took the same number of log entries as before: 602 with create, write and close, and 1,200 with a shell's redirection.
+**Cost.** One more mutation, which nobody waits for, per written file. A backup between a `close` and that mutation gives an intact file an event. With 1 and 8 threads, on tmpfs and on a disk,
+the median rate of creating 4 KB files changed by -12% to +2%. The machine was busy, and two builds without the change differed by up to 14%.

@@ -54,6 +54,7 @@ enum class ErrorCode : uint32_t {
   kPastEndOfFile = 59,
   kBusy = 60,
   kDeadlock = 61,
+  kTooManyOpenFiles = 62,
   kQuotaExceeded = 80,
 };
 

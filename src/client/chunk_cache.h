@@ -33,13 +33,17 @@ class ChunkCache {
 
   // Call it whenever the memory that others use has grown.
   void record_other_usage(uint64_t used_size);
+  void set_limit(uint64_t limit) {
+    limit_ = limit;
+    record_other_usage(0);
+  }
 
  private:
   // Returns the chunk's new count.
   uint32_t count_read(const Key& key);
 
   Scheduler& scheduler_;
-  const uint64_t limit_;
+  uint64_t limit_;
   LruCache<Key, Buffer> chunks_;
   // Halved at regular intervals of reads.
   absl::flat_hash_map<Key, uint32_t> read_counts_;

@@ -129,6 +129,8 @@ class Client {
   Task<Result<proto::Usage>> get_usage(InodeId inode_id = kRootInodeId);
   Task<Result<proto::DirectoryUsage>> get_directory_usage(InodeId inode_id);
 
+  // kTooManyOpenFiles if `memory_limit` has no room for another handle.
+  Result<void> check_open_file_limit() const;
   // Opens a regular file or a directory, which then stays usable without links.
   Task<Result<OpenedFile>> open_file(InodeId inode_id, OpenMode mode);
   // Creates and opens a regular file. kAlreadyExists if the name exists.

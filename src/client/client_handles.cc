@@ -44,6 +44,7 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
   }
   FileHandle* pointer = handle.get();
   client.handles.emplace(pointer, std::move(handle));
+  client.divide_memory();
   return {pointer, std::move(attributes)};
 }
 
@@ -62,11 +63,6 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   // A release would wait for the next part of a synchronous append.
   const bool release = is_closing || (!writer.is_release_deferred() &&
                                       !std::exchange(handle.was_synced, true));
-  // Another writable handle keeps the file open.
-  const auto& counts = handle.inode->writable_handle_counts;
-  if (is_closing && counts.size() == 1 && counts.begin()->second == 1) {
-    writer.assume_file_closed();
-  }
   writer.request_commit(release);
   CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(handle));
   const TimePoint start_time = client.runtime.get_time();
@@ -78,6 +74,10 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
 }
 
 }  // namespace
+
+Result<void> Client::check_open_file_limit() const {
+  return components_->check_open_file_limit();
+}
 
 Task<Result<OpenedFile>> Client::open_file(InodeId inode_id, OpenMode mode) {
   ClientComponents& client = *components_;
@@ -198,6 +198,7 @@ Task<Result<void>> Client::close_file(FileHandle* handle) {
     if (counts.empty()) handle->inode->writer->set_file_open(false);
   }
   client.handles.erase(handle);
+  client.divide_memory();
   co_return std::move(result);
 }
 

@@ -6,16 +6,22 @@
 #include "protocol/timestamp.h"
 
 namespace arenafs {
+namespace {
 
-// The memory limit is divided into 3/8 for uncommitted writes, 2/8 for cached
-// data, 1/8 for readahead and 1/8 for metadata. The rest is slack for requests
-// in flight and for the allocator. Cached chunks take what writes and readahead
-// leave of 7/16.
+// Measured with jemalloc. A writer's size includes that of its lease.
+constexpr uint64_t kHandleSize = 1536;
+constexpr uint64_t kWriterSize = 8704;
+// Below the number of open inodes with which the leader starts a session.
+constexpr uint64_t kMaxOpenInodeCount = 1'000'000;
+
+}  // namespace
+
 ClientComponents::ClientComponents(Runtime& process_runtime,
                                    const Config& config,
                                    const Credentials& credentials)
     : runtime(process_runtime),
       timers(config.timers),
+      memory_limit(config.mount.memory_limit),
       leader(runtime, credentials, config.metadata_servers),
       membership(runtime, timers, leader),
       metadata(runtime, leader, membership),
@@ -25,11 +31,11 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
       losses(session, failures, config.mount.memory_limit / 64),
       array(runtime, config, credentials, membership, metadata),
       allocator(runtime, membership, metadata, array),
-      chunks(runtime, config.mount.memory_limit / 16 * 7),
-      extents(runtime, array, chunks, config.mount.memory_limit / 4),
+      chunks(runtime, /*limit=*/0),
+      extents(runtime, array, chunks),
       compactor(runtime, membership, metadata, allocator, array, extents),
-      write_budget(runtime, config.mount.memory_limit / 8 * 3),
-      readahead_budget(runtime, config.mount.memory_limit / 8),
+      write_budget(runtime, /*limit=*/0),
+      readahead_budget(runtime, /*memory_limit=*/0),
       writer_context{runtime,
                      timers,
                      membership,
@@ -57,6 +63,7 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
   };
   write_budget.set_charge_observer(record_usage);
   readahead_budget.memory.set_charge_observer(record_usage);
+  divide_memory();
   session.start(inodes);
   membership.start(session, [this] {
     session.reset();
@@ -65,6 +72,38 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
       inode->writer->fail({ErrorCode::kFenced, "the member was fenced"});
     }
   });
+}
+
+uint64_t ClientComponents::estimate_open_file_memory() const {
+  return handles.size() * kHandleSize + inodes.get_writer_count() * kWriterSize;
+}
+
+Result<void> ClientComponents::check_open_file_limit() const {
+  if (estimate_open_file_memory() < memory_limit / 8 * 7 &&
+      inodes.get_inode_count() < kMaxOpenInodeCount) {
+    return {};
+  }
+  return make_error(ErrorCode::kTooManyOpenFiles,
+                    "handle_count={} is the maximum with memory_limit={}",
+                    handles.size(), memory_limit);
+}
+
+// The shares are 3/8 for uncommitted writes, 2/8 for cached data, 1/8 for
+// readahead and 1/8 for metadata. The rest is slack for requests in flight, for
+// the allocator and for the first open files. Cached chunks take what writes
+// and readahead leave of 7/16.
+void ClientComponents::divide_memory() {
+  const uint64_t step_size = memory_limit / 32;
+  const uint64_t size = memory_limit - std::min(estimate_open_file_memory() /
+                                                    step_size * step_size,
+                                                memory_limit / 8 * 7);
+  if (std::exchange(divided_size, size) == size) return;
+  write_budget.set_limit(size / 8 * 3);
+  extents.set_cache_capacity(size / 4);
+  readahead_budget.set_limit(size / 8);
+  session.set_cache_capacity(size / 8);
+  chunks.set_limit(size / 16 * 7);
+  if (write_budget.is_exhausted()) inodes.free_write_memory();
 }
 
 Result<void> ClientComponents::check_generation(

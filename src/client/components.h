@@ -38,8 +38,19 @@ struct ClientComponents {
   // Removes the locks that belong to `handle`.
   void unlock_handle(const FileHandle& handle);
 
+  // Includes the state that the FUSE layer keeps for each handle.
+  uint64_t estimate_open_file_memory() const;
+  // kTooManyOpenFiles unless there is memory for another handle.
+  Result<void> check_open_file_limit() const;
+  // Gives the buffers and caches what the open files leave of `memory_limit`.
+  // Call it after each change of `handles`.
+  void divide_memory();
+
   Runtime& runtime;
   TimerConfig timers;
+  const uint64_t memory_limit;
+  // The part of it that divide_memory() has last divided.
+  uint64_t divided_size = 0;
   LeaderChannel leader;
   Membership membership;
   MetadataClient metadata;

@@ -13,13 +13,13 @@ namespace arenafs {
 // Extents are immutable, so its caches need no invalidation.
 class ExtentReader {
  public:
-  ExtentReader(Runtime& runtime, ArrayClient& array, ChunkCache& chunks,
-               uint64_t cache_capacity)
-      : runtime_(runtime),
-        array_(array),
-        chunks_(chunks),
-        tables_(cache_capacity / 16),
-        blocks_(cache_capacity - cache_capacity / 16) {}
+  ExtentReader(Runtime& runtime, ArrayClient& array, ChunkCache& chunks)
+      : runtime_(runtime), array_(array), chunks_(chunks) {}
+
+  void set_cache_capacity(uint64_t capacity) {
+    tables_.set_capacity(capacity / 16);
+    blocks_.set_capacity(capacity - capacity / 16);
+  }
 
   // Returns [offset, offset + length) of the extent's data, and keeps its
   // blocks if `should_cache`. A chunk that is read often is kept whole.
@@ -50,9 +50,9 @@ class ExtentReader {
   Runtime& runtime_;
   ArrayClient& array_;
   ChunkCache& chunks_;
-  LruCache<ExtentKey, std::shared_ptr<const ExtentTable>> tables_;
+  LruCache<ExtentKey, std::shared_ptr<const ExtentTable>> tables_{0};
   // By extent and offset.
-  LruCache<std::pair<ExtentKey, uint64_t>, Buffer> blocks_;
+  LruCache<std::pair<ExtentKey, uint64_t>, Buffer> blocks_{0};
 };
 
 }  // namespace arenafs

@@ -21,8 +21,6 @@ constexpr uint64_t kMaxPendingSize = 3 * kMaxExtentDataLength;
 constexpr size_t kMaxPendingSegmentCount = kMaxCommitSliceCount / 2;
 constexpr Duration kLeaseRetryDelay = 1ms;
 constexpr Duration kStallPollInterval = 50ms;
-// A handle that outlives a close by this time has another descriptor.
-constexpr Duration kHandleReleaseTimeout = 200ms;
 // Allows an upload to leave a full LUN and a silent one.
 constexpr Duration kBlockedUploadTimeout = 5s;
 // In membership leases: how long a handover waits for uploads that fail or lack
@@ -37,11 +35,9 @@ proto::Mutation make_empty_commit(InodeId inode_id, LeaseEpoch epoch) {
   return mutation;
 }
 
-proto::Mutation make_close_report(InodeId inode_id, LeaseEpoch epoch,
-                                  bool is_file_open) {
+proto::Mutation make_close_report(InodeId inode_id, LeaseEpoch epoch) {
   proto::Mutation mutation = make_empty_commit(inode_id, epoch);
   mutation.mutable_commit()->set_is_close_report(true);
-  mutation.mutable_commit()->set_is_file_open(is_file_open);
   return mutation;
 }
 
@@ -122,7 +118,6 @@ void FileWriter::adopt_lease(const proto::MutationResult& result) {
   last_data_version_ = result.attributes().data_version();
   write_version_ = result.lease_epoch();
   lease_ = std::make_shared<Lease>(context_, result, changed_);
-  last_lease_epoch_ = lease_->epoch;
   context_.runtime.spawn(run_uploads(owner_.lock(), lease_));
   context_.runtime.spawn(run_commits(owner_.lock(), lease_));
 }
@@ -706,60 +701,18 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     lease->uploader.pop_extents(end);
     release ? end_lease() : changed_->notify_all();
   }
-  if (close_state_ == CloseState::kAssumed) {
-    close_state_ = CloseState::kVerifying;
-    context_.runtime.spawn(
-        verify_close(context_.runtime, owner_, close_count_));
-  }
   report_close_if_due();
 }
 
 void FileWriter::set_file_open(bool is_open) {
   is_file_open_ = is_open;
-  if (is_open) return;
-  ++close_count_;
-  close_state_ = CloseState::kNone;
-  report_close_if_due();
-}
-
-void FileWriter::assume_file_closed() {
-  // A listed file needs a report in any case, so it awaits the handle's end.
-  if (!lease_ || !is_file_open_ || open_release_epoch_ ||
-      close_state_ == CloseState::kDisproved) {
-    return;
-  }
-  is_file_open_ = false;
-  if (close_state_ == CloseState::kNone) close_state_ = CloseState::kAssumed;
-}
-
-Task<void> FileWriter::verify_close(Runtime& runtime,
-                                    std::weak_ptr<void> weak_owner,
-                                    uint64_t close_count) {
-  co_await runtime.sleep_for(kHandleReleaseTimeout);
-  // Without its owner, `this` is destroyed.
-  const std::shared_ptr<void> owner = weak_owner.lock();
-  if (!owner || close_count != close_count_) co_return;
-  close_state_ = CloseState::kDisproved;
-  is_file_open_ = true;
-  if (open_release_epoch_ || (lease_ && !is_committing_)) co_return;
-  COUNT_EVENT("client.open_file_reported");
-  open_release_epoch_ = last_lease_epoch_;
-  // The report of the close must not overtake this one.
-  is_reporting_open_ = true;
-  std::ignore = co_await context_.metadata.run_mutation(
-      context_.membership.begin_background_operation(),
-      make_close_report(inode_id_, last_lease_epoch_, /*is_file_open=*/true));
-  is_reporting_open_ = false;
   report_close_if_due();
 }
 
 void FileWriter::report_close_if_due() {
-  if (is_file_open_ || !open_release_epoch_ || lease_ || is_committing_ ||
-      is_reporting_open_) {
-    return;
-  }
-  context_.metadata.spawn_mutation(make_close_report(
-      inode_id_, *open_release_epoch_, /*is_file_open=*/false));
+  if (is_file_open_ || !open_release_epoch_ || lease_ || is_committing_) return;
+  context_.metadata.spawn_mutation(
+      make_close_report(inode_id_, *open_release_epoch_));
   open_release_epoch_.reset();
 }
 

@@ -79,9 +79,6 @@ class FileWriter {
   // Records whether a program may still be writing the file. A write sets it.
   // See metadata/open_writers.h.
   void set_file_open(bool is_open);
-  // For the close of a descriptor that may be the last one. The file counts as
-  // open again unless set_file_open(false) follows soon after the release.
-  void assume_file_closed();
   // Drops the lease and the uncommitted data.
   void fail(const Error& error);
   // Records that the file lacks accepted data at or above `first_offset`.
@@ -179,8 +176,6 @@ class FileWriter {
                                    LeaseEpoch epoch);
   void end_lease();
   void report_close_if_due();
-  Task<void> verify_close(Runtime& runtime, std::weak_ptr<void> weak_owner,
-                          uint64_t close_count);
 
   WriterContext& context_;
   InodeId inode_id_;
@@ -190,13 +185,6 @@ class FileWriter {
   bool is_locked_ = false;
   bool is_committing_ = false;
   bool is_file_open_ = false;
-  bool is_reporting_open_ = false;
-  // Whether the last descriptor is closed, since assume_file_closed().
-  enum class CloseState : uint8_t { kNone, kAssumed, kVerifying, kDisproved };
-  CloseState close_state_ = CloseState::kNone;
-  // Of calls of set_file_open(false).
-  uint64_t close_count_ = 0;
-  LeaseEpoch last_lease_epoch_{};
   // Of the last commit with Commit.is_file_open.
   std::optional<LeaseEpoch> open_release_epoch_;
   // Of the last call that waited for the lease. Other calls queue behind it.

@@ -59,6 +59,11 @@ class MemoryBudget {
   uint64_t get_limit() const {
     return limit_ - std::min(deducted_size_, get_max_deduction());
   }
+  void set_limit(uint64_t limit) {
+    limit_ = limit;
+    if (can_deduct()) deductible_.notify_all();
+    notify_if_available();
+  }
   bool is_exhausted() const { return used_size_ >= get_limit(); }
   uint64_t get_used_size() const { return used_size_ + deducted_size_; }
   void set_charge_observer(std::function<void()> on_charge) {

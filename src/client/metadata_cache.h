@@ -18,8 +18,10 @@ using SharedQueryResult = std::shared_ptr<const proto::QueryResult>;
 // Stores leased query results. The session decides when they may be used.
 class MetadataCache {
  public:
-  explicit MetadataCache(uint64_t capacity)
-      : entries_(capacity / 2), inodes_(capacity / 2) {}
+  void set_capacity(uint64_t capacity) {
+    entries_.set_capacity(capacity / 2);
+    inodes_.set_capacity(capacity / 2);
+  }
 
   // Returns a result that answers `query`, or null. A listing can start before
   // the requested cookie.
@@ -45,8 +47,8 @@ class MetadataCache {
   SharedQueryResult find_part(uint64_t inode_id, Part part);
 
   // Maps (parent, name) to an inode, or to 0 for an absent name.
-  LruCache<std::pair<uint64_t, std::string>, uint64_t> entries_;
-  LruCache<std::pair<uint64_t, Part>, SharedQueryResult> inodes_;
+  LruCache<std::pair<uint64_t, std::string>, uint64_t> entries_{0};
+  LruCache<std::pair<uint64_t, Part>, SharedQueryResult> inodes_{0};
   SharedQueryResult absent_entry_ = std::make_shared<proto::QueryResult>();
 };
 

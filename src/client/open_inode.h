@@ -90,6 +90,8 @@ class OpenInodeTable : public Session::Delegate {
   std::shared_ptr<OpenInode> find(InodeId inode_id) const;
   FileWriter& get_writer(const std::shared_ptr<OpenInode>& inode);
   bool has_writers() const { return writer_count_ > 0; }
+  uint64_t get_writer_count() const { return writer_count_; }
+  uint64_t get_inode_count() const { return inodes_.size(); }
   // Returns the inodes that have a writer.
   std::vector<std::shared_ptr<OpenInode>> list_written_inodes() const;
   uint64_t get_writer_clock() const { return writer_clock_; }

@@ -18,7 +18,12 @@ struct ReadaheadBudget {
   ReadaheadBudget(Scheduler& scheduler, uint64_t memory_limit)
       : limit(memory_limit), memory(scheduler, memory_limit) {}
 
-  const uint64_t limit;
+  void set_limit(uint64_t memory_limit) {
+    limit = memory_limit;
+    memory.set_limit(memory_limit);
+  }
+
+  uint64_t limit;
   MemoryBudget memory;
   // The windows that hold pieces, least recently read first.
   std::list<ReadWindow*> holders;

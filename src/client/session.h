@@ -33,8 +33,14 @@ class Session : public Membership::Observer,
         leader_(leader),
         membership_(membership),
         metadata_(metadata),
-        cache_(cache_capacity / 8 * 7),
-        prefetcher_(cache_capacity / 8) {}
+        prefetcher_(cache_capacity / 8) {
+    set_cache_capacity(cache_capacity);
+  }
+
+  // The prefetcher keeps its eighth of the initial capacity.
+  void set_cache_capacity(uint64_t capacity) {
+    cache_.set_capacity(capacity / 8 * 7);
+  }
 
   void start(Delegate& delegate);
   // Drops the cache. A new session follows.

@@ -71,6 +71,8 @@ int convert_to_errno(ErrorCode code) {
       return EBUSY;
     case ErrorCode::kDeadlock:
       return EDEADLK;
+    case ErrorCode::kTooManyOpenFiles:
+      return ENFILE;
     case ErrorCode::kQuotaExceeded:
       return EDQUOT;
     default:

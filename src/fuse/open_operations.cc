@@ -26,6 +26,13 @@ uint32_t get_required_access(int flags) {
   return access;
 }
 
+// The daemon's own opens serve files that are already open.
+Result<void> check_open_file_limit(Request request) {
+  Result<void> result = request.get_client().check_open_file_limit();
+  if (result.has_error() && is_own_thread(request.get_context().pid)) return {};
+  return result;
+}
+
 // Only a CREATE has O_TRUNC. The kernel leaves it to that to clear set-user-ID
 // and set-group-ID.
 Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
@@ -70,6 +77,7 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
                              fuse_file_info info) {
   FileSystem& file_system = request.get_file_system();
   KernelInodes& inodes = file_system.kernel_inodes;
+  CO_RETURN_IF_ERROR(check_open_file_limit(request));
   CO_RETURN_IF_ERROR(co_await reject_file_alias(file_system, inode));
   CO_RETURN_IF_ERROR(co_await check_unverified_access(
       request, inode, get_required_access(info.flags)));
@@ -143,6 +151,7 @@ Task<Result<std::optional<OpenedFile>>> create_or_open_file(
 Task<Result<void>> create_file(Request request, fuse_ino_t parent,
                                std::string name, mode_t mode,
                                fuse_file_info info) {
+  CO_RETURN_IF_ERROR(check_open_file_limit(request));
   CO_ASSIGN_OR_RETURN(
       proto::Create create,
       co_await make_create(request, parent, std::move(name), mode));
@@ -169,6 +178,7 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
 Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
                                        mode_t mode, fuse_file_info info) {
+  CO_RETURN_IF_ERROR(check_open_file_limit(request));
   CO_ASSIGN_OR_RETURN(proto::Create create,
                       co_await make_create(request, parent, "", mode));
   create.set_is_unnamed(true);

@@ -1,5 +1,6 @@
 """A mount stays within mount.memory_limit."""
 
+import errno
 import mmap
 import os
 import re
@@ -96,3 +97,41 @@ def test_idle_handles_after_one_read_each(cluster):
             assert os.readv(descriptor, [buffer]) == len(buffer)
             assert buffer[:] == data[:len(buffer)]
     assert get_peak_resident_size(cluster, "mount-1") < MEMORY_LIMIT
+
+
+def test_open_files_displace_caches_and_then_give_enfile(start_cluster):
+    memory_limit = 32 * MIB
+    cluster = start_cluster(mounts=1, metadata_servers=1)
+    cluster.add_config_table("mount", memory_limit=f"{memory_limit // MIB}MiB")
+    root = cluster.get_mount_path(0)
+    data = os.urandom(12 * MIB)
+    (root / "plate").write_bytes(data)
+    for _ in range(3):
+        assert len((root / "plate").read_bytes()) == len(data)
+    initial_size = get_peak_resident_size(cluster, "mount-0")
+    file_limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with ExitStack() as stack:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (file_limits[1], file_limits[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, file_limits)
+        frame = stack.enter_context(open(root / "frame", "w+b", 0))
+
+        def create_files(prefix):
+            with pytest.raises(OSError) as failure:
+                for index in range(5000):
+                    assert len(files) < 5000
+                    path = root / f"{prefix}.{index}"
+                    files.append(stack.enter_context(open(path, "wb", 0)))
+            assert failure.value.errno == errno.ENFILE and not path.exists()
+
+        files = []
+        with ThreadPoolExecutor(32) as executor:
+            for index in range(32):
+                (root / str(index)).mkdir()
+            list(executor.map(create_files, [f"{index}/part" for index in range(32)]))
+        assert len(files) > 2500
+        assert get_peak_resident_size(cluster, "mount-0") - initial_size < memory_limit
+        assert frame.write(data) == len(data)
+        os.fsync(frame.fileno())
+        is_intact = os.pread(frame.fileno(), len(data), 0) == data
+        assert is_intact
+    assert len((root / "frame").read_bytes()) == len(data)
