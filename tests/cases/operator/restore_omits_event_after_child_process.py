@@ -9,7 +9,7 @@ import time
 from case_faults import restore_backup
 from case_setup import run_and_exit, start_cluster
 
-# Longer than the client waits for the RELEASE after a FLUSH.
+# The client reports a RELEASE in the background.
 REPORT_DELAY_SECONDS = 2
 
 
