@@ -134,6 +134,7 @@ proto::LunAttachment StoreFollower::describe_attachment() const {
 
 Task<Result<proto::LunAttachment>> StoreFollower::inspect_lun(
     proto::InspectLun request) {
+  is_move_target_ |= request.verifies_recent_extents();
   if (request.accepts_missing_extents()) {
     copy_verifier_.accept_missing_extents();
     is_refused_ = false;
@@ -264,6 +265,13 @@ Task<Result<void>> StoreFollower::check_same_store(TimePoint deadline) {
 }
 
 Task<Result<void>> StoreFollower::register_lun() {
+  // A restored store accepts the first server that registers an adopted LUN.
+  if (reserved_area_.get_ownership().is_foreign() && !is_move_target_ &&
+      get_base_index() > 0 &&
+      reserved_area_.get_highest_seen_index() == get_base_index()) {
+    co_return Error{ErrorCode::kUnavailable,
+                    "another block server has adopted it"};
+  }
   proto::MetadataRequest request;
   *request.mutable_register_lun() = make_registration();
   const Result<void> verified =
@@ -281,6 +289,7 @@ Task<Result<void>> StoreFollower::register_lun() {
   incarnation_ = response.get_value().lun().incarnation();
   CO_RETURN_IF_ERROR(co_await reserved_area_.acquire_ownership());
   is_registered_ = true;
+  is_move_target_ = false;
   co_return {};
 }
 

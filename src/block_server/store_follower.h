@@ -90,6 +90,8 @@ class StoreFollower {
   bool is_stopping_ = false;
   // The store has refused the last registration.
   bool is_refused_ = false;
+  // `lun move` has selected this server.
+  bool is_move_target_ = false;
   // Zero until the first registration.
   uint64_t incarnation_ = 0;
   // The store awaits a confirmation of some change up to this index.
