@@ -62,3 +62,7 @@ Tests: that script, `HardLinkTakesRoomOnceInEachQuota`, `DirectoryBringsItsHardL
 Cost: a new quota, and a rename of a directory across a quota's boundary, visit the hard links below it. With 300,000 such files in 1,000 directories,
 they took 226 ms and 296 to 341 ms in the state machine, and the rename of one of those directories 0.5 ms (one run, on a busy machine). Loading a snapshot
 repeats the visit for each quota. A link in a full quota now also stops the file's growth through its other names.
+
+**That cost is open as N190.** Each crossed quota repeats the work. A rename of 19,200 such files into 100 nested quotas took 1.4 s and deposed the leader (`limits/quota_rename_deposes_leader`).
+A prototype that counted in hash maps took 2.0 and 2.6 s, and was not kept (two concurrent runs each, on a busy machine). The result of the rename depends on the whole count, so a fix
+must apply one command in several steps, or maintain the counts for every directory. Neither was built.
