@@ -36,3 +36,7 @@ The cost is a third table of 1 MiB.
 
 **A caller outside the daemon's PID namespace** was assumed to run within 250 ms of the reply. After that time the daemon now also takes the lock of the directory,
 which the caller holds until it has decremented the count. That has no test of its own. Like the wait for any other caller, it ends after 5 s.
+
+**SIGTERM during such a removal hung the mount.** An independent test of the core, by a model, found that. A stopping `LockBarrier` refuses the refresh, so the fallback
+through an opener's descriptor ran, and waited for a GETATTR that the daemon no longer read. The fallback now runs under `LockBarrier` too, whose `stop` waits for it
+and refuses later ones. The test is `core/sigterm_during_unlink_hangs_mount`.

@@ -48,8 +48,7 @@ Task<void> refresh_through_openers(FileSystem& file_system, fuse_ino_t node) {
       if (!path.empty() && verify_link_count(open_path(path, O_PATH))) return;
     }
   };
-  const auto refresh = [&] { run_on_isolated_thread(verify); };
-  co_await file_system.runtime.run_blocking(refresh);
+  co_await file_system.barrier.run_system_calls(verify);
 }
 
 Task<Result<void>> complete_removal(std::unique_ptr<LinkRemoval> removal) {

@@ -52,6 +52,15 @@ Task<LockBarrier::Outcome> LockBarrier::run_by_path(
                              .file_path = find_file_path(node)});
 }
 
+Task<void> LockBarrier::run_system_calls(absl::FunctionRef<void()> function) {
+  if (is_stopped_) co_return;
+  ++attempt_count_;
+  const auto call_function = [&] { run_on_isolated_thread(function); };
+  co_await runtime_.run_blocking(call_function);
+  --attempt_count_;
+  attempt_ended_.notify_all();
+}
+
 void LockBarrier::record_file_name(fuse_ino_t node,
                                    const NodeTable::Location& location) {
   if (needs_paths_) file_names_.insert(node, location, location.second.size());

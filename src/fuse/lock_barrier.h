@@ -49,6 +49,9 @@ class LockBarrier {
   // directory's lock if the kernel no longer has it.
   Task<Outcome> run_by_path(fuse_ino_t node, std::function<bool(int)> function,
                             Duration timeout);
+  // Calls `function`, which uses the mount, on another thread. stop() waits for
+  // it. Does nothing after stop(), when no request may be served any more.
+  Task<void> run_system_calls(absl::FunctionRef<void()> function);
   void record_file_name(fuse_ino_t node, const NodeTable::Location& location);
   bool needs_paths() const { return needs_paths_; }
 
