@@ -59,6 +59,9 @@ that moved one directory between two names on two mounts, EEXIST fell from 194 o
 - The kernel has another directory at the target, which has left it during the call, or has left and returned.
 - The source's name is also a directory in one of the two paths.
 
+A prototype guessed for callers outside the daemon's PID namespace: it replied "absent" if the name that they had looked up last had changed, and the target's directory
+stayed locked for 100 ms. Exchanges of two files on two mounts then gave a false ENOENT in 15 of 1,099 calls, against none of 1,153 without it (one run of 8 s each). It was dropped.
+
 ## Tests and cost
 
 `names/rename_succeeds_on_two_mounts`, `tests/posix/test_rename_races.py` (each kind of caller), and two cases of `checker_test.cc`.
