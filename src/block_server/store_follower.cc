@@ -269,7 +269,7 @@ Task<Result<void>> StoreFollower::register_lun() {
   if (reserved_area_.get_ownership().is_foreign() && !is_move_target_ &&
       get_base_index() > 0 &&
       reserved_area_.get_highest_seen_index() == get_base_index()) {
-    co_return Error{ErrorCode::kUnavailable,
+    co_return Error{ErrorCode::kFailedPrecondition,
                     "another block server has adopted it"};
   }
   proto::MetadataRequest request;
