@@ -64,6 +64,12 @@ struct FileWriter::Lease {
   bool must_clear_privileges() const {
     return log.get_start() < unprivileged_end;
   }
+  // The caller of a close or an unlock can have abandoned the write.
+  void limit_retry_wait(TimePoint now) {
+    constexpr Duration kRetryTimeout = 100ms;
+    if (awaits_retry)
+      release_deadline = std::min(release_deadline, now + kRetryTimeout);
+  }
 
   Operation operation;
   LeaseEpoch epoch;
@@ -84,8 +90,7 @@ struct FileWriter::Lease {
   // That option of the last write, and when the release that it defers starts.
   bool has_next_part = false;
   TimePoint release_deadline = kNoDeadline;
-  // The next part is the retry of a write that gave kInterrupted. A close or
-  // an unlock does not wait for it.
+  // The next part is the retry of a write that gave kInterrupted.
   bool awaits_retry = false;
   bool is_release_requested = false;
   // When the log last became nonempty, or shorter.
@@ -154,7 +159,7 @@ Task<Result<void>> FileWriter::flush(Operation& operation, bool release) {
   const std::shared_ptr<Lease> lease = lease_;
   if (!lease) co_return {};
   const uint64_t end = lease->log.get_end();
-  if (release && lease->awaits_retry) set_next_part(false);
+  if (release) lease->limit_retry_wait(context_.runtime.get_time());
   request_commit(release);
   while (release ? lease_ == lease : lease->log.get_start() < end) {
     CO_RETURN_IF_ERROR(co_await wait_for_progress(operation, *lease));
@@ -165,7 +170,7 @@ Task<Result<void>> FileWriter::flush(Operation& operation, bool release) {
 Task<Result<void>> FileWriter::flush_or_drop(Operation operation) {
   const std::shared_ptr<Lease> lease = lease_;
   if (!lease) co_return {};
-  if (lease->awaits_retry) set_next_part(false);
+  lease->limit_retry_wait(context_.runtime.get_time());
   request_commit(/*release=*/true);
   while (lease_ == lease) {
     if (is_stalled()) {

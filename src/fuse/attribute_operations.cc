@@ -264,6 +264,7 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   const InodeId inode_id = get_inode_id(node);
   bool must_apply = true;
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
+    file_system.truncations.record_change(inode_id, request.get_context().pid);
     const proto::SetAttributes update = make_update(node, values, fields);
     CO_RETURN_IF_ERROR(
         co_await reject_fenced_descriptor(request, inode_id, update));

@@ -20,6 +20,7 @@ constexpr Duration kPathRefreshTimeout = 2s;
 
 // The caller of the current request can hold the inode's lock.
 constexpr Duration kLockTimeout = 100ms;
+constexpr size_t kMaxReplacedSizeCount = 32;
 
 // Takes the kernel's lock of the inode, in a call that changes nothing: no
 // attribute has a name without a namespace. Returns whether it got that far.
@@ -54,6 +55,9 @@ void KernelInodes::Inode::observe_attributes(
       ++version;
       was_resized = true;
       earlier_sizes.add_size(size);
+      if (replaced_sizes.size() == kMaxReplacedSizeCount)
+        replaced_sizes.erase(replaced_sizes.begin());
+      replaced_sizes.push_back({size, version});
     }
     if (permissions != new_permissions) permission_version = ++version;
     if (permissions.uid != attributes.uid() ||
@@ -187,6 +191,19 @@ void KernelInodes::add_possible_size(fuse_ino_t node, uint64_t size) {
   inode.earlier_sizes.add_size(size);
   inode.was_resized = true;
   ++inode.version;
+}
+
+bool KernelInodes::is_recent_size(fuse_ino_t node, uint64_t size) {
+  const Inode& inode = inodes_[node];
+  return size == inode.size || std::ranges::count(inode.replaced_sizes, size,
+                                                  &ReplacedSize::size) > 0;
+}
+
+void KernelInodes::forget_replaced_sizes(fuse_ino_t node, uint64_t version) {
+  std::erase_if(inodes_[node].replaced_sizes,
+                [version](const ReplacedSize& replaced) {
+                  return replaced.version <= version;
+                });
 }
 
 bool KernelInodes::forget_earlier_sizes(fuse_ino_t node) {

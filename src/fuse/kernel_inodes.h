@@ -98,7 +98,15 @@ class KernelInodes {
     return std::exchange(inodes_[node].has_cached_acl, has_cached_acl);
   }
 
-  uint64_t get_size(fuse_ino_t node) { return inodes_[node].size; }
+  // Whether `size` is the recorded one, or one that an observed size has
+  // replaced.
+  bool is_recent_size(fuse_ino_t node, uint64_t size);
+  bool has_replaced_sizes(fuse_ino_t node) {
+    return !inodes_[node].replaced_sizes.empty();
+  }
+  // Call it once no call can use a size from before that get_version().
+  void forget_replaced_sizes(fuse_ino_t node, uint64_t version);
+
   // Whether the kernel can have chosen `offset` for an append.
   bool can_be_size(fuse_ino_t node, uint64_t offset) {
     const Inode& inode = inodes_[node];
@@ -163,10 +171,17 @@ class KernelInodes {
   }
 
  private:
+  struct ReplacedSize {
+    uint64_t size = 0;
+    // Of the change that replaced it.
+    uint64_t version = 0;
+  };
+
   struct Inode {
     uint64_t lookup_count = 0;
     uint64_t size = 0;
     EarlierSizes earlier_sizes;
+    std::vector<ReplacedSize> replaced_sizes;
     // During a refresh, the lowest `size` of a regular file since its start.
     std::shared_ptr<std::atomic<uint64_t>> min_refresh_size;
     // Counts the observed changes.

@@ -1,6 +1,26 @@
 #include "fuse/truncation_check.h"
 
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+
 namespace arenafs::fuse {
+namespace {
+
+constexpr Duration kInspectionTimeout = 3s;
+// io_uring leaves each truncation to a worker.
+constexpr auto kWriteCalls = std::to_array<int64_t>(
+    {SYS_io_submit, SYS_io_uring_enter, SYS_write, SYS_pwrite64, SYS_writev,
+     SYS_pwritev, SYS_pwritev2});
+
+bool is_write_call(const SystemCall& call) {
+  // A worker of io_uring has the registers of its creator, except this one.
+  return call.program_counter != 0 &&
+         std::ranges::count(kWriteCalls, call.number) > 0;
+}
+
+}  // namespace
 
 Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
   FileSystem& file_system = request.get_file_system();
@@ -21,13 +41,19 @@ Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await file_system.client.get_attributes(inode_id));
   truncations.record_size(inode_id, check_id, attributes.size());
+  inodes.observe_attributes(node, attributes);
+  const uint64_t version = inodes.get_version(node);
   CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
       node, attributes, KernelInodes::Usage::kOpenFile));
   // A failed write holds the inode's lock until the end of its rollback.
-  if (const auto failure_id = truncations.find_failure_id(inode_id)) {
-    const bool has_passed = co_await inodes.pass_lock(node);
-    if (has_passed) truncations.remove_failure(inode_id, *failure_id);
-  }
+  const std::optional<uint64_t> failure_id =
+      truncations.find_failure_id(inode_id);
+  if (!failure_id && !inodes.has_replaced_sizes(node)) co_return {};
+  const bool has_passed = co_await inodes.pass_lock(node);
+  if (has_passed && failure_id)
+    truncations.remove_failure(inode_id, *failure_id);
+  // After a timeout, the caller probably holds the lock itself.
+  inodes.forget_replaced_sizes(node, version);
   co_return {};
 }
 
@@ -48,13 +74,19 @@ Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
   }
   // After EFAULT no WRITE precedes it, so it can consume another caller's
   // check.
-  const bool can_follow_fault =
-      thread_id == 0 && (had_size || size == inodes.get_size(node));
-  if (is_requested && !can_follow_fault) co_return true;
+  if (is_requested && thread_id == 0 && !had_size &&
+      !inodes.is_recent_size(node, size))
+    co_return true;
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await file_system.client.get_attributes(inode_id));
   // A truncation to the current size still sets the times.
   if (attributes.size() == size) co_return is_requested;
+  if (is_requested && thread_id != 0) {
+    // The check can be that of an earlier call of the thread.
+    const SystemCall call = co_await file_system.inspector.try_wait_for_call(
+        thread_id, kInspectionTimeout);
+    if (!is_write_call(call)) co_return true;
+  }
   // The call is ordered before the change of the size that it overlaps.
   if (had_size) co_return false;
   co_return make_error(ErrorCode::kNotPermitted,

@@ -1,0 +1,55 @@
+"""A hidden caller's RWF_APPEND write gives EINTR many times in a row while B appends, if another
+thread on its mount closes a duplicate of the descriptor (D1). The control closes nothing.
+"""
+
+import ctypes
+import errno
+import os
+import threading
+import time
+
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+
+def run_case() -> bool:
+    libc = ctypes.CDLL(None, use_errno=True)
+    with start_cluster(mounts=2, size="256M") as cluster:
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        path_a, path_b = (mount / "render.log" for mount in cluster.get_mount_paths())
+        descriptor = os.open(path_a, os.O_WRONLY | os.O_CREAT)
+        end_time = time.monotonic() + 4
+
+        def append_records() -> None:
+            while time.monotonic() < end_time:
+                with open(path_b, "ab") as file:
+                    file.write(b"b")
+
+        def close_duplicates() -> None:
+            while time.monotonic() < end_time and not IS_CONTROL:
+                os.close(os.dup(descriptor))
+                time.sleep(0.002)
+
+        threads = [threading.Thread(target=target) for target in (append_records, close_duplicates)]
+        for thread in threads:
+            thread.start()
+        buffer = ctypes.create_string_buffer(b"a")
+        vector = (ctypes.c_ulong * 2)(ctypes.addressof(buffer), 1)
+        retry_counts = [0]
+        while time.monotonic() < end_time:
+            if libc.pwritev2(descriptor, vector, 1, ctypes.c_long(0), os.RWF_APPEND) == 1:
+                retry_counts.append(0)
+                time.sleep(0.05)
+            else:
+                assert ctypes.get_errno() == errno.EINTR, f"errno={ctypes.get_errno()}"
+                retry_counts[-1] += 1
+        for thread in threads:
+            thread.join()
+        os.close(descriptor)
+    print(f"{len(retry_counts)=} {max(retry_counts)=}")
+    # A retry that is delayed beside a close can fail again.
+    return max(retry_counts) > 4
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)

@@ -1,0 +1,50 @@
+"""A hidden caller's io_uring append that gives EFAULT erases B's closed records, if another thread
+reads security.capability meanwhile (P1). The daemon has every capability. The control leaves the
+getxattr out.
+"""
+
+import errno
+import os
+import threading
+import time
+
+from case_calls import read_file, try_call
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from failed_io_uring_append_truncates import submit_write
+
+RECORD_COUNT = 50
+
+
+def is_data_lost() -> bool:
+    with start_cluster(mounts=2, size="64M") as cluster:
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        path_a, path_b = (mount / "render.log" for mount in cluster.get_mount_paths())
+        descriptor = os.open(path_a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+
+        def append_records() -> None:
+            for _ in range(RECORD_COUNT):
+                with open(path_b, "ab") as file:
+                    file.write(b"record\n")
+
+        def read_capabilities() -> None:
+            while appender.is_alive() and not IS_CONTROL:
+                try_call(os.getxattr, descriptor, "security.capability")
+                time.sleep(0.001)
+
+        appender = threading.Thread(target=append_records)
+        reader = threading.Thread(target=read_capabilities)
+        appender.start()
+        reader.start()
+        while appender.is_alive():
+            result = submit_write(descriptor, address=0, length=4096)
+            assert result == -errno.EFAULT, f"the append returned {result=}"
+        reader.join()
+        os.close(descriptor)
+        record_count = read_file(path_b).count(b"record\n")
+    print(f"{record_count} of {RECORD_COUNT} closed records remain")
+    return record_count != RECORD_COUNT
+
+
+if __name__ == "__main__":
+    run_and_exit(is_data_lost)
