@@ -43,12 +43,13 @@ The second skipped that refresh, so `ftruncate` gave EPERM, as an independent te
 **Cost.** One more read of the attributes for each such GETXATTR, and a refresh after a remote resize. A `fallocate` or `chown` after a failed write holds the lock, and so waits 100 ms.
 A truncation can give EPERM if another mount resizes the file during it while the kernel's size is the requested one. Three threads beside a loop of remote truncations got none in 2,313 calls.
 
-An independent test, by a model, found two more losses after EFAULT:
+An independent test, by a model, found more losses after EFAULT:
 
 | Cause | Fix | Cost (not measured) | Test |
 |---|---|---|---|
-| A visible thread's rollback consumed the record of its earlier `fchown` or `getxattr` | Each SETATTR ends that record. A truncation to a stale size is refused if `/proc` shows its thread in a write | An inspection for each such truncation | `faulting_append_after_fchown_truncates` |
+| A visible thread's rollback consumed the record of its earlier `fchown` or `getxattr` | Each SETATTR ends that record. A truncation to a cached size does not resize the file if `/proc` shows its thread in a write | An inspection for each such truncation | `faulting_append_after_fchown_truncates` |
 | Another request recorded a newer size while a hidden caller's rollback was in flight | A replaced size stays suspect until a GETXATTR has passed the inode's lock | After a remote resize, a hidden call that holds the lock during that request waits 100 ms | `faulting_append_beside_getxattr_truncates` |
+| A rollback to the current size waited for another mount's write lease, and then erased its commit | The size is compared under the write lease | One more mutation for a hidden `ftruncate` to the current size, which no longer erases another mount's uncommitted append | The same |
 
 From the code, N220 also remains after a `getxattr` by a visible thread that cannot be inspected, and for a rollback that is delayed beyond those 100 ms.
 

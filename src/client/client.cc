@@ -331,7 +331,7 @@ Task<Result<uint64_t>> Client::get_remote_data_version(InodeId inode_id) {
 }
 
 Task<Result<proto::Attributes>> Client::set_attributes(
-    proto::SetAttributes request, FileHandle* handle) {
+    proto::SetAttributes request, FileHandle* handle, bool must_keep_size) {
   ClientComponents& client = *components_;
   const InodeId inode_id{request.inode_id()};
   const bool is_resize = request.has_size();
@@ -361,7 +361,7 @@ Task<Result<proto::Attributes>> Client::set_attributes(
   CO_ASSIGN_OR_RETURN(
       proto::MutationResult result,
       co_await client.inodes.get_writer(inode).run_exclusive_mutation(
-          operation, std::move(mutation)));
+          operation, std::move(mutation), must_keep_size));
   co_return std::move(*result.mutable_attributes());
 }
 

@@ -117,9 +117,12 @@ class Client {
   // For an open inode: returns a data version that is at least that of the last
   // change by another member, and that this client's writes do not raise.
   Task<Result<uint64_t>> get_remote_data_version(InodeId inode_id);
-  // `handle` is the descriptor of an ftruncate(2), or null.
+  // `handle` is the descriptor of an ftruncate(2), or null. With
+  // `must_keep_size`, a truncation to any size but the current one gives
+  // kFailedPrecondition.
   Task<Result<proto::Attributes>> set_attributes(proto::SetAttributes request,
-                                                 FileHandle* handle);
+                                                 FileHandle* handle,
+                                                 bool must_keep_size = false);
   Task<Result<std::string>> read_symlink(InodeId inode_id);
   Task<Result<std::vector<proto::ExtendedAttribute>>> get_extended_attributes(
       InodeId inode_id);

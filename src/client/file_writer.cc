@@ -209,7 +209,7 @@ void FileWriter::request_commit(bool release) {
 }
 
 Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
-    Operation operation, proto::Mutation mutation) {
+    Operation operation, proto::Mutation mutation, bool must_keep_size) {
   const uint64_t initial_loss_count = loss_count_;
   CO_RETURN_IF_ERROR(co_await drop_blocked_writes(operation, mutation));
   CO_RETURN_IF_ERROR(co_await lock(operation));
@@ -225,6 +225,14 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   while (is_committing_ && !lease_) {
     CO_RETURN_IF_ERROR(
         co_await context_.membership.wait_for_change(*changed_, operation));
+  }
+  if (must_keep_size) {
+    CO_RETURN_IF_ERROR(co_await acquire_lease(operation));
+    if (lease_->size != mutation.set_attributes().size()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "inode_id={} now has size={}", inode_id_,
+                           lease_->size);
+    }
   }
   const bool is_handle_write = !mutation.has_set_attributes() ||
                                mutation.set_attributes().acquire_write_lease();

@@ -71,8 +71,10 @@ class FileWriter {
   // Commits every accepted write, then applies `mutation` before any later one.
   // A Commit or a CopyRange gets the write lease and its epoch first. Fails if
   // such a write is dropped, unless `mutation` is a truncation that erases it.
+  // See Client::set_attributes() for `must_keep_size`.
   Task<Result<proto::MutationResult>> run_exclusive_mutation(
-      Operation operation, proto::Mutation mutation);
+      Operation operation, proto::Mutation mutation,
+      bool must_keep_size = false);
   // Commits and releases the lease with `epoch`, even if its acquisition was
   // never acknowledged.
   void hand_over(LeaseEpoch epoch);

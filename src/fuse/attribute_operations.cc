@@ -216,7 +216,8 @@ Task<bool> is_derived_mode(Request request, fuse_ino_t node,
 
 Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
                                              proto::SetAttributes update,
-                                             FileHandle* file) {
+                                             FileHandle* file,
+                                             bool must_keep_size) {
   const bool is_chown = update.has_uid() || update.has_gid();
   const bool is_derived = co_await is_derived_mode(request, node, update);
   if (update.has_size()) {
@@ -232,8 +233,12 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
     co_return co_await apply_owner_update(request, node, std::move(update));
   }
-  co_return co_await request.get_client().set_attributes(std::move(update),
-                                                         file);
+  Result<proto::Attributes> result =
+      co_await request.get_client().set_attributes(std::move(update), file,
+                                                   must_keep_size);
+  if (!must_keep_size || !result.has_error(ErrorCode::kFailedPrecondition))
+    co_return std::move(result);
+  co_return co_await request.get_client().get_attributes(get_inode_id(node));
 }
 
 // Completes once the client has the stores that a change of `fields` follows.
@@ -262,7 +267,7 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   }
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
-  bool must_apply = true;
+  TruncationAction action = TruncationAction::kApply;
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     file_system.truncations.record_change(inode_id, request.get_context().pid);
     const proto::SetAttributes update = make_update(node, values, fields);
@@ -270,9 +275,8 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
         co_await reject_fenced_descriptor(request, inode_id, update));
   } else {
     if (file == nullptr) file_system.kernel_inodes.expect_truncation(node);
-    CO_ASSIGN_OR_RETURN(
-        must_apply,
-        co_await check_truncation(request, inode_id, values.st_size, info));
+    CO_ASSIGN_OR_RETURN(action, co_await check_truncation(
+                                    request, inode_id, values.st_size, info));
   }
   CO_RETURN_IF_ERROR(
       co_await prepare_data_update(request, inode_id, fields, values.st_size));
@@ -280,8 +284,9 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
       file_system.kernel_inodes.was_size(node, values.st_size);
   InodeOverwrite overwrite(request, node);
   Task<Result<proto::Attributes>> updating =
-      must_apply
-          ? apply_update(request, node, make_update(node, values, fields), file)
+      action != TruncationAction::kSkip
+          ? apply_update(request, node, make_update(node, values, fields), file,
+                         action == TruncationAction::kApplyIfSameSize)
           : file_system.client.get_attributes(inode_id);
   CO_ASSIGN_OR_RETURN(
       const proto::Attributes attributes,

@@ -57,8 +57,9 @@ Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
   co_return {};
 }
 
-Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
-                                    uint64_t size, const fuse_file_info& info) {
+Task<Result<TruncationAction>> check_truncation(Request request,
+                                                InodeId inode_id, uint64_t size,
+                                                const fuse_file_info& info) {
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
   const bool had_size =
@@ -70,25 +71,27 @@ Task<Result<bool>> check_truncation(Request request, InodeId inode_id,
   // A rollback has a handle, and the size that the kernel has cached.
   if (info.fh == 0 || !inodes.was_size(node, size) ||
       !file_system.truncations.has_inode(inode_id)) {
-    co_return true;
+    co_return TruncationAction::kApply;
   }
   // After EFAULT no WRITE precedes it, so it can consume another caller's
   // check.
   if (is_requested && thread_id == 0 && !had_size &&
       !inodes.is_recent_size(node, size))
-    co_return true;
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      co_await file_system.client.get_attributes(inode_id));
-  // A truncation to the current size still sets the times.
-  if (attributes.size() == size) co_return is_requested;
+    co_return TruncationAction::kApply;
   if (is_requested && thread_id != 0) {
     // The check can be that of an earlier call of the thread.
     const SystemCall call = co_await file_system.inspector.try_wait_for_call(
         thread_id, kInspectionTimeout);
-    if (!is_write_call(call)) co_return true;
+    if (!is_write_call(call)) co_return TruncationAction::kApply;
+  }
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await file_system.client.get_attributes(inode_id));
+  if (attributes.size() == size) {
+    co_return is_requested ? TruncationAction::kApplyIfSameSize
+                           : TruncationAction::kSkip;
   }
   // The call is ordered before the change of the size that it overlaps.
-  if (had_size) co_return false;
+  if (had_size) co_return TruncationAction::kSkip;
   co_return make_error(ErrorCode::kNotPermitted,
                        "the rollback of a failed write is refused");
 }
