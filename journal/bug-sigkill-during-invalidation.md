@@ -13,3 +13,10 @@ Rejected on paper: notifications through a cloned descriptor. The clone keeps th
 **Test.** The case `sigkill_during_invalidation`.
 
 **Cost.** One idle process per mount. If it is killed together with the daemon, or the daemon has neither `fusectl` nor `CAP_SYS_ADMIN`, the hang needs `umount -f`.
+
+## Open: a killed reader
+
+A read that waits for a dead block server ignores SIGKILL (`cluster/killed_reader_waits_for_array`), because the daemon does not end a direct READ at an INTERRUPT.
+
+A prototype passed a predicate to `FileReader::read_pieces`, which tested it every 200 ms: the request is interrupted, and `is_abandoned` holds. The script then passed, in one run in each kernel mode.
+The prototype has had no other test, and is not merged. It covers neither page READs nor writes.

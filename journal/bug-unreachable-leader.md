@@ -34,3 +34,7 @@ early enough. It was not built: they also probe while a healthy leader is overlo
 does not meet it, and neither does an overloaded leader that still answers. The leader counts these mounts as silent once any mount has been silent for half a lease. Its cost: while one mount
 is silent, the leader probes its followers five times a second. The test's phases follow the renewal interval of 1.5 s.
 At that interval and without this fix, the calls stalled for 4.5 to 4.6 s and gave EIO in 2 of 5 runs. With it, one measured stall was 3.3 s, and 20 of 20 runs passed.
+
+## Address overrides
+
+A reading of the code, by a model, found that the detector ignored the configured addresses of the followers. It uses them now. No test covers that.
