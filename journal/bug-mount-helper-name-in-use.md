@@ -29,3 +29,6 @@ with its own copy of the key is like one on another machine.
 **Rejected on paper.** An abstract socket, or a lock on a file that every user can read: `/proc` lists both to everyone, so any user could block the next mount.
 
 **Test.** The same script, in which the helper exited with 0 and the manual mount gave EIO. **Cost.** `--exclusive` reads one link per open descriptor on the machine.
+
+An independent review, by a model, found that the search lay between the test of the lock and its acquisition, so two concurrent commands both took the name. It now precedes both
+(`regressions/concurrent_exclusive_mounts_share_name`). Two such commands with different copies of the key can still race, unless the helper starts them.

@@ -73,8 +73,9 @@ Result<NameLock> lock_member_name(const Config& config,
   Descriptor key_file(open(get_key_path(config, name).c_str(),
                            O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
-  while (must_be_unused && (has_machine_lock(key_file) ||
-                            is_memory_file_open(memory_file_name))) {
+  // The slow search comes first, so that the lock directly follows its test.
+  while (must_be_unused && (is_memory_file_open(memory_file_name) ||
+                            has_machine_lock(key_file))) {
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(
           ErrorCode::kBusy,
