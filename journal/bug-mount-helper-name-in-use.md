@@ -30,5 +30,5 @@ with its own copy of the key is like one on another machine.
 
 **Test.** The same script, in which the helper exited with 0 and the manual mount gave EIO. **Cost.** `--exclusive` reads one link per open descriptor on the machine.
 
-An independent review, by a model, found that the search lay between the test of the lock and its acquisition, so two concurrent commands both took the name. It now precedes both
+An independent review, by a model, found that the search lay between the test of the lock and its acquisition, so two concurrent commands both took the name. Moving the search still failed in 1 of 20 runs. A command now takes the lock before it tests for another
 (`regressions/concurrent_exclusive_mounts_share_name`). Two such commands with different copies of the key can still race, unless the helper starts them.

@@ -73,19 +73,25 @@ Result<NameLock> lock_member_name(const Config& config,
   Descriptor key_file(open(get_key_path(config, name).c_str(),
                            O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
-  // The slow search comes first, so that the lock directly follows its test.
-  while (must_be_unused && (is_memory_file_open(memory_file_name) ||
-                            has_machine_lock(key_file))) {
+  while (true) {
+    // The lock precedes its test, so that a concurrent command sees it.
+    struct flock lock = make_machine_lock(F_RDLCK);
+    fcntl(key_file.get(), F_OFD_SETLK, &lock);
+    if (!must_be_unused ||
+        (!has_machine_lock(key_file) && !is_memory_file_open(memory_file_name)))
+      break;
+    lock.l_type = F_UNLCK;
+    fcntl(key_file.get(), F_OFD_SETLK, &lock);
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(
           ErrorCode::kBusy,
           "name={} is in use by another mount of volume {} on this machine",
           name, config.volume_id);
     }
-    std::this_thread::sleep_for(kPollInterval);
+    // Different delays keep two commands from colliding again.
+    std::this_thread::sleep_for(kPollInterval +
+                                std::chrono::milliseconds(getpid() % 16));
   }
-  struct flock lock = make_machine_lock(F_RDLCK);
-  fcntl(key_file.get(), F_OFD_SETLK, &lock);
   return NameLock{
       std::move(key_file),
       Descriptor(memfd_create(memory_file_name.c_str(), MFD_CLOEXEC))};
