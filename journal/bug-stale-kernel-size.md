@@ -94,8 +94,17 @@ its size, the base keeps B's bytes, and once the size has risen, the next WRITE 
 **Cost.** One notification for each extending write to a file that has an `O_RDWR` handle and loaded pages. The volatile bytes take up to 1/128 of `memory_limit`.
 An unlocked store of zero above the known size is now always lost, where other values can be kept.
 
-**Known only from reading.** Two windows remain. A page is not volatile if it is loaded between the reply to a local `fallocate`, truncation or buffered write and the kernel's zeroing
-for it. And the record of a page can be evicted by later volatile pages.
+**Regressions and gaps** of the first version. An independent test of it, by a model, found all but the last.
+
+| Case | Fix |
+|---|---|
+| `locked_zero_store_after_page_write_is_lost` | The bytes of a buffered write are no longer volatile |
+| `zero_store_after_extension_is_lost` | `fallocate` and a buffered write drop the volatile pages. `SEEK_HOLE` and a SETATTR without a size revalidate |
+| `append_after_remote_truncation_is_zeroed` | The reply to such a SETATTR can lower the known size |
+| `extension_beside_fault_zeroes_remote_append` | The kernel zeroes after the reply to a truncation or `fallocate`, so those bytes stay volatile for other threads until the next revalidation |
+
+**Known only from reading.** The known size stays too high if another mount's truncation is followed by a larger append before the daemon has checked the lower size.
+And later volatile pages can evict the record of a page.
 
 ## A store that repeats a stale byte (the rest of N56)
 

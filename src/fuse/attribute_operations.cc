@@ -268,15 +268,23 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
   TruncationAction action = TruncationAction::kApply;
+  bool needs_revalidation = false;
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     file_system.truncations.record_change(inode_id, request.get_context().pid);
     const proto::SetAttributes update = make_update(node, values, fields);
     CO_RETURN_IF_ERROR(
         co_await reject_fenced_descriptor(request, inode_id, update));
+    CO_RETURN_IF_ERROR(
+        co_await file_system.page_writer.get_known_sizes().revalidate_size(
+            inode_id));
   } else {
     if (file == nullptr) file_system.kernel_inodes.expect_truncation(node);
     CO_ASSIGN_OR_RETURN(action, co_await check_truncation(
                                     request, inode_id, values.st_size, info));
+    CO_ASSIGN_OR_RETURN(
+        needs_revalidation,
+        co_await file_system.page_writer.get_known_sizes().prepare_extension(
+            inode_id, values.st_size, request.get_context().pid));
   }
   CO_RETURN_IF_ERROR(
       co_await prepare_data_update(request, inode_id, fields, values.st_size));
@@ -295,9 +303,12 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   BufferedIo& buffered_io = file_system.buffered_io;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     buffered_io.record_truncation(attributes, thread_id);
-    file_system.pages.record_truncation(attributes, !can_keep_kernel_size);
+    file_system.pages.record_truncation(
+        attributes, !can_keep_kernel_size && !needs_revalidation);
     file_system.page_writer.record_truncation(inode_id, attributes.size());
   } else {
+    co_await file_system.page_writer.get_known_sizes().prepare_size(
+        inode_id, attributes.size());
     co_await buffered_io.prepare_attributes(attributes, thread_id);
   }
   const struct stat status = request.make_entry(attributes).attr;

@@ -148,10 +148,10 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   if (written.has_error()) co_return written.get_error();
   inodes.extend_size(node, kernel_offset + length);
   if (handle.is_buffered) {
-    page_writer.get_known_sizes().record_extension(inode_id,
-                                                   kernel_offset + length);
     buffered_io.record_buffered_write(inode_id, kernel_offset + length,
                                       thread_id);
+    co_await page_writer.get_known_sizes().complete_buffered_write(
+        inode_id, kernel_offset + length);
     CO_ASSIGN_OR_RETURN(
         const uint64_t confirmed_length,
         co_await drop_replaced_pages(file_system, inode_id, kernel_offset,
@@ -239,12 +239,15 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
   const bool clears_privileges = request.must_clear_privileges(node);
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(
+        co_await file_system.page_writer.get_known_sizes().prepare_extension(
+            inode_id, offset + length, thread_id));
+    CO_RETURN_IF_ERROR(
         co_await client.extend_file(file, offset + length, clears_privileges));
     file_system.kernel_inodes.extend_size(node, offset + length);
-    file_system.page_writer.get_known_sizes().record_extension(inode_id,
-                                                               offset + length);
     file_system.buffered_io.record_buffered_write(inode_id, offset + length,
                                                   thread_id);
+    co_await file_system.page_writer.get_known_sizes().complete_direct_write(
+        inode_id, offset + length);
   }
   if ((mode & kZeroingModes) != 0) {
     const Result<void> punched =
@@ -363,6 +366,9 @@ Task<Result<void>> seek_file(Request request, fuse_ino_t /*inode*/,
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await request.get_client().seek_file(
                           get_handle(info).file, offset, whence == SEEK_HOLE));
+  CO_RETURN_IF_ERROR(co_await request.get_file_system()
+                         .page_writer.get_known_sizes()
+                         .revalidate_size(get_handle(info).inode_id));
   co_await request.reply(fuse_reply_lseek, found_offset);
   co_return {};
 }

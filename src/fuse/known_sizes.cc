@@ -6,6 +6,13 @@
 #include "fuse/minimum_size.h"
 
 namespace arenafs::fuse {
+namespace {
+
+// A drop can wait for the page that a buffered write has locked. That page is
+// new, and has no volatile bytes.
+constexpr Duration kDropTimeout = 1s;
+
+}  // namespace
 
 void KnownSizes::add_inode(InodeId inode_id, uint64_t size) {
   std::shared_ptr<File>& file = files_[inode_id];
@@ -15,7 +22,8 @@ void KnownSizes::add_inode(InodeId inode_id, uint64_t size) {
 }
 
 uint64_t KnownSizes::record_page_read(InodeId inode_id, uint64_t offset,
-                                      uint64_t length, uint64_t data_length) {
+                                      uint64_t length, uint64_t data_length,
+                                      pid_t thread_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return kNoOffset;
   file->has_loaded_pages = true;
@@ -23,10 +31,14 @@ uint64_t KnownSizes::record_page_read(InodeId inode_id, uint64_t offset,
   // A short reply lowers the kernel's size.
   if (data_length < length && end_offset < file->size)
     scheduler_.spawn(prepare_size(inode_id, end_offset));
-  if (data_length > 0 && end_offset > file->size) {
-    file->volatile_offset = std::min(file->volatile_offset, file->size);
+  const bool is_extender = thread_id != 0 && thread_id == file->extender_id;
+  const uint64_t size =
+      is_extender ? file->size : std::min(file->size, file->previous_size);
+  if (data_length > 0 && end_offset > size) {
+    file->volatile_offset = std::min(file->volatile_offset, size);
+    file->volatile_end = std::max(file->volatile_end, end_offset);
   }
-  return file->size;
+  return size;
 }
 
 bool KnownSizes::has_loaded_pages(InodeId inode_id) const {
@@ -50,6 +62,25 @@ Task<void> KnownSizes::prepare_size(InodeId inode_id, uint64_t size) {
 
 Task<void> KnownSizes::confirm_size(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
+  if (file && size >= file->size) file->previous_size = kNoOffset;
+  co_await raise_size(inode_id, size);
+}
+
+Task<Result<bool>> KnownSizes::prepare_extension(InodeId inode_id,
+                                                 uint64_t size,
+                                                 pid_t thread_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file || size <= file->size) co_return false;
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await client_.get_attributes(inode_id));
+  if (attributes.size() <= file->size) co_return false;
+  file->previous_size = std::min(file->previous_size, file->size);
+  file->extender_id = thread_id;
+  co_return true;
+}
+
+Task<void> KnownSizes::raise_size(InodeId inode_id, uint64_t size) {
+  const std::shared_ptr<File> file = find_file(inode_id);
   record_extension(inode_id, size);
   if (!file || size <= std::min(file->volatile_offset, file->drop_offset))
     co_return;
@@ -57,7 +88,8 @@ Task<void> KnownSizes::confirm_size(InodeId inode_id, uint64_t size) {
   if (size <= file->volatile_offset) co_return;
   COUNT_EVENT("fuse.volatile_pages_dropped");
   file->drop_offset = std::exchange(file->volatile_offset, kNoOffset);
-  co_await pages_.invalidate_pages(inode_id, file->drop_offset);
+  co_await pages_.invalidate_pages(inode_id, file->drop_offset,
+                                   file->volatile_end - file->drop_offset);
   file->drop_offset = kNoOffset;
 }
 
@@ -65,12 +97,37 @@ void KnownSizes::record_truncation(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   file->size = size;
+  if (size <= file->previous_size) file->previous_size = kNoOffset;
   ++file->update_count;
 }
 
 void KnownSizes::record_extension(InodeId inode_id, uint64_t min_size) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (file) record_truncation(inode_id, std::max(file->size, min_size));
+  if (!file) return;
+  file->size = std::max(file->size, min_size);
+  ++file->update_count;
+}
+
+Task<void> KnownSizes::complete_buffered_write(InodeId inode_id,
+                                               uint64_t end_offset) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  record_extension(inode_id, end_offset);
+  if (!file || end_offset <= file->volatile_offset) co_return;
+  const auto confirmed = std::make_shared<Condition>(scheduler_);
+  scheduler_.spawn(raise_and_notify(inode_id, end_offset, confirmed));
+  co_await confirmed->wait(scheduler_.get_time() + kDropTimeout);
+}
+
+Task<void> KnownSizes::raise_and_notify(InodeId inode_id, uint64_t size,
+                                        std::shared_ptr<Condition> confirmed) {
+  co_await raise_size(inode_id, size);
+  confirmed->notify_all();
+}
+
+Task<Result<void>> KnownSizes::revalidate_size(InodeId inode_id) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file || !file->has_loaded_pages) co_return {};
+  co_return co_await pages_.revalidate_pages(inode_id);
 }
 
 // No request shows when the writer has applied the reply, so the daemon raises
@@ -92,7 +149,7 @@ Task<void> KnownSizes::complete_direct_write(InodeId inode_id,
     if (!started.has_error())
       co_await barrier_.wait_for_notification(started.get_value());
   }
-  co_await confirm_size(inode_id, end_offset);
+  co_await raise_size(inode_id, end_offset);
 }
 
 std::shared_ptr<KnownSizes::File> KnownSizes::find_file(

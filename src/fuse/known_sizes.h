@@ -36,7 +36,7 @@ class KnownSizes {
   // Call it for a READ of pages whose reply has `data_length` bytes. Returns
   // the offset from which they are volatile.
   uint64_t record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
-                            uint64_t data_length);
+                            uint64_t data_length, pid_t thread_id);
 
   bool has_loaded_pages(InodeId inode_id) const;
 
@@ -45,11 +45,22 @@ class KnownSizes {
   Task<void> prepare_size(InodeId inode_id, uint64_t size);
   Task<void> confirm_size(InodeId inode_id, uint64_t size);
 
+  // Call it before a truncation or fallocate(2). After the reply, `thread_id`
+  // zeroes the page above the kernel's previous size. Returns whether another
+  // member has written there. Those bytes then stay volatile for other threads
+  // until confirm_size().
+  Task<Result<bool>> prepare_extension(InodeId inode_id, uint64_t size,
+                                       pid_t thread_id);
   // Call them before the reply to a change that the kernel applies to its pages
   // itself.
   void record_truncation(InodeId inode_id, uint64_t size);
   void record_extension(InodeId inode_id, uint64_t min_size);
-  // Call it right before the reply to a write that bypasses the pages.
+  // The same for a write(2), which can have locked a page.
+  Task<void> complete_buffered_write(InodeId inode_id, uint64_t end_offset);
+  // Revalidates the file if it has pages. Call it for a request that
+  // reveals the size without a refresh.
+  Task<Result<void>> revalidate_size(InodeId inode_id);
+  // Call it right before the reply to a change that bypasses the pages.
   Task<void> complete_direct_write(InodeId inode_id, uint64_t end_offset);
 
  private:
@@ -62,12 +73,21 @@ class KnownSizes {
     // Counts the truncations and the extensions, also those without an effect.
     uint64_t update_count = 0;
     bool has_loaded_pages = false;
+    // See prepare_extension().
+    uint64_t previous_size = kNoOffset;
+    pid_t extender_id = 0;
     // Of the first volatile byte, and of the drop in progress.
     uint64_t volatile_offset = kNoOffset;
     uint64_t drop_offset = kNoOffset;
+    // No volatile byte has been above it.
+    uint64_t volatile_end = 0;
     Semaphore drop_mutex;
   };
 
+  // Raises the known size, and drops the pages with volatile bytes below it.
+  Task<void> raise_size(InodeId inode_id, uint64_t size);
+  Task<void> raise_and_notify(InodeId inode_id, uint64_t size,
+                              std::shared_ptr<Condition> confirmed);
   std::shared_ptr<File> find_file(InodeId inode_id) const;
 
   Scheduler& scheduler_;

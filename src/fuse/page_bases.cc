@@ -107,6 +107,12 @@ void PageBases::begin_update(uint64_t file_id, uint64_t offset,
     if (is_whole || copies_.find({file_id, index}) != nullptr) {
       set_checksum(file_id, index, kUnknownChecksum);
     }
+    if (const Buffer* bytes = volatile_bytes_.find({file_id, index})) {
+      const uint64_t start = index * page_size_;
+      std::fill(bytes->data() + (std::max(offset, start) - start),
+                bytes->data() + std::min(offset + length - start, page_size_),
+                std::byte{0});
+    }
   }
 }
 

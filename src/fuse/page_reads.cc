@@ -205,7 +205,8 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
       file_system.kernel_inodes.add_possible_size(to_integer(inode_id),
                                                   offset + size);
     }
-    file_system.page_writer.record_page_read(inode_id, offset, length, buffers);
+    file_system.page_writer.record_page_read(inode_id, offset, length, buffers,
+                                             request.get_context().pid);
     if (size > 0) data_end = offset + size;
     co_return std::move(buffers);
   }

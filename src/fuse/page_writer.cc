@@ -124,13 +124,15 @@ Task<Result<void>> PageWriter::write_back_pages(InodeId inode_id,
 }
 
 void PageWriter::record_page_read(InodeId inode_id, uint64_t offset,
-                                  uint64_t length, const BufferList& data) {
+                                  uint64_t length, const BufferList& data,
+                                  pid_t thread_id) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   record_page_load(*file);
-  bases_.record_pages(file->file_id, offset, length, data,
-                      known_sizes_.record_page_read(inode_id, offset, length,
-                                                    get_total_size(data)));
+  bases_.record_pages(
+      file->file_id, offset, length, data,
+      known_sizes_.record_page_read(inode_id, offset, length,
+                                    get_total_size(data), thread_id));
   held_pages_.record_page_read(inode_id, offset, length);
 }
 

@@ -54,7 +54,7 @@ class PageWriter {
 
   // Call it with the reply to each READ that fills pages.
   void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
-                        const BufferList& data);
+                        const BufferList& data, pid_t thread_id);
   // Call it with the reply to each other READ. See MappedReads.
   Task<Result<void>> prepare_direct_read(CallInspector& inspector,
                                          MappedReads::Read read,
