@@ -1,4 +1,5 @@
 // Requests for the attributes of an inode and of the file system.
+#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 
 #include <cstring>
@@ -269,6 +270,9 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   const InodeId inode_id = get_inode_id(node);
   TruncationAction action = TruncationAction::kApply;
   bool needs_revalidation = false;
+  const absl::Cleanup extension_ender = [&] {
+    file_system.page_writer.get_known_sizes().end_extension(inode_id);
+  };
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     file_system.truncations.record_change(inode_id, request.get_context().pid);
     const proto::SetAttributes update = make_update(node, values, fields);
@@ -303,8 +307,8 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   BufferedIo& buffered_io = file_system.buffered_io;
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     buffered_io.record_truncation(attributes, thread_id);
-    file_system.pages.record_truncation(
-        attributes, !can_keep_kernel_size && !needs_revalidation);
+    if (!needs_revalidation)
+      file_system.pages.record_truncation(attributes, !can_keep_kernel_size);
     file_system.page_writer.record_truncation(inode_id, attributes.size());
   } else {
     co_await file_system.page_writer.get_known_sizes().prepare_size(

@@ -317,6 +317,7 @@ std::shared_ptr<BufferedIo::OpenFile> BufferedIo::find_file(
 
 std::shared_ptr<BufferedIo::OpenFile> BufferedIo::record_size(
     const proto::Attributes& attributes) {
+  page_writer_.get_known_sizes().observe_attributes(attributes);
   if (!can_probe_ || !S_ISREG(attributes.mode())) return nullptr;
   const InodeId inode_id{attributes.inode_id()};
   std::shared_ptr<OpenFile> file = find_file(inode_id);

@@ -237,6 +237,9 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
   }
   CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node, file));
   const bool clears_privileges = request.must_clear_privileges(node);
+  const absl::Cleanup extension_ender = [&] {
+    file_system.page_writer.get_known_sizes().end_extension(inode_id);
+  };
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     CO_RETURN_IF_ERROR(
         co_await file_system.page_writer.get_known_sizes().prepare_extension(

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "fuse/caller_set.h"
 #include "fuse/minimum_size.h"
 
 namespace arenafs::fuse {
@@ -11,13 +12,16 @@ namespace {
 // A drop can wait for the page that a buffered write has locked. That page is
 // new, and has no volatile bytes.
 constexpr Duration kDropTimeout = 1s;
+constexpr Duration kExtensionTimeout = 1s;
+constexpr Duration kExtensionPollInterval = 1ms;
+constexpr size_t kMaxNewerSizeCount = 256;
 
 }  // namespace
 
 void KnownSizes::add_inode(InodeId inode_id, uint64_t size) {
   std::shared_ptr<File>& file = files_[inode_id];
   if (file) return;
-  file = std::make_shared<File>(scheduler_);
+  file = std::make_shared<File>(runtime_);
   file->size = size;
 }
 
@@ -30,7 +34,7 @@ uint64_t KnownSizes::record_page_read(InodeId inode_id, uint64_t offset,
   const uint64_t end_offset = offset + data_length;
   // A short reply lowers the kernel's size.
   if (data_length < length && end_offset < file->size)
-    scheduler_.spawn(prepare_size(inode_id, end_offset));
+    runtime_.spawn(prepare_size(inode_id, end_offset));
   const bool is_extender = thread_id != 0 && thread_id == file->extender_id;
   const uint64_t size =
       is_extender ? file->size : std::min(file->size, file->previous_size);
@@ -56,14 +60,58 @@ Task<void> KnownSizes::prepare_size(InodeId inode_id, uint64_t size) {
       co_await client_.get_attributes(inode_id);
   if (!current.has_error() && current.get_value().size() < file->size &&
       update_count == file->update_count) {
-    file->size = size;
+    file->size = file->local_end = size;
   }
 }
 
-Task<void> KnownSizes::confirm_size(InodeId inode_id, uint64_t size) {
+void KnownSizes::observe_attributes(const proto::Attributes& attributes) {
+  const std::shared_ptr<File> file = find_file(InodeId{attributes.inode_id()});
+  if (!file ||
+      attributes.data_version() <= file->confirmed_version.value_or(UINT64_MAX))
+    return;
+  const uint64_t size = std::max<uint64_t>(attributes.size(), file->local_end);
+  file->size = std::min(file->size, size);
+  auto& sizes = file->newer_sizes;
+  sizes.try_emplace(attributes.data_version(), size);
+  if (sizes.size() > kMaxNewerSizeCount) sizes.erase(sizes.begin());
+}
+
+Task<void> KnownSizes::confirm_size(const proto::Attributes& attributes) {
+  const InodeId inode_id{attributes.inode_id()};
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (file && size >= file->size) file->previous_size = kNoOffset;
+  if (!file) co_return;
+  if (file->previous_size != kNoOffset && attributes.size() >= file->size) {
+    co_await wait_for_extender(*file);
+    file->previous_size = kNoOffset;
+  }
+  uint64_t size = attributes.size();
+  if (attributes.data_version() < file->confirmed_version) {
+    size = std::min(size, file->size);
+  } else {
+    file->confirmed_version = attributes.data_version();
+  }
+  auto& sizes = file->newer_sizes;
+  sizes.erase(sizes.begin(), sizes.upper_bound(attributes.data_version()));
+  for (const auto& [version, newer_size] : sizes)
+    size = std::min(size, newer_size);
   co_await raise_size(inode_id, size);
+}
+
+Task<void> KnownSizes::wait_for_extender(const File& file) {
+  const TimePoint deadline = runtime_.get_time() + kExtensionTimeout;
+  const std::function<bool()> is_expired = [&] {
+    return runtime_.get_time() >= deadline;
+  };
+  while (file.is_extending && !is_expired())
+    co_await runtime_.sleep_for(kExtensionPollInterval);
+  CallerSet callers(runtime_);
+  callers.add_thread(file.extender_id);
+  co_await callers.wait_for_progress(is_expired);
+}
+
+void KnownSizes::end_extension(InodeId inode_id) {
+  if (const std::shared_ptr<File> file = find_file(inode_id))
+    file->is_extending = false;
 }
 
 Task<Result<bool>> KnownSizes::prepare_extension(InodeId inode_id,
@@ -76,14 +124,16 @@ Task<Result<bool>> KnownSizes::prepare_extension(InodeId inode_id,
   if (attributes.size() <= file->size) co_return false;
   file->previous_size = std::min(file->previous_size, file->size);
   file->extender_id = thread_id;
+  file->is_extending = true;
   co_return true;
 }
 
 Task<void> KnownSizes::raise_size(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  record_extension(inode_id, size);
-  if (!file || size <= std::min(file->volatile_offset, file->drop_offset))
-    co_return;
+  if (!file) co_return;
+  file->size = std::max(file->size, size);
+  ++file->update_count;
+  if (size <= std::min(file->volatile_offset, file->drop_offset)) co_return;
   const Semaphore::Permit permit = co_await file->drop_mutex.acquire();
   if (size <= file->volatile_offset) co_return;
   COUNT_EVENT("fuse.volatile_pages_dropped");
@@ -96,7 +146,7 @@ Task<void> KnownSizes::raise_size(InodeId inode_id, uint64_t size) {
 void KnownSizes::record_truncation(InodeId inode_id, uint64_t size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
-  file->size = size;
+  file->size = file->local_end = size;
   if (size <= file->previous_size) file->previous_size = kNoOffset;
   ++file->update_count;
 }
@@ -105,6 +155,7 @@ void KnownSizes::record_extension(InodeId inode_id, uint64_t min_size) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   file->size = std::max(file->size, min_size);
+  file->local_end = std::max(file->local_end, min_size);
   ++file->update_count;
 }
 
@@ -113,9 +164,9 @@ Task<void> KnownSizes::complete_buffered_write(InodeId inode_id,
   const std::shared_ptr<File> file = find_file(inode_id);
   record_extension(inode_id, end_offset);
   if (!file || end_offset <= file->volatile_offset) co_return;
-  const auto confirmed = std::make_shared<Condition>(scheduler_);
-  scheduler_.spawn(raise_and_notify(inode_id, end_offset, confirmed));
-  co_await confirmed->wait(scheduler_.get_time() + kDropTimeout);
+  const auto confirmed = std::make_shared<Condition>(runtime_);
+  runtime_.spawn(raise_and_notify(inode_id, end_offset, confirmed));
+  co_await confirmed->wait(runtime_.get_time() + kDropTimeout);
 }
 
 Task<void> KnownSizes::raise_and_notify(InodeId inode_id, uint64_t size,
@@ -149,6 +200,7 @@ Task<void> KnownSizes::complete_direct_write(InodeId inode_id,
     if (!started.has_error())
       co_await barrier_.wait_for_notification(started.get_value());
   }
+  record_extension(inode_id, end_offset);
   co_await raise_size(inode_id, end_offset);
 }
 

@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
+#include <optional>
 
 #include "fuse/page_cache.h"
 #include "fuse/writeback_barrier.h"
@@ -20,12 +22,9 @@ namespace arenafs::fuse {
 // The methods do nothing for an inode that was not added.
 class KnownSizes {
  public:
-  KnownSizes(Scheduler& scheduler, Client& client, PageCache& pages,
+  KnownSizes(SystemRuntime& runtime, Client& client, PageCache& pages,
              WritebackBarrier& barrier)
-      : scheduler_(scheduler),
-        client_(client),
-        pages_(pages),
-        barrier_(barrier) {
+      : runtime_(runtime), client_(client), pages_(pages), barrier_(barrier) {
     pages.set_size_observer(std::bind_front(&KnownSizes::confirm_size, this));
   }
 
@@ -40,10 +39,12 @@ class KnownSizes {
 
   bool has_loaded_pages(InodeId inode_id) const;
 
+  // Call it for each reply, before the page that its size cuts is dropped.
+  void observe_attributes(const proto::Attributes& attributes);
   // Call the first before the kernel can receive `size`, and the second once it
   // has applied it. The second waits for page locks.
   Task<void> prepare_size(InodeId inode_id, uint64_t size);
-  Task<void> confirm_size(InodeId inode_id, uint64_t size);
+  Task<void> confirm_size(const proto::Attributes& attributes);
 
   // Call it before a truncation or fallocate(2). After the reply, `thread_id`
   // zeroes the page above the kernel's previous size. Returns whether another
@@ -51,6 +52,8 @@ class KnownSizes {
   // until confirm_size().
   Task<Result<bool>> prepare_extension(InodeId inode_id, uint64_t size,
                                        pid_t thread_id);
+  // Call it after the reply to that request, or its failure.
+  void end_extension(InodeId inode_id);
   // Call them before the reply to a change that the kernel applies to its pages
   // itself.
   void record_truncation(InodeId inode_id, uint64_t size);
@@ -76,6 +79,13 @@ class KnownSizes {
     // See prepare_extension().
     uint64_t previous_size = kNoOffset;
     pid_t extender_id = 0;
+    bool is_extending = false;
+    // The data version of the newest confirmed size.
+    std::optional<uint64_t> confirmed_version;
+    // The sizes in replies with a newer data version, by that version.
+    std::map<uint64_t, uint64_t> newer_sizes;
+    // This mount's changes can have reached it without a new data version.
+    uint64_t local_end = 0;
     // Of the first volatile byte, and of the drop in progress.
     uint64_t volatile_offset = kNoOffset;
     uint64_t drop_offset = kNoOffset;
@@ -88,9 +98,10 @@ class KnownSizes {
   Task<void> raise_size(InodeId inode_id, uint64_t size);
   Task<void> raise_and_notify(InodeId inode_id, uint64_t size,
                               std::shared_ptr<Condition> confirmed);
+  Task<void> wait_for_extender(const File& file);
   std::shared_ptr<File> find_file(InodeId inode_id) const;
 
-  Scheduler& scheduler_;
+  SystemRuntime& runtime_;
   Client& client_;
   PageCache& pages_;
   WritebackBarrier& barrier_;

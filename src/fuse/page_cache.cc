@@ -158,7 +158,7 @@ Task<Result<void>> PageCache::revalidate_pages(InodeId inode_id) {
   if (file->has_unverified_size) {
     CO_RETURN_IF_ERROR(co_await raise_size(inode_id));
   }
-  co_await size_observer_(inode_id, attributes.size());
+  co_await size_observer_(attributes);
   file->data_version = std::max(file->data_version, data_version);
   co_return {};
 }

@@ -31,7 +31,7 @@ class PageCache {
   // `session` must stay valid until stop() has completed.
   void set_session(fuse_session* session) { session_ = session; }
   // Each revalidation awaits `observer` once the kernel has the new size.
-  using SizeObserver = std::function<Task<void>(InodeId, uint64_t)>;
+  using SizeObserver = std::function<Task<void>(const proto::Attributes&)>;
   void set_size_observer(SizeObserver observer) {
     size_observer_ = std::move(observer);
   }

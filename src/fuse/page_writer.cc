@@ -129,10 +129,12 @@ void PageWriter::record_page_read(InodeId inode_id, uint64_t offset,
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   record_page_load(*file);
-  bases_.record_pages(
-      file->file_id, offset, length, data,
-      known_sizes_.record_page_read(inode_id, offset, length,
-                                    get_total_size(data), thread_id));
+  const uint64_t data_length = get_total_size(data);
+  const uint64_t volatile_offset = known_sizes_.record_page_read(
+      inode_id, offset, length, data_length, thread_id);
+  // Only a merge restores volatile bytes.
+  file->has_local_change |= volatile_offset < offset + data_length;
+  bases_.record_pages(file->file_id, offset, length, data, volatile_offset);
   held_pages_.record_page_read(inode_id, offset, length);
 }
 

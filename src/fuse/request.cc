@@ -73,7 +73,7 @@ Task<Result<void>> Request::update_kernel_inode(
   const bool awaits_revalidation =
       inodes.is_unverified(node) && file_system_.pages.can_have_pages(inode_id);
   if (is_mappable && !awaits_revalidation && !is_own_thread(thread_id)) {
-    co_await sizes.confirm_size(inode_id, attributes.size());
+    co_await sizes.confirm_size(attributes);
   }
   co_return {};
 }
