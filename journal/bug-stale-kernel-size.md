@@ -103,8 +103,10 @@ An unlocked store of zero above the known size is now always lost, where other v
 | `append_after_remote_truncation_is_zeroed` | The reply to such a SETATTR can lower the known size |
 | `extension_beside_fault_zeroes_remote_append` | The kernel zeroes after the reply to a truncation or `fallocate`, so those bytes stay volatile for other threads until the next revalidation |
 
+The last row has a cost: for up to 1 s after such a call, another thread's unlocked store of zero to the other mount's new bytes is lost.
+
 **Open as N213.** With a truncation on B before its appends, that test's random load zeroed records in 4 of 174 files. Lowering the known size for each reply with a newer data version
-left 1 of 153. The cause of the rest is unknown. `append_after_remote_truncation_is_zeroed` has that load, and usually passes.
+left 1 of 153, and merging every volatile page then 0 of 270. That is too few to call it fixed. `append_after_remote_truncation_is_zeroed` has that load, and usually passes.
 
 **Open as N214.** The size rises before a volatile page is dropped, so `sendfile` can return its zeros (`sendfile_returns_zeros_for_local_append`). 0.3.0 returns them too. No fix was tried.
 
