@@ -24,7 +24,9 @@ def run_case() -> bool:
         os.close(descriptor)
         failed_address = map_shared(failed_descriptor, FILE_SIZE)
         if not IS_CONTROL:
-            assert try_call(os.pwrite, failed_descriptor, bytes(MIB), FILE_SIZE) != "ok"
+            # A buffered write returns a short count instead of the first error.
+            try_call(os.pwrite, failed_descriptor, bytes(MIB), FILE_SIZE)
+            assert try_call(os.pwrite, failed_descriptor, b"x", 2 * MIB) != "ok"
         ctypes.memmove(address, b"frame", 5)
         result = libc.msync(address, FILE_SIZE, MS_SYNC)
         libc.munmap(address, FILE_SIZE)
