@@ -32,3 +32,4 @@ with its own copy of the key is like one on another machine.
 
 An independent review, by a model, found that the search lay between the test of the lock and its acquisition, so two concurrent commands both took the name. Moving the search still failed in 1 of 20 runs. A command now takes the lock before it tests for another
 (`regressions/concurrent_exclusive_mounts_share_name`). Two such commands with different copies of the key can still race, unless the helper starts them.
+Each creates its memory file only after its search. Both took the name in 7 of 20 runs of `regressions/exclusive_mounts_with_copied_key_share_name`.
