@@ -55,3 +55,20 @@ From the code, N220 also remains after a `getxattr` by a visible thread that can
 
 **Still open** if no refresh reaches the file: EPERM (N166, `container_truncation_of_renamed_log_gives_eperm`), and the loss after EFAULT (N220, `container_faulting_append_truncates_renamed_log`).
 Refusing every earlier size there was rejected on paper: a plain `ftruncate` would fail until the next lookup of the file, and also after each refresh by name that times out.
+
+## EPERM without a failed write (N166, open)
+
+**Found by** an independent test of the client, by a model. Two hidden threads on A and two threads on B repeat `ftruncate` to 0, 100 or 200 bytes and an append of 100 bytes.
+In 24 runs, 30 to 50 of A's 300 truncations gave EPERM. 0.3.0 gives none, so this is a regression of the fixes above. The case is `contended_hidden_ftruncate_gives_eperm`.
+
+**Failed attempt.** Hidden callers share one recorded size, which each GETXATTR replaces. A prototype kept every size that a GETXATTR, a truncation or an append had seen since the start of the
+last completed GETXATTR, and ordered a truncation to any of them at that moment. It still gave EPERM for 22 to 35 of 300 calls (5 runs), and was dropped.
+
+**Cause.** A trace of the prototype showed one cause for all 26 errors of a run. The other thread had appended at a stale offset, and the daemon had moved the data to the end of the file.
+The kernel then caches its own offset plus the length, which is not the file's size, and the truncation requested that size. The rollback after EFAULT sends the same SETATTR, without a WRITE before it.
+
+| Answer to that SETATTR | Result |
+|---|---|
+| Apply it, as 0.3.0 does | A rollback erases B's closed data (`faulting_append_beside_getxattr_truncates`) |
+| Succeed without a mutation | `ftruncate` reports a size that the file may never have had |
+| EPERM | A false error, and the file is unchanged. This answer stays |

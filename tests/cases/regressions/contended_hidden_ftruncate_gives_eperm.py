@@ -1,0 +1,43 @@
+"""Outside the daemon's PID namespace, ftruncate gives EPERM beside another mount's resizes (D1).
+
+No write fails, and the daemon has every capability. The control keeps the callers visible.
+"""
+
+import collections
+import os
+import random
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from case_calls import try_call, write_file
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+ROUND_COUNT = 150
+RECORD = b"x" * 100
+
+
+def truncate_and_append(path: Path) -> list[str]:
+    outcomes = []
+    with open(path, "ab", buffering=0) as file:
+        for _ in range(ROUND_COUNT):
+            size = random.randrange(3) * len(RECORD)
+            outcomes.append(try_call(os.ftruncate, file.fileno(), size))
+            file.write(RECORD)
+    return outcomes
+
+
+def run_case() -> bool:
+    with start_cluster(mounts=2, size="256M") as cluster:
+        if not IS_CONTROL:
+            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        paths = [mount / "log" for mount in cluster.get_mount_paths()]
+        write_file(paths[0], b"")
+        with ThreadPoolExecutor(4) as executor:
+            counts = collections.Counter(sum(executor.map(truncate_and_append, paths * 2), []))
+    print(dict(counts))
+    return set(counts) != {"ok"}
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
