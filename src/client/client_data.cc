@@ -145,8 +145,10 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
   if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge) &&
       !result.has_error(ErrorCode::kInterrupted)) {
     result = components_->array.explain_write_error(result.get_error());
+    const bool can_be_short_count = handle->has_written && !handle->write_error;
     handle->write_error = result.get_error();
-    record_returned_error(*components_, *handle, result.get_error());
+    record_returned_error(*components_, *handle, result.get_error(),
+                          can_be_short_count);
   }
   if (!result.has_error()) handle->has_written = true;
   co_return std::move(result);

@@ -41,10 +41,11 @@ Result<void> check_handle_intact(const FileHandle& handle) {
 }
 
 void record_returned_error(ClientComponents& client, const FileHandle& handle,
-                           const Error& error) {
+                           const Error& error, bool can_be_short_count) {
   const Result<void> intact = check_handle_intact(handle);
   if (handle.is_writable && intact.has_error(error.code)) {
     client.losses.mark_reported(handle.inode->id);
+    handle.inode->is_loss_report_uncertain = can_be_short_count;
   }
 }
 
@@ -83,9 +84,15 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
 
 Result<void> check_truncation(ClientComponents& client, InodeId inode_id,
                               uint64_t size) {
-  const std::optional<WriteLoss> loss = find_unnoticed_loss(client, inode_id);
-  if (loss && size > loss->first_offset) return loss->cause;
-  return {};
+  const std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
+  if (!loss || size <= loss->first_offset ||
+      !has_failed_handle(client, inode_id)) {
+    return {};
+  }
+  const bool was_report_uncertain = std::exchange(
+      client.inodes.find(inode_id)->is_loss_report_uncertain, false);
+  if (loss->is_reported && !was_report_uncertain) return {};
+  return loss->cause;
 }
 
 }  // namespace arenafs

@@ -9,9 +9,10 @@ namespace arenafs {
 // Returns the cause if data was dropped while `handle` was open.
 Result<void> check_handle_intact(const FileHandle& handle);
 
-// Records that a call through `handle` returns `error` to its program.
+// Records that a call through `handle` returns `error` to its program. With
+// `can_be_short_count`, the program may get the count of earlier requests.
 void record_returned_error(ClientComponents& client, const FileHandle& handle,
-                           const Error& error);
+                           const Error& error, bool can_be_short_count = false);
 
 // Completes an fsync(2) through `handle`, after the commit.
 Task<Result<void>> check_synced_file(ClientComponents& client,
@@ -26,7 +27,8 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
                                                        InodeId inode_id);
 
 // Fails if a truncation to `size` would keep a part of the file that lacks
-// data, while the writer of that data does not know of the loss.
+// data, while the writer of that data does not know of the loss. Fails once if
+// it may not know.
 Result<void> check_truncation(ClientComponents& client, InodeId inode_id,
                               uint64_t size);
 
