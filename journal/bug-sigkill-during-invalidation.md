@@ -14,9 +14,13 @@ Rejected on paper: notifications through a cloned descriptor. The clone keeps th
 
 **Cost.** One idle process per mount. If it is killed together with the daemon, or the daemon has neither `fusectl` nor `CAP_SYS_ADMIN`, the hang needs `umount -f`.
 
-## Open: a killed reader
+## A killed reader
 
-A read that waits for a dead block server ignores SIGKILL (`cluster/killed_reader_waits_for_array`), because the daemon does not end a direct READ at an INTERRUPT.
+A read that waited for a dead block server ignored SIGKILL, because the daemon did not end a direct READ at an INTERRUPT.
 
-A prototype passed a predicate to `FileReader::read_pieces`, which tested it every 200 ms: the request is interrupted, and `is_abandoned` holds. The script then passed, in one run in each kernel mode.
-The prototype has had no other test, and is not merged. It covers neither page READs nor writes.
+**Fix.** `FileReader::read_pieces` tests every 200 ms whether the request is interrupted and `/proc` shows a pending SIGKILL. A first prototype used `is_abandoned`,
+which takes any signal as fatal if `/proc` does not show the thread, so a handled signal would have given EINTR.
+
+**Test.** `cluster/killed_reader_waits_for_array`. **Cost.** A waiting direct read wakes five times a second.
+
+**Open.** Page READs, callers that `/proc` does not show, and calls that wait for writes (`cluster/killed_writer_waits_for_array`).

@@ -142,9 +142,15 @@ class Client {
   // other call on `handle` may be in progress.
   Task<Result<void>> close_file(FileHandle* handle);
 
-  // Returns fewer than `length` bytes only at the end of the file.
+  // Returns fewer than `length` bytes only at the end of the file. A wait for
+  // the array returns kInterrupted soon after `is_interrupted` returns true.
   Task<Result<BufferList>> read(FileHandle* handle, uint64_t offset,
-                                uint64_t length);
+                                uint64_t length,
+                                std::function<bool()> is_interrupted);
+  Task<Result<BufferList>> read(FileHandle* handle, uint64_t offset,
+                                uint64_t length) {
+    return read(handle, offset, length, nullptr);
+  }
   // Accepts all of `data` or none. Without `offset`, appends atomically with
   // respect to every member. Returns the offset of the data. After a failure
   // the handle accepts no more writes, and its flush and close fail. The client

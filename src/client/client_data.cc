@@ -15,15 +15,14 @@ namespace {
 constexpr Duration kReadRetryPeriod = 500ms;
 constexpr Duration kReadRetryTimeout = 50ms;
 
-Task<Result<BufferList>> read_committed_data(Runtime& runtime,
-                                             FileHandle& handle,
-                                             Operation operation,
-                                             uint64_t offset, uint64_t length) {
+Task<Result<BufferList>> read_committed_data(
+    Runtime& runtime, FileHandle& handle, Operation operation, uint64_t offset,
+    uint64_t length, const std::function<bool()>& is_interrupted) {
   const TimePoint start_time = runtime.get_time();
   const bool is_retry = start_time < handle.inode->read_retry_end;
   if (is_retry) operation.deadline = start_time + kReadRetryTimeout;
   Result<BufferList> result =
-      co_await handle.reader.read(operation, offset, length);
+      co_await handle.reader.read(operation, offset, length, is_interrupted);
   if (!is_retry && result.has_error(ErrorCode::kTimeout)) {
     handle.inode->read_retry_end = runtime.get_time() + kReadRetryPeriod;
   }
@@ -69,9 +68,9 @@ Task<Result<void>> commit_change(ClientComponents& client, FileHandle& handle,
   co_return {};
 }
 
-Task<Result<BufferList>> read_current_data(ClientComponents& client,
-                                           FileHandle* handle, uint64_t offset,
-                                           uint64_t length) {
+Task<Result<BufferList>> read_current_data(
+    ClientComponents& client, FileHandle* handle, uint64_t offset,
+    uint64_t length, const std::function<bool()>& is_interrupted) {
   CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(*handle));
   // Taken first: a commit can complete while the read is in flight.
   FileWriter* writer = handle->inode->writer.get();
@@ -82,15 +81,16 @@ Task<Result<BufferList>> read_current_data(ClientComponents& client,
         offset >= pending->size ? 0 : std::min(length, pending->size - offset);
     const std::vector<PendingBytes> writes =
         writer->find_pending_writes(offset, visible_length);
-    Result<BufferList> committed = co_await read_committed_data(
-        client.runtime, *handle, operation, offset, visible_length);
+    Result<BufferList> committed =
+        co_await read_committed_data(client.runtime, *handle, operation, offset,
+                                     visible_length, is_interrupted);
     const bool is_damaged = committed.has_error(ErrorCode::kChecksumMismatch) ||
                             committed.has_error(ErrorCode::kIoError);
     if (is_damaged && !writes.empty()) {
       // The damage can lie in data that the pending writes replace.
       CO_RETURN_IF_ERROR(co_await writer->settle_writes(operation));
       co_return co_await read_committed_data(client.runtime, *handle, operation,
-                                             offset, length);
+                                             offset, length, is_interrupted);
     }
     if (committed.has_error()) co_return committed.get_error();
     const uint64_t write_version = handle->reader.get_max_write_version();
@@ -108,15 +108,16 @@ Task<Result<BufferList>> read_current_data(ClientComponents& client,
     CO_RETURN_IF_ERROR(co_await writer->settle_writes(operation));
   }
   co_return co_await read_committed_data(client.runtime, *handle, operation,
-                                         offset, length);
+                                         offset, length, is_interrupted);
 }
 
 }  // namespace
 
 Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
-                                      uint64_t length) {
-  Result<BufferList> result =
-      co_await read_current_data(*components_, handle, offset, length);
+                                      uint64_t length,
+                                      std::function<bool()> is_interrupted) {
+  Result<BufferList> result = co_await read_current_data(
+      *components_, handle, offset, length, is_interrupted);
   if (result.has_error()) {
     components_->failures.report_failed_read(handle->inode->id,
                                              result.get_error());

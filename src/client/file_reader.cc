@@ -10,6 +10,7 @@
 namespace arenafs {
 namespace {
 
+constexpr Duration kInterruptPollInterval = 200ms;
 constexpr int kMaxUnstableAttemptCount = 16;
 // After these, a seek continues in the newer version of a changing file. Each
 // offset that it skips then had the other kind at some time during the call.
@@ -43,8 +44,9 @@ void append_range(const BufferList& source, uint64_t position, uint64_t start,
 
 }  // namespace
 
-Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
-                                          uint64_t length) {
+Task<Result<BufferList>> FileReader::read(
+    Operation operation, uint64_t offset, uint64_t length,
+    const std::function<bool()>& is_interrupted) {
   const uint64_t requested_end = offset + length;
   BufferList buffers;
   // The extent of the previous attempt's failure.
@@ -61,9 +63,9 @@ Task<Result<BufferList>> FileReader::read(Operation operation, uint64_t offset,
     if (offset >= size) break;
     const uint64_t end =
         std::min({requested_end, size, mapping->extent_map().end_offset()});
-    CO_ASSIGN_OR_RETURN(
-        const auto failed_piece,
-        co_await read_pieces(operation, *mapping, offset, end, buffers));
+    CO_ASSIGN_OR_RETURN(const auto failed_piece,
+                        co_await read_pieces(operation, *mapping, offset, end,
+                                             buffers, is_interrupted));
     if (!failed_piece) {
       if (end == size) break;
       offset = end;
@@ -156,13 +158,22 @@ Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
 
 Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
     Operation operation, const proto::QueryResult& mapping, uint64_t start,
-    uint64_t end, BufferList& buffers) {
+    uint64_t end, BufferList& buffers,
+    const std::function<bool()>& is_interrupted) {
   const ReadWindow::PieceList pieces = window_.start_read(
       operation, mapping.attributes(), mapping.extent_map(), start, end);
   for (const auto& piece : pieces) {
     while (!piece->result.has_value()) {
-      CO_RETURN_IF_ERROR(co_await context_.membership.wait_for_change(
-          piece->completed, operation));
+      CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+      TimePoint deadline = context_.membership.get_wait_deadline(operation);
+      if (is_interrupted) {
+        deadline = std::min(
+            deadline, context_.runtime.get_time() + kInterruptPollInterval);
+      }
+      const bool is_notified = co_await piece->completed.wait(deadline);
+      CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+      if (!is_notified && is_interrupted && is_interrupted())
+        co_return make_error(ErrorCode::kInterrupted, "the reader was killed");
     }
     if (piece->result->has_error()) co_return piece;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "client/lru_cache.h"
@@ -33,9 +34,11 @@ class FileReader {
   ~FileReader() { context_.map_pages.erase(this); }
 
   // Returns fewer than `length` bytes only at the end of the file. Damage gives
-  // kChecksumMismatch or kIoError, and is reported to the store.
+  // kChecksumMismatch or kIoError, and is reported to the store. A long wait
+  // for the array polls `is_interrupted`, which may be empty.
   Task<Result<BufferList>> read(Operation operation, uint64_t offset,
-                                uint64_t length);
+                                uint64_t length,
+                                const std::function<bool()>& is_interrupted);
 
   // Returns the first offset at or after `start` in a hole, or else in data.
   Task<Result<uint64_t>> seek(Operation operation, uint64_t start,
@@ -53,7 +56,8 @@ class FileReader {
   // Appends [start, end) to `buffers`, or returns the piece that failed.
   Task<Result<std::shared_ptr<ReadWindow::Piece>>> read_pieces(
       Operation operation, const proto::QueryResult& mapping, uint64_t start,
-      uint64_t end, BufferList& buffers);
+      uint64_t end, BufferList& buffers,
+      const std::function<bool()>& is_interrupted);
   void report_damage(const proto::Slice& slice, const Error& error);
 
   ReaderContext& context_;

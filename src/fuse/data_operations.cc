@@ -36,8 +36,12 @@ Task<Result<BufferList>> read_directly(Request request,
   FileSystem& file_system = request.get_file_system();
   CO_RETURN_IF_ERROR(co_await file_system.page_writer.wait_for_deferred_pages(
       handle.inode_id));
-  CO_ASSIGN_OR_RETURN(BufferList data, co_await file_system.client.read(
-                                           handle.file, offset, length));
+  const std::function<bool()> is_killed = [request] {
+    return is_caller_killed(request);
+  };
+  CO_ASSIGN_OR_RETURN(
+      BufferList data,
+      co_await file_system.client.read(handle.file, offset, length, is_killed));
   CO_RETURN_IF_ERROR(
       file_system.page_writer.check_lost_stores(handle.inode_id, handle.file));
   const MappedReads::Read read{

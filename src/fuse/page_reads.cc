@@ -10,6 +10,7 @@
 
 #include "base/counter.h"
 #include "client/membership.h"
+#include "fuse/timeout_tracker.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -78,10 +79,13 @@ Task<bool> wait_for_lease(Request request, InodeId inode_id, uint64_t offset,
   co_return membership.is_live();
 }
 
-// Whether the caller has exited or has a fatal signal. Any other signal would
-// be followed by SIGBUS, but FUSE does not tell them apart.
-bool is_abandoned(Request request) {
-  const pid_t thread_id = request.get_context().pid;
+struct ThreadStatus {
+  bool has_memory = false;
+  bool has_fatal_signal = false;
+};
+
+// Returns nothing if /proc does not show the thread.
+std::optional<ThreadStatus> read_thread_status(pid_t thread_id) {
   std::ifstream status(fmt::format("/proc/{}/status", thread_id));
   bool has_memory = false;
   for (std::string name, value;
@@ -89,8 +93,17 @@ bool is_abandoned(Request request) {
     has_memory |= name == "VmSize:";
     if (name != "SigPnd:") continue;
     const uint64_t signals = std::strtoull(value.c_str(), nullptr, 16);
-    return !has_memory || ((signals >> (SIGKILL - 1)) & 1) != 0;
+    return ThreadStatus{has_memory, ((signals >> (SIGKILL - 1)) & 1) != 0};
   }
+  return std::nullopt;
+}
+
+// Whether the caller has exited or has a fatal signal. Any other signal would
+// be followed by SIGBUS, but FUSE does not tell them apart.
+bool is_abandoned(Request request) {
+  const pid_t thread_id = request.get_context().pid;
+  if (const auto status = read_thread_status(thread_id))
+    return !status->has_memory || status->has_fatal_signal;
   return fuse_req_interrupted(request.get()) != 0 ||
          (thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH);
 }
@@ -138,6 +151,12 @@ Task<Result<void>> check_lost_stores(Request request, const OpenHandle& handle,
 }
 
 }  // namespace
+
+bool is_caller_killed(Request request) {
+  if (fuse_req_interrupted(request.get()) == 0 || !has_own_proc()) return false;
+  const auto status = read_thread_status(request.get_context().pid);
+  return status && status->has_fatal_signal;
+}
 
 Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
                                     uint64_t offset, uint64_t length,

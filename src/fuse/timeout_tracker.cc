@@ -72,12 +72,6 @@ Duration get_tick_length() {
   return convert_to_duration(resolution);
 }
 
-bool has_own_proc() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self", error) ==
-         std::to_string(getpid());
-}
-
 bool can_read_stacks() {
   if (!has_own_proc() ||
       !is_stack_outside_lookup_reply(read_thread_file(gettid(), "stack"))) {
@@ -97,6 +91,12 @@ bool can_read_stacks() {
 }
 
 }  // namespace
+
+bool has_own_proc() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self", error) ==
+         std::to_string(getpid());
+}
 
 std::string read_thread_file(pid_t thread_id, std::string_view name) {
   std::stringstream stream;

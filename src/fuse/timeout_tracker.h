@@ -15,6 +15,9 @@
 
 namespace arenafs::fuse {
 
+// Whether /proc belongs to the daemon's PID namespace.
+bool has_own_proc();
+
 // The timeouts that replies have set on one item of the kernel's cache.
 struct KernelTimeout {
   // The replies whose timeout may not have started yet.

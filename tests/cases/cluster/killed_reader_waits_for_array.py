@@ -1,6 +1,11 @@
-"""A read that waits for a dead block server ignores SIGKILL until operation_timeout (N35)."""
+"""A read that waits for a dead block server ignores SIGKILL until operation_timeout (N35).
 
+A handled signal must not end such a read, even if /proc does not show the reader's status.
+"""
+
+import signal
 import subprocess
+import sys
 import time
 
 from case_setup import run_and_exit, start_cluster
@@ -8,25 +13,50 @@ from harness import TIMEOUT_SECONDS
 
 # Half of operation_timeout.
 EXIT_TIMEOUT_SECONDS = 30
+# os.read() would repeat the call after EINTR.
+READER_PROGRAM = """
+import ctypes, os, signal, sys
+signal.signal(signal.SIGUSR1, lambda *_: None)
+descriptor = os.open(sys.argv[1], os.O_RDONLY | os.O_DIRECT)
+buffer = ctypes.create_string_buffer(64)
+print(flush=True)
+print(ctypes.CDLL(None).read(descriptor, buffer, len(buffer)), buffer.value.decode())
+"""
+
+
+def ignores_sigkill(process: subprocess.Popen[str]) -> bool:
+    assert process.poll() is None
+    process.kill()
+    try:
+        process.wait(EXIT_TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired:
+        return True
+    return False
 
 
 def run_case() -> bool:
     with start_cluster(mounts=2, block_servers=1, size="64M") as cluster:
         (cluster.get_mount_path(0) / "frame").write_text("pixels")
         cluster.kill("block-0")
-        killed_reader, other_reader = (
-            cluster.start_child("dd", f"if={cluster.get_mount_path(1)}/frame", "iflag=direct",
-                                stdout=subprocess.PIPE) for _ in range(2))
+        readers = [cluster.start_child(sys.executable, "-c", READER_PROGRAM,
+                                       cluster.get_mount_path(1) / "frame", stdout=subprocess.PIPE)
+                   for _ in range(4)]
+        for reader in readers:
+            reader.stdout.readline()
+        killed_readers, other_readers = readers[:2], readers[2:]
+        # The kernel removes this mount when the reader exits.
+        subprocess.run(["mount", "--bind", "/dev/null", f"/proc/{other_readers[0].pid}/status"],
+                       check=True)
         time.sleep(1)
-        assert killed_reader.poll() is None
-        killed_reader.kill()
-        try:
-            killed_reader.wait(EXIT_TIMEOUT_SECONDS)
-        except subprocess.TimeoutExpired:
-            return True
-        finally:
-            cluster.start()
-        return bool(other_reader.communicate(timeout=TIMEOUT_SECONDS)[0] != "pixels")
+        # After this signal, the kernel sends no second INTERRUPT for SIGKILL.
+        for reader in readers[1:]:
+            reader.send_signal(signal.SIGUSR1)
+        time.sleep(1)
+        is_ignored = any(map(ignores_sigkill, killed_readers))
+        cluster.start()
+        outputs = [reader.communicate(timeout=TIMEOUT_SECONDS)[0] for reader in other_readers]
+        print(f"{is_ignored=} {outputs=}")
+        return is_ignored or outputs != ["6 pixels\n"] * 2
 
 
 if __name__ == "__main__":
