@@ -53,3 +53,18 @@ The same at `878bcb1`, which still had the [lease on a size](bug-stale-kernel-si
 
 These workloads miss one cost, which an independent test by a model measured on a loaded machine: after a local `truncate` of a closed file (in that test a `chown`, which is now exempt), each `stat` that sees another
 mount's append takes 4 ms instead of 0.6 ms, until the kernel forgets the inode ([the refresh of its size](bug-stat-beside-truncation.md)).
+
+The same at `23eadd9` (0.3.1), without warm-up runs. The host was contended in the first pair: its virtual CPUs waited for 37 s and 17 s, against at most 5 s later.
+That lowers the medians of `fbe121d` most. No run had an error, a wrong byte or a stale result.
+
+| Workload | `fbe121d` | `23eadd9` | Ratio of medians |
+|---|---|---|--:|
+| `farm`, frames/s | 101, 142, 134 | 128, 142, 131 | 0.98 |
+| `job-start`, jobs/s | 124, 192, 212 | 172, 193, 191 | 0.99 |
+| `hot-directory`, creates/s | 2,795, 3,373, 3,418 | 2,182, 2,528, 2,641 | 0.75 |
+| `stream`, GB/s written | 5.96, 8.31, 9.11 | 8.76, 7.88, 7.91 | 0.95 |
+| `stream`, GB/s read | 13.5, 12.6, 13.6 | 13.1, 11.5, 10.8 | 0.85 |
+| One stream, GB/s written | 1.91, 2.15, 1.91 | 1.94, 1.68, 1.68 | 0.88 |
+| One stream, GB/s read | 2.11, 2.50, 2.05 | 2.31, 1.98, 2.08 | 0.99 |
+
+An independent test, by a model, measured the cost of N206's extra log entry with log syncs of 10 ms: writing small files in turn takes 35% longer.
