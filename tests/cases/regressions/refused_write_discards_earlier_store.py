@@ -1,0 +1,38 @@
+"""Before Linux 6.6, a write that gives EDQUOT discards an earlier mapped store to its range, and
+msync and fsync succeed (P1, D5). The control leaves out the write.
+"""
+
+import ctypes
+import os
+
+from case_calls import libc, map_shared, read_file, try_call, write_file
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+FILE_SIZE = 100
+MS_SYNC = 4
+
+
+def run_case() -> bool:
+    os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
+    with start_cluster(mounts=2, size="256M") as cluster:
+        path_a, path_b = (mount / "shot/table" for mount in cluster.get_mount_paths())
+        path_a.parent.mkdir()
+        write_file(path_a, b"." * FILE_SIZE)
+        cluster.run_command("quota", "set", path_a.parent, "--bytes", FILE_SIZE)
+        descriptor, write_descriptor = (os.open(path_a, os.O_RDWR) for _ in range(2))
+        address = map_shared(descriptor, FILE_SIZE)
+        ctypes.memmove(address, b"stored", 6)
+        if not IS_CONTROL:
+            print("pwrite:", try_call(os.pwrite, write_descriptor, b"X" * 1000, 2))
+        assert libc.msync(address, FILE_SIZE, MS_SYNC) == 0
+        os.fsync(descriptor)
+        data = read_file(path_b)[:6]
+        libc.munmap(address, FILE_SIZE)
+        os.close(descriptor)
+        libc.close(write_descriptor)
+    print(f"B reads {data!r}")
+    return data != b"stored"
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
