@@ -110,9 +110,8 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   KernelInodes& inodes = file_system.kernel_inodes;
   PageWriter& page_writer = file_system.page_writer;
   BufferedIo& buffered_io = file_system.buffered_io;
-  // The call after the write then rarely delays its reply.
   if ((info.flags & O_DSYNC) == 0) {
-    co_await file_system.sync_barrier.cover_write();
+    co_await file_system.sync_barrier.prepare_write();
   }
   // A buffered write holds a page lock, for which a refresh can wait.
   if (!handle.is_buffered && inodes.is_refreshing(node)) {
@@ -167,6 +166,8 @@ Task<Result<void>> apply_write(Request request, Buffer data,
     co_await buffered_io.complete_direct_write(inode_id, kernel_offset, length,
                                                thread_id);
   }
+  // The write budget does not count this reference during the waits below.
+  page_data = {};
 
   // O_SYNC includes O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) {

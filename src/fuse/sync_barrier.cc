@@ -16,6 +16,7 @@ namespace {
 // once, as if syncfs(2) were called in a loop.
 constexpr Duration kMinCommitInterval = 20ms;
 constexpr Duration kRetryInterval = 1s;
+constexpr size_t kMaxPreparingWriteCount = 4;
 
 // No inode has the ID zero, so its aliases are free.
 constexpr uint64_t get_marker_node(size_t index) {
@@ -60,6 +61,13 @@ std::function<void(const MountLocation&)> SyncBarrier::prepare_markers(
 Task<void> SyncBarrier::stop() {
   const Semaphore::Permit permit = co_await call_permits_.acquire();
   retry_time_ = kNoDeadline;
+}
+
+Task<void> SyncBarrier::prepare_write() {
+  if (preparing_write_count_ == kMaxPreparingWriteCount) co_return;
+  ++preparing_write_count_;
+  co_await cover_write();
+  --preparing_write_count_;
 }
 
 Task<void> SyncBarrier::cover_write() {

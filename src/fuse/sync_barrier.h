@@ -27,6 +27,9 @@ class SyncBarrier {
   // Ends the calls on the mount. Requests must still be served.
   Task<void> stop();
 
+  // Call it before a write, so that cover_write() rarely delays the reply. Only
+  // a few calls wait at once, because no budget counts their requests' buffers.
+  Task<void> prepare_write();
   // Call it between the client's acceptance of a write and the reply.
   Task<void> cover_write();
   // Returns false unless `request` is for a marker. Its arguments follow it.
@@ -49,6 +52,7 @@ class SyncBarrier {
   // The marker that is dirty, or will be next.
   size_t current_index_ = 0;
   bool is_dirty_ = false;
+  size_t preparing_write_count_ = 0;
   // mark_next_file() does nothing before this time.
   TimePoint retry_time_ = TimePoint::min();
   TimePoint next_commit_time_ = TimePoint::min();

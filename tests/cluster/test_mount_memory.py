@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import resource
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -83,6 +84,34 @@ def test_many_writers_blocked_by_a_paused_array(cluster):
             write.result()
     assert get_peak_resident_size(cluster, "mount-0") < MEMORY_LIMIT
     assert all((cluster.get_mount_path(1) / path.name).read_bytes() == data for path in paths)
+
+
+def test_burst_of_first_writes(cluster):
+    """The first write of a mount waits for the marker of syncfs, with the others queued."""
+    data = os.urandom(100)
+    paths = [cluster.get_mount_path(0) / f"log.{index}" for index in range(700)]
+    barrier = threading.Barrier(len(paths) + 1, timeout=120)
+    started_paths = []
+
+    def write_log(path):
+        with open(path, "wb", 0) as file:
+            barrier.wait()
+            barrier.wait()
+            started_paths.append(path)
+            assert file.write(data) == len(data)
+        return (cluster.get_mount_path(1) / path.name).read_bytes()
+
+    with ThreadPoolExecutor(len(paths)) as executor:
+        contents = executor.map(write_log, paths)
+        barrier.wait()
+        cluster.pause("mount-0")
+        try:
+            barrier.wait()
+            wait_until(lambda: len(started_paths) == len(paths), "every write has started")
+        finally:
+            cluster.resume("mount-0")
+        assert list(contents) == [data] * len(paths)
+    assert get_peak_resident_size(cluster, "mount-0") < MEMORY_LIMIT
 
 
 def test_idle_handles_after_one_read_each(cluster):
