@@ -121,8 +121,10 @@ class FaultCluster(Cluster):
     @contextlib.contextmanager
     def pause_processes(self, *names):
         self.pause(*names)
-        yield
-        self.resume(*names)
+        try:
+            yield
+        finally:
+            self.resume(*names)
 
     def write_damaged_file(self, name):
         """Creates the file, and inverts its first byte on the LUN, which `info` locates."""

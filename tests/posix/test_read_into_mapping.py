@@ -86,8 +86,9 @@ def test_read_into_mapping_is_kept(paths: list[Path], trigger_name: str) -> None
 
 
 requires_held_pages = pytest.mark.skipif(
-    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 16),
-    reason="the kernel writes back copies of pages")
+    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 16)
+    or os.environ.get("ARENAFS_BASELINE_KERNEL") == "1",
+    reason="the daemon holds pages only with the features of Linux 6.16")
 
 
 @contextmanager

@@ -15,6 +15,8 @@ MAPPING_SIZE = 4096
 
 
 def run_case():
+    # In that mode, a shared mapping needs the capability.
+    os.environ.pop("ARENAFS_BASELINE_KERNEL", None)
     with start_cluster(mounts=2) as cluster:
         restriction = [] if IS_CONTROL else ["setpriv", "--bounding-set", "-dac_read_search"]
         restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
