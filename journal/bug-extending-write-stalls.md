@@ -1,12 +1,17 @@
 # N250: an extending write waits for 1 s beside a reader
 
-Found by an independent test of the client, by a model. It is open, and no fix has been tried.
+Found by an independent test of the client, by a model.
 
 **Symptom.** With buffered I/O, 3 to 5 extending writes in 8 s took 1.03 s each. In version 0.3.0 the longest took 0.05 s.
 
-**Cause**, from the code. A READ during the write marks the new bytes as volatile. `KnownSizes::complete_buffered_write` then waits until `kDropTimeout` for the drop of
-a page that the write itself has locked. That wait comes from `4931643`, which stays because it keeps zeros from replacing synced data.
+**Cause.** A READ above the known size marks bytes as volatile, and that record outlives its page. `KnownSizes::complete_buffered_write` then waited until `kDropTimeout` for
+the drop of a new page that the write itself had locked. That wait comes from `4931643`, which stays because it keeps zeros from replacing synced data.
 
-**To try.** `drop_replaced_pages` handles the same lock with `check_last_page`.
+**Fix.** The wait ends after 20 ms. `drop_replaced_pages` completes the drop: it awaits the pages below the write's last one, and `check_last_page` decides whether the write can have locked that.
 
-**Test.** `extending_write_beside_reader_stalls`, which is expected to fail.
+**Cost.** Such a write takes 20 to 40 ms longer than others. In 12 runs of the finder's load on a busy machine, the longest took 0.12 s.
+
+**Known only from reading.** `check_last_page` cannot tell a locked page from an invalidation whose thread has not run for 20 ms. An unlocked store of zero to another mount's new bytes
+in that page is lost until it has.
+
+**Test.** `extending_write_beside_reader_stalls`. It now produces the volatile record without a race, so that all 10 of its writes stall in version 0.3.1.

@@ -9,9 +9,9 @@
 namespace arenafs::fuse {
 namespace {
 
-// A drop can wait for the page that a buffered write has locked. That page is
-// new, and has no volatile bytes.
-constexpr Duration kDropTimeout = 1s;
+// A drop can wait for the page that a buffered write has locked. The value
+// affects only the cost.
+constexpr Duration kDropTimeout = 20ms;
 constexpr Duration kExtensionTimeout = 1s;
 constexpr Duration kExtensionPollInterval = 1ms;
 constexpr size_t kMaxNewerSizeCount = 256;
@@ -48,6 +48,11 @@ uint64_t KnownSizes::record_page_read(InodeId inode_id, uint64_t offset,
 bool KnownSizes::has_loaded_pages(InodeId inode_id) const {
   const std::shared_ptr<File> file = find_file(inode_id);
   return file && file->has_loaded_pages;
+}
+
+uint64_t KnownSizes::get_volatile_offset(InodeId inode_id) const {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  return file ? std::min(file->volatile_offset, file->drop_offset) : kNoOffset;
 }
 
 // A lower size is either outdated, so that the kernel discards it, or the

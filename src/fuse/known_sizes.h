@@ -38,6 +38,8 @@ class KnownSizes {
                             uint64_t data_length, pid_t thread_id);
 
   bool has_loaded_pages(InodeId inode_id) const;
+  // No cached page has volatile bytes below the result.
+  uint64_t get_volatile_offset(InodeId inode_id) const;
 
   // Call it for each reply, before the page that its size cuts is dropped.
   void observe_attributes(const proto::Attributes& attributes);
@@ -58,7 +60,8 @@ class KnownSizes {
   // itself.
   void record_truncation(InodeId inode_id, uint64_t size);
   void record_extension(InodeId inode_id, uint64_t min_size);
-  // The same for a write(2), which can have locked a page.
+  // The same for a write(2), which can have locked a page. So the drop can be
+  // incomplete afterwards, and drop_replaced_pages() must follow.
   Task<void> complete_buffered_write(InodeId inode_id, uint64_t end_offset);
   // Revalidates the file if it has pages. Call it for a request that
   // reveals the size without a refresh.

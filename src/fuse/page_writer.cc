@@ -171,6 +171,7 @@ void PageWriter::begin_buffered_write(InodeId inode_id, uint64_t offset,
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) return;
   record_page_load(*file);
+  file->last_buffered_write = {.offset = offset, .end_offset = offset + length};
   bases_.begin_update(file->file_id, offset, length);
 }
 
@@ -178,6 +179,15 @@ void PageWriter::complete_buffered_write(InodeId inode_id, uint64_t offset,
                                          ByteSpan data) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (file) bases_.complete_update(file->file_id, offset, data);
+}
+
+void PageWriter::record_refused_write(
+    InodeId inode_id, WritebackBarrier::SharedProgress invalidation) {
+  const std::shared_ptr<File> file = find_file(inode_id);
+  if (!file) return;
+  file->refused_writes.push_back(file->last_buffered_write);
+  file->refused_writes.back().invalidation = std::move(invalidation);
+  check_refused_writes(file);
 }
 
 void PageWriter::record_size(InodeId inode_id, uint64_t size) {
@@ -199,6 +209,8 @@ Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
   const std::shared_ptr<File> file = find_file(inode_id);
   CHECK(file, "writeback of inode_id={} without a mappable handle", inode_id);
   file->has_written_pages = true;
+  mark_buffered_writes(*file, offset, data.size());
+  check_refused_writes(file);
   barrier_.begin_write(inode_id);
   co_await hold_pinned_pages(*file, offset, data);
   Result<void> result = check_handles(*file);
@@ -409,6 +421,34 @@ void PageWriter::record_lost_read(InodeId inode_id, uint64_t offset) {
                             "the kernel dropped the page at offset={} of "
                             "inode_id={} during a read into its mapping",
                             offset, inode_id));
+}
+
+bool PageWriter::BufferedWrite::is_dropped() const {
+  return invalidation && *invalidation == WritebackBarrier::Progress::kClosed;
+}
+
+void PageWriter::mark_buffered_writes(File& file, uint64_t offset,
+                                      uint64_t length) {
+  const auto mark_write = [&](BufferedWrite& write) {
+    write.has_writeback |= !write.is_dropped() && offset < write.end_offset &&
+                           write.offset < offset + length;
+  };
+  mark_write(file.last_buffered_write);
+  std::ranges::for_each(file.refused_writes, mark_write);
+}
+
+void PageWriter::check_refused_writes(const std::shared_ptr<File>& file) {
+  for (const BufferedWrite& write : std::exchange(file->refused_writes, {})) {
+    if (write.has_writeback) {
+      record_failure(file, file->handles.begin()->first, write.offset,
+                     make_error(ErrorCode::kIoError,
+                                "a refused write at offset={} of inode_id={} "
+                                "overwrote bytes of a dirty page",
+                                write.offset, file->inode_id));
+    } else if (!write.is_dropped()) {
+      file->refused_writes.push_back(write);
+    }
+  }
 }
 
 // The kernel does not show pins. But a pinned page is dirty before its bytes

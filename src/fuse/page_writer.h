@@ -69,6 +69,11 @@ class PageWriter {
   void begin_buffered_write(InodeId inode_id, uint64_t offset, uint64_t length);
   void complete_buffered_write(InodeId inode_id, uint64_t offset,
                                ByteSpan data);
+  // Call it if that write was refused, with the `invalidation` of its range, or
+  // null if none could be started. The kernel has overwritten any stores in the
+  // range, so its writeback before the invalidation's end counts as a loss.
+  void record_refused_write(InodeId inode_id,
+                            WritebackBarrier::SharedProgress invalidation);
   // Call it before each reply with the inode's `size`.
   void record_size(InodeId inode_id, uint64_t size);
   KnownSizes& get_known_sizes() { return known_sizes_; }
@@ -121,6 +126,17 @@ class PageWriter {
     uint64_t spool_offset = 0;
   };
 
+  struct BufferedWrite {
+    bool is_dropped() const;
+
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;
+    // A writeback has overlapped the range since the write began.
+    bool has_writeback = false;
+    // See record_refused_write().
+    WritebackBarrier::SharedProgress invalidation;
+  };
+
   struct File {
     explicit File(Scheduler& scheduler) : changed(scheduler) {}
     bool has_failed_since_open(FileHandle* handle) const;
@@ -144,6 +160,9 @@ class PageWriter {
     bool has_local_change = false;
     bool has_written_pages = false;
     bool has_locks = false;
+    // The inode's lock serializes buffered writes.
+    BufferedWrite last_buffered_write;
+    std::vector<BufferedWrite> refused_writes;
     std::deque<DeferredPages> deferred_pages;
     bool is_writing_deferred_pages = false;
     // For detect_laundering().
@@ -189,6 +208,11 @@ class PageWriter {
   void record_failure(const std::shared_ptr<File>& file, FileHandle* handle,
                       uint64_t offset, const Error& error);
   void record_lost_read(InodeId inode_id, uint64_t offset);
+  // Call it first for each WRITE of pages.
+  static void mark_buffered_writes(File& file, uint64_t offset,
+                                   uint64_t length);
+  // Records a failure for each refused write that has a writeback.
+  void check_refused_writes(const std::shared_ptr<File>& file);
   // Call it before the reply to each WRITE of pages.
   Task<void> hold_pinned_pages(File& file, uint64_t offset, Buffer data);
   Task<void> drop_refused_pages(std::shared_ptr<File> file);

@@ -83,18 +83,22 @@ Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
                                            InodeId inode_id, uint64_t offset,
                                            ByteSpan data, pid_t thread_id) {
   BufferedIo& buffered_io = file_system.buffered_io;
-  if (!buffered_io.take_page_reads(inode_id, offset, data.size(), thread_id)) {
-    co_return data.size();
-  }
+  const bool has_page_reads =
+      buffered_io.take_page_reads(inode_id, offset, data.size(), thread_id);
+  const uint64_t start_offset = std::min(
+      offset,
+      file_system.page_writer.get_known_sizes().get_volatile_offset(inode_id));
+  if (!has_page_reads && start_offset == offset) co_return data.size();
   // The write can have locked only its last page.
-  const uint64_t last_offset =
-      std::max(offset, round_down(offset + data.size() - 1, getpagesize()));
+  const uint64_t last_page_offset =
+      round_down(offset + data.size() - 1, getpagesize());
+  const uint64_t last_offset = std::max(offset, last_page_offset);
   const uint64_t leading_length = last_offset - offset;
   WritebackBarrier& barrier = file_system.writeback;
-  if (leading_length > 0) {
-    CO_ASSIGN_OR_RETURN(
-        const Notification invalidation,
-        start_invalidation(file_system, inode_id, offset, leading_length));
+  if (start_offset < last_page_offset) {
+    CO_ASSIGN_OR_RETURN(const Notification invalidation,
+                        start_invalidation(file_system, inode_id, start_offset,
+                                           last_page_offset - start_offset));
     co_await barrier.wait_for_notification(invalidation);
   }
   const ByteSpan last_data = data.subspan(leading_length);
@@ -105,7 +109,8 @@ Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
       invalidation, file_system.runtime.get_time() + kInvalidationDelay);
   // A reader takes a page before the size, which the reply raises. And a page
   // is up to date only once the caller of its READ has applied the reply.
-  co_await buffered_io.wait_for_readers(inode_id, offset, data.size());
+  if (has_page_reads)
+    co_await buffered_io.wait_for_readers(inode_id, offset, data.size());
   if (is_dropped) co_return data.size();
   CO_ASSIGN_OR_RETURN(
       const bool is_confirmed,
@@ -121,6 +126,8 @@ Task<void> drop_refused_data(FileSystem& file_system, InodeId inode_id,
   // A later store of the same bytes must therefore go to a new page.
   const Result<Notification> invalidation =
       start_invalidation(file_system, inode_id, offset, data.size());
+  file_system.page_writer.record_refused_write(
+      inode_id, invalidation.has_error() ? nullptr : invalidation.get_value());
   if (invalidation.has_error()) co_return;
   co_await file_system.writeback.wait_for_notification(
       invalidation.get_value(),

@@ -10,16 +10,17 @@
 namespace arenafs::fuse {
 
 // Call it right after BufferedIo::record_buffered_write(), with the `data` that
-// `thread_id` has written at `offset`. Drops the pages that lack it. Returns
-// the length of the prefix of `data` that no cached page lacks. The rest is in
-// a page that is not up to date, and whose invalidation has started.
+// `thread_id` has written at `offset`. Drops the pages that lack it, and those
+// with volatile bytes below `offset` (see KnownSizes). Returns the length of
+// the prefix of `data` that no cached page lacks. The rest is in a page that is
+// not up to date, and whose invalidation has started.
 Task<Result<uint64_t>> drop_replaced_pages(FileSystem& file_system,
                                            InodeId inode_id, uint64_t offset,
                                            ByteSpan data, pid_t thread_id);
 
 // Call it after PageWriter::record_change() for a buffered write that the
 // client has refused. Keeps the writeback of a dirty page from committing
-// `data`.
+// `data`, and reports the stores that `data` can have replaced as lost.
 Task<void> drop_refused_data(FileSystem& file_system, InodeId inode_id,
                              uint64_t offset, ByteSpan data);
 

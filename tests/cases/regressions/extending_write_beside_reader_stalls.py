@@ -1,47 +1,47 @@
-"""Before Linux 6.6, an extending write stalls for 1 s while a process reads the file (D1).
+"""Before Linux 6.6, an extending write waits 1 s for the drop of a page that it has locked (D1).
 
-The control leaves out the reader.
+That needs an earlier READ of bytes above the kernel's size, which the control leaves out.
 """
 
-import multiprocessing
+import ctypes
 import os
 import time
 
-from case_calls import read_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_calls import libc, map_shared, write_file
+from case_setup import IS_CONTROL, run_and_exit, start_mounts
 
-RECORD = b"r" * 1500
-RECORD_COUNT = 20
-RUN_SECONDS = 8
-STALL_SECONDS = 0.9
+RECORD = b"r" * 1000
+FILE_COUNT = 10
+TIMEOUT_SECONDS = 1
 
 
-def poll_file(path, stop_requested) -> None:
-    while not IS_CONTROL and not stop_requested.wait(0.0001):
-        read_file(path)
+def measure_write(path_a: str, path_b: str) -> float:
+    write_file(path_a, RECORD)
+    descriptor = os.open(path_a, os.O_RDWR)
+    address = map_shared(descriptor, len(RECORD))
+    with open(path_b, "ab") as file:
+        file.write(RECORD)
+    if not IS_CONTROL:
+        ctypes.string_at(address, 1)
+    libc.munmap(address, len(RECORD))
+    # The kernel keeps only a new page locked during a write.
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+    start_time = time.monotonic()
+    os.pwrite(descriptor, RECORD, 2 * len(RECORD))
+    duration = time.monotonic() - start_time
+    assert os.pread(descriptor, 4 * len(RECORD), 0) == 3 * RECORD
+    os.close(descriptor)
+    return duration
 
 
 def run_case() -> bool:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
-    durations = []
-    with start_cluster(mounts=1, size="1G") as cluster:
-        path = cluster.get_mount_path(0) / "log"
-        stop_requested = multiprocessing.Event()
-        reader = multiprocessing.Process(target=poll_file, args=(path, stop_requested))
-        path.touch()
-        reader.start()
-        deadline = time.monotonic() + RUN_SECONDS
-        while time.monotonic() < deadline:
-            with open(path, "w+b", buffering=0) as file:
-                for _ in range(RECORD_COUNT):
-                    start_time = time.monotonic()
-                    file.write(RECORD)
-                    durations.append(time.monotonic() - start_time)
-        stop_requested.set()
-        reader.join()
-    stall_count = sum(duration > STALL_SECONDS for duration in durations)
-    print(f"write_count={len(durations)} {stall_count=} max_seconds={max(durations):.2f}")
-    return stall_count > 0
+    with start_mounts("--size", "256M") as (_, mount_a, mount_b):
+        durations = [measure_write(f"{mount_a}/{index}", f"{mount_b}/{index}")
+                     for index in range(FILE_COUNT)]
+    print("durations:", *(f"{duration:.2f}" for duration in durations))
+    # A busy machine can delay any single write.
+    return sum(duration >= TIMEOUT_SECONDS for duration in durations) > FILE_COUNT // 2
 
 
 if __name__ == "__main__":

@@ -7,31 +7,39 @@ import os
 
 from case_calls import libc, map_shared, read_file, try_call, write_file
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from fault_cluster import FaultCluster
 
 FILE_SIZE = 100
 MS_SYNC = 4
 
 
+def store_and_sync(cluster: FaultCluster, write_offset: int) -> tuple[bool, list[bool]]:
+    """Returns whether the file has the store, and whether msync and fsync have succeeded."""
+    path_a, path_b = (mount / f"{write_offset}/table" for mount in cluster.get_mount_paths())
+    path_a.parent.mkdir()
+    write_file(path_a, b"." * FILE_SIZE)
+    cluster.run_command("quota", "set", path_a.parent, "--bytes", FILE_SIZE)
+    descriptor, write_descriptor = (os.open(path_a, os.O_RDWR) for _ in range(2))
+    address = map_shared(descriptor, FILE_SIZE)
+    ctypes.memmove(address, b"stored", 6)
+    if not IS_CONTROL:
+        assert try_call(os.pwrite, write_descriptor, b"X" * 1000, write_offset) != "ok"
+    sync_results = [libc.msync(address, FILE_SIZE, MS_SYNC) == 0, libc.fsync(descriptor) == 0]
+    data = read_file(path_b)[:6]
+    libc.munmap(address, FILE_SIZE)
+    libc.close(descriptor)
+    libc.close(write_descriptor)
+    print(f"{write_offset=} {sync_results=}: B reads {data!r}")
+    return data == b"stored", sync_results
+
+
 def run_case() -> bool:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     with start_cluster(mounts=2, size="256M") as cluster:
-        path_a, path_b = (mount / "shot/table" for mount in cluster.get_mount_paths())
-        path_a.parent.mkdir()
-        write_file(path_a, b"." * FILE_SIZE)
-        cluster.run_command("quota", "set", path_a.parent, "--bytes", FILE_SIZE)
-        descriptor, write_descriptor = (os.open(path_a, os.O_RDWR) for _ in range(2))
-        address = map_shared(descriptor, FILE_SIZE)
-        ctypes.memmove(address, b"stored", 6)
-        if not IS_CONTROL:
-            print("pwrite:", try_call(os.pwrite, write_descriptor, b"X" * 1000, 2))
-        assert libc.msync(address, FILE_SIZE, MS_SYNC) == 0
-        os.fsync(descriptor)
-        data = read_file(path_b)[:6]
-        libc.munmap(address, FILE_SIZE)
-        os.close(descriptor)
-        libc.close(write_descriptor)
-    print(f"B reads {data!r}")
-    return data != b"stored"
+        has_store, sync_results = store_and_sync(cluster, write_offset=2)
+        # A write at the end of the file overwrites no store, and must not fail the mapping.
+        append_result = store_and_sync(cluster, write_offset=FILE_SIZE)
+    return sync_results != [has_store, has_store] or append_result != (True, [True, True])
 
 
 if __name__ == "__main__":
