@@ -91,7 +91,8 @@ metadata::QueryOutcome run_query(LeaderTerm& term,
     COUNT_EVENT("metadata_server.open_refused");
     return {.result = make_error(ErrorCode::kStaleInode,
                                  "inode_id={} is being reclaimed",
-                                 request.get_inode().inode_id())};
+                                 request.get_inode().inode_id()),
+            .read_keys = {{InodeId{request.get_inode().inode_id()}}}};
   }
   metadata::QueryOutcome outcome = term.state.run_query(request);
   record_query_outcome(term, request, outcome,
@@ -263,6 +264,8 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   if (BarrierPointer barrier = term.coherence.get_barrier(outcome.read_keys)) {
     CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(std::move(barrier)));
   }
+  CO_RETURN_IF_ERROR(co_await term.watermark_waits.wait_for_inherited_keys(
+      compute_digests(outcome.read_keys), request.has_test_lock()));
   if (!outcome.result.has_error()) {
     prefetch_keys(term, generation, request.session_id(),
                   request.prefetched_keys(),

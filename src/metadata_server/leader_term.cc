@@ -219,6 +219,10 @@ Task<void> LeaderTerm::run_reclaim(Pointer term) {
     std::erase_if(inode_ids, [&](InodeId inode_id) {
       return term->proposer.has_pending_link(inode_id);
     });
+    // A rollback can still undo an unlink of an earlier term.
+    std::erase_if(inode_ids, [&](const KeyDigest& key) {
+      return !term->watermark_waits.can_reveal_inherited_keys({&key, 1});
+    });
     if (inode_ids.empty()) {
       co_await term->timers_advanced_.wait();
       continue;

@@ -157,7 +157,6 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   // cause more renewals.
   const TimePoint expiry = std::min(now + leases.cache, epoch_expiry);
   if (term.sessions.is_current(generation, request.session_id()) &&
-      term.watermark_waits.can_reveal_inherited_commands() &&
       expiry >= now + leases.cache / 2) {
     term.sessions.renew_cache_lease(generation);
     renewed.set_cache_lease_ns((expiry - now).count());

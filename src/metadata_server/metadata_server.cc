@@ -144,7 +144,7 @@ class MetadataServer::Implementation final : public raft::Application {
         state_.apply_command(position.index, command);
     checkpoints_.record_command(command);
     if (metadata_server::is_visible_to_applications(command))
-      last_visible_position_ = position;
+      recent_changes_.record_command(position, outcome.effects.changed_keys);
     // Each scrub pass, fsck and backup opens one.
     if (command.has_open_checkpoint())
       replica_->request_file_verification(position.index);
@@ -171,7 +171,7 @@ class MetadataServer::Implementation final : public raft::Application {
 
   std::unique_ptr<raft::SnapshotSink> begin_restore(
       uint64_t applied_index) override {
-    last_visible_position_.index = applied_index;
+    recent_changes_.record_snapshot(applied_index);
     return std::make_unique<metadata_server::StateSnapshotSink>(state_,
                                                                 applied_index);
   }
@@ -182,7 +182,7 @@ class MetadataServer::Implementation final : public raft::Application {
                                          watermark_store_, state_,
                                          options_.max_keys_per_session);
     term_->proposer.set_state_size_limit(options_.state_size_limit);
-    term_->watermark_waits.inherit_commands(last_visible_position_);
+    term_->watermark_waits.inherit_commands(recent_changes_);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
     const Credentials credentials = derive_credentials(
@@ -308,8 +308,7 @@ class MetadataServer::Implementation final : public raft::Application {
   const Key cluster_key_;
   const MetadataServerOptions options_;
   metadata::StateMachine state_;
-  // No later command in `state_` is visible to applications.
-  raft::LogPosition last_visible_position_;
+  metadata_server::RecentChanges recent_changes_;
   metadata_server::CheckpointTable checkpoints_{runtime_, state_};
   metadata_server::Reachability reachability_;
   Server server_;

@@ -77,30 +77,68 @@ TimePoint WatermarkWaits::get_epoch_expiry() const {
   return store_.get_epoch_confirmation_time() + term_.timers.membership_lease;
 }
 
-bool WatermarkWaits::can_reveal_inherited_commands() const {
+bool WatermarkWaits::can_reveal_inherited_command(
+    raft::LogPosition position) const {
   const raft::LogPosition durable = store_.get_observations().durable.position;
-  return (durable.term >= inherited_position_.term &&
-          durable.index >= inherited_position_.index) ||
+  return (durable.term >= position.term && durable.index >= position.index) ||
          store_.get_write_failure_time() > inheritance_time_;
 }
 
-void WatermarkWaits::inherit_commands(raft::LogPosition last_position) {
-  inherited_position_ = last_position;
+void WatermarkWaits::inherit_commands(const RecentChanges& recent_changes) {
+  last_inherited_position_ = recent_changes.last_position;
+  unlisted_position_ = recent_changes.unlisted_position;
   inheritance_time_ = term_.runtime.get_time();
+  for (const auto& [position, key] : recent_changes.changes) {
+    if (!can_reveal_inherited_command(position)) {
+      inherited_positions_[key] = position;
+    }
+  }
+}
+
+bool WatermarkWaits::can_reveal_inherited_keys(
+    std::span<const KeyDigest> read_keys) const {
+  if (can_reveal_inherited_command(last_inherited_position_)) return true;
+  return can_reveal_inherited_command(unlisted_position_) &&
+         std::ranges::all_of(read_keys, [this](const KeyDigest& key) {
+           const auto entry = inherited_positions_.find(key);
+           return entry == inherited_positions_.end() ||
+                  can_reveal_inherited_command(entry->second);
+         });
+}
+
+Task<Result<void>> WatermarkWaits::wait_for_inherited_keys(
+    KeyDigestList read_keys, bool reads_locks) {
+  const TimePoint start_time = term_.runtime.get_time();
+  while (reads_locks ? !can_reveal_inherited_command(last_inherited_position_)
+                     : !can_reveal_inherited_keys(read_keys)) {
+    CO_RETURN_IF_ERROR(
+        co_await sleep_before_poll(start_time,
+                                   "no block server has stored the watermark "
+                                   "of an entry on which the query depends"));
+  }
+  co_return {};
 }
 
 Task<Result<void>> WatermarkWaits::wait_for_epoch_confirmation() {
+  if (!term_.is_active()) co_return make_not_leader_error();
   const TimePoint start_time = term_.runtime.get_time();
-  while (term_.is_active() && (term_.runtime.get_time() >= get_epoch_expiry() ||
-                               !can_reveal_inherited_commands())) {
-    if (term_.runtime.get_time() - start_time >= kMaxServerWait) {
+  while (term_.runtime.get_time() >= get_epoch_expiry()) {
+    const Result<void> result = co_await sleep_before_poll(
+        start_time, "no block server confirms the store epoch to the leader");
+    if (result.has_error(ErrorCode::kSuspended)) {
       COUNT_EVENT("metadata_server.epoch_unconfirmed");
-      co_return Error{ErrorCode::kSuspended,
-                      "no block server confirms the store epoch to the leader, "
-                      "or the watermark of its earlier entries"};
     }
-    co_await term_.runtime.sleep_for(kEpochPollInterval);
+    if (result.has_error()) co_return result;
   }
+  co_return {};
+}
+
+Task<Result<void>> WatermarkWaits::sleep_before_poll(
+    TimePoint start_time, const char* timeout_message) {
+  if (term_.runtime.get_time() - start_time >= kMaxServerWait) {
+    co_return Error{ErrorCode::kSuspended, timeout_message};
+  }
+  co_await term_.runtime.sleep_for(kEpochPollInterval);
   if (!term_.is_active()) co_return make_not_leader_error();
   co_return {};
 }

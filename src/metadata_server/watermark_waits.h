@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <memory>
 
 #include "base/result.h"
 #include "metadata/command.pb.h"
 #include "metadata_server/barrier.h"
+#include "metadata_server/recent_changes.h"
 #include "raft/log_position.h"
 
 namespace arenafs::metadata_server {
@@ -38,18 +41,20 @@ class WatermarkWaits {
   // Whether a reply has waited for kMaxServerWait.
   bool has_overdue_wait() const;
 
-  // `last_position` is that of the last command of earlier terms that can be
-  // visible to applications.
-  void inherit_commands(raft::LogPosition last_position);
-  // The equivalent of make_barrier() for those commands. Their keys are
-  // unknown, so every query and cache lease depends on it.
-  bool can_reveal_inherited_commands() const;
+  // `recent_changes` describes the commands of earlier terms.
+  void inherit_commands(const RecentChanges& recent_changes);
+  // The equivalent of make_barrier() for those commands: whether a reply that
+  // depends on `read_keys` may be sent.
+  bool can_reveal_inherited_keys(std::span<const KeyDigest> read_keys) const;
+  // Waits for that, with the errors of wait_for_epoch_confirmation(). A lock
+  // has no key, so a reply that `reads_locks` depends on all of those commands.
+  Task<Result<void>> wait_for_inherited_keys(KeyDigestList read_keys,
+                                             bool reads_locks);
 
   // Returns the time before which no restored store can start.
   TimePoint get_epoch_expiry() const;
-  // Waits until that time is in the future and the inherited commands can be
-  // revealed. After kMaxServerWait it fails with kSuspended, which members
-  // retry. Success implies that the term is active.
+  // Waits until that time is in the future. After kMaxServerWait it fails with
+  // kSuspended, which members retry. Success implies that the term is active.
   Task<Result<void>> wait_for_epoch_confirmation();
 
  private:
@@ -63,13 +68,22 @@ class WatermarkWaits {
     void settle_visibility();
   };
 
+  bool can_reveal_inherited_command(raft::LogPosition position) const;
+  // Sleeps for one interval of a wait that began at `start_time`. Once that has
+  // lasted kMaxServerWait, fails with kSuspended and `timeout_message`.
+  Task<Result<void>> sleep_before_poll(TimePoint start_time,
+                                       const char* timeout_message);
   Task<void> run_waits(std::shared_ptr<LeaderTerm> term);
   void settle_waits(uint64_t last_index);
   void reveal_unwritable_commands();
 
   LeaderTerm& term_;
   const ArrayWatermarkStore& store_;
-  raft::LogPosition inherited_position_;
+  // See RecentChanges.
+  raft::LogPosition last_inherited_position_;
+  raft::LogPosition unlisted_position_;
+  // The last change of each key, unless the watermark covered it at the start.
+  absl::flat_hash_map<KeyDigest, raft::LogPosition> inherited_positions_;
   TimePoint inheritance_time_;
   // In log order. run_waits() runs while it is not empty.
   std::deque<Wait> waits_;

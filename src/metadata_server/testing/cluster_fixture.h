@@ -43,7 +43,8 @@ class ClusterFixture : public testing::Test {
       config_.metadata_servers.push_back({name, name + ":1", "/log"});
     }
     SimulatedProcess& block = simulation_.start_process("block");
-    block.create_object<WatermarkServer>(block, key_, "volume", "block:1");
+    watermark_server_ =
+        &block.create_object<WatermarkServer>(block, key_, "volume", "block:1");
     for (size_t index = 0; index < kReplicaCount; ++index) {
       start_replica(index);
     }
@@ -162,6 +163,7 @@ class ClusterFixture : public testing::Test {
   Simulation simulation_{{.seed = get_test_seeds(1).front()}};
   std::array<SimulatedProcess*, kReplicaCount> replicas_{};
   TestCaller* administrator_ = nullptr;
+  WatermarkServer* watermark_server_ = nullptr;
 
  private:
   void start_replica(size_t index) {

@@ -21,20 +21,26 @@ class WatermarkServer {
     server_.listen(address).get_value();
   }
 
+  // While it is set, no raise becomes durable.
+  bool is_stalled = false;
+
  private:
   Task<Result<Reply<proto::BlockResponse>>> handle_request(
       const Principal& /*principal*/, proto::BlockRequest request,
       Buffer /*payload*/) {
     watermark_ = raft::merge_watermarks(
         watermark_, raft::decode_watermark(request.raise_watermark()));
+    if (!is_stalled) durable_watermark_ = watermark_;
     Reply<proto::BlockResponse> reply;
     *reply.message.mutable_watermark() = raft::encode_watermark(watermark_);
-    *reply.message.mutable_durable_watermark() = reply.message.watermark();
+    *reply.message.mutable_durable_watermark() =
+        raft::encode_watermark(durable_watermark_);
     co_return reply;
   }
 
   Server server_;
   raft::Watermark watermark_;
+  raft::Watermark durable_watermark_;
 };
 
 }  // namespace arenafs::metadata_server
