@@ -49,9 +49,16 @@ bool has_matching_entry(const fs::path& directory, const auto& predicate) {
 }
 
 // Only reads links, because stat would block on a paused mount.
-bool is_memory_file_open(const std::string& name) {
+bool is_memory_file_open_elsewhere(const std::string& name) {
+  // getpid() differs if /proc belongs to another PID namespace.
+  std::error_code link_error;
+  const fs::path own_id = fs::read_symlink("/proc/self", link_error);
   const fs::path target = fmt::format("/memfd:{} (deleted)", name);
   return has_matching_entry("/proc", [&](const fs::path& process_directory) {
+    const fs::path process_id = process_directory.filename();
+    if (process_id == own_id || process_id == "self" ||
+        process_id == "thread-self")
+      return false;
     return has_matching_entry(process_directory / "fd",
                               [&](const fs::path& link) {
                                 std::error_code error;
@@ -74,12 +81,15 @@ Result<NameLock> lock_member_name(const Config& config,
                            O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   const auto deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
   while (true) {
-    // The lock precedes its test, so that a concurrent command sees it.
+    // Both marks precede their tests, so that a concurrent command sees them.
     struct flock lock = make_machine_lock(F_RDLCK);
     fcntl(key_file.get(), F_OFD_SETLK, &lock);
-    if (!must_be_unused ||
-        (!has_machine_lock(key_file) && !is_memory_file_open(memory_file_name)))
-      break;
+    if (Descriptor memory_file(
+            memfd_create(memory_file_name.c_str(), MFD_CLOEXEC));
+        !must_be_unused || (!has_machine_lock(key_file) &&
+                            !is_memory_file_open_elsewhere(memory_file_name))) {
+      return NameLock{std::move(key_file), std::move(memory_file)};
+    }
     lock.l_type = F_UNLCK;
     fcntl(key_file.get(), F_OFD_SETLK, &lock);
     if (std::chrono::steady_clock::now() >= deadline) {
@@ -92,9 +102,6 @@ Result<NameLock> lock_member_name(const Config& config,
     std::this_thread::sleep_for(kPollInterval +
                                 std::chrono::milliseconds(getpid() % 16));
   }
-  return NameLock{
-      std::move(key_file),
-      Descriptor(memfd_create(memory_file_name.c_str(), MFD_CLOEXEC))};
 }
 
 }  // namespace arenafs
