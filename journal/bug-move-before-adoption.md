@@ -23,7 +23,23 @@ That fix had no guard. Logs of 0.1.0 are unaffected, because rules version 0 wit
 **Fix.** Under rules version 1, the state machine tracks those arenas outside its tables, and grants skip them. Rows and later rules are as in 0.3.0, so both versions reach the same state
 from every log whose grants 0.3.0 replays correctly.
 
-**What remains.** If 0.3.0 has already replayed such a log wrongly and has continued it, no replay can honor both versions. Unless a snapshot has replaced those entries, the later commits can now be refused instead.
-A snapshot between the first move and the grant also hides the arenas, as it did in 0.2.0.
+A snapshot between the first move and the grant hides the arenas, as it did in 0.2.0.
 
-**Test.** `MovesAroundAdoptionReplayWithTheirOriginalGrants`.
+**Test.** `MovesAroundAdoptionTest.ReplayGivesTheOriginalGrants`.
+
+## A log that 0.3.0 has continued (N234)
+
+Found by a reading of that fix, by a model.
+
+**Symptom.** If 0.3.0 has replayed such a log wrongly and has continued it, its commits name addresses that the corrected replay has not granted. 0.3.1 omitted them without a report.
+
+**Cause.** The log holds the request for a grant, and not its result. No replay can honor both versions, because both can have committed the same addresses. At the grant, the log does not tell
+which version has continued it: 0.3.0 and 0.3.1 write equal commands.
+
+**Fix.** A later commit tells, because a member commits only addresses of its grants. In a log with those two moves, the state machine records every range that a live member has been granted.
+At a refused commit of another address, the replica stops, and logs the remedy: a backup with the version that last served the volume, and a restore. A commit that arrives after the release of its grant does not stop it.
+No command changes its effect.
+
+**Tests.** `MovesAroundAdoptionTest`, whose log is composed by the test. The released programs were not run on such a log.
+
+**Cost.** Such a volume is down until that restore. The commits of 0.2.0 that 0.3.0 omitted stay lost.

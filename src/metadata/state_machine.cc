@@ -152,6 +152,7 @@ CommandOutcome StateMachine::apply_command(uint64_t log_index,
                   command.rules_version(),
                   command.state_size_limit()};
   outcome.result = dispatch_command(context, command);
+  replay_verifier_.record_command(*state_, command, outcome);
   return outcome;
 }
 

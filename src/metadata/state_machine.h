@@ -15,6 +15,7 @@
 #include "base/result.h"
 #include "metadata/command.pb.h"
 #include "metadata/effects.h"
+#include "metadata/replay_verifier.h"
 #include "protocol/metadata.pb.h"
 
 namespace arenafs::metadata {
@@ -90,6 +91,10 @@ class StateMachine {
   CommandOutcome apply_command(uint64_t log_index,
                                const proto::Command& command);
 
+  // Fails once a command has proved that its proposer had another state. No
+  // further command may be applied then.
+  Result<void> check_replay() const { return replay_verifier_.get_result(); }
+
   // The log index of the last command.
   uint64_t get_applied_index() const;
   bool is_initialized() const;
@@ -149,6 +154,7 @@ class StateMachine {
 
  private:
   std::shared_ptr<State> state_;
+  ReplayVerifier replay_verifier_;
 };
 
 }  // namespace arenafs::metadata

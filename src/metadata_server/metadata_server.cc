@@ -124,6 +124,7 @@ class MetadataServer::Implementation final : public raft::Application {
   Task<void> prepare_to_apply() override { return queries_.wait_for_readers(); }
 
   Result<void> check_command(std::string_view serialized) const override {
+    RETURN_IF_ERROR(state_.check_replay());
     return metadata::check_rules_version(serialized);
   }
 

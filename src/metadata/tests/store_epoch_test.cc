@@ -68,29 +68,79 @@ TEST_F(StoreEpochTest, MoveBeforeAdoptionKeepsTheIndexesConsistent) {
   EXPECT_TRUE(get_state().indexes == build_indexes(get_state()));
 }
 
-TEST_F(StoreEpochTest, MovesAroundAdoptionReplayWithTheirOriginalGrants) {
-  rules_version = 1;
-  const auto move_lun = [&](const std::string& name, uint64_t incarnation) {
-    return run_command("move_lun {server_name: '$' attested_incarnation: $}",
-                       name, incarnation);
-  };
-  const proto::Grant old_grant = acquire_grant();
-  begin_epoch(1);
-  ASSERT_EQ(move_lun("first", 0), kSuccess);
-  ASSERT_EQ(register_with_index(0, kBase), kSuccess);
-  sender = join_member("third");
-  const proto::Grant new_grant = acquire_grant();
-  const uint64_t incarnation = machine.find_lun(LunId{0})->incarnation();
-  ASSERT_EQ(move_lun("second", incarnation), kSuccess);
-  ASSERT_EQ(release_grant(new_grant), kSuccess);
-  ASSERT_EQ(confirm_lun(0), kSuccess);
-  ASSERT_EQ(run_command("release_lun {incarnation: $}", incarnation), kSuccess);
+// Version 0.2.0 has moved a LUN before and after its adoption. It keeps
+// withholding the arena of `old_grant`, and the replay of 0.3.0 does not.
+class MovesAroundAdoptionTest : public StoreEpochTest {
+ public:
+  void SetUp() override {
+    rules_version = 1;
+    const auto move_lun = [&](const std::string& name, uint64_t incarnation) {
+      return run_command("move_lun {server_name: '$' attested_incarnation: $}",
+                         name, incarnation);
+    };
+    old_grant = acquire_grant();
+    begin_epoch(1);
+    ASSERT_EQ(move_lun("first", 0), kSuccess);
+    ASSERT_EQ(register_with_index(0, kBase), kSuccess);
+    sender = join_member("third");
+    new_grant = acquire_grant();
+    // The arena of `old_grant` then has more free bytes, so 0.3.0 prefers it.
+    ASSERT_EQ(commit_file("first", new_grant.arena_address()), kSuccess);
+    const uint64_t incarnation = machine.find_lun(LunId{0})->incarnation();
+    ASSERT_EQ(move_lun("second", incarnation), kSuccess);
+    ASSERT_EQ(release_grant(new_grant), kSuccess);
+    ASSERT_EQ(confirm_lun(0), kSuccess);
+    ASSERT_EQ(run_command("release_lun {incarnation: $}", incarnation),
+              kSuccess);
+  }
 
-  // Version 0.2.0 kept withholding the other arena, and 0.3.0 did not.
+  ErrorCode commit_file(const std::string& name, uint64_t address) {
+    return write_extent(create_leased_file(name), 0, 100, address);
+  }
+
+  // Returns the first grant after an upgrade, before which 0.2.0 has given one.
+  proto::Grant acquire_grant_after_upgrade() {
+    acquire_grant();
+    rules_version = 2;
+    sender = join_member("fourth");
+    return acquire_grant();
+  }
+
+  proto::Grant old_grant;
+  proto::Grant new_grant;
+};
+
+TEST_F(MovesAroundAdoptionTest, ReplayGivesTheOriginalGrants) {
   EXPECT_EQ(acquire_grant().arena_address(), new_grant.arena_address());
   ASSERT_EQ(run_mutation("acquire_grant {}"), ErrorCode::kWouldBlock);
   rules_version = 2;
   EXPECT_EQ(acquire_grant().arena_address(), old_grant.arena_address());
+}
+
+TEST_F(MovesAroundAdoptionTest, CommitUnderAnotherReplayStopsThisOne) {
+  acquire_grant_after_upgrade();
+  // Version 0.3.0 has given the two grants in the other order.
+  ASSERT_EQ(commit_file("second", new_grant.arena_address() + kArenaSize / 2),
+            ErrorCode::kStaleGrant);
+  EXPECT_TRUE(machine.check_replay().has_error(ErrorCode::kFailedPrecondition));
+}
+
+TEST_F(MovesAroundAdoptionTest, DelayedCommitDoesNotStopTheReplay) {
+  const proto::Grant grant = acquire_grant_after_upgrade();
+  ASSERT_EQ(commit_file("second", grant.arena_address()), kSuccess);
+  ASSERT_EQ(release_grant(grant), kSuccess);
+  ASSERT_EQ(commit_file("third", grant.arena_address() + kArenaSize / 2),
+            ErrorCode::kStaleGrant);
+  EXPECT_FALSE(machine.check_replay().has_error());
+}
+
+TEST_F(StoreEpochTest, CommitWithoutGrantDoesNotStopAnUnambiguousReplay) {
+  const proto::Grant grant = acquire_grant();
+  sender = join_member("third");
+  ASSERT_EQ(
+      write_extent(create_leased_file("frame"), 0, 100, grant.arena_address()),
+      ErrorCode::kStaleGrant);
+  EXPECT_FALSE(machine.check_replay().has_error());
 }
 
 TEST_F(StoreEpochTest, NextEpochSkipsTheInodeIdsOfALongLog) {
