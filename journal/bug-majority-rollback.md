@@ -110,3 +110,20 @@ or no block server can write. Without a pending change, the watermark already do
 **Test.** `core/new_leader_reveals_unacknowledged_name`.
 
 **Cost.** If the leader changes while a mutation waits for a stalled array, every lookup waits with it, for at most 60 s. So it can after a snapshot was loaded, which counts as such a command.
+
+## That wait stopped all reads (N235)
+
+Found by an independent test of that fix, by a model.
+
+**Symptom.** After a leader change on an array whose writes stalled, one pending `mkdir` made reads of unrelated files wait, and give EIO.
+
+**Cause.** The new leader did not know the keys of its predecessor's commands.
+
+**Fix.** Every replica records the last 65,536 changed keys with their log positions. A new leader grants cache leases, and holds only the queries that read a key whose last change is above
+the durable watermark. A lock has no key, so a test of a lock still waits for every inherited command. The reclaim of an inode now waits too: 0.3.1 freed its space while a rollback could still undo the unlink.
+
+**Tests.** `regressions/leader_change_on_stalled_array_fails_lookups`, `InheritedCommandTest`, `RecentChangesTest`.
+
+**Cost.** 2 MiB per replica, and one hash per changed name. The time was not measured.
+
+**What remains.** N257: a snapshot lists no keys, so every query waits if the new leader has loaded one from above the durable watermark. So it does if more keys than that are pending.
