@@ -34,6 +34,12 @@ Task<Result<BufferList>> read_directly(Request request,
                                        const OpenHandle& handle,
                                        uint64_t offset, uint64_t length) {
   FileSystem& file_system = request.get_file_system();
+  const bool is_buffering = file_system.buffered_io.is_buffered(O_RDONLY);
+  // Such a kernel writes no dirty page back before a direct read.
+  if (is_buffering) {
+    CO_RETURN_IF_ERROR(co_await file_system.page_writer.write_back_pages(
+        handle.inode_id, request.get_context().pid, /*is_inode_locked=*/false));
+  }
   CO_RETURN_IF_ERROR(co_await file_system.page_writer.wait_for_deferred_pages(
       handle.inode_id));
   const std::function<bool()> is_killed = [request] {
@@ -44,11 +50,10 @@ Task<Result<BufferList>> read_directly(Request request,
       co_await file_system.client.read(handle.file, offset, length, is_killed));
   CO_RETURN_IF_ERROR(
       file_system.page_writer.check_lost_stores(handle.inode_id, handle.file));
-  const MappedReads::Read read{
-      .thread_id = request.get_context().pid,
-      .inode_id = handle.inode_id,
-      .offset = offset,
-      .does_mmap_drop_pages = !file_system.buffered_io.is_buffered(O_RDONLY)};
+  const MappedReads::Read read{.thread_id = request.get_context().pid,
+                               .inode_id = handle.inode_id,
+                               .offset = offset,
+                               .does_mmap_drop_pages = !is_buffering};
   CO_RETURN_IF_ERROR(co_await file_system.page_writer.prepare_direct_read(
       file_system.inspector, read, data));
   co_return std::move(data);
