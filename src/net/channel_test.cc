@@ -188,11 +188,13 @@ TEST_P(ChannelTest, ReturnsTheErrorOfTheHandler) {
   const CallResult result = call("fail");
   ASSERT_TRUE(result.has_error(ErrorCode::kBusy));
   EXPECT_EQ(result.get_error().message, "busy");
+  // A lost connection also gives kUnavailable.
+  const CallResult refusal = simulation_.run_task(
+      caller_,
+      channel_->call<Message>(ServiceId::kBlock, Message(), kNoDeadline));
+  ASSERT_TRUE(refusal.has_error(ErrorCode::kUnavailable));
   EXPECT_TRUE(
-      simulation_
-          .run_task(caller_, channel_->call<Message>(ServiceId::kBlock,
-                                                     Message(), kNoDeadline))
-          .has_error(ErrorCode::kUnavailable));
+      refusal.get_error().message.starts_with("the server has no service_id="));
 }
 
 TEST_P(ChannelTest, WaitingRequestsKeepTheirOrderAndBlockNoOther) {

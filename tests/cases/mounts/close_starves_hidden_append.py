@@ -11,6 +11,9 @@ import time
 from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
+# The time for which the write lease waits for the retry after a close.
+RETRY_TIMEOUT_SECONDS = 0.1
+
 
 def run_case() -> bool:
     libc = ctypes.CDLL(None, use_errno=True)
@@ -36,19 +39,25 @@ def run_case() -> bool:
         buffer = ctypes.create_string_buffer(b"a")
         vector = (ctypes.c_ulong * 2)(ctypes.addressof(buffer), 1)
         retry_counts = [0]
+        early_failure_count = 0
+        start_time = time.monotonic()
         while time.monotonic() < end_time:
+            previous_start_time, start_time = start_time, time.monotonic()
             if libc.pwritev2(descriptor, vector, 1, ctypes.c_long(0), os.RWF_APPEND) == 1:
                 retry_counts.append(0)
                 time.sleep(0.05)
             else:
                 assert ctypes.get_errno() == errno.EINTR, f"errno={ctypes.get_errno()}"
+                if retry_counts[-1]:
+                    duration = time.monotonic() - previous_start_time
+                    early_failure_count += duration < RETRY_TIMEOUT_SECONDS
                 retry_counts[-1] += 1
         for thread in threads:
             thread.join()
         os.close(descriptor)
-    print(f"{len(retry_counts)=} {max(retry_counts)=}")
-    # A retry that is delayed beside a close can fail again.
-    return max(retry_counts) > 4
+    print(f"{len(retry_counts)=} {max(retry_counts)=} {early_failure_count=}")
+    # Only a retry that is delayed beyond RETRY_TIMEOUT_SECONDS may fail again.
+    return early_failure_count > 0 or max(retry_counts) > 4
 
 
 if __name__ == "__main__":
