@@ -3,10 +3,9 @@ EIO, although its data fits.
 """
 
 import os
-import signal
 import time
 
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
 
 
 def write_file(path, size):
@@ -21,16 +20,18 @@ def get_free_size(path):
 
 
 def run_case():
-    with start_mounts("--size", "512M", mount_count=4) as (directory, a, _, *_):
+    with start_cluster(mounts=4, size="512M") as cluster:
+        # The default equals operation_timeout, so the hold could end just before the write fails.
+        cluster.set_timers(brake_hold="120s")
+        a = str(cluster.get_mount_path(0))
         write_file(a + "/old-frames", 420 * MIB)
         # Each mount keeps grants after it has written.
         for index in (1, 2, 3):
-            write_file(f"{directory}/mnt/{index}/frame-{index}", MIB)
+            write_file(cluster.get_mount_path(index) / f"frame-{index}", MIB)
         time.sleep(1)
-        # Two silent mounts are fenced after 6 s. The fences of three are held for 60 s.
+        # Two silent mounts are fenced after 6 s. The fences of three are held.
         for index in (1, 2) if IS_CONTROL else (1, 2, 3):
-            with open(f"{directory}/run/mount-{index}.pid") as file:
-                os.kill(int(file.read()), signal.SIGKILL)
+            cluster.kill(f"mount-{index}")
         free_size = get_free_size(a)
         size = free_size - 10 * MIB
         start_time = time.monotonic()
