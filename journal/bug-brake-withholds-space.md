@@ -21,3 +21,8 @@ and a write after its deletion gave EIO after 60.9 s. After a leader change, a m
 
 The hold now also ends for the expired members that a reclaim waits for, and a write that waits for room in a quota counts as a
 shortage. Test: `test_dead_readers_release_a_deleted_file`.
+
+## The strength of the first test
+
+The default `brake_hold` equals `operation_timeout`, so `held_fences_fail_other_writers` passed on 0.1.0, in its one run of an audit by a model.
+It now sets a hold of 120 s, and then failed there.

@@ -31,7 +31,7 @@ since `open_by_handle_at` needs one on the mount. The test is `names/file_handle
   A descriptor of its own mount would keep that alive for ever. Returning the alias for the real name would detach the mounts below the other node.
 - A handle that the mount never saw being issued (from a descriptor, or from another mount) and whose directory is cached escapes
   `WalkOrigins`. Recalls still invalidate its attributes, so only the pauses that affect `kernel_cache = "all"` matter.
-- Without thread IDs, a revalidation by another caller between the lookup and the request of an `rmdir` can still replace the last reply.
+- Without thread IDs, a revalidation by another caller between the lookup and the request of an `rmdir` can still replace the last reply (N272).
 
 ## Tests and cost
 

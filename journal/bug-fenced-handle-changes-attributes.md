@@ -33,6 +33,6 @@ test, by a model, showed that this failed `tool > frame` and, with the daemon in
 **Set-group-ID.** A write through a fenced descriptor failed, but first cleared that bit, as an independent test of the mounts, by a model, showed. The
 handle is now checked before the change.
 
-**Tests.** `fenced_write_clears_set_group_id`, `fenced_handle_changes_attributes`, `fenced_lock_holder_keeps_reading`, `fenced_handle_blocks_new_jobs` and `tests/faults/test_fenced_descriptors.py`.
+**Tests.** `fenced_write_clears_set_group_id`, `fenced_handle_changes_attributes`, `fenced_lock_holder_keeps_reading`, `fenced_handle_blocks_new_jobs`, `parallel_fenced_descriptors_deadlock` and `tests/faults/test_fenced_descriptors.py`.
 
 **Cost.** Without a fenced handle, one table entry for each lookup of an open file.

@@ -9,7 +9,7 @@
 **Failed attempts.** At first the next lock, open or `fstat` always dropped the pages again. An independent test, by a model, showed that this lost later reads into the mapping (the cases
 `stat_after_truncation_loses_read` and `lock_loses_direct_read_into_mapping`).
 
-**What remains.** An open or `fstat` during the truncation can return before the kernel has dropped the pages.
+**What remains.** An open or `fstat` during the truncation can return before the kernel has dropped the pages (N272).
 
 **Test.** The case `truncation_hides_remote_write_from_lock`.
 

@@ -23,5 +23,6 @@ The first read of each directory handle reads `/proc/PID/auxv`. Each ACL that th
 
 - The kernel refuses a new owner's `chmod` or `chown` without a request if the path needs no lookup (`cluster/stale_acl_and_owner`).
   A prototype polled the owners of all cached inodes, which only shortens the error, and broke the test that a cached walk is quiet.
-- A 32-bit program outside the daemon's PID namespace still gets 63-bit offsets.
-- A file that is open for writing while its directory moves into a quota, or while another mount moves it, keeps its allowance until its next commit.
+
+Two other remainders were fixed later: [32-bit programs outside the daemon's PID namespace](bug-permissions-not-rechecked.md), and
+[an open file that another mount moves into a quota](bug-quota-accounting.md).

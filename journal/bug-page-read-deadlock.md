@@ -10,4 +10,4 @@ reply, and the size is lowered afterwards. A system call gets EINTR, because it 
 
 **Test.** The case `page_read_deadlocks_with_resize`, in both kernel modes.
 
-**Cost.** The race still stalls both calls for 1 to 2 s. A caller that the daemon cannot inspect gets the error, and so SIGBUS.
+**Cost.** The race still stalls both calls for 1 to 2 s. A caller that the daemon cannot inspect gets the error, and so SIGBUS (N272).

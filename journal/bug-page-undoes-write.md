@@ -34,7 +34,12 @@ A copy that covers part of a page of a file with an `O_RDWR` handle gets EOPNOTS
 writer. Neither was measured. The refused copies share no extents.
 
 **What remains.** Without a lock, a store of the value that a stale page already has is invisible, so another mount's write of
-that byte in the preceding second wins. A copy can still discard a store if the file's first `O_RDWR` open and that store both happen during the copy.
+that byte in the preceding second wins. A copy can still discard a store if the file's first `O_RDWR` open and that store both happen during the copy (N271).
+
+## A page that is loaded during a direct write
+
+`fuse_direct_io` (`fs/fuse/file.c`) drops such a page after the write only on kernels with a later patch. 0.1.0 relied on that from Linux 6.6 on.
+`BufferedIo::complete_direct_write` now drops the range on every kernel. The tested kernels from 6.6 on have the patch, so no test shows the difference.
 
 ## Partial updates of a page without a copy
 

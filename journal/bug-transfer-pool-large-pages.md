@@ -9,3 +9,5 @@
 
 **Test.** `TransferPoolTest.KeepsLargePagesThatOverlapAnAcquiredSlot` gives the pool a page size of 64 KiB, and checks that the
 shared pages are left alone. No kernel with such pages was run.
+
+**Cost.** Those resident pages, and none with pages of 4 KiB.

@@ -4,8 +4,8 @@
 
 **Cause.** A truncation discarded the [base](bug-page-undoes-write.md) of the new last page, so its writeback replaced every byte.
 
-**Fix.** The base is kept, and zeroed from the new size on, as the kernel does with the page. A page whose copy has been evicted is
-still written whole.
+**Fix.** The base is kept, and zeroed from the new size on, as the kernel does with the page. A page whose copy has been evicted needed
+[another fix](bug-page-undoes-write.md#partial-updates-of-a-page-without-a-copy).
 
 **Test.** `regressions/truncation_undoes_remote_write`.
 

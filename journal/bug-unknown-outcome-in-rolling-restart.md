@@ -18,3 +18,5 @@ of a `rename` and its request, made the second loss likely. It was not tested al
 Its remainder is the ESTALE of `rename` in N25.
 
 **Test.** `test_restart_every_server_in_turn`, which still accepts no unknown outcome.
+
+**Cost.** None: this analysis changed no code.

@@ -12,4 +12,6 @@ the old size, and was removed too.
 
 **Tests.** The cases `exited_opener_keeps_old_size` and `container_mount_keeps_old_size`.
 
-**What remains.** If the lock's caller is outside the daemon's PID namespace, the store is still lost unless the program calls `fstat` after its lock. The second case shows that.
+**Cost.** That repeated refresh. It was not measured.
+
+A lock's caller outside the daemon's PID namespace, as in the second case, needed [another fix](bug-stale-kernel-size.md#a-daemon-that-cannot-open-its-inodes-part-of-n56).

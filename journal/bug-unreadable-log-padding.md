@@ -12,3 +12,5 @@ An unreadable block directly after the last valid record can hold an acknowledge
 a transient error would then leave an only replica incomplete.
 
 **Test.** `tools/unreadable_log_padding_blocks_start`.
+
+**Cost.** A start reads a segment with such an error a second time, block by block. It was not measured.
