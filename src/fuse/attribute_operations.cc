@@ -273,18 +273,26 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   const absl::Cleanup extension_ender = [&] {
     file_system.page_writer.get_known_sizes().end_extension(inode_id);
   };
+  using Proof = TruncationProofs::Proof;
+  const Proof proof = file_system.truncation_proofs.consume_proof(inode_id);
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     file_system.truncations.record_change(inode_id, request.get_context().pid);
-    const proto::SetAttributes update = make_update(node, values, fields);
-    CO_RETURN_IF_ERROR(
-        co_await reject_fenced_descriptor(request, inode_id, update));
+    if (fields == 0 && proof == Proof::kRemovalAfterTwoQueries) {
+      // Only the token has caused this request.
+      action = TruncationAction::kSkip;
+    } else {
+      const proto::SetAttributes update = make_update(node, values, fields);
+      CO_RETURN_IF_ERROR(
+          co_await reject_fenced_descriptor(request, inode_id, update));
+    }
     CO_RETURN_IF_ERROR(
         co_await file_system.page_writer.get_known_sizes().revalidate_size(
             inode_id));
   } else {
     if (file == nullptr) file_system.kernel_inodes.expect_truncation(node);
-    CO_ASSIGN_OR_RETURN(action, co_await check_truncation(
-                                    request, inode_id, values.st_size, info));
+    CO_ASSIGN_OR_RETURN(
+        action, co_await check_truncation(request, inode_id, values.st_size,
+                                          info, proof != Proof::kNone));
     CO_ASSIGN_OR_RETURN(
         needs_revalidation,
         co_await file_system.page_writer.get_known_sizes().prepare_extension(

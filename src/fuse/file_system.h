@@ -27,6 +27,7 @@
 #include "fuse/short_offsets.h"
 #include "fuse/sync_barrier.h"
 #include "fuse/truncation_filter.h"
+#include "fuse/truncation_proofs.h"
 #include "fuse/walk_origins.h"
 #include "fuse/writeback_barrier.h"
 #include "system/system_runtime.h"
@@ -163,6 +164,7 @@ class FileSystem {
   PageWriter page_writer{runtime, client, pages, writeback};
   MappingOwner mapping_owner{runtime, client};
   TruncationFilter truncations;
+  TruncationProofs truncation_proofs;
   BufferedIo buffered_io{runtime, pages, page_writer, kernel_inodes};
 
  private:

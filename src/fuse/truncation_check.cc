@@ -5,10 +5,14 @@
 #include <algorithm>
 #include <array>
 
+#include "fuse/operations.h"
+
 namespace arenafs::fuse {
 namespace {
 
 constexpr Duration kInspectionTimeout = 3s;
+// Most SETATTR requests follow their REMOVEXATTR sooner.
+constexpr Duration kRevocationDelay = 2ms;
 // io_uring leaves each truncation to a worker.
 constexpr auto kWriteCalls = std::to_array<int64_t>(
     {SYS_io_submit, SYS_io_uring_enter, SYS_write, SYS_pwrite64, SYS_writev,
@@ -20,9 +24,20 @@ bool is_write_call(const SystemCall& call) {
          std::ranges::count(kWriteCalls, call.number) > 0;
 }
 
-}  // namespace
+// A token would add three requests to each buffered write, and its SETATTR
+// would change the kernel's size after an append has chosen its offset.
+bool can_issue_token(FileSystem& file_system, InodeId inode_id) {
+  const auto has_buffered_writes = [](const OpenHandle* handle) {
+    return handle->is_buffered && handle->can_dirty_pages;
+  };
+  return file_system.is_open(inode_id) &&
+         file_system.truncations.has_inode(inode_id) &&
+         std::ranges::none_of(file_system.get_handles(inode_id),
+                              has_buffered_writes);
+}
 
-Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
+Task<Result<void>> prepare_unproven_truncation(Request request,
+                                               fuse_ino_t node) {
   FileSystem& file_system = request.get_file_system();
   TruncationFilter& truncations = file_system.truncations;
   KernelInodes& inodes = file_system.kernel_inodes;
@@ -57,11 +72,48 @@ Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node) {
   co_return {};
 }
 
+}  // namespace
+
+Task<Result<size_t>> prepare_truncation(Request request, fuse_ino_t node,
+                                        size_t capacity) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id = get_inode_id(node);
+  const bool is_hidden = request.get_context().pid == 0;
+  if (is_hidden && TruncationProofs::is_token(capacity)) {
+    file_system.truncation_proofs.cancel_token(inode_id, capacity);
+    co_return size_t{0};
+  }
+  if (is_hidden && capacity == 0 && can_issue_token(file_system, inode_id)) {
+    file_system.kernel_inodes.record_set_id_check(node);
+    const Result<std::string> value = co_await read_extended_attribute(
+        file_system.client, inode_id, kCapabilityName);
+    if (value.has_error(ErrorCode::kNoAttribute)) {
+      co_return file_system.truncation_proofs.issue_token(inode_id);
+    }
+    if (value.has_error()) co_return value.get_error();
+  }
+  CO_RETURN_IF_ERROR(co_await prepare_unproven_truncation(request, node));
+  co_return size_t{0};
+}
+
+Task<void> revoke_unused_proof(FileSystem& file_system, fuse_ino_t node) {
+  co_await file_system.runtime.sleep_for(kRevocationDelay);
+  if (file_system.truncation_proofs.has_removal(get_inode_id(node))) {
+    // It sends another REMOVEXATTR under the lock, which consumes the proof.
+    co_await file_system.kernel_inodes.pass_lock(node);
+  }
+}
+
 Task<Result<TruncationAction>> check_truncation(Request request,
                                                 InodeId inode_id, uint64_t size,
-                                                const fuse_file_info& info) {
+                                                const fuse_file_info& info,
+                                                bool has_proof) {
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
+  if (has_proof && thread_id == 0 &&
+      !file_system.truncations.find_failure_id(inode_id)) {
+    co_return TruncationAction::kApply;
+  }
   const bool had_size =
       file_system.truncations.find_size(inode_id, thread_id) == size;
   const bool is_requested = file_system.truncations.consume_check(

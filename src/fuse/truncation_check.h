@@ -6,8 +6,15 @@
 
 namespace arenafs::fuse {
 
-// Call it for each GETXATTR of security.capability.
-Task<Result<void>> prepare_truncation(Request request, fuse_ino_t node);
+inline constexpr std::string_view kCapabilityName = "security.capability";
+
+// Call it for each GETXATTR of kCapabilityName. Returns a token of
+// TruncationProofs to send as the attribute's size, or zero for a plain reply.
+Task<Result<size_t>> prepare_truncation(Request request, fuse_ino_t node,
+                                        size_t capacity);
+// Call it after the reply to a REMOVEXATTR that TruncationProofs has recorded.
+// Ends the proof if its caller releases the inode's lock without a SETATTR.
+Task<void> revoke_unused_proof(FileSystem& file_system, fuse_ino_t node);
 
 enum class TruncationAction {
   kApply,
@@ -23,6 +30,7 @@ enum class TruncationAction {
 // the call.
 Task<Result<TruncationAction>> check_truncation(Request request,
                                                 InodeId inode_id, uint64_t size,
-                                                const fuse_file_info& info);
+                                                const fuse_file_info& info,
+                                                bool has_proof);
 
 }  // namespace arenafs::fuse

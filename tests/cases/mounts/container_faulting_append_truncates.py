@@ -3,8 +3,10 @@
 The daemon gets no WRITE before that rollback. The control leaves the getxattr out.
 """
 
+import contextlib
 import errno
 import os
+import struct
 
 from case_calls import read_file, try_call, write_file
 from case_faults import restart_mount_with_prefix
@@ -12,15 +14,20 @@ from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from failed_io_uring_append_truncates import submit_write
 
 
-def is_data_lost(has_intermediate_size: bool, is_unreachable: bool = False) -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
+def is_data_lost(has_intermediate_size: bool, is_unreachable: bool = False,
+                 has_buffered_handle: bool = False, has_capability: bool = False) -> bool:
+    with start_cluster(mounts=2, size="64M") as cluster, contextlib.ExitStack() as handles:
         prefix = ("setpriv", "--bounding-set=-dac_read_search") if is_unreachable else ()
         restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+        if has_buffered_handle:
+            handles.enter_context(open(a, "r+b"))
         if is_unreachable:
             b = b.rename(b.with_suffix(".old"))
             write_file(b, b"record")
+        if has_capability:
+            os.setxattr(b, "security.capability", struct.pack("5I", 0x2000000, 1, 0, 0, 0))
         if not IS_CONTROL:
             try_call(os.getxattr, descriptor, "security.capability")
         if has_intermediate_size:

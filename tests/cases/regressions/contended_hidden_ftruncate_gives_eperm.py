@@ -4,6 +4,7 @@ No write fails, and the daemon has every capability. The control keeps the calle
 """
 
 import collections
+import contextlib
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
@@ -27,13 +28,14 @@ def truncate_and_append(path: Path) -> list[str]:
     return outcomes
 
 
-def run_case() -> bool:
+def run_case(has_buffered_handle: bool = False) -> bool:
     with start_cluster(mounts=2, size="256M") as cluster:
         if not IS_CONTROL:
             restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
         paths = [mount / "log" for mount in cluster.get_mount_paths()]
         write_file(paths[0], b"")
-        with ThreadPoolExecutor(4) as executor:
+        handle = open(paths[0], "r+b") if has_buffered_handle else contextlib.nullcontext()
+        with handle, ThreadPoolExecutor(4) as executor:
             counts = collections.Counter(sum(executor.map(truncate_and_append, paths * 2), []))
     print(dict(counts))
     return set(counts) != {"ok"}

@@ -1,0 +1,8 @@
+"""As container_faulting_append_truncates_renamed_log, if the file has security.capability (P1)."""
+
+from case_setup import run_and_exit
+from container_faulting_append_truncates import is_data_lost
+
+if __name__ == "__main__":
+    run_and_exit(lambda: is_data_lost(has_intermediate_size=False, is_unreachable=True,
+                                      has_capability=True))
