@@ -53,10 +53,10 @@ An independent test, by a model, found more losses after EFAULT:
 
 From the code, N220 also remains after a `getxattr` by a visible thread that cannot be inspected, and for a rollback that is delayed beyond those 100 ms.
 
-**Still open** if no refresh reaches the file: EPERM (N166, `container_truncation_of_renamed_log_gives_eperm`), and the loss after EFAULT (N220, `container_faulting_append_truncates_renamed_log`).
+**Left open** until the tokens below, if no refresh reaches the file: EPERM (N166, `container_truncation_of_renamed_log_gives_eperm`), and the loss after EFAULT (N220, `container_faulting_append_truncates_renamed_log`).
 Refusing every earlier size there was rejected on paper: a plain `ftruncate` would fail until the next lookup of the file, and also after each refresh by name that times out.
 
-## EPERM without a failed write (N166, open)
+## EPERM without a failed write (N166)
 
 **Found by** an independent test of the client, by a model. Two hidden threads on A and two threads on B repeat `ftruncate` to 0, 100 or 200 bytes and an append of 100 bytes.
 In 24 runs, 30 to 50 of A's 300 truncations gave EPERM. 0.3.0 gives none, so this is a regression of the fixes above. The case is `contended_hidden_ftruncate_gives_eperm`.
@@ -71,4 +71,35 @@ The kernel then caches its own offset plus the length, which is not the file's s
 |---|---|
 | Apply it, as 0.3.0 does | A rollback erases B's closed data (`faulting_append_beside_getxattr_truncates`) |
 | Succeed without a mutation | `ftruncate` reports a size that the file may never have had |
-| EPERM | A false error, and the file is unchanged. This answer stays |
+| EPERM | A false error, and the file is unchanged. This answer stays for a SETATTR without the proof below |
+
+## A proof of `ftruncate` (N166, N220)
+
+**Fix.** `TruncationProofs` makes the two calls send different requests. It answers a hidden caller's query for the size of an absent `security.capability` with a positive token.
+`cap_inode_need_killpriv` (security/commoncap.c) takes that as an attribute to remove. Under the inode's lock, `notify_change` (fs/attr.c) then repeats the query, and `setattr_prepare` sends a REMOVEXATTR,
+which the daemon answers without a mutation. The SETATTR that follows is applied. A rollback has no such prefix, and a query that gets a token records no check that a rollback could consume.
+
+- `getxattr` never returns a token, because `cap_inode_getsecurity` always requests the value too. That request has the token as its capacity, and cancels it.
+- `fallocate` and `copy_file_range` send the same prefix and an empty SETATTR, which gets no mutation.
+- SIGKILL can end a call between the REMOVEXATTR and the SETATTR. If the proof is unused after 2 ms, a daemon thread passes the inode's lock, which ends it.
+
+**Tests.** `contended_hidden_ftruncate_gives_eperm`, `container_truncation_of_renamed_log_gives_eperm` and `container_faulting_append_truncates_renamed_log` passed 20 of 20 runs.
+`tests/posix/test_truncation_proofs.py` checks the other calls, and `faulting_append_beside_buffered_handle_truncates` the earlier mechanism.
+
+**Cost.** A hidden `ftruncate` sends two more requests, and `fallocate` and `copy_file_range` three. In three alternating runs at a load average above 100 on 32 cores, the medians of 300 calls were:
+
+| Call | 0.3.1 | With tokens |
+|---|---|---|
+| `ftruncate` | 4.5 to 5.7 ms | 2.7 to 4.0 ms |
+| `fallocate` | 2.3 to 3.8 ms | 3.0 to 3.4 ms |
+| `copy_file_range` | 2.7 to 3.8 ms | 3.4 to 4.0 ms |
+
+From the code, a hidden `removexattr` of the absent attribute gives 0 instead of ENODATA while another call holds a token, and `chown(-1, -1)` then keeps the change time.
+
+**Still open.** Without a token, the earlier mechanism decides.
+
+| Case | Reason | Test |
+|---|---|---|
+| Before Linux 6.6, a file with a handle whose writes use the page cache (N166) | Each such write sends the same query. Its empty SETATTR would change the kernel's size after an append has chosen its offset | `contended_ftruncate_of_buffered_file_gives_eperm` |
+| A file that has `security.capability` (N220) | The reply must have the real size | `container_faulting_append_truncates_file_with_capability` |
+| A rollback after EFAULT that follows a killed call's REMOVEXATTR, before the daemon has passed the lock (N220) | No request reports the end of that call | None; from the code |

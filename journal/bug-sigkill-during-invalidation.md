@@ -24,3 +24,6 @@ which takes any signal as fatal if `/proc` does not show the thread, so a handle
 **Test.** `cluster/killed_reader_waits_for_array`. **Cost.** A waiting direct read wakes five times a second.
 
 **Open.** Page READs, callers that `/proc` does not show, and calls that wait for writes (`cluster/killed_writer_waits_for_array`).
+
+**Failed attempt.** A prototype answered an FSYNC with EINTR once its caller was killed, and left the commit running. The case still failed in both runs, because the process waits in the `write` before it, also for a whole block.
+From the code, ending that request too would only move the wait if an earlier write was accepted: the exit closes the file, and that FLUSH waits for the commit before it releases the process's locks.

@@ -30,7 +30,7 @@ waits for FUSE, now wait for a paused daemon. Before Linux 5.16, a read-only rem
 
 | Case | Basis |
 |---|---|
-| Stores to mappings (`suspects/syncfs_misses_mapped_stores`) | No request reports a store, and `syncfs` does not wait for the pages that it sends. A marker would have to be dirty for as long as a file is mapped |
+| Stores to mappings (`suspects/syncfs_misses_mapped_stores`) | No request reports a store, and `syncfs` does not wait for the pages that it sends. See the prototype below |
 | The daemon dies before the commit (`suspects/syncfs_misses_killed_daemon`) | `writeback_sb_inodes` (`fs/fs-writeback.c`) drops the result of `__writeback_single_inode`, and only a page's error reaches `s_wb_err` |
 | A daemon without `CAP_SYS_ADMIN` or `CAP_DAC_READ_SEARCH`, or after a lazy unmount | It has no clone, or cannot open a marker. A descriptor of the mount itself would fail `umount`, or keep a detached mount for ever |
 
@@ -47,3 +47,15 @@ waits for FUSE, now wait for a paused daemon. Before Linux 5.16, a read-only rem
 The maintainer accepted `FUSE_HAS_SYNCFS` on 25 August 2026 ("fuse: allow FUSE_SYNCFS for privileged userspace servers"). With that patch, `fuse_new_init` offers the flag
 if the daemon opened `/dev/fuse` with `CAP_SYS_ADMIN` in the initial user namespace, and `process_init_reply` then sets `fc->sync_fs`.
 That replaces the markers once a kernel with it can be tested. `WritebackBarrier` calls `syncfs` itself, so the handler must ignore the daemon's own threads.
+
+## A prototype for stores to mappings
+
+It kept a marker dirty while any file with an `O_RDWR` handle had pages. Unless the stack of the kernel's flusher showed a background writeback, the marker's SETATTR
+called `PageWriter::write_back_pages` for each such file in turn. `suspects/syncfs_misses_mapped_stores` and `test_syncfs.py` passed in one run on Linux 7.3. It was not landed, because it harms programs that never call `syncfs`:
+
+| Effect | Measurement, three runs each |
+|---|---|
+| The daemon must open a file to wait for its pages. That breaks a write lease of `F_SETLEASE` whose holder it cannot find, and the SETATTR names no process to search | With the opening thread ended, a second `mmap` of another file sent the holder SIGIO, which is fatal by default, in 3 runs. Without the prototype it did in none |
+| The daemon's own `syncfs`, which that `mmap` causes, looks the same. It holds the mount's writeback until every mapped file has been opened and closed | With 300 clean mappings, `syncfs` took 1.0 to 2.0 s. A repeated round of 16 MiB of stores and an `mmap` took 0.21 to 0.78 s instead of 0.14 to 0.17 s |
+
+Ignoring the daemon's own call would miss a program's concurrent one, and any `syncfs` would still send that signal. An invalidation needs no open, but detaches the pages that a direct read has pinned. Neither was built.

@@ -1,4 +1,4 @@
-"""An fsync that waits for a dead block server ignores SIGKILL until operation_timeout (N35)."""
+"""A write that waits for a dead block server ignores SIGKILL until operation_timeout (N35)."""
 
 import time
 
