@@ -87,6 +87,7 @@ class MetadataServer::Implementation final : public raft::Application {
     replica_options.min_snapshot_log_size = options_.min_snapshot_log_size;
     replica_options.segment_size = options_.segment_size;
     replica_options.log_cache_size = options_.log_cache_size;
+    replica_options.state_size_limit = options_.state_size_limit;
     replica_ = std::make_unique<raft::Replica>(
         runtime_, std::move(replica_options), cluster_key_, server_,
         watermark_store_, *this);
@@ -182,7 +183,6 @@ class MetadataServer::Implementation final : public raft::Application {
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
                                          watermark_store_, state_,
                                          options_.max_keys_per_session);
-    term_->proposer.set_state_size_limit(options_.state_size_limit);
     term_->watermark_waits.inherit_commands(recent_changes_);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));

@@ -41,8 +41,8 @@ Result<uint64_t> Proposer::propose_command(proto::Command& command) {
   if (is_abandoned_) return make_not_leader_error();
   command.set_wall_time_ns(runtime_.get_wall_time_ns());
   command.set_rules_version(metadata::kRulesVersion);
-  command.set_state_size_limit(state_size_limit_);
-  warn_if_state_full();
+  command.set_state_size_limit(replica_.compute_state_size_limit());
+  warn_if_state_full(command.state_size_limit());
   if (!state_.is_initialized()) {
     std::string& entropy = *command.mutable_entropy();
     entropy.resize(metadata::kEntropySize);
@@ -66,18 +66,18 @@ Result<uint64_t> Proposer::propose_command(proto::Command& command) {
 }
 
 // An application sees only ENOSPC, which does not name the cause.
-void Proposer::warn_if_state_full() {
+void Proposer::warn_if_state_full(uint64_t state_size_limit) {
   constexpr Duration kWarningInterval = 60s;
-  if (state_size_limit_ == 0) return;
+  if (state_size_limit == 0) return;
   const uint64_t size = metadata::compute_state_size(*state_.get_state());
-  if (size < state_size_limit_ || runtime_.get_time() < next_warning_time_) {
+  if (size < state_size_limit || runtime_.get_time() < next_warning_time_) {
     return;
   }
   next_warning_time_ = runtime_.get_time() + kWarningInterval;
   spdlog::warn(
       "the metadata has size={} and limit={}, so new files fail with ENOSPC: "
       "delete files, or give the replicas more memory",
-      size, state_size_limit_);
+      size, state_size_limit);
 }
 
 bool Proposer::has_pending_link(InodeId inode_id) const {

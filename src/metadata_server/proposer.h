@@ -29,9 +29,6 @@ class Proposer {
            const metadata::StateMachine& state)
       : runtime_(runtime), replica_(replica), state_(state) {}
 
-  // See metadata/size_limit.h.
-  void set_state_size_limit(uint64_t limit) { state_size_limit_ = limit; }
-
   // Adds the wall time to `command`, proposes it without suspending, and waits
   // until it is applied.
   //
@@ -65,7 +62,7 @@ class Proposer {
     Condition finished;
   };
 
-  void warn_if_state_full();
+  void warn_if_state_full(uint64_t state_size_limit);
 
   Runtime& runtime_;
   raft::Replica& replica_;
@@ -75,7 +72,6 @@ class Proposer {
   // The log index and the inode of each recent link, in log order.
   std::deque<std::pair<uint64_t, InodeId>> links_;
   uint64_t last_index_ = 0;
-  uint64_t state_size_limit_ = 0;
   TimePoint next_warning_time_{};
   bool is_abandoned_ = false;
 };

@@ -46,6 +46,9 @@ struct ReplicaOptions {
   uint64_t log_cache_size = 64 * kMiB;
   // Bounds the entries that are not yet both applied and durable.
   uint64_t max_backlog_size = 256 * kMiB;
+  // The size of the application's state that fits this replica. Zero means no
+  // limit.
+  uint64_t state_size_limit = 0;
 };
 
 }  // namespace arenafs::raft

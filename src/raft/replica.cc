@@ -248,6 +248,7 @@ class Replica::Implementation {
       co_await write_completed_.wait(deadline);
       core.refresh_response(request, response);
     }
+    response.set_state_size_limit(context.options.state_size_limit);
     co_return std::move(reply);
   }
 
@@ -303,6 +304,25 @@ bool Replica::is_leader_healthy() const {
 bool Replica::is_log_verified() const {
   const std::optional<Core>& core = implementation_->context.core;
   return core && !core->get_state().unverified_position;
+}
+
+uint64_t Replica::compute_state_size_limit() const {
+  const ReplicaContext& context = implementation_->context;
+  const uint64_t own_limit = context.options.state_size_limit;
+  const CoreState& state = context.core->get_state();
+  const Configuration& group = state.get_configuration();
+  std::vector<uint64_t> lower_limits;
+  for (int index = 0; index < group.replicas_size(); ++index) {
+    const uint64_t limit = implementation_->transport.get_state_size_limit(
+        group.replicas(index).name());
+    if (state.is_voter(index) && limit != 0 && limit < own_limit) {
+      lower_limits.push_back(limit);
+    }
+  }
+  const size_t minority_count = state.voter_count - state.get_majority();
+  if (lower_limits.size() <= minority_count) return own_limit;
+  std::ranges::sort(lower_limits);
+  return lower_limits[minority_count];
 }
 
 uint64_t Replica::get_watermark_index() const {

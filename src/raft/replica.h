@@ -109,6 +109,10 @@ class Replica {
   // lower one. It can be below the commit index. Zero unless is_leader().
   uint64_t get_watermark_index() const;
 
+  // The highest ReplicaOptions::state_size_limit that this replica and a
+  // majority of the voters reach. An unknown limit counts as sufficient.
+  uint64_t compute_state_size_limit() const;
+
   // The bytes of the entries that are not yet both applied and durable here.
   uint64_t get_backlog_size() const;
   uint64_t get_applied_index() const;

@@ -54,6 +54,8 @@ Task<void> Transport::run_peer_request(PeerRequest request) {
                                      : call_peer(request);
   const Result<wire::Response> response = co_await task;
   if (request.message.has_heartbeat() && !response.has_error()) {
+    state_size_limits_[request.get_member().name()] =
+        response.get_value().state_size_limit();
     // After the peer's power loss, calls on the old connection only time out.
     Peer& peer = get_peer(request);
     const uint64_t incarnation = response.get_value().incarnation();

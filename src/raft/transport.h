@@ -24,6 +24,11 @@ class Transport {
     return exclusion_message_;
   }
   void clear_exclusion() { exclusion_message_.clear(); }
+  // From the last answered heartbeat to the replica `name`, or zero.
+  uint64_t get_state_size_limit(const std::string& name) const {
+    const auto entry = state_size_limits_.find(name);
+    return entry == state_size_limits_.end() ? 0 : entry->second;
+  }
 
  private:
   // Heartbeats and votes never queue behind entries and snapshots.
@@ -48,6 +53,8 @@ class Transport {
   AddressOverrides addresses_;
   // By address.
   std::map<std::string, Peer> peers_;
+  // By name.
+  std::map<std::string, uint64_t> state_size_limits_;
   std::string exclusion_message_;
 };
 

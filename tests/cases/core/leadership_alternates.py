@@ -10,7 +10,7 @@ from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD, Proxy, ProxyGroup, ProxyLoop
 
 
-def run_case():
+def run_case(duration_seconds: int = 30) -> bool:
     """--control leaves the block server connected."""
     with start_cluster(mounts=2, size="1G") as cluster:
         loop = ProxyLoop()
@@ -27,11 +27,11 @@ def run_case():
         mount_proxy.set_policy(BLACK_HOLE)
         if not IS_CONTROL:
             proxies.set_policy(BLACK_HOLE)
-        time.sleep(30)
+        time.sleep(duration_seconds)
         probe.stop_calls()
         count = sum(cluster.read_log(name).count("handing over")
                     for name in cluster.get_names("metadata-"))
-        print(f"{count} handovers in 30 s")
+        print(f"{count} handovers in {duration_seconds} s")
         ProxyGroup([*proxies, mount_proxy]).set_policy(FORWARD)
         return count > 2
 

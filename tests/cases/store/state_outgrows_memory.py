@@ -13,8 +13,8 @@ VALUE = bytes(64 * KIB)
 ATTRIBUTES_PER_FILE = 3
 
 
-def restart_replicas(cluster, memory_limit: int) -> None:
-    names = cluster.get_names("metadata-")
+def restart_replicas(cluster, memory_limit: int, first_index: int = 0) -> None:
+    names = cluster.get_names("metadata-")[first_index:]
     cluster.kill(*names, signal_number=signal.SIGTERM)
     for name in names:
         with open(cluster.directory / "log" / f"{name}.log", "a") as log:
@@ -26,10 +26,10 @@ def restart_replicas(cluster, memory_limit: int) -> None:
     cluster.wait_until_writable(0)
 
 
-def fill_store(mount) -> int | None:
-    """Returns the first errno, or None after MEMORY_LIMIT bytes of attributes."""
+def fill_store(mount, max_size: int = MEMORY_LIMIT) -> int | None:
+    """Returns the first errno, or None after `max_size` bytes of attributes."""
     try:
-        for index in range(MEMORY_LIMIT // len(VALUE) // ATTRIBUTES_PER_FILE):
+        for index in range(max_size // len(VALUE) // ATTRIBUTES_PER_FILE):
             (mount / str(index)).mkdir()
             for attribute_index in range(ATTRIBUTES_PER_FILE):
                 os.setxattr(mount / str(index), f"user.{attribute_index}", VALUE)

@@ -1,0 +1,7 @@
+"""A follower with less memory than the two other replicas aborts as the metadata grows (N39)."""
+
+from case_setup import run_and_exit
+from smaller_followers_stop_store import run_case
+
+if __name__ == "__main__":
+    run_and_exit(lambda: run_case(first_smaller_index=2))
