@@ -34,6 +34,7 @@ class CopyVerifier {
     accepts_missing_extents_ = true;
     finding_.reset();
   }
+  bool accepts_missing_extents() const { return accepts_missing_extents_; }
 
  private:
   Task<Result<void>> verify_pages(proto::MetadataRequest request);

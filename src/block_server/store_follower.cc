@@ -288,6 +288,12 @@ Task<Result<void>> StoreFollower::register_lun() {
   last_error_message_.clear();
   incarnation_ = response.get_value().lun().incarnation();
   CO_RETURN_IF_ERROR(co_await reserved_area_.acquire_ownership());
+  if (copy_verifier_.accepts_missing_extents()) {
+    // The next start then verifies no earlier extent. After an error the LUN is
+    // still readable, and that start only needs another acceptance.
+    std::ignore = co_await reserved_area_.store_seen_index(
+        incarnation_, runtime_.get_time() + kCallTimeout);
+  }
   is_registered_ = true;
   is_move_target_ = false;
   co_return {};
