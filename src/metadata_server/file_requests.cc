@@ -120,17 +120,27 @@ std::optional<InodeId> find_contended_inode(const LeaderTerm& term,
   return inode_id;
 }
 
+// Also after `deadline`, a request waits for up to kMaxOvertakingDelay while
+// its proposal would take the lease before the head of the queue.
 Task<void> wait_for_write_lease(LeaderTerm& term, Generation generation,
                                 InodeId inode_id, TimePoint deadline) {
-  while (term.is_active() && term.runtime.get_time() < deadline) {
+  constexpr Duration kMaxOvertakingDelay = kMaxServerWait / 2;
+  const TimePoint final_deadline = deadline + kMaxOvertakingDelay;
+  while (term.is_active() && term.runtime.get_time() < final_deadline) {
     const std::optional<metadata::WriteLease> lease =
         term.state.find_write_lease(inode_id);
     if (lease.has_value() ? lease->generation == generation
                           : term.lease_queue.is_first(inode_id, generation)) {
       break;
     }
+    const bool is_overdue = term.runtime.get_time() >= deadline;
+    if (is_overdue && lease.has_value() &&
+        !term.proposer.has_pending_release(inode_id)) {
+      break;
+    }
     term.advance_handover(inode_id);
-    co_await term.write_lease_changed.wait_for_key(inode_id, deadline);
+    co_await term.write_lease_changed.wait_for_key(
+        inode_id, is_overdue ? final_deadline : deadline);
   }
 }
 

@@ -55,6 +55,37 @@ TEST_F(FileRequestTest, RecallIsSentBeforeTheCommitAndRepeatedAtTheApply) {
   EXPECT_EQ(second_.notices.size(), 2U);
 }
 
+TEST_F(FileRequestTest, TimedOutLeaseRequestDoesNotOvertakeTheQueue) {
+  const proto::MutationResult file = create_file(first_, "log");
+  const uint64_t inode_id = file.attributes().inode_id();
+  const auto request_lease = [&](TestMember& member) {
+    return start_mutation(member, "acquire_write_lease <inode_id: {}>",
+                          inode_id);
+  };
+  auto head_response = request_lease(second_);
+  simulation_.advance_clock(500ms);
+  const auto later_response = request_lease(third_);
+  ASSERT_THAT(wait_for_response(head_response),
+              HasErrorCode(ErrorCode::kWouldBlock));
+  head_response = request_lease(second_);
+
+  // The later request times out between the release's proposal and its commit.
+  simulation_.advance_clock(300ms);
+  for (const MetadataServerConfig& server : config_.metadata_servers) {
+    simulation_.get_disk(server.name).stall();
+  }
+  start_mutation(
+      first_, "commit <inode_id: {} lease_epoch: {} release_write_lease: true>",
+      inode_id, file.lease_epoch());
+  simulation_.advance_clock(400ms);
+  for (const MetadataServerConfig& server : config_.metadata_servers) {
+    simulation_.get_disk(server.name).resume();
+  }
+  EXPECT_FALSE(wait_for_response(head_response).has_error());
+  EXPECT_THAT(wait_for_response(later_response),
+              HasErrorCode(ErrorCode::kWouldBlock));
+}
+
 TEST_F(FileRequestTest, OnlyAQueryUnderACacheLeaseNeedsNoHeartbeatRound) {
   const std::string leader_name = get_leader().get_machine_name();
   look_up_name(first_, "a");

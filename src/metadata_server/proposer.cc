@@ -56,11 +56,11 @@ Result<uint64_t> Proposer::propose_command(proto::Command& command) {
   }
   if (position.has_error()) return position.get_error();
   last_index_ = position.get_value().index;
-  while (!links_.empty() && links_.front().first <= state_.get_applied_index())
-    links_.pop_front();
-  if (command.mutation().has_link()) {
-    links_.emplace_back(last_index_,
-                        InodeId{command.mutation().link().inode_id()});
+  const proto::Mutation& mutation = command.mutation();
+  if (mutation.has_link()) {
+    record_last_command(links_, InodeId{mutation.link().inode_id()});
+  } else if (mutation.commit().release_write_lease()) {
+    record_last_command(releases_, InodeId{mutation.commit().inode_id()});
   }
   return last_index_;
 }
@@ -80,11 +80,29 @@ void Proposer::warn_if_state_full(uint64_t state_size_limit) {
       size, state_size_limit);
 }
 
-bool Proposer::has_pending_link(InodeId inode_id) const {
+void Proposer::record_last_command(InodeCommands& commands,
+                                   InodeId inode_id) const {
   const uint64_t applied_index = state_.get_applied_index();
-  return std::ranges::any_of(links_, [&](const auto& link) {
-    return link.second == inode_id && link.first > applied_index;
+  while (!commands.empty() && commands.front().first <= applied_index) {
+    commands.pop_front();
+  }
+  commands.emplace_back(last_index_, inode_id);
+}
+
+bool Proposer::has_pending_command(const InodeCommands& commands,
+                                   InodeId inode_id) const {
+  const uint64_t applied_index = state_.get_applied_index();
+  return std::ranges::any_of(commands, [&](const auto& command) {
+    return command.second == inode_id && command.first > applied_index;
   });
+}
+
+bool Proposer::has_pending_link(InodeId inode_id) const {
+  return has_pending_command(links_, inode_id);
+}
+
+bool Proposer::has_pending_release(InodeId inode_id) const {
+  return has_pending_command(releases_, inode_id);
 }
 
 }  // namespace arenafs::metadata_server

@@ -47,6 +47,8 @@ class Proposer {
 
   // Whether such a command gives the inode a name.
   bool has_pending_link(InodeId inode_id) const;
+  // Whether such a commit releases the inode's write lease.
+  bool has_pending_release(InodeId inode_id) const;
 
   // Must receive every command of execute_command() that is applied.
   void complete_command(AppliedCommand applied);
@@ -62,6 +64,12 @@ class Proposer {
     Condition finished;
   };
 
+  // The log index and the inode of recent commands, in log order.
+  using InodeCommands = std::deque<std::pair<uint64_t, InodeId>>;
+
+  void record_last_command(InodeCommands& commands, InodeId inode_id) const;
+  bool has_pending_command(const InodeCommands& commands,
+                           InodeId inode_id) const;
   void warn_if_state_full(uint64_t state_size_limit);
 
   Runtime& runtime_;
@@ -69,8 +77,8 @@ class Proposer {
   const metadata::StateMachine& state_;
   // In log order. Each lives in the frame of its execute_command().
   std::deque<Proposal*> proposals_;
-  // The log index and the inode of each recent link, in log order.
-  std::deque<std::pair<uint64_t, InodeId>> links_;
+  InodeCommands links_;
+  InodeCommands releases_;
   uint64_t last_index_ = 0;
   TimePoint next_warning_time_{};
   bool is_abandoned_ = false;
