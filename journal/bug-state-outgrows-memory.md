@@ -19,3 +19,14 @@ resident size can exceed the estimate after one kind of row was deleted and anot
 **Tests.** `store/state_outgrows_memory`, `SizeLimitTest`.
 
 **Cost.** The estimate takes pages as two thirds full, so a volume can be refused before its memory is used up.
+
+## Followers with less memory
+
+**Symptom.** With two followers of 256 MiB, both aborted with `std::bad_alloc` under a larger leader, and the mount gave EIO.
+
+**Fix.** A replica states its limit in an optional field of its replies. The leader writes into each command the highest limit that it and a majority of the voters reach. A replica of an earlier version states none, and counts as large enough.
+
+**Tests.** `store/smaller_followers_stop_store`, which fails with 0.3.1.
+
+**What remains.** A minority with less memory aborts (`store/single_smaller_follower_aborts`). The least limit of all replicas would prevent that. It was not chosen, because one small replica would then make every write give ENOSPC,
+where the group now only loses that replica. The freed pages of a table have had no attempt, and have no test.

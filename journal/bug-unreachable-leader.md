@@ -23,6 +23,9 @@ Found by an independent history test, by a model.
 - If a block server reached only one replica and the mounts only the others, the leadership alternated every 3 s. A replica that has
   handed over for the mounts' sake now reports no searching block servers for 60 s (`core/leadership_alternates`). The cycle remains, with
   one stall of about 4 s per minute, because only a new term shows whether the mounts reach that replica again.
+  `core/leadership_alternates_each_minute` shows it, with 4 handovers in 75 s.
+- A prototype kept the backoff until a mount had probed that replica. It had 2 handovers in 75 s. But mounts probe only while a call is overdue:
+  45 s after their path had returned, the leader was still one that the block server did not reach. That turns a periodic stall into a lasting outage of its LUNs, so it was dropped.
 
 ## Lost replies (N163)
 
