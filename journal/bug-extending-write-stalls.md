@@ -9,7 +9,8 @@ the drop of a new page that the write itself had locked. That wait comes from `4
 
 **Fix.** The wait ends after 20 ms. `drop_replaced_pages` completes the drop: it awaits the pages below the write's last one, and `check_last_page` decides whether the write can have locked that.
 
-**Cost.** Such a write takes 20 to 40 ms longer than others. In 12 runs of the finder's load on a busy machine, the longest took 0.12 s.
+**Cost.** Such a write takes 20 to 40 ms longer than others. In 12 runs of the finder's load on a busy machine, the longest took 0.12 s. On emulated Linux 6.1.197, the longest of 340 took 0.91 s,
+and the writes of the test at most 0.30 s. In 145 random sequences beside other calls, one `pwrite` still took 1.0 s. It was not traced; `BufferedIo::wait_for_readers` has that timeout too.
 
 **Known only from reading.** `check_last_page` cannot tell a locked page from an invalidation whose thread has not run for 20 ms. An unlocked store of zero to another mount's new bytes
 in that page is lost until it has.

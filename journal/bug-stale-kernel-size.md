@@ -103,14 +103,31 @@ An unlocked store of zero above the known size is now always lost, where other v
 | `append_after_remote_truncation_is_zeroed` | The reply to such a SETATTR can lower the known size |
 | `extension_beside_fault_zeroes_remote_append` | The kernel zeroes after the reply to a truncation or `fallocate`, so those bytes stay volatile for other threads until the next revalidation |
 
-The last row has a cost: for up to 1 s after such a call, another thread's unlocked store of zero to the other mount's new bytes is lost.
+The last row has a cost: for up to 1 s after such a call, another thread's unlocked store of zero to the other mount's new bytes is lost
+(`zero_store_from_other_thread_is_lost`, open under N56).
 
 **Open as N213.** With a truncation on B before its appends, that test's random load zeroed records in 4 of 174 files. Lowering the known size for each reply with a newer data version
 left 1 of 153, and merging every volatile page then 0 of 270. That is too few to call it fixed. `append_after_remote_truncation_is_zeroed` has that load, and usually passes.
 
-**Open as N214.** The size rises before a volatile page is dropped, so `sendfile` can return its zeros (`sendfile_returns_zeros_for_local_append`). 0.3.0 returns them too. No fix was tried.
+**Known only from reading.** Later volatile pages can evict the record of a page. Four scripts of an independent test, by a model, did not show a loss from that. A prototype kept one flag for each page,
+and failed a writeback with a new zero after such an eviction. It passed the stress tests, but was rejected: it would also refuse a header's own store of zero.
 
-**Known only from reading.** Later volatile pages can evict the record of a page.
+## `sendfile` returns the zeros of volatile bytes (N214)
+
+**Cause.** The size rose before a volatile page was dropped, and `sendfile` takes no page lock. 0.3.0 returns those zeros too.
+
+**Fix for a direct write on the same mount.** If the file has had a writeback, `KnownSizes::raise_kernel_size` first drops the volatile pages, and a READ that would load them again waits for up to 10 ms.
+
+| Build | Wrong reads in each file of `sendfile_returns_zeros_for_local_append` | Files with wrong reads, without that case's pauses |
+|---|---|---|
+| Before | 293 to 734 | Not run |
+| Only the drop | 0 in 32 files | 5 of 32 |
+| The drop and the wait | The case passed 20 of 20 runs | 0 of 32 |
+
+**Cost.** Such a write can wait twice for a READ, and so take about 20 ms longer.
+
+**Still open.** The notification that raises the size then waits for the READ's page, so the READ needs that timeout, which a busy machine can exceed. The file's first writeback is not covered either.
+After another mount's append, any reply with attributes raises the size (`sendfile_returns_zeros_for_remote_append`, 5 of 12 files). Nothing was built for that.
 
 ## A store that repeats a stale byte (the rest of N56)
 

@@ -55,9 +55,21 @@ void PageBases::record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
   }
 }
 
+void PageBases::pin_copy(uint64_t file_id, uint64_t offset) {
+  const Key key{file_id, offset / page_size_};
+  const Buffer* copy = find_copy(key);
+  Pin pin{key.second, copy != nullptr ? *copy : Buffer()};
+  std::vector<Pin>& pins = pins_[file_id];
+  std::erase_if(pins, [&](const Pin& other) {
+    return other.page_index == pin.page_index;
+  });
+  if (pins.size() == kMaxPinCount) pins.erase(pins.begin());
+  pins.push_back(std::move(pin));
+}
+
 bool PageBases::needs_copy(uint64_t file_id, uint64_t offset) {
   const uint64_t page_index = offset / page_size_;
-  return copies_.find({file_id, page_index}) == nullptr &&
+  return find_copy({file_id, page_index}) == nullptr &&
          find_checksum(file_id, page_index).value_or(kUnknownChecksum) !=
              kUnknownChecksum;
 }
@@ -90,8 +102,7 @@ void PageBases::record_writeback(uint64_t file_id, uint64_t offset,
   complete_update(file_id, offset, pages);
   const uint64_t last_position = round_down(pages.size(), page_size_);
   if (last_position < pages.size() &&
-      copies_.find({file_id, (offset + last_position) / page_size_}) ==
-          nullptr) {
+      find_copy({file_id, (offset + last_position) / page_size_}) == nullptr) {
     set_base(file_id, (offset + last_position) / page_size_,
              copy_range({Buffer::copy_from(pages.subspan(last_position))},
                         /*offset=*/0, page_size_));
@@ -104,7 +115,7 @@ void PageBases::begin_update(uint64_t file_id, uint64_t offset,
        index * page_size_ < offset + length; ++index) {
     const bool is_whole = offset <= index * page_size_ &&
                           (index + 1) * page_size_ <= offset + length;
-    if (is_whole || copies_.find({file_id, index}) != nullptr) {
+    if (is_whole || find_copy({file_id, index}) != nullptr) {
       set_checksum(file_id, index, kUnknownChecksum);
     }
     if (const Buffer* bytes = volatile_bytes_.find({file_id, index})) {
@@ -125,7 +136,7 @@ void PageBases::complete_update(uint64_t file_id, uint64_t offset,
         data.first(std::min<uint64_t>(data.size(), page_size_ - page_offset));
     if (part.size() == page_size_) {
       set_base(file_id, page_index, Buffer::copy_from(part));
-    } else if (const Buffer* base = copies_.find({file_id, page_index})) {
+    } else if (const Buffer* base = find_copy({file_id, page_index})) {
       std::ranges::copy(part, base->data() + page_offset);
       set_base(file_id, page_index, *base);
     }
@@ -151,7 +162,7 @@ Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
     const uint64_t length = std::min(page_size_, pages.size() - position);
     std::byte* const page = merged.data() + position;
     restore_volatile_bytes({file_id, page_index}, {page, length}, current_page);
-    if (const Buffer* base = copies_.find({file_id, page_index})) {
+    if (const Buffer* base = find_copy({file_id, page_index})) {
       for (uint64_t index = 0; index < length; ++index) {
         if (page[index] == base->data()[index]) {
           page[index] = current_page.data()[index];
@@ -175,6 +186,20 @@ Result<Buffer> PageBases::merge_stores(uint64_t file_id, uint64_t offset,
   return merged;
 }
 
+PageBases::Pin* PageBases::find_pin(const Key& key) {
+  const auto entry = pins_.find(key.first);
+  if (entry == pins_.end()) return nullptr;
+  const auto pin =
+      std::ranges::find(entry->second, key.second, &Pin::page_index);
+  return pin == entry->second.end() ? nullptr : &*pin;
+}
+
+const Buffer* PageBases::find_copy(const Key& key) {
+  if (const Buffer* copy = copies_.find(key)) return copy;
+  const Pin* pin = find_pin(key);
+  return pin == nullptr || pin->copy.empty() ? nullptr : &pin->copy;
+}
+
 std::optional<uint32_t> PageBases::find_checksum(uint64_t file_id,
                                                  uint64_t page_index) {
   const auto* group = checksums_.find({file_id, page_index / kGroupPageCount});
@@ -187,7 +212,7 @@ void PageBases::restore_volatile_bytes(const Key& key, MutableByteSpan page,
                                        const Buffer& current) {
   const Buffer* loaded = volatile_bytes_.find(key);
   if (loaded == nullptr) return;
-  const Buffer* base = copies_.find(key);
+  const Buffer* base = find_copy(key);
   for (uint64_t index = 0; index < page.size(); ++index) {
     const std::byte loaded_byte = loaded->data()[index];
     if (page[index] == std::byte{0} && loaded_byte != std::byte{0} &&
@@ -199,6 +224,7 @@ void PageBases::restore_volatile_bytes(const Key& key, MutableByteSpan page,
 
 void PageBases::set_base(uint64_t file_id, uint64_t page_index, Buffer base) {
   set_checksum(file_id, page_index, compute_page_checksum(base.get_span()));
+  if (Pin* pin = find_pin({file_id, page_index})) pin->copy = base;
   // An aligned allocation can waste as much again.
   copies_.insert({file_id, page_index}, std::move(base), 2 * page_size_);
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -33,6 +34,10 @@ class PageBases {
   void record_pages(uint64_t file_id, uint64_t offset, uint64_t length,
                     const BufferList& data,
                     uint64_t volatile_offset = UINT64_MAX);
+  // Keeps the page's present or next copy from eviction until unpin_copies().
+  // A file keeps its last two pins, which are for the ends of one update.
+  void pin_copy(uint64_t file_id, uint64_t offset);
+  void unpin_copies(uint64_t file_id) { pins_.erase(file_id); }
   // Whether the page has only a checksum, which no partial update can follow.
   bool needs_copy(uint64_t file_id, uint64_t offset);
   // Takes `current`, the file's bytes in the page, as the copy if they match
@@ -63,7 +68,16 @@ class PageBases {
   using Key = std::pair<uint64_t, uint64_t>;
   static constexpr size_t kGroupPageCount = 128;
   using ChecksumGroup = std::array<uint32_t, kGroupPageCount>;
+  static constexpr size_t kMaxPinCount = 2;
 
+  struct Pin {
+    uint64_t page_index = 0;
+    // Empty while the page has no copy.
+    Buffer copy;
+  };
+
+  Pin* find_pin(const Key& key);
+  const Buffer* find_copy(const Key& key);
   // Returns nothing if it was evicted, or no page near it has a base.
   std::optional<uint32_t> find_checksum(uint64_t file_id, uint64_t page_index);
   // Copies `current` to `page` where that has a zero for a volatile byte.
@@ -79,6 +93,8 @@ class PageBases {
   LruCache<Key, std::shared_ptr<ChecksumGroup>> checksums_;
   // By file and page index. The other bytes of each page are zeros.
   LruCache<Key, Buffer> volatile_bytes_;
+  // By file, oldest first.
+  absl::flat_hash_map<uint64_t, std::vector<Pin>> pins_;
 };
 
 }  // namespace arenafs::fuse

@@ -85,6 +85,21 @@ TEST_F(PageBasesTest, RestoredCopyFollowsTruncation) {
   EXPECT_EQ(merge_stores("SbcdSf", "abcdeW"), "SbcdSW");
 }
 
+TEST_F(PageBasesTest, PinnedCopyOutlastsEvictionDuringTruncation) {
+  for (const bool is_restored : {false, true}) {
+    record_pages("abcdefg");
+    if (is_restored) evict_copies(100);
+    bases_.pin_copy(kFileId, kPageSize);
+    if (is_restored) bases_.restore_copy(kFileId, kPageSize, make_data("efg"));
+    evict_copies(100);
+    bases_.zero_page_end(kFileId, /*offset=*/6);
+    bases_.unpin_copies(kFileId);
+    evict_copies(100);
+    EXPECT_TRUE(bases_.needs_copy(kFileId, kPageSize));
+    EXPECT_EQ(merge_stores("abcdSf", "abcdef"), "abcdSf");
+  }
+}
+
 TEST_F(PageBasesTest, ConflictOutlastsPartialUpdates) {
   record_pages("abcdefg");
   evict_copies(100);

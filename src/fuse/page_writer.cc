@@ -86,6 +86,7 @@ Task<void> PageWriter::remove_handle(InodeId inode_id, FileHandle* handle) {
   if (!file->handles.empty()) co_return;
   held_pages_.forget_pages(inode_id);
   known_sizes_.remove_inode(inode_id);
+  bases_.unpin_copies(file->file_id);
   if (file->base_version) --loaded_file_count_;
   files_.erase(inode_id);
 }
@@ -148,7 +149,9 @@ Task<Result<void>> PageWriter::prepare_direct_read(CallInspector& inspector,
 Task<void> PageWriter::prepare_partial_page(InodeId inode_id, uint64_t offset) {
   const std::shared_ptr<File> file = find_file(inode_id);
   const uint64_t page_offset = round_down(offset, page_size_);
-  if (!file || offset == page_offset || check_handles(*file).has_error() ||
+  if (!file || offset == page_offset) co_return;
+  bases_.pin_copy(file->file_id, page_offset);
+  if (check_handles(*file).has_error() ||
       !bases_.needs_copy(file->file_id, page_offset)) {
     co_return;
   }
@@ -178,7 +181,9 @@ void PageWriter::begin_buffered_write(InodeId inode_id, uint64_t offset,
 void PageWriter::complete_buffered_write(InodeId inode_id, uint64_t offset,
                                          ByteSpan data) {
   const std::shared_ptr<File> file = find_file(inode_id);
-  if (file) bases_.complete_update(file->file_id, offset, data);
+  if (!file) return;
+  bases_.complete_update(file->file_id, offset, data);
+  bases_.unpin_copies(file->file_id);
 }
 
 void PageWriter::record_refused_write(
@@ -202,6 +207,7 @@ void PageWriter::record_truncation(InodeId inode_id, uint64_t size) {
   known_sizes_.record_truncation(inode_id, size);
   if (!file || size % page_size_ == 0) return;
   bases_.zero_page_end(file->file_id, size);
+  bases_.unpin_copies(file->file_id);
 }
 
 Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
@@ -209,6 +215,7 @@ Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
   const std::shared_ptr<File> file = find_file(inode_id);
   CHECK(file, "writeback of inode_id={} without a mappable handle", inode_id);
   file->has_written_pages = true;
+  known_sizes_.record_writeback(inode_id);
   mark_buffered_writes(*file, offset, data.size());
   check_refused_writes(file);
   barrier_.begin_write(inode_id);

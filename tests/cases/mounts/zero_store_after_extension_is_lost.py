@@ -20,7 +20,8 @@ CALLS: dict[str, Callable[[int], object]] = {
 }
 
 
-def count_lost_bytes(path_a: str, path_b: str, make_call: Callable[[int], object]) -> int:
+def count_lost_bytes(path_a: str, path_b: str, make_call: Callable[[int], object],
+                     store_bytes: Callable[[int, bytes, int], object] = ctypes.memmove) -> int:
     """The control calls fstat before the store."""
     write_file(path_a, b"h" * HEADER_SIZE)
     descriptor = os.open(path_a, os.O_RDWR)
@@ -31,7 +32,7 @@ def count_lost_bytes(path_a: str, path_b: str, make_call: Callable[[int], object
     make_call(descriptor)
     if IS_CONTROL:
         os.fstat(descriptor)
-    ctypes.memmove(address + HEADER_SIZE, RECORD, len(RECORD))
+    store_bytes(address + HEADER_SIZE, RECORD, len(RECORD))
     assert libc.msync(address, FILE_SIZE, MS_SYNC) == 0
     libc.munmap(address, FILE_SIZE)
     os.close(descriptor)
