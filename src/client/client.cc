@@ -355,8 +355,8 @@ Task<Result<proto::Attributes>> Client::set_attributes(
       CO_RETURN_IF_ERROR(client.begin_write(*handle));
     }
   }
-  CO_RETURN_IF_ERROR(
-      check_truncation(client, inode_id, mutation.set_attributes().size()));
+  CO_RETURN_IF_ERROR(co_await check_truncation(
+      client, operation, inode_id, mutation.set_attributes().size()));
   const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
   CO_ASSIGN_OR_RETURN(
       proto::MutationResult result,

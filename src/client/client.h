@@ -166,6 +166,8 @@ class Client {
   Result<void> check_generation(const FileHandle* handle) const;
   // Fails if a writable `handle` has lost writes, or was fenced.
   static Result<void> check_lost_writes(const FileHandle* handle);
+  // Fails if a read through any `handle` would miss its own dropped writes.
+  static Result<void> check_readable(const FileHandle* handle);
   // Whether a write of `handle` has failed, so that it accepts no more.
   static bool has_write_error(const FileHandle* handle);
   // Records that stores to a mapping of `handle`, at or above `offset`, will
@@ -174,7 +176,9 @@ class Client {
                             const Error& error);
   // Makes this client's writes to the file durable and visible to every member.
   // `is_closing`, or the handle's first call, also releases the write lease.
-  Task<Result<void>> flush_file(FileHandle* handle, bool is_closing);
+  // With `is_inherited`, the process that opened `handle` gets no result.
+  Task<Result<void>> flush_file(FileHandle* handle, bool is_closing,
+                                bool is_inherited = false);
   // Commits the write that preceded it, for O_SYNC. A failure counts as one of
   // that write, which may still be committed, and so must not be repeated.
   Task<Result<void>> flush_write(FileHandle* handle);

@@ -55,8 +55,8 @@ Task<Result<void>> commit_change(ClientComponents& client, FileHandle& handle,
       is_hole ? client.begin_deallocation(handle) : client.begin_write(handle));
   // The hole can replace data whose new copy was dropped.
   if (is_hole) {
-    CO_RETURN_IF_ERROR(
-        check_truncation(client, handle.inode->id, kMaxFileSize));
+    CO_RETURN_IF_ERROR(co_await check_truncation(
+        client, operation, handle.inode->id, kMaxFileSize));
   }
   commit.set_inode_id(to_integer(handle.inode->id));
   *commit.mutable_modification_time() =
@@ -122,8 +122,7 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
     components_->failures.report_failed_read(handle->inode->id,
                                              result.get_error());
   }
-  // The handle's own writes may be missing from the result.
-  if (handle->is_writable) CO_RETURN_IF_ERROR(check_handle_intact(*handle));
+  CO_RETURN_IF_ERROR(check_own_writes(*handle));
   co_return std::move(result);
 }
 
@@ -149,7 +148,7 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
     const bool can_be_short_count = handle->has_written && !handle->write_error;
     handle->write_error = result.get_error();
     record_returned_error(*components_, *handle, result.get_error(),
-                          can_be_short_count);
+                          /*is_certain=*/!can_be_short_count);
   }
   if (!result.has_error()) handle->has_written = true;
   co_return std::move(result);
@@ -161,6 +160,10 @@ Result<void> Client::check_lost_writes(const FileHandle* handle) {
   return writer.get_last_failure();
 }
 
+Result<void> Client::check_readable(const FileHandle* handle) {
+  return check_own_writes(*handle);
+}
+
 bool Client::has_write_error(const FileHandle* handle) {
   return handle->write_error.has_value();
 }
@@ -170,6 +173,8 @@ void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
   handle->inode->writer->record_damage(
       error, offset,
       std::max(handle->write_version, handle->reader.get_max_write_version()));
+  components_->losses.mark_mapped_stores(handle->inode->id);
+  handle->inode->has_dropped_pages = true;
   if (!std::exchange(handle->is_failed_close_reported, true)) {
     components_->failures.report_failure(handle->inode->id, error);
   }
@@ -202,6 +207,7 @@ Task<Result<uint64_t>> Client::copy_range(
   CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(*target));
   CO_RETURN_IF_ERROR(
       co_await client.commit_pending_writes(operation, source->inode->id));
+  CO_RETURN_IF_ERROR(check_own_writes(*source));
   proto::Mutation mutation;
   proto::CopyRange& request = *mutation.mutable_copy_range();
   request.set_source_id(to_integer(source->inode->id));
@@ -232,6 +238,7 @@ Task<Result<uint64_t>> Client::seek_file(FileHandle* handle, uint64_t offset,
                       components_->begin_operation(*handle));
   CO_RETURN_IF_ERROR(co_await components_->commit_pending_writes(
       operation, handle->inode->id));
+  CO_RETURN_IF_ERROR(check_own_writes(*handle));
   co_return co_await handle->reader.seek(operation, offset, is_hole);
 }
 

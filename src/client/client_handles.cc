@@ -145,14 +145,16 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
   co_return add_handle(client, operation, inode, mode, result.attributes());
 }
 
-Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing) {
+Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing,
+                                      bool is_inherited) {
   Result<void> result =
       co_await flush_handle(*components_, *handle, is_closing);
   // The exit of a process discards the result of its close. A lack of space
   // counts anyway, because renames must work on a full array.
-  if (result.has_error() &&
+  if (result.has_error() && !is_inherited &&
       (!is_closing || result.has_error(ErrorCode::kNoSpace))) {
-    record_returned_error(*components_, *handle, result.get_error());
+    record_returned_error(*components_, *handle, result.get_error(),
+                          /*is_certain=*/!is_closing);
   }
   // The writer reports the data that it drops, whichever handle wrote it.
   if (result.has_error() && is_closing &&
@@ -195,7 +197,10 @@ Task<Result<void>> Client::close_file(FileHandle* handle) {
   auto& counts = handle->inode->writable_handle_counts;
   if (handle->is_writable && --counts[handle->failure_count] == 0) {
     counts.erase(handle->failure_count);
-    if (counts.empty()) handle->inode->writer->set_file_open(false);
+    if (counts.empty()) {
+      handle->inode->writer->set_file_open(false);
+      handle->inode->has_dropped_pages = false;
+    }
   }
   client.handles.erase(handle);
   client.divide_memory();

@@ -22,11 +22,44 @@ std::optional<WriteLoss> find_unnoticed_loss(ClientComponents& client,
   return loss;
 }
 
+// The same for a writer that may not have received the error.
+std::optional<WriteLoss> find_uncertain_loss(ClientComponents& client,
+                                             InodeId inode_id) {
+  const std::shared_ptr<OpenInode> inode = client.inodes.find(inode_id);
+  const bool has_writer = (inode && inode->has_dropped_pages) ||
+                          has_failed_handle(client, inode_id);
+  std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
+  if (loss && (loss->is_report_certain || !has_writer)) loss.reset();
+  return loss;
+}
+
 Task<Result<std::optional<WriteLoss>>> read_loss(ClientComponents& client,
                                                  Operation operation,
                                                  InodeId inode_id) {
   std::optional<WriteLoss> loss = find_unnoticed_loss(client, inode_id);
   if (loss) co_return std::move(loss);
+  // After a later write, dropped stores are returned one last time.
+  loss = find_uncertain_loss(client, inode_id);
+  CO_ASSIGN_OR_RETURN(
+      std::optional<WriteLoss> current_loss,
+      co_await client.losses.revalidate_loss(operation, inode_id));
+  if (!current_loss && loss && loss->has_mapped_stores) current_loss = loss;
+  co_return std::move(current_loss);
+}
+
+// Returns the loss of mapped stores, whose handles need not be open, unless the
+// file was written again or a truncation to `size` only accepts its contents.
+Task<Result<std::optional<WriteLoss>>> read_store_loss(ClientComponents& client,
+                                                       Operation operation,
+                                                       InodeId inode_id,
+                                                       uint64_t size) {
+  const std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
+  if (!loss || !loss->has_mapped_stores || size <= loss->first_offset) {
+    co_return std::optional<WriteLoss>();
+  }
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await client.read_attributes(operation, inode_id));
+  if (attributes.size() == size) co_return std::optional<WriteLoss>();
   co_return co_await client.losses.revalidate_loss(operation, inode_id);
 }
 
@@ -40,12 +73,17 @@ Result<void> check_handle_intact(const FileHandle& handle) {
   return writer->get_last_failure();
 }
 
+Result<void> check_own_writes(const FileHandle& handle) {
+  if (!handle.is_writable) return {};
+  return check_handle_intact(handle);
+}
+
 void record_returned_error(ClientComponents& client, const FileHandle& handle,
-                           const Error& error, bool can_be_short_count) {
+                           const Error& error, bool is_certain) {
   const Result<void> intact = check_handle_intact(handle);
   if (handle.is_writable && intact.has_error(error.code)) {
     client.losses.mark_reported(handle.inode->id);
-    handle.inode->is_loss_report_uncertain = can_be_short_count;
+    if (is_certain) client.losses.mark_report_certain(handle.inode->id);
   }
 }
 
@@ -82,17 +120,23 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
   co_return std::optional<Error>(loss->cause);
 }
 
-Result<void> check_truncation(ClientComponents& client, InodeId inode_id,
-                              uint64_t size) {
-  const std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
-  if (!loss || size <= loss->first_offset ||
-      !has_failed_handle(client, inode_id)) {
-    return {};
+Task<Result<void>> check_truncation(ClientComponents& client,
+                                    Operation operation, InodeId inode_id,
+                                    uint64_t size) {
+  std::optional<WriteLoss> loss;
+  if (!find_uncertain_loss(client, inode_id)) {
+    CO_ASSIGN_OR_RETURN(
+        loss, co_await read_store_loss(client, operation, inode_id, size));
   }
-  const bool was_report_uncertain = std::exchange(
-      client.inodes.find(inode_id)->is_loss_report_uncertain, false);
-  if (loss->is_reported && !was_report_uncertain) return {};
-  return loss->cause;
+  // It can have been recorded during the wait.
+  if (!loss) loss = find_uncertain_loss(client, inode_id);
+  if (!loss || loss->is_report_certain || size <= loss->first_offset) {
+    co_return {};
+  }
+  if (!find_unnoticed_loss(client, inode_id)) {
+    client.losses.mark_report_certain(inode_id);
+  }
+  co_return loss->cause;
 }
 
 }  // namespace arenafs

@@ -8,11 +8,14 @@ namespace arenafs {
 
 // Returns the cause if data was dropped while `handle` was open.
 Result<void> check_handle_intact(const FileHandle& handle);
+// The same if `handle` is writable. Call it for each result that depends on the
+// contents, from which the handle's own writes can be missing.
+Result<void> check_own_writes(const FileHandle& handle);
 
-// Records that a call through `handle` returns `error` to its program. With
-// `can_be_short_count`, the program may get the count of earlier requests.
+// Records that a call through `handle` returns `error` to its program. Without
+// `is_certain`, the program may get a short count instead, or no result.
 void record_returned_error(ClientComponents& client, const FileHandle& handle,
-                           const Error& error, bool can_be_short_count = false);
+                           const Error& error, bool is_certain);
 
 // Completes an fsync(2) through `handle`, after the commit.
 Task<Result<void>> check_synced_file(ClientComponents& client,
@@ -29,7 +32,8 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
 // Fails if a truncation to `size` would keep a part of the file that lacks
 // data, while the writer of that data does not know of the loss. Fails once if
 // it may not know.
-Result<void> check_truncation(ClientComponents& client, InodeId inode_id,
-                              uint64_t size);
+Task<Result<void>> check_truncation(ClientComponents& client,
+                                    Operation operation, InodeId inode_id,
+                                    uint64_t size);
 
 }  // namespace arenafs

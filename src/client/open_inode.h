@@ -40,9 +40,9 @@ struct OpenInode {
   uint64_t handle_count = 0;
   // Counts the open writable handles by their writer's failure count.
   std::map<uint64_t, uint64_t> writable_handle_counts;
-  // The last call to return the error of a loss was a write that the kernel can
-  // have ended with a short count instead.
-  bool is_loss_report_uncertain = false;
+  // Stores to a mapping were dropped, and a writable handle has been open ever
+  // since.
+  bool has_dropped_pages = false;
   // A read that starts before this time counts as the retry of one that timed
   // out.
   TimePoint read_retry_end = TimePoint::min();

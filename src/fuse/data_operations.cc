@@ -343,10 +343,14 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
   const InodeId target_id = get_handle(target).inode_id;
   PageWriter& page_writer = file_system.page_writer;
   file_system.truncations.record_change(target_id, request.get_context().pid);
-  CO_RETURN_IF_ERROR(co_await check_copy_target(file_system, target_id,
-                                                target_offset, length));
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(
       get_handle(source).inode_id));
+  // Before EOPNOTSUPP, after which the kernel can copy without a READ.
+  CO_RETURN_IF_ERROR(Client::check_readable(get_handle(source).file));
+  CO_RETURN_IF_ERROR(page_writer.check_lost_stores(get_handle(source).inode_id,
+                                                   get_handle(source).file));
+  CO_RETURN_IF_ERROR(co_await check_copy_target(file_system, target_id,
+                                                target_offset, length));
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(target_id));
   CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(
       request, target_node, get_handle(target).file));
@@ -376,6 +380,8 @@ Task<Result<void>> seek_file(Request request, fuse_ino_t /*inode*/,
       co_await request.get_file_system().page_writer.write_back_pages(
           get_handle(info).inode_id, request.get_context().pid,
           /*is_inode_locked=*/true));
+  CO_RETURN_IF_ERROR(request.get_file_system().page_writer.check_lost_stores(
+      get_handle(info).inode_id, get_handle(info).file));
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await request.get_client().seek_file(
                           get_handle(info).file, offset, whence == SEEK_HOLE));

@@ -58,15 +58,6 @@ bool has_descriptor_argument(const SystemCall& call) {
          std::ranges::count(kNewerCalls, call.number) > 0;
 }
 
-// Whether one of `thread_ids` belongs to the process of `caller_id`.
-bool contains_caller(const std::set<pid_t>& thread_ids, pid_t caller_id) {
-  return std::ranges::any_of(thread_ids, [caller_id](pid_t thread_id) {
-    const std::string path =
-        fmt::format("/proc/{}/task/{}", caller_id, thread_id);
-    return access(path.c_str(), F_OK) == 0;
-  });
-}
-
 size_t make_lookup_key(Request request, InodeId inode_id) {
   return absl::HashOf(inode_id, request.get_context().pid,
                       request.get_context().uid);
@@ -95,6 +86,14 @@ Result<void> require_path_retry(Request request, InodeId inode_id,
 }
 
 }  // namespace
+
+bool contains_caller(const std::set<pid_t>& thread_ids, pid_t caller_id) {
+  return std::ranges::any_of(thread_ids, [caller_id](pid_t thread_id) {
+    const std::string path =
+        fmt::format("/proc/{}/task/{}", caller_id, thread_id);
+    return access(path.c_str(), F_OK) == 0;
+  });
+}
 
 void record_path_access(Request request, InodeId inode_id) {
   FileSystem& file_system = request.get_file_system();

@@ -2,9 +2,14 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <set>
+
 #include "fuse/request.h"
 
 namespace arenafs::fuse {
+
+// Whether one of `thread_ids` belongs to the process of `caller_id`.
+bool contains_caller(const std::set<pid_t>& thread_ids, pid_t caller_id);
 
 // Fails if the caller changes an attribute of `inode_id` through a descriptor
 // that a fence has ended. The kernel sends no handle with such a request, so

@@ -133,7 +133,7 @@ Result<KernelSession> mount_session(FileSystem& file_system,
       location,
       file_system.sync_barrier.prepare_markers(fuse_session_fd(session.get())));
   session.get_deleter().location = location;
-  file_system.writeback.set_mount(location);
+  file_system.writeback.set_mount(location, file_system.sync_barrier);
   file_system.buffered_io.set_mount(location);
   file_system.barrier.set_mount(location);
   file_system.origins.set_mount(location);

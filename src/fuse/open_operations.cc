@@ -4,6 +4,7 @@
 #include "base/counter.h"
 #include "fuse/access_check.h"
 #include "fuse/conversion.h"
+#include "fuse/fenced_handles.h"
 #include "fuse/lost_races.h"
 #include "fuse/operations.h"
 #include "fuse/page_reads.h"
@@ -213,8 +214,10 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
   const Result<void> pages_flushed =
       co_await file_system.page_writer.prepare_flush(
           handle.inode_id, handle.file, /*releases_locks=*/true);
-  const Result<void> flushed =
-      co_await client.flush_file(handle.file, /*is_closing=*/true);
+  const bool is_inherited = thread_id != handle.opener_id && has_own_proc() &&
+                            !contains_caller({handle.opener_id}, thread_id);
+  const Result<void> flushed = co_await client.flush_file(
+      handle.file, /*is_closing=*/true, is_inherited);
   struct flock whole_file {};
   whole_file.l_type = F_UNLCK;
   const proto::FileLock lock =

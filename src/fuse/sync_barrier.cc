@@ -78,6 +78,13 @@ Task<void> SyncBarrier::cover_write() {
   }
 }
 
+Task<void> SyncBarrier::end_own_sync(int error_number) {
+  is_own_sync_running_ = false;
+  if (error_number == 0) co_return;
+  pending_error_number_ = error_number;
+  co_await cover_write();
+}
+
 Task<void> SyncBarrier::mark_next_file() {
   if (pending_paths_.valid()) {
     const auto wait_for_paths = [&] { pending_paths_.wait(); };
@@ -123,13 +130,17 @@ Task<void> SyncBarrier::serve_writeback(size_t index, uint64_t request_id) {
   const Result<void> committed = co_await client_.commit_all_writes();
   next_commit_time_ = runtime_.get_time() + kMinCommitInterval;
   if (committed.has_error()) {
-    // Writes can still be pending.
+    pending_error_number_ = convert_to_errno(committed.get_error().code);
+  }
+  if (const int error_number = pending_error_number_; error_number != 0) {
+    if (!is_own_sync_running_) pending_error_number_ = 0;
+    // Writes, or the error, can still be pending.
     co_await cover_write();
     const Semaphore::Permit permit = co_await call_permits_.acquire();
     // The kernel ignores an error of the SETATTR.
     if (retry_time_ != kNoDeadline) {
-      co_await markers_[kErrorIndex].record_error(
-          paths_[kErrorIndex], convert_to_errno(committed.get_error().code));
+      co_await markers_[kErrorIndex].record_error(paths_[kErrorIndex],
+                                                  error_number);
     }
   }
   markers_[index].complete_writeback(request_id);

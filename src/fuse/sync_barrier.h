@@ -32,6 +32,10 @@ class SyncBarrier {
   Task<void> prepare_write();
   // Call it between the client's acceptance of a write and the reply.
   Task<void> cover_write();
+  // Call them around the daemon's own syncfs(2), which consumes an error that a
+  // program must get. `error_number` is its errno, or zero.
+  void begin_own_sync() { is_own_sync_running_ = true; }
+  Task<void> end_own_sync(int error_number);
   // Returns false unless `request` is for a marker. Its arguments follow it.
   bool try_handle_request(const fuse_in_header& request);
 
@@ -52,6 +56,9 @@ class SyncBarrier {
   // The marker that is dirty, or will be next.
   size_t current_index_ = 0;
   bool is_dirty_ = false;
+  bool is_own_sync_running_ = false;
+  // The next writeback of a marker records it, unless it is zero.
+  int pending_error_number_ = 0;
   size_t preparing_write_count_ = 0;
   // mark_next_file() does nothing before this time.
   TimePoint retry_time_ = TimePoint::min();

@@ -64,14 +64,20 @@ void WritebackBarrier::start_mount_writeback() {
 }
 
 Task<void> WritebackBarrier::run_mount_writeback() {
-  const auto sync_mount = [mount = mount_](const SharedProgress& progress) {
-    if (clear_descriptor_table()) syncfs(open_root(mount, O_DIRECTORY));
+  const auto error_number = std::make_shared<std::atomic<int>>(0);
+  const auto sync_mount = [mount = mount_,
+                           error_number](const SharedProgress& progress) {
+    const int root =
+        clear_descriptor_table() ? open_root(mount, O_DIRECTORY) : -1;
+    if (root >= 0 && syncfs(root) != 0) *error_number = errno;
     clear_descriptor_table();
     *progress = Progress::kClosed;
   };
   while (std::exchange(is_mount_writeback_due_, false)) {
+    sync_barrier_->begin_own_sync();
     const SharedProgress progress = start_thread(sync_mount);
     co_await wait_for_progress(progress, Progress::kClosed);
+    co_await sync_barrier_->end_own_sync(error_number->exchange(0));
   }
   is_mount_writeback_running_ = false;
 }

@@ -9,6 +9,7 @@
 #include "base/identifiers.h"
 #include "fuse/file_leases.h"
 #include "fuse/own_mount.h"
+#include "fuse/sync_barrier.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
@@ -20,7 +21,8 @@ class WritebackBarrier {
  public:
   explicit WritebackBarrier(SystemRuntime& runtime) : runtime_(runtime) {}
 
-  void set_mount(MountLocation mount) {
+  void set_mount(MountLocation mount, SyncBarrier& sync_barrier) {
+    sync_barrier_ = &sync_barrier;
     leases_.set_mount(mount);
     mount_ = std::move(mount);
   }
@@ -63,6 +65,7 @@ class WritebackBarrier {
 
   SystemRuntime& runtime_;
   MountLocation mount_;
+  SyncBarrier* sync_barrier_ = nullptr;
   FileLeases leases_{runtime_};
   absl::flat_hash_map<InodeId, uint64_t> write_counts_;
   Condition write_ended_{runtime_};

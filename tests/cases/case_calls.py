@@ -22,6 +22,7 @@ libc.mmap.argtypes = [
 ]
 libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 IO_SETUP, IO_DESTROY, IO_GETEVENTS, IO_SUBMIT = {
     "x86_64": (206, 207, 208, 209),
     "aarch64": (0, 1, 4, 2),
@@ -88,6 +89,12 @@ def fill_array(path):
                 os.write(descriptor, bytes(block_size))
         with contextlib.suppress(OSError):
             os.close(descriptor)
+
+
+def punch_hole(descriptor: int, offset: int, length: int) -> int:
+    """Returns the result of fallocate(2)."""
+    return libc.fallocate(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
+                          ctypes.c_long(offset), ctypes.c_long(length))
 
 
 def map_shared(descriptor, length):

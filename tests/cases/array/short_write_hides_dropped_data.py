@@ -5,22 +5,15 @@ write is a mapping on a paused mount, so the first buffer is dropped during the 
 array has room for the copy.
 """
 
-import ctypes
 import mmap
 import os
 import threading
 
-from case_calls import libc, read_file, write_file
+from case_calls import libc, punch_hole, read_file, write_file
 from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
 
-FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 RECORD_SIZE = 512 * KIB
 PAUSE_SECONDS = 2.5
-
-
-def punch_record(descriptor: int) -> int:
-    return libc.fallocate(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
-                          ctypes.c_long(0), ctypes.c_long(RECORD_SIZE))
 
 
 def run_case() -> bool:
@@ -40,9 +33,9 @@ def run_case() -> bool:
             written_size = os.pwritev(descriptor, [record + bytes(MIB), trailer], RECORD_SIZE)
             timer.join()
         assert written_size >= RECORD_SIZE
-        result = punch_record(descriptor)
+        result = punch_hole(descriptor, 0, RECORD_SIZE)
         is_record_lost = record not in read_file(mount_b / "data")
-        repeated_result = punch_record(descriptor)
+        repeated_result = punch_hole(descriptor, 0, RECORD_SIZE)
         libc.close(descriptor)
     print(f"{written_size=} {result=} {repeated_result=} {is_record_lost=}")
     return is_record_lost or repeated_result != 0

@@ -1,0 +1,15 @@
+# Calls succeed after a loss that no program has seen
+
+Found by an independent test of the client, by a model. In each case a full array had dropped accepted data.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `ftruncate` erases the only copy of records that were moved through a mapping | Refused pages fail no handle, which `check_truncation` required | Every loss starts without a certain report. The next hole punch, or truncation that keeps a dropped offset, fails and is that report. A mapping needs no descriptor, so for its stores that also holds after the last close |
+| After a child process has started, a hole punch and a `rename` succeed | The child's close of its inherited descriptor counted as the report | A close counts only in the process that opened the file, and never as certain, because `dup2` and `exec` discard its result |
+| `copy_file_range` and `SEEK_HOLE` use the old contents | Only `read` checked the handle | All three call `check_own_writes` and `check_lost_stores` |
+| After dropped stores, a write through another handle lets the file replace another | That write counted as a repair | While a writable handle has stayed open, the first `rename` still fails |
+
+**Tests.** `truncation_after_refused_mapped_store`, `child_process_hides_dropped_data`, `copy_range_hides_dropped_data` and `tests/posix/test_full_array.py`.
+
+**Cost.** The daemon does not see the result of `msync`, so a program that got that error gets one more if it then truncates or punches.
+Deletion, and a truncation to or below the first dropped byte, are unaffected.
