@@ -15,7 +15,7 @@ Committer::Committer(CoreState& state, Followers& followers)
 
 void Committer::advance_state() {
   commit_witnessed_entries();
-  if (!state_.get_configuration().is_transitional()) {
+  if (allows_unanimous_quorum(state_.get_configuration())) {
     commit_unanimous_entries();
   }
   if (state_.now >= request_time_) request_watermark();

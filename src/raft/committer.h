@@ -18,9 +18,8 @@ namespace arenafs::raft {
 // An entry that every voter holds needs the watermark only against a rollback
 // of a majority, so the array delays it for a bounded time. On a slow array,
 // the memory of a witness suffices for step 2. While no witness answers, steps
-// 2 and 3 are omitted. Neither applies under a transitional configuration, so
-// the watermark reveals the change to a candidate with an earlier
-// configuration.
+// 2 and 3 are omitted. Neither applies during a change of the replicas, so the
+// watermark reveals the change to a candidate with an earlier configuration.
 class Committer {
  public:
   // The leader's first entry is the last of the log.

@@ -62,6 +62,19 @@ Configuration complete_transition(Configuration configuration) {
   return configuration;
 }
 
+bool is_witness_transition(const Configuration& configuration) {
+  return configuration.is_transitional() &&
+         std::ranges::any_of(
+             configuration.witnesses(), [](const auto& witness) {
+               return witness.state() != Configuration::Witness::ACTIVE;
+             });
+}
+
+bool allows_unanimous_quorum(const Configuration& configuration) {
+  return !configuration.is_transitional() ||
+         is_witness_transition(configuration);
+}
+
 bool is_well_formed(const Configuration& configuration) {
   const size_t index_count = configuration.replicas_size();
   if (index_count > kMaxMemberCount ||

@@ -24,6 +24,12 @@ Configuration make_founding_configuration(
     const std::vector<GroupMember>& witnesses);
 // Returns the successor of a transitional configuration.
 Configuration complete_transition(Configuration configuration);
+// Whether it is transitional and adds or removes a witness. Its replicas are
+// then those of a committed, settled configuration.
+bool is_witness_transition(const Configuration& configuration);
+// Whether the answers of all voters can replace the watermark in a commit or an
+// election. They cannot while the voters may be changing.
+bool allows_unanimous_quorum(const Configuration& configuration);
 
 // Whether it has a voter, and a bounded number of members with distinct names.
 bool is_well_formed(const Configuration& configuration);

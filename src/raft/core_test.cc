@@ -636,6 +636,57 @@ TEST_F(CoreTest, WitnessIsReadBeforeItIsRaisedAndUntilItsRemovalIsCommitted) {
   EXPECT_EQ(list_names(/*is_raise=*/false), "second ");
 }
 
+TEST_F(CoreTest, WitnessTransitionCommitsButDoesNotEndWithoutWatermark) {
+  create_led_group(3);
+  is_array_available_ = false;
+  start_change(0, plan_witness_change(get_configuration(0),
+                                      {{"second", "second:1"}}, false))
+      .get_value();
+  const uint64_t index = propose_command(0);
+  advance_time(1s);
+  EXPECT_EQ(get_commit_index(0), index);
+  EXPECT_TRUE(is_witness_transition(get_configuration(0)));
+  EXPECT_TRUE(start_change(0, plan_replica_removal(get_configuration(0), "2"))
+                  .has_error(ErrorCode::kBusy));
+
+  for (const size_t member_index : {0, 1, 2}) start_member(member_index);
+  advance_time(3s);
+  ASSERT_TRUE(find_connected_leader());
+  EXPECT_TRUE(is_witness_transition(get_configuration(0)));
+  is_array_available_ = true;
+  advance_time(1s);
+  EXPECT_FALSE(get_configuration(0).is_transitional());
+}
+
+TEST_F(CoreTest, WitnessTransitionIsAmendedAfterItsActiveWitnessIsReplaced) {
+  create_led_group(3);
+  is_array_available_ = false;
+  // Returns the names of the witnesses on which a raise then counts.
+  const auto change_witnesses = [&](const std::vector<GroupMember>& servers) {
+    start_change(0, plan_witness_change(get_configuration(0), servers, true))
+        .get_value();
+    advance_time(1s);
+    EXPECT_FALSE(
+        plan_witness_change(get_configuration(0), servers, true).get_value());
+    std::string names;
+    for (const GroupMember& witness :
+         list_witnesses(get_configuration(0), /*is_raise=*/true))
+      names += witness.name + " ";
+    return names;
+  };
+  const GroupMember first{"first", "first:1"};
+  const GroupMember second{"second", "second:1"};
+  const GroupMember third{"third", "third:1"};
+  EXPECT_EQ(change_witnesses({first, second}), "first ");
+  EXPECT_EQ(change_witnesses({first, second, third}), "first ");
+  EXPECT_EQ(change_witnesses({second}), "second ");
+  EXPECT_EQ(change_witnesses({first, second}), "second ");
+  is_array_available_ = true;
+  advance_time(1s);
+  EXPECT_FALSE(get_configuration(0).is_transitional());
+  EXPECT_EQ(get_configuration(0).witnesses_size(), 2);
+}
+
 TEST_F(CoreTest, AppendsInFlightAreBounded) {
   create_led_group(3);
   Core& leader = *members_[0].core;

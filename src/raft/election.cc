@@ -140,7 +140,7 @@ bool Election::is_unanimous() const {
     return index && votes_[*index];
   };
   return count_votes(votes_) == state_.voter_count &&
-         !configuration.is_transitional() &&
+         allows_unanimous_quorum(configuration) &&
          std::ranges::all_of(state_.listed_members, has_voted);
 }
 

@@ -98,10 +98,26 @@ Result<void> Leadership::begin_transfer(std::optional<size_t> target_index) {
   return {};
 }
 
+uint64_t Leadership::get_configuration_index() const {
+  return std::max(first_index_, state_.configurations.get_latest_index());
+}
+
 bool Leadership::is_configuration_stable() const {
   return !state_.get_configuration().is_transitional() &&
-         state_.commit_index >=
-             std::max(first_index_, state_.configurations.get_latest_index());
+         state_.commit_index >= get_configuration_index();
+}
+
+// The active witnesses can fail before one has stored the transition, which
+// then ends only after they are replaced.
+bool Leadership::can_amend_transition(const Configuration& successor) const {
+  const Configuration& configuration = state_.get_configuration();
+  return is_witness_transition(configuration) &&
+         state_.commit_index >= get_configuration_index() &&
+         std::ranges::equal(configuration.replicas(), successor.replicas(),
+                            [](const auto& left, const auto& right) {
+                              return left.SerializeAsString() ==
+                                     right.SerializeAsString();
+                            });
 }
 
 std::string Leadership::get_member_problem(size_t member_index) const {
@@ -147,7 +163,8 @@ Result<void> Leadership::check_successor(const Configuration& successor) const {
 }
 
 Result<void> Leadership::change_configuration(Configuration successor) {
-  if (transfer_ || !is_configuration_stable() ||
+  if (transfer_ ||
+      !(is_configuration_stable() || can_amend_transition(successor)) ||
       successor.version() != state_.get_configuration().version()) {
     return Error{ErrorCode::kBusy,
                  "another change of the replicas or the leader is in progress"};
@@ -173,9 +190,11 @@ void Leadership::advance_state() {
       state_.commit_index == state_.log.get_last().index) {
     commit_time_ = state_.now;
   }
+  // A candidate with the earlier configuration reads no joining witness, so a
+  // raise counts on one only after an active witness has stored the change.
   if (state_.get_configuration().is_transitional() && !transfer_ &&
-      state_.commit_index >=
-          std::max(first_index_, state_.configurations.get_latest_index())) {
+      std::min(state_.commit_index, committer_.get_raised_index()) >=
+          get_configuration_index()) {
     append_configuration(complete_transition(state_.get_configuration()));
   }
   handle_stalled_disk();

@@ -28,13 +28,14 @@ class Leadership {
   // call does not extend the transfer.
   Result<void> begin_transfer(std::optional<size_t> target_index);
   // Whether the latest configuration is committed and not transitional, and an
-  // entry of this term is committed. Only then can it change.
+  // entry of this term is committed. Only then can the replicas change.
   bool is_configuration_stable() const;
   // Returns why the member is unreachable, stalled or behind, or nothing.
   std::string get_member_problem(size_t member_index) const;
   // Appends `successor`, which must be the latest configuration with at most
   // one voter added or removed, and must keep this replica and an active
-  // witness. For the errors, see Replica::change_configuration().
+  // witness. It must not change both the replicas and the witnesses. For the
+  // errors, see Replica::change_configuration().
   Result<void> change_configuration(Configuration successor);
   // The leader is unhealthy until a majority has answered again.
   void record_pause() { resume_round_ = followers_.request_round(); }
@@ -52,6 +53,9 @@ class Leadership {
 
   Duration get_quorum_silence() const;
   bool is_transfer_candidate(size_t member_index) const;
+  // The first entry of this term to which the latest configuration applies.
+  uint64_t get_configuration_index() const;
+  bool can_amend_transition(const Configuration& successor) const;
   Result<void> check_successor(const Configuration& successor) const;
   void append_configuration(const Configuration& configuration);
   void handle_stalled_disk();

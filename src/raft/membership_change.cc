@@ -83,17 +83,27 @@ ChangeStep plan_witness_change(Configuration configuration,
     return removes_others && !servers.empty() &&
            std::ranges::count(servers, witness.name(), &GroupMember::name) == 0;
   };
-  // Their LUNs, which hold the watermark, have then all moved to `servers`.
-  const bool replaces_all =
-      std::all_of(witnesses.begin(), witnesses.end(), is_obsolete);
+  // Without one, the LUNs that hold the watermark have all moved to `servers`.
+  const bool keeps_active_witness =
+      std::ranges::any_of(witnesses, [&](const auto& witness) {
+        return witness.state() == Configuration::Witness::ACTIVE &&
+               !is_obsolete(witness);
+      });
+  const auto initial_state = keeps_active_witness
+                                 ? Configuration::Witness::JOINING
+                                 : Configuration::Witness::ACTIVE;
   bool has_changed = false;
   for (const GroupMember& server : servers) {
     const auto known = std::find_if(
         witnesses.begin(), witnesses.end(),
         [&](const auto& witness) { return witness.name() == server.name; });
     const bool is_new = known == witnesses.end();
-    if (!is_new && known->address() == server.address) continue;
     Configuration::Witness& witness = is_new ? *witnesses.Add() : *known;
+    if (is_new || witness.state() != Configuration::Witness::ACTIVE) {
+      has_changed |= witness.state() != initial_state;
+      witness.set_state(initial_state);
+    }
+    if (!is_new && witness.address() == server.address) continue;
     if (!is_new) witness.add_former_addresses(witness.address());
     if (witness.former_addresses_size() > kMaxFormerAddressCount) {
       witness.mutable_former_addresses()->DeleteSubrange(0, 1);
@@ -101,12 +111,11 @@ ChangeStep plan_witness_change(Configuration configuration,
     witness.set_name(server.name);
     witness.set_address(server.address);
     if (is_new) add_former_addresses(configuration, witness);
-    if (is_new && !replaces_all)
-      witness.set_state(Configuration::Witness::JOINING);
     has_changed = true;
   }
   for (Configuration::Witness& witness : witnesses) {
-    if (is_obsolete(witness)) {
+    if (is_obsolete(witness) &&
+        witness.state() != Configuration::Witness::LEAVING) {
       witness.set_state(Configuration::Witness::LEAVING);
       has_changed = true;
     }

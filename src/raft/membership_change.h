@@ -21,7 +21,7 @@ ChangeStep plan_replica_removal(Configuration configuration,
 
 // Adds each of `servers` as a witness, or updates its address. With
 // `removes_others`, also removes the other witnesses, unless `servers` is
-// empty.
+// empty. `configuration` is settled, or a transition of the witnesses.
 ChangeStep plan_witness_change(Configuration configuration,
                                const std::vector<GroupMember>& servers,
                                bool removes_others);

@@ -1,0 +1,40 @@
+"""The steps of a `lun move` that several scripts share."""
+
+import os
+
+from administration import choose_address, edit_config
+from case_calls import try_call
+from fault_cluster import FaultCluster
+from harness import ARENAFS, wait_until
+
+
+def start_successor(cluster: FaultCluster, index: int) -> list[str]:
+    """Starts block-`index + 2` with the LUNs of block-`index`, and returns the move's arguments."""
+    with edit_config(cluster) as config:
+        server = config["block_servers"][index]
+        server |= {"name": f"block-{index + 2}", "address": choose_address(cluster, 40 + index)}
+    cluster.start_process(server["name"])
+    lun_ids = [str(lun["id"]) for lun in server["luns"]]
+    return ["lun", "move", *lun_ids, "--attest-off", f"block-{index}"]
+
+
+def stall_until_killed(cluster: FaultCluster, *names: str) -> None:
+    """Keeps the block servers `names` from storing the watermark."""
+    cluster.enable_disk_stalls(*names)
+    for name in names:
+        (cluster.directory / f"stalled-disks/{cluster.get_pid(name)}").write_text("0\n")
+
+
+def start_witness_transition(cluster: FaultCluster, arguments: list[str]) -> None:
+    """Runs the `lun move` with `arguments`, and kills it once the leader changes the witnesses."""
+    log_path = cluster.directory / f"log/{cluster.get_leader()}.log"
+    move = cluster.start_child(ARENAFS, *arguments, "--config", cluster.config_path)
+    wait_until(lambda: "JOINING" in log_path.read_text(), "the leader added a witness")
+    move.kill()
+
+
+def is_mount_served(cluster: FaultCluster, directory_name: str = "created") -> bool:
+    mount_path = cluster.get_mount_path(0)
+    outcomes = [try_call(os.listdir, mount_path), try_call(os.mkdir, mount_path / directory_name)]
+    print(f"listdir and mkdir: {outcomes}")
+    return set(outcomes) == {"ok"}

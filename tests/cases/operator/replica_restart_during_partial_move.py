@@ -1,0 +1,29 @@
+"""All replicas restart while the first LUN of a dead block server moves. That server is still a
+witness, so the votes of all replicas must replace the read of the watermark (N280, R19).
+"""
+
+import time
+
+from case_moves import is_mount_served, stall_until_killed, start_successor, start_witness_transition
+from case_setup import run_and_exit, run_and_print, start_cluster
+
+
+def run_case() -> bool:
+    with start_cluster(mounts=1, size="256M") as cluster:
+        # The transition otherwise lasts only milliseconds.
+        stall_until_killed(cluster, "block-1")
+        cluster.kill("block-0")
+        arguments = start_successor(cluster, 0)
+        start_witness_transition(cluster, ["lun", "move", "0", "--attest-off", "block-0"])
+        # The followers store the transitional configuration.
+        time.sleep(0.5)
+        names = [*cluster.get_names("metadata-"), "block-1"]
+        cluster.kill(*names)
+        for name in names:
+            cluster.start_process(name)
+        result = run_and_print(cluster, *arguments, "--timeout", "30s")
+        return result.returncode != 0 or not is_mount_served(cluster)
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
