@@ -25,7 +25,7 @@ def stall_until_killed(cluster: FaultCluster, *names: str) -> None:
         (cluster.directory / f"stalled-disks/{cluster.get_pid(name)}").write_text("0\n")
 
 
-def start_witness_transition(cluster: FaultCluster, arguments: list[str]) -> None:
+def start_witness_change(cluster: FaultCluster, arguments: list[str]) -> None:
     """Runs the `lun move` with `arguments`, and kills it once the leader changes the witnesses."""
     log_path = cluster.directory / f"log/{cluster.get_leader()}.log"
     move = cluster.start_child(ARENAFS, *arguments, "--config", cluster.config_path)

@@ -4,7 +4,7 @@ witness, so the votes of all replicas must replace the read of the watermark (N2
 
 import time
 
-from case_moves import is_mount_served, stall_until_killed, start_successor, start_witness_transition
+from case_moves import is_mount_served, stall_until_killed, start_successor, start_witness_change
 from case_setup import run_and_exit, run_and_print, start_cluster
 
 
@@ -14,7 +14,7 @@ def run_case() -> bool:
         stall_until_killed(cluster, "block-1")
         cluster.kill("block-0")
         arguments = start_successor(cluster, 0)
-        start_witness_transition(cluster, ["lun", "move", "0", "--attest-off", "block-0"])
+        start_witness_change(cluster, ["lun", "move", "0", "--attest-off", "block-0"])
         # The followers store the transitional configuration.
         time.sleep(0.5)
         names = [*cluster.get_names("metadata-"), "block-1"]

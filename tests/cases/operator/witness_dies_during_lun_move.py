@@ -4,7 +4,7 @@ replaces it must still commit, and the mounts must recover (N279, O1).
 
 import signal
 
-from case_moves import is_mount_served, stall_until_killed, start_successor, start_witness_transition
+from case_moves import is_mount_served, stall_until_killed, start_successor, start_witness_change
 from case_setup import run_and_exit, run_and_print, start_cluster
 
 
@@ -12,7 +12,7 @@ def run_case() -> bool:
     with start_cluster(mounts=1, size="256M") as cluster:
         stall_until_killed(cluster, "block-1")
         cluster.kill("block-0", signal_number=signal.SIGTERM)
-        start_witness_transition(cluster, start_successor(cluster, 0))
+        start_witness_change(cluster, start_successor(cluster, 0))
         cluster.kill("block-1")
         result = run_and_print(cluster, *start_successor(cluster, 1), "--timeout", "30s")
         return result.returncode != 0 or not is_mount_served(cluster)
