@@ -77,22 +77,27 @@ The kernel then caches its own offset plus the length, which is not the file's s
 
 **Fix.** `TruncationProofs` makes the two calls send different requests. It answers a hidden caller's query for the size of an absent `security.capability` with a positive token.
 `cap_inode_need_killpriv` (security/commoncap.c) takes that as an attribute to remove. Under the inode's lock, `notify_change` (fs/attr.c) then repeats the query, and `setattr_prepare` sends a REMOVEXATTR,
-which the daemon answers without a mutation. The SETATTR that follows is applied. A rollback has no such prefix, and a query that gets a token records no check that a rollback could consume.
+which the daemon answers without a mutation. A rollback has no such prefix, and a query that gets a token records no check that a rollback could consume.
+The check and the refresh of the kernel's size happen at the REMOVEXATTR instead, when no append can change that size before the SETATTR. A truncation to any size observed since then is ordered at that moment.
+If no refresh reaches the file, the prefix alone admits the truncation.
 
 - `getxattr` never returns a token, because `cap_inode_getsecurity` always requests the value too. That request has the token as its capacity, and cancels it.
 - `fallocate` and `copy_file_range` send the same prefix and an empty SETATTR, which gets no mutation.
 - SIGKILL can end a call between the REMOVEXATTR and the SETATTR. If the proof is unused after 2 ms, a daemon thread passes the inode's lock, which ends it.
 
+**Failed attempt.** The first version applied every SETATTR with that prefix. An append that already waited for the lock then took a killed call's proof, and its rollback erased closed records
+in 12 of 12 runs of `faulting_append_after_killed_call_truncates`. That case now passes 20 of 20.
+
 **Tests.** `contended_hidden_ftruncate_gives_eperm`, `container_truncation_of_renamed_log_gives_eperm` and `container_faulting_append_truncates_renamed_log` passed 20 of 20 runs.
 `tests/posix/test_truncation_proofs.py` checks the other calls, and `faulting_append_beside_buffered_handle_truncates` the earlier mechanism.
 
-**Cost.** A hidden `ftruncate` sends two more requests, and `fallocate` and `copy_file_range` three. In three alternating runs at a load average above 100 on 32 cores, the medians of 300 calls were:
+**Cost.** A hidden `ftruncate` sends two more requests, and `fallocate` and `copy_file_range` three. In three alternating runs at a load average of about 80 on 32 cores, the medians of 300 calls were:
 
 | Call | 0.3.1 | With tokens |
 |---|---|---|
-| `ftruncate` | 4.5 to 5.7 ms | 2.7 to 4.0 ms |
-| `fallocate` | 2.3 to 3.8 ms | 3.0 to 3.4 ms |
-| `copy_file_range` | 2.7 to 3.8 ms | 3.4 to 4.0 ms |
+| `ftruncate` | 6.0 to 7.1 ms | 5.4 to 7.1 ms |
+| `fallocate` | 2.5 to 3.4 ms | 5.7 to 6.9 ms |
+| `copy_file_range` | 2.1 to 2.7 ms | 2.7 to 3.5 ms |
 
 From the code, a hidden `removexattr` of the absent attribute gives 0 instead of ENODATA while another call holds a token, and `chown(-1, -1)` then keeps the change time.
 
@@ -102,4 +107,4 @@ From the code, a hidden `removexattr` of the absent attribute gives 0 instead of
 |---|---|---|
 | Before Linux 6.6, a file with a handle whose writes use the page cache (N166) | Each such write sends the same query. Its empty SETATTR would change the kernel's size after an append has chosen its offset | `contended_ftruncate_of_buffered_file_gives_eperm` |
 | A file that has `security.capability` (N220) | The reply must have the real size | `container_faulting_append_truncates_file_with_capability` |
-| A rollback after EFAULT that follows a killed call's REMOVEXATTR, before the daemon has passed the lock (N220) | No request reports the end of that call | None; from the code |
+| A rollback after EFAULT that follows a killed call's REMOVEXATTR, before the daemon has passed the lock, if no refresh reaches the file (N220) | No request reports the end of that call | None; from the code |

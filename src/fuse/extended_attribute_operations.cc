@@ -144,7 +144,12 @@ Task<Result<void>> remove_attribute(Request request, fuse_ino_t inode,
   }
   if (can_follow_token &&
       file_system.truncation_proofs.record_removal(inode_id)) {
-    file_system.truncations.record_change(inode_id, /*thread_id=*/0);
+    const Result<void> prepared =
+        co_await prepare_locked_truncation(request, inode);
+    if (prepared.has_error()) {
+      file_system.truncation_proofs.consume_proof(inode_id);
+      co_return prepared;
+    }
     co_await request.reply(fuse_reply_err, 0);
     co_await revoke_unused_proof(file_system, inode);
     co_return {};

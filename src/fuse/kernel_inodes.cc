@@ -57,7 +57,7 @@ void KernelInodes::Inode::observe_attributes(
       earlier_sizes.add_size(size);
       if (replaced_sizes.size() == kMaxReplacedSizeCount)
         replaced_sizes.erase(replaced_sizes.begin());
-      replaced_sizes.push_back({size, version});
+      replaced_sizes.push_back({size, version, data_version});
     }
     if (permissions != new_permissions) permission_version = ++version;
     if (permissions.uid != attributes.uid() ||
@@ -71,6 +71,7 @@ void KernelInodes::Inode::observe_attributes(
     }
   }
   acl_version = attributes.acl_version();
+  data_version = attributes.data_version();
   set_size(attributes.size());
   permissions = new_permissions;
 }
@@ -197,6 +198,14 @@ bool KernelInodes::is_recent_size(fuse_ino_t node, uint64_t size) {
   const Inode& inode = inodes_[node];
   return size == inode.size || std::ranges::count(inode.replaced_sizes, size,
                                                   &ReplacedSize::size) > 0;
+}
+
+bool KernelInodes::is_size_after_base(fuse_ino_t node, uint64_t size) {
+  const Inode& inode = inodes_[node];
+  const auto is_match = [&](const auto& record) {
+    return record.size == size && record.data_version > inode.base_data_version;
+  };
+  return is_match(inode) || std::ranges::any_of(inode.replaced_sizes, is_match);
 }
 
 void KernelInodes::forget_replaced_sizes(fuse_ino_t node, uint64_t version) {

@@ -104,6 +104,11 @@ class KernelInodes {
   bool has_replaced_sizes(fuse_ino_t node) {
     return !inodes_[node].replaced_sizes.empty();
   }
+  // Whether a recent `size` is newer than the last record_base_version().
+  bool is_size_after_base(fuse_ino_t node, uint64_t size);
+  void record_base_version(fuse_ino_t node, uint64_t data_version) {
+    inodes_[node].base_data_version = data_version;
+  }
   // Call it once no call can use a size from before that get_version().
   void forget_replaced_sizes(fuse_ino_t node, uint64_t version);
 
@@ -175,11 +180,15 @@ class KernelInodes {
     uint64_t size = 0;
     // Of the change that replaced it.
     uint64_t version = 0;
+    uint64_t data_version = 0;
   };
 
   struct Inode {
     uint64_t lookup_count = 0;
     uint64_t size = 0;
+    // Of the last observed attributes.
+    uint64_t data_version = 0;
+    uint64_t base_data_version = 0;
     EarlierSizes earlier_sizes;
     std::vector<ReplacedSize> replaced_sizes;
     // During a refresh, the lowest `size` of a regular file since its start.

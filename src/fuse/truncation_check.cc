@@ -36,6 +36,24 @@ bool can_issue_token(FileSystem& file_system, InodeId inode_id) {
                               has_buffered_writes);
 }
 
+// A later rollback then has a size that the file had during this call. Returns
+// the version of that size in KernelInodes.
+Task<Result<uint64_t>> refresh_size(Request request, fuse_ino_t node,
+                                    uint64_t check_id) {
+  FileSystem& file_system = request.get_file_system();
+  KernelInodes& inodes = file_system.kernel_inodes;
+  const InodeId inode_id = get_inode_id(node);
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await file_system.client.get_attributes(inode_id));
+  file_system.truncations.record_size(inode_id, check_id, attributes.size());
+  inodes.record_base_version(node, attributes.data_version());
+  inodes.observe_attributes(node, attributes);
+  const uint64_t version = inodes.get_version(node);
+  CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
+      node, attributes, KernelInodes::Usage::kOpenFile));
+  co_return version;
+}
+
 Task<Result<void>> prepare_unproven_truncation(Request request,
                                                fuse_ino_t node) {
   FileSystem& file_system = request.get_file_system();
@@ -52,14 +70,8 @@ Task<Result<void>> prepare_unproven_truncation(Request request,
         node, KernelInodes::Usage::kPermissions, thread_id);
   }
   if (thread_id != 0 || !truncations.has_inode(inode_id)) co_return {};
-  // A later rollback then has a size that the file had during this call.
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      co_await file_system.client.get_attributes(inode_id));
-  truncations.record_size(inode_id, check_id, attributes.size());
-  inodes.observe_attributes(node, attributes);
-  const uint64_t version = inodes.get_version(node);
-  CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
-      node, attributes, KernelInodes::Usage::kOpenFile));
+  CO_ASSIGN_OR_RETURN(const uint64_t version,
+                      co_await refresh_size(request, node, check_id));
   // A failed write holds the inode's lock until the end of its rollback.
   const std::optional<uint64_t> failure_id =
       truncations.find_failure_id(inode_id);
@@ -96,6 +108,18 @@ Task<Result<size_t>> prepare_truncation(Request request, fuse_ino_t node,
   co_return size_t{0};
 }
 
+Task<Result<void>> prepare_locked_truncation(Request request, fuse_ino_t node) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id = get_inode_id(node);
+  file_system.truncations.record_change(inode_id, /*thread_id=*/0);
+  const uint64_t check_id =
+      file_system.truncations.record_check(inode_id, /*thread_id=*/0);
+  CO_ASSIGN_OR_RETURN(const uint64_t version,
+                      co_await refresh_size(request, node, check_id));
+  file_system.kernel_inodes.forget_replaced_sizes(node, version);
+  co_return {};
+}
+
 Task<void> revoke_unused_proof(FileSystem& file_system, fuse_ino_t node) {
   co_await file_system.runtime.sleep_for(kRevocationDelay);
   if (file_system.truncation_proofs.has_removal(get_inode_id(node))) {
@@ -110,7 +134,10 @@ Task<Result<TruncationAction>> check_truncation(Request request,
                                                 bool has_proof) {
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
+  // SIGKILL can leave a proof to a rollback, so it decides only if no refresh
+  // reaches the file.
   if (has_proof && thread_id == 0 &&
+      file_system.kernel_inodes.is_unverified(to_integer(inode_id)) &&
       !file_system.truncations.find_failure_id(inode_id)) {
     co_return TruncationAction::kApply;
   }
@@ -143,7 +170,9 @@ Task<Result<TruncationAction>> check_truncation(Request request,
                            : TruncationAction::kSkip;
   }
   // The call is ordered before the change of the size that it overlaps.
-  if (had_size) co_return TruncationAction::kSkip;
+  if (had_size ||
+      (has_proof && thread_id == 0 && inodes.is_size_after_base(node, size)))
+    co_return TruncationAction::kSkip;
   co_return make_error(ErrorCode::kNotPermitted,
                        "the rollback of a failed write is refused");
 }

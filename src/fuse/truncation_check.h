@@ -12,8 +12,11 @@ inline constexpr std::string_view kCapabilityName = "security.capability";
 // TruncationProofs to send as the attribute's size, or zero for a plain reply.
 Task<Result<size_t>> prepare_truncation(Request request, fuse_ino_t node,
                                         size_t capacity);
-// Call it after the reply to a REMOVEXATTR that TruncationProofs has recorded.
-// Ends the proof if its caller releases the inode's lock without a SETATTR.
+// Call it before the reply to a REMOVEXATTR that TruncationProofs has recorded.
+// Refreshes the kernel's size, which no write can change until the SETATTR.
+Task<Result<void>> prepare_locked_truncation(Request request, fuse_ino_t node);
+// Call it after that reply. Ends the proof if its caller releases the inode's
+// lock without a SETATTR.
 Task<void> revoke_unused_proof(FileSystem& file_system, fuse_ino_t node);
 
 enum class TruncationAction {

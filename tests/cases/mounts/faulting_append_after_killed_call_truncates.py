@@ -1,0 +1,57 @@
+"""As container_faulting_append_truncates, right after SIGKILL has ended a fallocate (P1).
+
+That call can have sent the REMOVEXATTR of TruncationProofs without its SETATTR.
+"""
+
+import ctypes
+import os
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from case_calls import libc, read_file
+from case_faults import restart_mount_with_prefix
+from case_setup import run_and_exit, start_cluster
+from failed_io_uring_append_truncates import submit_write
+
+DURATION_SECONDS = 5
+FALLOC_FL_KEEP_SIZE = 1
+
+
+def start_allocations(descriptor: int) -> int:
+    pid = os.fork()
+    while pid == 0:
+        libc.fallocate(descriptor, FALLOC_FL_KEEP_SIZE, ctypes.c_long(0), ctypes.c_long(1))
+    return pid
+
+
+def run_case() -> bool:
+    with start_cluster(mounts=2, size="64M") as cluster, ThreadPoolExecutor(1) as executor:
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
+        descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+        deadline = time.monotonic() + DURATION_SECONDS
+
+        def fail_appends() -> None:
+            while time.monotonic() < deadline:
+                submit_write(descriptor, address=0, length=4096)
+
+        failing = executor.submit(fail_appends)
+        record_count = 0
+        while time.monotonic() < deadline:
+            with open(b, "ab", buffering=0) as file:
+                record_count += file.write(b"x")
+            pid = start_allocations(descriptor)
+            time.sleep(random.uniform(0, 0.003))
+            os.kill(pid, signal.SIGKILL)
+            os.waitpid(pid, 0)
+        failing.result()
+        os.close(descriptor)
+        size = len(read_file(b))
+    print(f"{size=} after {record_count=}")
+    return size != record_count
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
