@@ -109,7 +109,7 @@ The last row has a cost: for up to 1 s after such a call, another thread's unloc
 **Open as N213.** With a truncation on B before its appends, that test's random load zeroed records in 4 of 174 files. Lowering the known size for each reply with a newer data version
 left 1 of 153, and merging every volatile page then 0 of 270. That is too few to call it fixed. `append_after_remote_truncation_is_zeroed` has that load, and usually passes.
 
-**Known only from reading.** Later volatile pages can evict the record of a page. Four scripts of an independent test, by a model, did not show a loss from that. A prototype kept one flag for each page,
+**Known only from reading.** Later volatile pages can evict the record of a page (N271). Four scripts of an independent test, by a model, did not show a loss from that. A prototype kept one flag for each page,
 and failed a writeback with a new zero after such an eviction. It passed the stress tests, but was rejected: it would also refuse a header's own store of zero.
 
 ## `sendfile` returns the zeros of volatile bytes (N214)
