@@ -11,3 +11,12 @@ starts, each address in use must belong to a process that holds the lock of this
 **Tests.** `operator/cluster_up_deletes_other_clusters_luns` and `operator/cluster_up_of_copy_mounts_original`.
 
 **Cost.** The refusal of an address in use takes 3 s, because a killed server can release its lock before its port.
+
+## A copy of a stopped cluster with `--data-dir`
+
+An independent test of that fix, by a model, started a `cp -a` copy of such a cluster. The copy wrote to the original's LUNs, after which the original elected no leader.
+No port or lock shows a stopped original.
+
+Each start now records its directory in `.last-directory`. If the recorded directory is another one that still has a cluster with the same storage, the start is refused.
+A moved directory starts as before. A copy of a cluster that last started under 0.3.1 or earlier has no record. The test is `operator/cluster_up_of_copy_takes_original_luns`,
+and the cost is one synced file at the first start.

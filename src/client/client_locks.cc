@@ -91,9 +91,9 @@ uint64_t get_loss_count(const OpenInode& inode) {
   return inode.writer ? inode.writer->get_loss_count() : 0;
 }
 
-Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
-                            const proto::FileLock& lock) {
-  CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(handle));
+Task<Result<void>> request_lock(ClientComponents& client, FileHandle& handle,
+                                Operation operation,
+                                const proto::FileLock& lock) {
   OpenInode& inode = *handle.inode;
   // A downgrade lets other members read what the exclusive lock protected.
   CO_RETURN_IF_ERROR(
@@ -141,6 +141,29 @@ proto::FileLock make_full_unlock(uint64_t owner, bool is_flock) {
   lock.set_is_flock(is_flock);
   lock.set_last_offset(kLastLockOffset);
   return lock;
+}
+
+// As on a local file system, a refused conversion of a flock(2) lock drops the
+// old lock. The attempts of one handle run one at a time, because that unlock
+// would also release a lock that a concurrent attempt was granted.
+Task<Result<void>> try_lock(ClientComponents& client, FileHandle& handle,
+                            const proto::FileLock& lock,
+                            bool is_first_attempt) {
+  CO_ASSIGN_OR_RETURN(const Operation operation,
+                      client.begin_operation(handle));
+  if (!lock.is_flock())
+    co_return co_await request_lock(client, handle, operation, lock);
+  while (!client.flock_handles.insert(&handle).second) {
+    CO_RETURN_IF_ERROR(co_await client.membership.wait_for_change(
+        client.unlock_completed, operation));
+  }
+  Result<void> result = co_await request_lock(client, handle, operation, lock);
+  if (is_first_attempt && result.has_error(ErrorCode::kWouldBlock)) {
+    client.start_unlock(handle.inode, make_full_unlock(lock.owner(), true));
+  }
+  client.flock_handles.erase(&handle);
+  client.unlock_completed.notify_all();
+  co_return std::move(result);
 }
 
 }  // namespace
@@ -193,11 +216,8 @@ Task<Result<void>> Client::set_lock(FileHandle* handle, proto::FileLock lock,
   if (lock.type() == proto::FileLock::UNLOCKED) {
     co_return co_await unlock(client, *handle, lock, unlock_deadline);
   }
-  Result<void> result = co_await try_lock(client, *handle, lock);
-  if (result.has_error(ErrorCode::kWouldBlock) && lock.is_flock()) {
-    // As on a local file system, a refused conversion drops the old lock.
-    client.start_unlock(handle->inode, make_full_unlock(lock.owner(), true));
-  }
+  Result<void> result =
+      co_await try_lock(client, *handle, lock, /*is_first_attempt=*/true);
   while (result.has_error(ErrorCode::kWouldBlock) && is_interrupted) {
     const Semaphore::Permit permit = co_await client.lock_waits.acquire();
     // A lock wait has no timeout, so each round is an operation of its own.
@@ -207,7 +227,8 @@ Task<Result<void>> Client::set_lock(FileHandle* handle, proto::FileLock lock,
     CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
                         co_await wait.wait_for_release(is_interrupted));
     if (conflict.type() == proto::FileLock::UNLOCKED) {
-      result = co_await try_lock(client, *handle, lock);
+      result =
+          co_await try_lock(client, *handle, lock, /*is_first_attempt=*/false);
     }
     if (result.has_error(ErrorCode::kWouldBlock) && is_interrupted()) {
       co_return make_error(ErrorCode::kInterrupted, "lock wait interrupted");

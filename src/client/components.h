@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
 #include "client/open_inode.h"
@@ -67,7 +68,10 @@ struct ClientComponents {
   WriterContext writer_context;
   ReaderContext reader_context;
   OpenInodeTable inodes;
+  // Also notified when a handle leaves `flock_handles`.
   Condition unlock_completed;
+  // The handles with an attempt to take a flock(2) lock in progress.
+  absl::flat_hash_set<const FileHandle*> flock_handles;
   // Lock waits take at most 7/8 of the requests that the leader admits from one
   // member. Each lasts at most kMaxServerWait, so they take turns.
   static constexpr uint64_t kMaxLockWaitCount = 3584;

@@ -6,10 +6,41 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "block_server/records.h"
+#include "config/config_file.h"
+#include "config/local_file.h"
 
 namespace arenafs {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Fails if another cluster, in `directory`, has storage of `config`.
+Result<void> check_separate_storage(const ClusterLayout& layout,
+                                    const Config& config,
+                                    const fs::path& directory) {
+  std::error_code ignored;
+  if (fs::equivalent(directory, layout.get_directory(), ignored)) return {};
+  const Result<Config> other_config =
+      load_config(ClusterLayout(directory).get_config_path());
+  if (other_config.has_error()) return {};
+  for (const ProcessSpec& other : list_servers(other_config.get_value())) {
+    for (const ProcessSpec& server : list_servers(config)) {
+      if (!fs::equivalent(server.lock_path, other.lock_path, ignored)) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} is a copy of {}, which also uses {}: remove one of "
+                        "them, or copy the storage and change its paths in {}",
+                        layout.get_directory().string(), directory.string(),
+                        server.lock_path.string(),
+                        layout.get_config_path().string());
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 bool is_file_locked(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
@@ -38,6 +69,19 @@ bool is_unused_lun_of_volume(const std::filesystem::path& path,
     return is_empty && !is_file_locked(path);
   }
   return label.get_value().volume_id() == volume_id && !is_file_locked(path);
+}
+
+Result<void> claim_storage(const ClusterLayout& layout, const Config& config) {
+  const fs::path record_path = layout.get_directory() / ".last-directory";
+  const Result<std::string> directory = read_local_file(record_path, PATH_MAX);
+  if (!directory.has_error()) {
+    if (directory.get_value() == layout.get_directory()) return {};
+    RETURN_IF_ERROR(
+        check_separate_storage(layout, config, directory.get_value()));
+  }
+  std::error_code ignored;
+  fs::remove(record_path, ignored);
+  return create_local_file(record_path, layout.get_directory().string(), 0644);
 }
 
 }  // namespace arenafs

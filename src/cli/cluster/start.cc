@@ -235,6 +235,7 @@ Result<void> start_cluster(const ClusterLayout& layout, const Config& config,
                            uint32_t mount_count) {
   std::vector<ProcessSpec> members = layout.list_members(mount_count);
   RETURN_IF_ERROR(load_cluster_key(config));
+  RETURN_IF_ERROR(claim_storage(layout, config));
   RETURN_IF_ERROR(
       create_member_keys(layout, layout.get_config_path(), config, members));
   RETURN_IF_ERROR(create_local_directory(layout.get_run_directory()));
