@@ -142,6 +142,8 @@ Task<void> ReservedArea::run_writer() {
     progress.set_watermark_term(watermark_.position.term);
     progress.set_watermark_index(watermark_.position.index);
     progress.set_highest_seen_index(highest_seen_index_);
+    // An adoption replaces the seen index, which can be the only evidence.
+    if (is_only_adopted()) progress.set_served_index(get_served_index());
     if (is_serving_) {
       progress.set_served_index(watermark_.position.index);
       auto& peers = *progress.mutable_peer_uuids();
@@ -222,15 +224,21 @@ bool ReservedArea::is_superseded_by(const ReservedArea& other) const {
              peers, other.get_label().replaced_uuids()) != peers.end();
 }
 
+bool ReservedArea::is_only_adopted() const {
+  const uint64_t store_epoch = get_store_epoch(highest_seen_index_);
+  return store_epoch > 0 && highest_seen_index_ == get_epoch_base(store_epoch);
+}
+
+uint64_t ReservedArea::get_served_index() const {
+  if (durable_progress_.served_index() != 0)
+    return durable_progress_.served_index();
+  // Zero means that the field is absent, and log index 1 commits no extent.
+  return std::max<uint64_t>(durable_progress_.highest_seen_index(), 1);
+}
+
 uint64_t ReservedArea::get_complete_index() const {
-  const uint64_t served_index = durable_progress_.served_index();
-  // An adoption raises the seen index to the base without any verification.
-  // A LUN of an earlier version has no served index.
-  const bool is_only_adopted =
-      highest_seen_index_ ==
-      get_epoch_base(get_store_epoch(highest_seen_index_));
-  if (is_only_adopted && served_index != 0) return served_index;
-  return std::max(highest_seen_index_, served_index);
+  if (is_only_adopted()) return get_served_index();
+  return std::max(highest_seen_index_, durable_progress_.served_index());
 }
 
 uint64_t ReservedArea::get_reserved_epoch() const {

@@ -68,6 +68,12 @@ class ReservedArea {
   Task<Result<void>> store_seen_index(uint64_t index, TimePoint deadline);
 
  private:
+  // An adoption raises the seen index to the base without any verification.
+  bool is_only_adopted() const;
+  // Falls back to the durable seen index for a LUN without a served index: one
+  // of version 0.2.0 or earlier, or one that has stored no watermark while
+  // open.
+  uint64_t get_served_index() const;
   Task<Result<proto::LogProgress>> read_progress_copy(uint64_t parity);
   Task<Result<void>> read_progress();
   Task<void> verify_progress();

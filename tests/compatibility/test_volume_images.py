@@ -7,6 +7,7 @@ import fcntl
 import os
 import socket
 import struct
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -67,6 +68,43 @@ def check_volume(cluster, expected, directory_names):
 @pytest.mark.parametrize("image_path", IMAGE_PATHS, ids=lambda path: path.name)
 def test_stored_image_opens(image_path, create_cluster):
     check_image(image_path, create_cluster(cluster_type=BackupCluster))
+
+
+def start_block_servers(cluster: BackupCluster) -> None:
+    for name in cluster.get_names("block"):
+        start_count = cluster.read_log(name).count(f"{name} started")
+        cluster.start_process(name)
+        harness.wait_until(lambda: cluster.read_log(name).count(f"{name} started") > start_count,
+                           f"{name} started")
+
+
+def test_restore_refuses_lun_copy_without_served_index(create_cluster: Callable[..., Any]) -> None:
+    cluster = create_cluster(cluster_type=BackupCluster)
+    unpack_image(Path(__file__).with_name("images") / "0.2.0.tar.xz", cluster)
+    for lun_path in cluster.get_lun_paths():
+        subprocess.run(["cp", "--sparse=always", lun_path, f"{lun_path}.copy"], check=True)
+    cluster.start(mounts=1)
+    path = cluster.get_mount_path(0) / "after-copy"
+    path.write_bytes(os.urandom(500_000))
+    lun_id = cluster.run_json_command("info", path)["extents"][0]["lun_id"]
+    backup_path = cluster.create_backup("after-copy.backup")
+
+    cluster.destroy_store()
+    server_names = cluster.get_names("block")
+    cluster.kill(*server_names)
+    lun_path = cluster.get_lun_paths()[lun_id]
+    os.replace(f"{lun_path}.copy", lun_path)
+    start_block_servers(cluster)
+    cluster.restore_backup(backup_path)
+    cluster.run_command("backup", "adopt", "--all")
+    # The index from before the adoption must be durable.
+    cluster.kill(*server_names)
+    start_block_servers(cluster)
+    cluster.start_store()
+    harness.wait_until(
+        lambda: any("outdated copy" in cluster.read_log(name) for name in server_names)
+        or lun_id in cluster.get_open_lun_ids(), "the LUN was verified")
+    assert lun_id not in cluster.get_open_lun_ids()
 
 
 @pytest.mark.long
