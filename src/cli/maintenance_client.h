@@ -15,6 +15,7 @@ class MaintenanceClient {
   MaintenanceClient(AdminClient& client, Duration timeout);
 
   const Config& get_config() const { return client_.get_config(); }
+  TimePoint get_time() const { return client_.get_runtime().get_time(); }
 
   // Repeats `step` until it succeeds, and prints why it waits. kBusy and
   // transport errors are repeated until the timeout. kWouldBlock, which means

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <map>
+#include <optional>
 #include <set>
 
 #include "cli/commands.h"
@@ -10,12 +12,46 @@ namespace arenafs {
 namespace {
 
 using Problems = std::vector<std::string>;
+using AppliedIndexes = std::map<std::string, uint64_t>;
+
+// The leader bounds a follower's lag only by an entry count, which can take
+// minutes to transfer. A round ends when every replica has applied the highest
+// index of the round's start, so its duration bounds the lag in time.
+class CatchUpRound {
+ public:
+  // Fails with kBusy until a round has ended within kMaxDuration. A round
+  // that exceeds it is replaced by a new one.
+  Result<void> check_progress(const AppliedIndexes& indexes, TimePoint now) {
+    uint64_t highest_index = 0;
+    for (const auto& [name, index] : indexes)
+      highest_index = std::max(highest_index, index);
+    if (!deadline_ || now > *deadline_) {
+      target_index_ = highest_index;
+      deadline_ = now + kMaxDuration;
+    }
+    for (const auto& [name, index] : indexes) {
+      if (index >= target_index_) continue;
+      return make_error(ErrorCode::kBusy,
+                        "{}: it is catching up: applied_index={} of {}", name,
+                        index, highest_index);
+    }
+    return {};
+  }
+
+ private:
+  static constexpr Duration kMaxDuration = 10s;
+
+  uint64_t target_index_ = 0;
+  std::optional<TimePoint> deadline_;
+};
 
 // The leader notices a restart only at its next heartbeat, so each replica is
 // asked too.
-void add_replica_problems(MaintenanceClient& client,
-                          const proto::Topology& topology, Problems& problems) {
+AppliedIndexes probe_replicas(MaintenanceClient& client,
+                              const proto::Topology& topology,
+                              Problems& problems) {
   AddressOverrides overrides(client.get_config().metadata_servers);
+  AppliedIndexes indexes;
   for (const auto& replica : topology.group().replicas()) {
     const std::string& name = replica.name();
     if (name.empty()) continue;
@@ -27,8 +63,11 @@ void add_replica_problems(MaintenanceClient& client,
       problems.push_back(name + ": " + get_replica_problem(status));
     } else if (topology.replica_problems().contains(name)) {
       problems.push_back(name + ": " + topology.replica_problems().at(name));
+    } else {
+      indexes[name] = status.get_value().applied_index();
     }
   }
+  return indexes;
 }
 
 // Returns why the LUN is closed or cannot be written, or an empty string.
@@ -75,19 +114,24 @@ void add_lun_problems(MaintenanceClient& client,
 }
 
 Result<void> check_health(MaintenanceClient& client,
-                          const proto::Topology& topology) {
+                          const proto::Topology& topology,
+                          CatchUpRound& round) {
   Problems problems;
-  add_replica_problems(client, topology, problems);
+  const AppliedIndexes indexes = probe_replicas(client, topology, problems);
   add_lun_problems(client, topology, problems);
-  if (problems.empty()) return check_current_witnesses(topology);
-  return make_error(ErrorCode::kBusy, "{}", fmt::join(problems, "; "));
+  if (!problems.empty())
+    return make_error(ErrorCode::kBusy, "{}", fmt::join(problems, "; "));
+  RETURN_IF_ERROR(check_current_witnesses(topology));
+  return round.check_progress(indexes, client.get_time());
 }
 
 Result<void> wait_until_healthy(MaintenanceClient& client) {
+  CatchUpRound round;
   ASSIGN_OR_RETURN(const proto::Topology topology,
                    client.repeat_request(make_topology_request(),
                                          [&](const proto::Topology& current) {
-                                           return check_health(client, current);
+                                           return check_health(client, current,
+                                                               round);
                                          }));
   fmt::print("Every replica has caught up with {}, and every LUN is open\n",
              topology.leader());
