@@ -239,6 +239,14 @@ Task<Result<uint64_t>> adopt_lun(AdminContext context,
                                  uint64_t store_epoch) {
   CO_ASSIGN_OR_RETURN(const proto::BlockServerStatus status,
                       co_await fetch_status(context, server));
+  if (std::ranges::count(status.lun_epochs(), to_integer(lun_id),
+                         &proto::LunEpoch::lun_id) == 0) {
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "{} does not serve LUN {}: restart it with a file that "
+        "lists the LUN, and repeat the adoption",
+        server.name, lun_id);
+  }
   proto::BlockRequest request;
   if (get_reserved_epoch(status) < store_epoch) {
     request.set_reserve_store_epoch(store_epoch);

@@ -173,6 +173,23 @@ Result<void> check_lun_open(MaintenanceClient& client,
                     server.name, attachment.problem());
 }
 
+// The file can have assigned the LUN to `server` after its start. Once a server
+// has registered the LUN with the restored store, only `lun move` reassigns it.
+Result<void> attach_unadopted_lun(MaintenanceClient& client,
+                                  const BlockServerConfig& server,
+                                  LunId lun_id) {
+  const uint32_t id = to_integer(lun_id);
+  ASSIGN_OR_RETURN(const proto::LunAttachment attachment,
+                   client.inspect_lun(server.name, server.address, id));
+  if (attachment.is_attached()) return {};
+  ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
+  const auto lun = std::ranges::find(topology.luns(), id, &proto::Lun::lun_id);
+  if (lun == topology.luns().end() || lun->incarnation() != 0) return {};
+  RETURN_IF_ERROR(
+      client.inspect_lun(server.name, server.address, id, /*attach=*/true));
+  return {};
+}
+
 // An empty `lun_ids` selects every LUN.
 Result<void> run_adopt(AdminClient& client,
                        const std::vector<uint32_t>& lun_ids) {
@@ -194,6 +211,10 @@ Result<void> run_adopt(AdminClient& client,
   const std::optional<uint64_t> leader_epoch = find_leader_epoch(statuses);
   if (!leader_epoch) RETURN_IF_ERROR(check_equal_epochs(statuses));
   for (const auto& [server, lun_id] : targets) {
+    if (leader_epoch) {
+      MaintenanceClient maintenance(client, kOpenTimeout);
+      RETURN_IF_ERROR(attach_unadopted_lun(maintenance, *server, lun_id));
+    }
     ASSIGN_OR_RETURN(
         const uint64_t store_epoch,
         client.get_runtime().run(backup::adopt_lun(
