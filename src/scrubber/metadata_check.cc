@@ -94,8 +94,15 @@ Task<Result<void>> verify_hole(ClusterAccess& access,
   CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                       co_await access.call_leader(request));
   const auto owners = metadata::get_extent_owners(state, extent.address());
-  if (response.batch().entries().empty() || owners.empty()) co_return {};
-  const metadata::SliceKey slice = owners.begin()->first.slice;
+  // As for findings, a deleted file does not count. A restore revives those
+  // that awaited their reclaim, whose space can have been discarded since.
+  const auto owner =
+      std::find_if(owners.begin(), owners.end(), [&](const auto& row) {
+        return !state.indexes.unlinked_inode_ids.contains(
+            row.first.slice.inode_id);
+      });
+  if (response.batch().entries().empty() || owner == owners.end()) co_return {};
+  const metadata::SliceKey slice = owner->first.slice;
   report.violations.push_back(fmt::format(
       "LUN {} has lost data of the extent at address={:#x}, which {} "
       "references from offset={}",
