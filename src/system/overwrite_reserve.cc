@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/file.h>
@@ -46,6 +47,15 @@ Descriptor open_reserve_file(const std::filesystem::path& path) {
   return Descriptor(-1);
 }
 
+bool is_first_block_shared(const Descriptor& file) {
+  alignas(fiemap) std::byte storage[sizeof(fiemap) + sizeof(fiemap_extent)]{};
+  auto* const request = reinterpret_cast<fiemap*>(storage);
+  request->fm_length = kBlockSize;
+  request->fm_extent_count = 1;
+  return ioctl(file.get(), FS_IOC_FIEMAP, request) == 0 &&
+         (request->fm_extents[0].fe_flags & FIEMAP_EXTENT_SHARED) != 0;
+}
+
 }  // namespace
 
 std::unique_ptr<OverwriteReserve> OverwriteReserve::try_create(
@@ -75,6 +85,11 @@ OverwriteReserve::OverwriteReserve(Descriptor reserve)
 
 void OverwriteReserve::refill_blocks() {
   const std::lock_guard lock(mutex_);
+  // A write to a block that a snapshot shares allocates like any other.
+  if (is_first_block_shared(reserve_) && ftruncate(reserve_.get(), 0) == 0) {
+    COUNT_EVENT("system.shared_reserve_replaced");
+    block_count_ = 0;
+  }
   while (block_count_ < kMaxBlockCount &&
          fallocate(reserve_.get(), /*mode=*/0, get_block_offset(block_count_),
                    kBlockSize) == 0) {

@@ -23,7 +23,8 @@ class OverwriteReserve {
 
   explicit OverwriteReserve(Descriptor reserve);
 
-  // Allocates the missing blocks, as far as there is space.
+  // Allocates the missing blocks, as far as there is space. Those that a
+  // snapshot shares count as missing.
   void refill_blocks();
   // Durably writes the first kBlockSize bytes of `source` to `file`. Returns
   // whether it has succeeded.

@@ -15,7 +15,7 @@ HOST_SIZE = 512 * MIB
 LOG_WRITER = 'while :; do dd if=/dev/zero bs=4k >>"$0"; sleep 0.1; done'
 
 
-def run_case(has_reserve: bool = True) -> bool:
+def run_case(has_reserve: bool = True, has_snapshot: bool = False) -> bool:
     with DiskCluster("--mounts", "2", "--size", "8G", "--arena-size", "4M") as cluster:
         image = cluster.cleanups.enter_context(tempfile.NamedTemporaryFile())
         image.truncate(HOST_SIZE)
@@ -34,6 +34,9 @@ def run_case(has_reserve: bool = True) -> bool:
             Path(lun_directory, "log").touch()
             subprocess.run(["chattr", "+i", lun_directory], check=True)
         cluster.start()
+        if has_snapshot:
+            subprocess.run(["btrfs", "subvolume", "snapshot", "-r", lun_directory,
+                            lun_directory + "/snapshot"], check=True)
 
         print("fill:", try_call(write_file, cluster.get_path(0, "runaway"), bytes(HOST_SIZE)))
         # Another file on the host takes the remaining blocks.

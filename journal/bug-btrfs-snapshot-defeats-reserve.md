@@ -1,0 +1,15 @@
+# A Btrfs snapshot made the reserve unusable (N288)
+
+Found by an independent test of the tools, by a model.
+
+**Symptom.** After one snapshot of the LUNs' subvolume, `mkdir` gave EIO on the full file system, although the reserve had blocks left.
+
+**Cause.** The snapshot shares the preallocated blocks, so their first write allocates.
+
+**Fix.** After each successful record write, FIEMAP tells whether the reserve's first block is shared. If so, the reserve is allocated again.
+
+**Test.** `core/btrfs_snapshot_defeats_reserve`.
+
+**Cost.** One `ioctl` per record write on Btrfs. Each snapshot keeps the reserve that it shares.
+
+**What remains.** If the file system fills before the next record write after a snapshot, that reserve is unusable. This is part of N205.
