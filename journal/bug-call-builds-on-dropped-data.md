@@ -13,3 +13,13 @@ Found by an independent test of the client, by a model. In each case a full arra
 
 **Cost.** The daemon does not see the result of `msync`, so a program that got that error gets one more if it then truncates or punches.
 Deletion, and a truncation to or below the first dropped byte, are unaffected.
+
+## What remains
+
+**N273** (`truncation_precedes_refused_mapped_store`). The kernel sends a truncation before the dirty pages that preceded it, so it has taken effect when they are refused.
+A prototype wrote the pages back at the GETXATTR before the truncation, if `/proc` showed the caller in `ftruncate`. The script then passed 3 of 3 runs.
+But each `ftruncate` of a mapped file took 16 ms instead of 2.6 ms, and a buffered write, which sends the same request, 0.15 ms instead of 0.05 ms (one run each).
+It misses callers that the daemon cannot inspect, and was not tested for deadlocks, so it is not in this version.
+
+**N274** (`sendfile_hides_dropped_data`). `filemap_splice_read` (`mm/filemap.c`) takes cached pages without a request, and all handles share them.
+An error would require refusing the pages to every other handle, whose mappings would then raise SIGBUS. That was not built.

@@ -74,6 +74,7 @@ def test_truncation_fails_once_after_dropped_stores(path: Path, descriptor: int)
 def test_truncation_fails_once_without_a_descriptor(path: Path) -> None:
     with open_descriptor(path, os.O_RDWR) as descriptor:
         address = map_shared(descriptor, RECORD_SIZE)
+    exhaust_space(path)
     move_record(address)
     # The release of the handle is asynchronous.
     time.sleep(RELEASE_DELAY_SECONDS)
