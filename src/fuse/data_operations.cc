@@ -38,7 +38,8 @@ Task<Result<BufferList>> read_directly(Request request,
   // Such a kernel writes no dirty page back before a direct read.
   if (is_buffering) {
     CO_RETURN_IF_ERROR(co_await file_system.page_writer.write_back_pages(
-        handle.inode_id, request.get_context().pid, /*is_inode_locked=*/false));
+        handle.inode_id, request.get_context().pid, /*is_inode_locked=*/false,
+        offset, length));
   }
   CO_RETURN_IF_ERROR(co_await file_system.page_writer.wait_for_deferred_pages(
       handle.inode_id));

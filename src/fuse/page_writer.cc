@@ -109,7 +109,9 @@ Task<bool> PageWriter::prepare_open(InodeId inode_id) {
 
 Task<Result<void>> PageWriter::write_back_pages(InodeId inode_id,
                                                 pid_t caller_id,
-                                                bool is_inode_locked) {
+                                                bool is_inode_locked,
+                                                uint64_t offset,
+                                                uint64_t length) {
   if (!can_have_dirty_pages(inode_id)) co_return {};
   const bool has_lease =
       co_await barrier_.get_leases().has_write_lease(inode_id, caller_id);
@@ -118,7 +120,7 @@ Task<Result<void>> PageWriter::write_back_pages(InodeId inode_id,
     is_written = co_await barrier_.write_back_pages(inode_id, is_inode_locked);
   }
   if (!is_written) {
-    co_await pages_.invalidate_pages(inode_id);
+    co_await pages_.invalidate_pages(inode_id, offset, length);
     co_await barrier_.wait_for_writes(inode_id);
   }
   co_return co_await wait_for_deferred_pages(inode_id);

@@ -49,8 +49,12 @@ class PageWriter {
   // keep the inode's pages, which are then current.
   Task<bool> prepare_open(InodeId inode_id);
   // Completes once the client has every earlier store. See WritebackBarrier.
+  // If the daemon cannot open the file, it drops the pages of the range
+  // instead, which covers only their stores. A `length` of zero extends to the
+  // end.
   Task<Result<void>> write_back_pages(InodeId inode_id, pid_t caller_id,
-                                      bool is_inode_locked);
+                                      bool is_inode_locked, uint64_t offset = 0,
+                                      uint64_t length = 0);
 
   // Call it with the reply to each READ that fills pages.
   void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
