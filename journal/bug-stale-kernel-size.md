@@ -116,7 +116,7 @@ and failed a writeback with a new zero after such an eviction. It passed the str
 
 **Cause.** The size rose before a volatile page was dropped, and `sendfile` takes no page lock. 0.3.0 returns those zeros too.
 
-**Fix for a direct write on the same mount.** If the file has had a writeback, `KnownSizes::raise_kernel_size` first drops the volatile pages, and a READ that would load them again waits for up to 10 ms.
+**Failed attempt, for a direct write on the same mount (`8fb95a4`).** If the file had had a writeback, the write first dropped the volatile pages, and a READ that would load them again waited for up to 10 ms.
 
 | Build | Wrong reads in each file of `sendfile_returns_zeros_for_local_append` | Files with wrong reads, without that case's pauses |
 |---|---|---|
@@ -124,9 +124,9 @@ and failed a writeback with a new zero after such an eviction. It passed the str
 | Only the drop | 0 in 32 files | 5 of 32 |
 | The drop and the wait | The case passed 20 of 20 runs | 0 of 32 |
 
-**Cost.** Such a write can wait twice for a READ, and so take about 20 ms longer.
+An independent test of that change, by a model, showed that it was worse than the bug, so it was reverted. In baseline mode, a buffered extending write after a direct one became zeros in the file
+(`mixed_appends_become_zeros`: 10 of 100 files, none of 98 in 0.3.1, and none of 66 without the drop). In the default mode, `sendfile` beside a `stat` returned zeros in 57 of 120 rounds, against 5 of 118.
 
-**Still open.** The notification that raises the size then waits for the READ's page, so the READ needs that timeout, which a busy machine can exceed. The file's first writeback is not covered either.
 After another mount's append, any reply with attributes raises the size (`sendfile_returns_zeros_for_remote_append`, 5 of 12 files). Nothing was built for that.
 
 ## A store that repeats a stale byte (the rest of N56)

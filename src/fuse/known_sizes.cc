@@ -14,9 +14,6 @@ namespace {
 constexpr Duration kDropTimeout = 20ms;
 constexpr Duration kExtensionTimeout = 1s;
 constexpr Duration kExtensionPollInterval = 1ms;
-// The notification that raises the size then waits for the page of a READ, so
-// the READ cannot await its end.
-constexpr Duration kRaiseTimeout = 10ms;
 constexpr size_t kMaxNewerSizeCount = 256;
 
 }  // namespace
@@ -26,21 +23,6 @@ void KnownSizes::add_inode(InodeId inode_id, uint64_t size) {
   if (file) return;
   file = std::make_shared<File>(runtime_);
   file->size = size;
-}
-
-void KnownSizes::record_writeback(InodeId inode_id) {
-  if (const std::shared_ptr<File> file = find_file(inode_id))
-    file->has_written_pages = true;
-}
-
-Task<void> KnownSizes::wait_for_size(InodeId inode_id, uint64_t end_offset) {
-  const std::shared_ptr<File> file = find_file(inode_id);
-  if (!file || !file->has_written_pages) co_return;
-  const TimePoint deadline = runtime_.get_time() + kRaiseTimeout;
-  while (file->active_raise_count > 0 && end_offset > file->size &&
-         runtime_.get_time() < deadline) {
-    co_await runtime_.sleep_for(kExtensionPollInterval);
-  }
 }
 
 uint64_t KnownSizes::record_page_read(InodeId inode_id, uint64_t offset,
@@ -210,33 +192,21 @@ Task<void> KnownSizes::complete_direct_write(InodeId inode_id,
                                              uint64_t end_offset) {
   const std::shared_ptr<File> file = find_file(inode_id);
   if (!file) co_return;
-  if (file->has_loaded_pages && end_offset > file->size) {
-    ++file->active_raise_count;
-    co_await raise_kernel_size(inode_id, *file, end_offset);
-    --file->active_raise_count;
+  bool is_raised = !file->has_loaded_pages || end_offset <= file->size;
+  if (!is_raised)
+    is_raised = co_await pages_.try_raise_size(inode_id, end_offset);
+  if (!is_raised) {
+    const auto raise_size = [session = pages_.get_session(), inode_id,
+                             end_offset] {
+      send_minimum_size(session, to_integer(inode_id), end_offset);
+    };
+    const auto started = barrier_.start_notification(raise_size);
+    // After a failure, the reply raises the size.
+    if (!started.has_error())
+      co_await barrier_.wait_for_notification(started.get_value());
   }
   record_extension(inode_id, end_offset);
   co_await raise_size(inode_id, end_offset);
-}
-
-Task<void> KnownSizes::raise_kernel_size(InodeId inode_id, const File& file,
-                                         uint64_t size) {
-  // sendfile(2) would return the zeros with which a writeback has replaced
-  // volatile bytes.
-  const uint64_t volatile_offset = get_volatile_offset(inode_id);
-  if (file.has_written_pages && volatile_offset < size) {
-    co_await pages_.invalidate_pages(inode_id, volatile_offset,
-                                     size - volatile_offset);
-  }
-  const bool is_raised = co_await pages_.try_raise_size(inode_id, size);
-  if (is_raised) co_return;
-  const auto send_size = [session = pages_.get_session(), inode_id, size] {
-    send_minimum_size(session, to_integer(inode_id), size);
-  };
-  const auto started = barrier_.start_notification(send_size);
-  // After a failure, the reply raises the size.
-  if (!started.has_error())
-    co_await barrier_.wait_for_notification(started.get_value());
 }
 
 std::shared_ptr<KnownSizes::File> KnownSizes::find_file(

@@ -32,11 +32,6 @@ class KnownSizes {
   void add_inode(InodeId inode_id, uint64_t size);
   void remove_inode(InodeId inode_id) { files_.erase(inode_id); }
 
-  // Call it for each WRITE of pages.
-  void record_writeback(InodeId inode_id);
-  // Call it once a READ of pages has its data, which ends at `end_offset`.
-  // Waits briefly if complete_direct_write() is raising the kernel's size.
-  Task<void> wait_for_size(InodeId inode_id, uint64_t end_offset);
   // Call it for a READ of pages whose reply has `data_length` bytes. Returns
   // the offset from which they are volatile.
   uint64_t record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
@@ -84,9 +79,6 @@ class KnownSizes {
     // Counts the truncations and the extensions, also those without an effect.
     uint64_t update_count = 0;
     bool has_loaded_pages = false;
-    bool has_written_pages = false;
-    // The calls of complete_direct_write() that are raising the kernel's size.
-    uint64_t active_raise_count = 0;
     // See prepare_extension().
     uint64_t previous_size = kNoOffset;
     pid_t extender_id = 0;
@@ -109,8 +101,6 @@ class KnownSizes {
   Task<void> raise_size(InodeId inode_id, uint64_t size);
   Task<void> raise_and_notify(InodeId inode_id, uint64_t size,
                               std::shared_ptr<Condition> confirmed);
-  Task<void> raise_kernel_size(InodeId inode_id, const File& file,
-                               uint64_t size);
   Task<void> wait_for_extender(const File& file);
   std::shared_ptr<File> find_file(InodeId inode_id) const;
 

@@ -203,8 +203,6 @@ Task<Result<BufferList>> read_pages(Request request, const OpenHandle& handle,
     }
     BufferList& buffers = result.get_value();
     const uint64_t size = get_total_size(buffers);
-    co_await file_system.page_writer.get_known_sizes().wait_for_size(
-        inode_id, offset + size);
     if (size < length &&
         !buffered_io.accept_short_read(inode_id, offset + size, start_time)) {
       Result<void> lowered = make_error(ErrorCode::kInterrupted,

@@ -217,7 +217,6 @@ Task<Result<void>> PageWriter::write_pages(InodeId inode_id, FileHandle* handle,
   const std::shared_ptr<File> file = find_file(inode_id);
   CHECK(file, "writeback of inode_id={} without a mappable handle", inode_id);
   file->has_written_pages = true;
-  known_sizes_.record_writeback(inode_id);
   mark_buffered_writes(*file, offset, data.size());
   check_refused_writes(file);
   barrier_.begin_write(inode_id);

@@ -60,8 +60,7 @@ def run_case() -> bool:
         paths = [f"{mount}/{index}" for index in range(4)]
         wrong_counts = [count_wrong_reads(path, path) for path in paths]
     print(f"wrong_counts={wrong_counts}")
-    # On a busy machine, single appends can still show N214.
-    return min(wrong_counts) > RECORD_COUNT
+    return any(wrong_counts)
 
 
 if __name__ == "__main__":
