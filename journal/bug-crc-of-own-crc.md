@@ -21,3 +21,8 @@ checksum covers the version, so the metadata needs no new field, and a reader tr
 
 **Cost.** On cached data, one core of a loaded machine computed 20 to 24 GB/s, against 38 to 42 GB/s for the CRC (three runs). A writer computes
 both, because requests keep their CRCs. The effect on throughput was not measured.
+
+## Independent test of the fix
+
+A test by a model, with one run, used pages that end with their own CRC, swapped KiB segments, a zeroed extent and another file's extent.
+The result was EIO and 4 findings.

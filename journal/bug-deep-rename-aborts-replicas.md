@@ -21,3 +21,8 @@ existing volumes could exceed the limit.
 `RenameIntoDeepTreeHasBoundedKeys` and `WildcardKeyWaitsForEveryRecall`. `limits/deep_rename_aborts_replicas` passed 5 of 5 runs,
 in 205 to 339 s at load averages of 90 and more. Its depth is near the least that overflows a chunk, so it cannot be smaller.
 Each mutation still walks its directory's ancestors to update their totals, so its time grows with the depth.
+
+## Independent test of the fix
+
+A test by a model, with one run, built 18,000 levels of 255-byte names, a path of over 4 MiB. The fix held for a rename, a cycle, a fence
+event, a finding, `fsck` and a backup.

@@ -12,3 +12,8 @@ fatal.
 **Test.** `store/descriptor_shortage_stops_leader`.
 
 **Cost.** None.
+
+## Independent test of the fix
+
+A test by a model, with one run, left no free descriptors on all replicas, on all block servers, or on a mount during an election. The fix
+held.

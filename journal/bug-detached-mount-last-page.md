@@ -22,3 +22,8 @@ thread there. The kernels that `supports_call_inspection` lists do not, and Debi
 **Test.** The case `blocked_inspection_outlasts_lease`, which blocks that read with a preloaded library. No affected kernel was run.
 
 **Cost.** A page fault whose inspection times out waits for one lease period instead of 60 s.
+
+## Independent test of the fix
+
+A test by a model, with one run, ran `sendfile`, `splice` and a mapped store on the last page after a lazy unmount and a remote truncation,
+in both kernel modes. The fix held; a blocked inspection was not tested.

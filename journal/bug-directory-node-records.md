@@ -37,3 +37,8 @@ since `open_by_handle_at` needs one on the mount. The test is `names/file_handle
 
 `limits/local_rename_record_evicted`, `names/renames_outside_pid_namespace`, `mounts/file_handle_after_eviction`, and
 `test_file_handle_ends_the_caching_of_attributes`. Each directory in the kernel's cache has a record with two copies of its name.
+
+## Independent test of the fix
+
+A test by a model, with one run, ran 3,001 `RENAME_EXCHANGE` calls, 56,000 renames and a fence against the fix of N77. `getcwd`, the `flock`
+and the submount stayed valid.

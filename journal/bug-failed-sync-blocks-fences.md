@@ -15,3 +15,8 @@ fail, one afterwards, and that the flush still fails.
 
 The simulation's 200 seeds had reached `block.confirmation_failed` only through this bug. They must now reach
 `block.sync_after_failure`, which takes its place, and `FailedSyncIsNeverRetriedIntoSuccess` asserts the old counter.
+
+## Independent test of the fix
+
+A test by a model, with one run, made every sync of a block server fail for 10 s during a fence, and killed the leader. The fence was
+confirmed, and only after the fault had ended.

@@ -12,3 +12,8 @@ kernel returns a short count: the caller's write of the rest now fails.
 **Test.** `failed_sync_write_is_repeated`.
 
 **Cost.** The program must reopen the file, as after any other failed write.
+
+## Independent test of the fix
+
+A test by a model, with one run, used `RWF_DSYNC`, `RWF_SYNC|RWF_APPEND` and `O_DIRECT|O_DSYNC` in outages of the store and of the array, in
+both kernel modes. The fix held.

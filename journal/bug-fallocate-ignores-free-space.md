@@ -13,3 +13,8 @@ deleted files. It still reserves nothing, because every write goes to new space.
 **Tests.** `tests/space/test_fallocate.py` and `relatime_without_access_time`.
 
 **Cost.** One query per `fallocate`, and 3 s before most ENOSPC results.
+
+## Independent test of the fix
+
+A test by a model, with one run, used nested quotas, and `fallocate` directly after a local or remote unlink or a replacing rename. The fix
+held.

@@ -15,3 +15,8 @@ The old state is of no use by then, because the leader has compacted the log tha
 **Test.** `StateSnapshotSinkTest.RefusesDanglingRowAndAcceptsWrongTotal`.
 
 **Cost.** A restart takes longer by the slowest check. All checks on one thread took 17 s at 9 million files. The parallel time was not measured at that size.
+
+## Independent test of the fix
+
+A test by a model, with one run, truncated a follower's snapshot, and the follower recovered. Inconsistent rows with valid checksums were
+not tested.

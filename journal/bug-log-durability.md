@@ -19,3 +19,8 @@ they would start eight times as often.
 
 **Cost.** With one small command per record, the log takes up to eight times the disk space between two snapshots. The speed was
 not measured.
+
+## Independent test of the fix
+
+A test by a model killed all replicas under load with SIGKILL 8 times (4 runs), and nothing was lost. All 2,315 traced log writes were
+aligned to 4 KiB; a power loss was not tested.

@@ -12,3 +12,8 @@ again and the scrubber found nothing.
 **Test.** `array/lun_size_never_recovers`.
 
 **Cost.** One `lseek` per refused access.
+
+## Independent test of the fix
+
+A test by a model, with one run, truncated all LUNs, wrote while they were short, and repaired them. Old and new files were readable, except
+the one from during the fault, which the test's repair had overwritten (EIO); bad sectors were not tested.

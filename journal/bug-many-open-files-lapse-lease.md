@@ -11,3 +11,8 @@ Found by an independent test of limits, by a model.
 
 **Cost.** A seek in a file that changes three times during the call sees no single version. Each offset that it skips had the other kind
 at some time during the call.
+
+## Independent test of the fix
+
+A test by a model, with one run, ran `SEEK_HOLE`, `fallocate` and reads on 60,000 slices beside remote `O_SYNC` overwrites. The fix held;
+40,000 open files were not tested.

@@ -13,3 +13,8 @@ link that follows the reclaim fails.
 **Test.** `store/reclaim_after_late_link_aborts_leader`.
 
 **Cost.** None.
+
+## Independent test of the fix
+
+A test by a model, with one run, ran 16 late `linkat` calls beside another mount's unlink, rename and link while all log disks stalled. The
+fix held, and `fsck` was clean.

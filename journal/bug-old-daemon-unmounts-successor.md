@@ -13,3 +13,8 @@ can reuse that number only after the old connection has ended, and libfuse does 
 **Test.** `old_daemon_unmounts_successor`.
 
 **Cost.** A mount that another one covers stays behind as a stale mount.
+
+## Independent test of the fix
+
+A test by a model, with one run, ran SIGKILL after a lazy unmount, forced and lazy unmounts of a paused daemon, and a covered mount. The fix
+held, but no run reached a reuse of the device number.

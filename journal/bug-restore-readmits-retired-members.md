@@ -25,3 +25,7 @@ Found by a review of the code, by a model.
 **Test.** `test_restore_keeps_an_allowance`, whose two cases failed before.
 
 **Cost.** Two writes of 4 KiB to each LUN per election. `member allow` takes up to 200 ms longer, and needs a block server.
+
+## Independent test of the fix
+
+A test by a model, with one run, retired a member while a block server was down, and then restored the same old backup twice. The fix held.

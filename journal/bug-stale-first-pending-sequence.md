@@ -13,3 +13,8 @@ unchanged, so none told the store that the oldest mutation had ended.
 **Tests.** `retry_window_stalls_mount` and `sigterm_with_many_open_files`.
 
 **Cost.** None.
+
+## Independent test of the fix
+
+A test by a model, with one run, sent SIGTERM to a mount with 20,000 written files, and killed the leader 50 ms later. The mount exited in 8
+s, and no file was empty.

@@ -30,3 +30,8 @@ resident size can exceed the estimate after one kind of row was deleted and anot
 
 **What remains.** A minority with less memory aborts (`store/single_smaller_follower_aborts`). The least limit of all replicas would prevent that. It was not chosen, because one small replica would then make every write give ENOSPC,
 where the group now only loses that replica. The freed pages of a table have had no attempt, and have no test.
+
+## Independent test of the fix
+
+A test by a model, with one run, reached the limit on three replicas with one paused, and catch-up, backup, `fsck`, a scrub and a leadership
+transfer worked. At the limit, shrinking an extended attribute gives ENOSPC, and its removal works.

@@ -33,3 +33,8 @@ survive until the next one, so compactions skip the file meanwhile, and the next
 **Tests.** `limits/overwrite_erases_unbounded_slices` and `CommitStepTest`. They count the slices per command. A file with millions of slices was not run.
 
 **Cost.** 8 bytes per write lease in snapshot 5, and one more search of the slice table for each slice below the file's size.
+
+## Independent test of the fix
+
+A test by a model, with one run, ran a copy of a hole, `info` and a hole punch over 4 million slices. Another mount's longest call took 0.1
+s.
