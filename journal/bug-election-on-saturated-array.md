@@ -33,3 +33,15 @@ The limit follows one probe late, so an election in the first seconds of a sudde
 
 An independent review, by a model, found that a device with a constant read latency of 0.8 s then got one call per LUN: 300 parallel reads took 30 s instead of 13 s. The latency of probes on an idle
 server is now subtracted (`ConcurrencyLimitTest.ConstantLatencyKeepsLimit`). A latency that rises while the server is never idle still lowers the limit.
+
+## No election while all writes stall (N299, open)
+
+Found by an independent test of the store, by a model.
+
+**Symptom.** If the leader dies while the writes of every block server stall, none is elected until the stall ends, and reads give EIO, also with 0.3.0 and 0.3.1.
+
+**Cause.** `Election::advance_vote` needs a durable claim unless every replica has voted.
+
+**Why it stays open.** An election without that claim is the option rejected above, which can lose entries. No other fix was attempted.
+
+**Test.** `core/dead_leader_on_stalled_array_fails_reads`.

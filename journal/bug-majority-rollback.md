@@ -127,3 +127,15 @@ the durable watermark. A lock has no key, so a test of a lock still waits for ev
 **Cost.** 2 MiB per replica, and one hash per changed name. The time was not measured.
 
 **What remains.** N257: a snapshot lists no keys, so every query waits if the new leader has loaded one from above the durable watermark. So it does if more keys than that are pending.
+
+## A pending name blocks the paths through its directory (N300, open)
+
+Found by an independent test of the store, by a model.
+
+**Symptom.** While the array's writes stall, one pending `mkdir` makes other mounts' reads of paths through its parent give EIO, also with 0.3.0 and 0.3.1. Open descriptors work.
+
+**Cause.** From the code: a path walk reads the parent's attributes, which are behind the barrier of the `mkdir`.
+
+**Why it stays open.** The parent's times and link count reveal the pending change, so an early reply would bring back N8. A fix needs a separate query and cache key for permissions. None was attempted.
+
+**Test.** `core/pending_name_fails_reads_below_directory`.

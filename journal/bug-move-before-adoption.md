@@ -40,6 +40,19 @@ which version has continued it: 0.3.0 and 0.3.1 write equal commands.
 At a refused commit of another address, the replica stops, and logs the remedy: a backup with the version that last served the volume, and a restore. A commit that arrives after the release of its grant does not stop it.
 No command changes its effect.
 
-**Tests.** `MovesAroundAdoptionTest`, whose log is composed by the test. The released programs were not run on such a log.
+**Tests.** `MovesAroundAdoptionTest`, whose log is composed by the test.
 
 **Cost.** Such a volume is down until that restore. The commits of 0.2.0 that 0.3.0 omitted stay lost.
+
+## The replay also stops after 0.3.1 (N301)
+
+Found by an independent test of that fix, by a model.
+
+**Symptom.** If 0.3.1 has continued the log after 0.3.0, the replicas stop at a commit that 0.3.1 has already omitted, although 0.3.1 serves the volume.
+
+**Why it stays open.** No record names the version of its writer. A log that 0.3.1 has continued with only a `mkdir` can equal one that 0.3.0 has continued so, while the two serve different files.
+No replay can open both as they were served. Later commits of data can distinguish some logs, but only with a second state under the grants of 0.3.0, which was not built.
+The changelog and the error message give the upgrade step instead.
+
+**Test of that step.** The released programs wrote two such logs, one ending with 0.3.0 and one with 0.3.1. After this version had stopped, the last version started again and took the backup.
+After the restore, exactly the same files were intact as under that version (one run each). The repository has no such test, because it needs the released programs.

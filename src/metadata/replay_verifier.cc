@@ -38,8 +38,11 @@ void ReplayVerifier::record_command(const State& state,
     result_ = make_error(
         ErrorCode::kFailedPrecondition,
         "the commit at log_index={} needs a grant of address={} that only the "
-        "replay of version 0.3.0 gives. Start the version that last served the "
-        "volume, create a backup, and restore it with this version",
+        "replay of version 0.3.0 gives. Start the replicas with the version "
+        "that last served the volume (0.3.0 or 0.3.1), unmount every node, and "
+        "run `backup create`. Then stop the replicas, and with this version "
+        "run `backup restore --force`, start them, and run `backup adopt "
+        "--all`",
         state.globals.applied_index, address);
     return;
   }
