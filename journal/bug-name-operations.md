@@ -14,6 +14,8 @@ Found by independent tests, by models.
 For N76, replying with the last known entry was rejected: if the store returned before the next request, the walk would continue in
 a directory that may have been renamed long ago. The first kernel that does not need ENOMEM is unknown; 7.3 is the oldest seen.
 The script passed once on Linux 6.1.197 under emulation.
+A later independent test, by a model, detached a bind mount on a regular file in the same way (`names/failed_lookup_detaches_file_mount`).
+The daemon has no complete record of the kernel's file entries, so on those kernels every failed lookup now gives ENOMEM instead of EIO.
 
 ## Cost
 

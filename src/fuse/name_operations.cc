@@ -95,12 +95,9 @@ Task<Result<fuse_entry_param>> make_lookup_entry(
 }
 
 // Older kernels take any error but ENOMEM from a revalidation to mean that the
-// entry is gone. They then detach the mounts below it, and fail getcwd(2).
-bool can_detach_mounts(const FileSystem& file_system,
-                       const Location& location) {
-  return file_system.nodes.find_last_node(location) != 0 &&
-         is_kernel_older_than("7.3");
-}
+// entry is gone. They then detach the mounts on and below it, and fail
+// getcwd(2). A LOOKUP does not show whether it is a revalidation.
+bool can_detach_mounts() { return is_kernel_older_than("7.3"); }
 
 Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                            std::string name) {
@@ -170,7 +167,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
     co_return make_error(ErrorCode::kNotFound, "the directory was removed");
   }
   if (result.has_error() && !is_absent) {
-    if (!can_detach_mounts(file_system, location)) co_return result.get_error();
+    if (!can_detach_mounts()) co_return result.get_error();
     co_await request.reply(fuse_reply_err, ENOMEM);
     co_return {};
   }
