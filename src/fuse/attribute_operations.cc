@@ -212,7 +212,17 @@ Task<bool> is_derived_mode(Request request, fuse_ino_t node,
   proto::Attributes inode;
   inode.set_uid(uid);
   const Caller caller = co_await request.read_caller();
-  co_return !caller.can_act_as_owner(inode);
+  if (caller.can_act_as_owner(inode)) co_return false;
+  if (!caller.is_hidden) co_return true;
+  // The caller can have CAP_FOWNER. The two cases differ only for a file with
+  // kCapabilityName, which the kernel removes before it sends a derived mode.
+  Client& client = request.get_client();
+  const Result<std::string> capability = co_await read_extended_attribute(
+      client, get_inode_id(node), kCapabilityName);
+  if (capability.has_error()) co_return true;
+  const Result<proto::Attributes> current =
+      co_await client.get_attributes(get_inode_id(node));
+  co_return current.has_error() || current.get_value().mode() != mode;
 }
 
 Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,

@@ -1,0 +1,42 @@
+"""Outside the daemon's PID namespace, `chmod u-s` by a user with CAP_FOWNER erases
+security.capability (D1). In the control, the daemon sees the caller.
+"""
+
+import os
+import stat
+import struct
+import subprocess
+from pathlib import Path
+
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+
+def change_privileged_file(path: Path, *command: str) -> list[str]:
+    """Runs `command` as a non-owner on a new file, and returns its remaining attribute names."""
+    path.touch()
+    os.chown(path, 1000, 1000)
+    os.chmod(path, 0o4775)
+    os.setxattr(path, "security.capability", struct.pack("<5I", 0x2000001, 1, 0, 0, 0))
+    subprocess.run(["setpriv", "--reuid=1001", "--regid=1000", "--clear-groups", *command, path],
+                   check=True)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o775
+    return os.listxattr(path)
+
+
+def run_case() -> bool:
+    with start_cluster(mounts=1, size="128M") as cluster:
+        if not IS_CONTROL:
+            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+        mount = cluster.get_mount_path(0)
+        chmod_names = change_privileged_file(
+            mount / "chmod", "--inh-caps=+fowner", "--ambient-caps=+fowner", "chmod", "u-s")
+        fallocate_names = change_privileged_file(
+            mount / "fallocate", "fallocate", "--punch-hole", "--length=1")
+        cluster.kill("mount-0")
+    print(f"attributes after chmod: {chmod_names}; after fallocate: {fallocate_names}")
+    return not chmod_names or bool(fallocate_names)
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
