@@ -207,7 +207,13 @@ Repair FaultInjector::block_link(Node& target) {
 
 Repair FaultInjector::block_role(Node& target) {
   std::vector<Node*> sources = {&target};
-  std::vector<Node*> targets = cluster_.get_nodes(pick_node(std::nullopt).role);
+  Role role = pick_node(std::nullopt).role;
+  // Mounts have no links to each other, so this choice silences all of them.
+  if (target.role == Role::kMount && role == Role::kMount) {
+    sources = cluster_.get_nodes(Role::kMount);
+    role = Role::kMetadataServer;
+  }
+  std::vector<Node*> targets = cluster_.get_nodes(role);
   if (random_.get_bool()) std::swap(sources, targets);
   return block_links(sources, targets, random_.get_bool());
 }
