@@ -14,3 +14,18 @@ and changes of the group, and excludes the follower from a transfer. A lagging r
 `store/transfer_to_stalled_follower_blocks_mutations`.
 
 **Cost.** `wait-healthy` also waits for the replay.
+
+## Two variants
+
+Found by an independent test of these fixes, by a model.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A leader that restarted within 0.1 s of its crash was elected again, and mounts got EIO during its replay | It campaigned before the followers' timers expired, and without a commit index it saw no lag | If a peer that can serve at once answers its pre-vote, a replica campaigns only 1.5 s after its start | `store/restarted_leader_is_elected_while_replaying` |
+| On an idle cluster, `wait-healthy` accepted a replica with a stalled disk | Only a log write reveals a stall | Its probe makes each replica write a log record without entries, like that of a vote | `store/wait_healthy_misses_idle_stalled_disk` |
+
+**Cost.** A leader that restarts at once causes an ordinary election. If only the restarted replica can win, that takes up to 1.5 s longer.
+A restart of all replicas has no delay. Replicas of 0.3.0 and 0.3.1 ignore the request for a write.
+
+With the new election timing, the 200 default simulation seeds no longer reached the fence brake, which no single fault caused.
+The partition of a mount from the other mounts had no effect, and now separates all mounts from the store.

@@ -105,7 +105,7 @@ Result<proto::Topology> MaintenanceClient::get_topology() {
 Result<proto::ReplicaStatus> MaintenanceClient::probe_replica(
     const std::string& name, const std::string& address) {
   proto::MetadataRequest request;
-  request.mutable_get_replica_status();
+  request.mutable_get_replica_status()->set_must_probe_disk(true);
   ASSIGN_OR_RETURN(
       const proto::MetadataResponse response,
       client_.get_runtime().run(call_server<proto::MetadataResponse>(

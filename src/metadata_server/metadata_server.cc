@@ -232,6 +232,9 @@ class MetadataServer::Implementation final : public raft::Application {
       } else if (principal.role == Role::kBlockServer) {
         reachability_.block_server_searches.record_probe(principal.name,
                                                          runtime_.get_time());
+      } else if (principal.role == Role::kAdministrator &&
+                 request.get_replica_status().must_probe_disk()) {
+        co_await replica_->probe_disk();
       }
       *reply.message.mutable_replica_status() = describe_replica(principal);
       co_return std::move(reply);

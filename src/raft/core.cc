@@ -34,6 +34,7 @@ Core::Core(const CoreOptions& options, StoredState stored_state, TimePoint now)
   state_.now += 1h;
   election_time_ =
       state_.now + state_.timing.heartbeat_interval * state_.self_index / 4;
+  deferral_deadline_ = election_time_ + 3 * state_.timing.election_timeout;
 }
 
 void Core::add_base_configuration(
@@ -119,6 +120,16 @@ Duration Core::get_next_timeout() const {
 TimePoint Core::get_campaign_time() const {
   return election_time_ +
          (is_apply_lagging_ ? state_.timing.election_timeout : Duration(0));
+}
+
+// A replica replays its log only once it knows the commit index, so it cannot
+// measure that lag before an election. Its first campaign therefore waits for
+// the election timer of a peer that can serve at once.
+bool Core::must_defer_campaign(const wire::Response& response) const {
+  return state_.self.is_recovering && state_.now < deferral_deadline_ &&
+         election_->get_phase() == Election::Phase::kPreVote &&
+         !response.is_recovering() && !response.is_apply_lagging() &&
+         !response.is_disk_stalled();
 }
 
 void Core::reset_election_timer() {
@@ -381,6 +392,10 @@ void Core::handle_response(const PeerRequest& request,
     if (was_pre_vote) election_time_ = state_.now;
   } else if (is_current && election_) {
     election_->handle_response(request, response);
+    if (response != nullptr && must_defer_campaign(*response)) {
+      become_follower(state_.term);
+      election_time_ = deferral_deadline_;
+    }
   } else if (is_current && leadership_) {
     leadership_->get_followers().handle_response(request, response);
   }
@@ -419,7 +434,7 @@ void Core::complete_watermark_request(const WatermarkRequest& request,
 
 bool Core::needs_write() const {
   return !state_.write_start_time &&
-         (state_.voted_term > state_.durable_term ||
+         (is_write_requested_ || state_.voted_term > state_.durable_term ||
           state_.log.get_last().index > state_.log.get_durable_index());
 }
 
@@ -430,6 +445,7 @@ wire::LogRecord Core::begin_write() {
   state_.log.begin_write(*record.mutable_batch());
   state_.configurations.annotate_entries(*record.mutable_batch());
   state_.write_start_time = state_.now;
+  is_write_requested_ = false;
   return record;
 }
 

@@ -73,6 +73,8 @@ class Core {
   bool needs_write() const;
   wire::LogRecord begin_write();
   void complete_write();
+  // Makes needs_write() true even if the record would have no entries.
+  void request_write() { is_write_requested_ = true; }
 
   void record_applied_index(uint64_t index);
   // Call before advance_state(). With `is_restoring`, the application has not
@@ -95,6 +97,7 @@ class Core {
       uint64_t index, const std::optional<Configuration>& configuration);
   void reset_election_timer();
   TimePoint get_campaign_time() const;
+  bool must_defer_campaign(const wire::Response& response) const;
   void become_follower(uint64_t term);
   void record_contact(const std::string& name);
   bool has_recent_contact() const;
@@ -122,7 +125,10 @@ class Core {
   std::optional<Election> election_;
   std::optional<Leadership> leadership_;
   TimePoint election_time_;
+  // Exceeds every election timer that was running at this replica's start.
+  TimePoint deferral_deadline_;
   bool is_stopped_ = false;
+  bool is_write_requested_ = false;
 
   // The commit index at a recent time. The replica lags from its start, or from
   // a checkpoint that stays unapplied for too long, until it applies one in

@@ -98,6 +98,15 @@ class Replica::Implementation {
     co_return {};
   }
 
+  Task<void> probe_disk() {
+    if (!context.core || context.storage_error) co_return;
+    const CoreState& state = context.core->get_state();
+    if (state.self.is_recovering) co_return;
+    if (!state.write_start_time) context.update_core().request_write();
+    co_await write_completed_.wait(context.runtime.get_time() +
+                                   2 * state.timing.stall_timeout);
+  }
+
   ReplicaContext context;
   WatermarkStore& watermark_store;
   Applier applier;
@@ -266,6 +275,8 @@ Replica::Replica(Runtime& runtime, ReplicaOptions options,
 Replica::~Replica() = default;
 
 Task<Result<void>> Replica::start() { return implementation_->start(); }
+
+Task<void> Replica::probe_disk() { return implementation_->probe_disk(); }
 
 bool Replica::is_leader() const { return implementation_->applier.is_leader(); }
 

@@ -122,6 +122,10 @@ class Replica {
   // are kNotLeader, and kUnavailable if the target is not an active follower.
   Result<void> transfer_leadership(const std::string& target_name = "");
 
+  // Waits for a log write, and starts one without entries if the log is idle.
+  // If the disk is stalled, returns once get_status() reports that.
+  Task<void> probe_disk();
+
   // Never campaigns again. A leader hands over first, if a follower can take
   // over: this waits until another replica leads, or until `deadline`.
   Task<void> resign(TimePoint deadline);
