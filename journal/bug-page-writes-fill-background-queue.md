@@ -15,3 +15,11 @@ But `msync` of 20,480 separate pages took 207 s instead of 8.7 s, and the daemon
 A WRITE keeps its receive buffer of 1 MiB, so another attempt must first copy short page writes out of that buffer.
 
 **Tests.** `mapped_fsync_waits_two_timeouts`, and `page_writeback_delays_flock_release` as an expected failure.
+
+## N291: several files (open)
+
+Found by an independent test of that fix, by a model. The queue belongs to the mount, so with three such files the concurrent `fsync` calls
+took 10.7, 20.6 and 30.5 s (`mounts/mapped_files_multiply_fsync_timeout`).
+
+**Failed attempt.** When a timeout failed the page writes of every file, all three calls ended within 10.5 s. But it dropped the stores of
+all three files in an outage of 13 s, which two of them otherwise survive. A timeout with a cause in one file, such as its write lease, would do the same.
