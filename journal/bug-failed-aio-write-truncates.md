@@ -101,10 +101,17 @@ in 12 of 12 runs of `faulting_append_after_killed_call_truncates`. That case now
 
 From the code, a hidden `removexattr` of the absent attribute gives 0 instead of ENODATA while another call holds a token, and `chown(-1, -1)` then keeps the change time.
 
+**Regressions.** An independent test of the tokens, by a model, found these. Their cases now pass 20 of 20 runs.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `faulting_append_after_short_read_truncates`, `faulting_append_after_failed_ftruncate_truncates` | A truncation that its proof admitted left its check to a later rollback | Each truncation consumes its check |
+| `hidden_ftruncate_stalls_after_remote_chmod` (110 ms per call, and a false ESTALE) | A refresh under the caller's lock cannot pass that lock, so it never confirmed new permissions | The query refreshes too, as before the tokens |
+
 **Still open.** Without a token, the earlier mechanism decides.
 
 | Case | Reason | Test |
 |---|---|---|
 | Before Linux 6.6, a file with a handle whose writes use the page cache (N166) | Each such write sends the same query. Its empty SETATTR would change the kernel's size after an append has chosen its offset | `contended_ftruncate_of_buffered_file_gives_eperm` |
 | A file that has `security.capability` (N220) | The reply must have the real size | `container_faulting_append_truncates_file_with_capability` |
-| A rollback after EFAULT that follows a killed call's REMOVEXATTR, before the daemon has passed the lock, if no refresh reaches the file (N220) | No request reports the end of that call | None; from the code |
+| A rollback after EFAULT that follows a killed call's REMOVEXATTR, if no refresh reaches the file (N220) | No request reports the end of that call, and the daemon cannot pass that file's lock. 0.3.1 lost the data too, also without a signal, but not after a delay of 5 s | `killed_call_leaves_permanent_proof` |

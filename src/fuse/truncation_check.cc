@@ -100,6 +100,11 @@ Task<Result<size_t>> prepare_truncation(Request request, fuse_ino_t node,
     const Result<std::string> value = co_await read_extended_attribute(
         file_system.client, inode_id, kCapabilityName);
     if (value.has_error(ErrorCode::kNoAttribute)) {
+      // The refresh under the caller's lock cannot confirm new permissions.
+      CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                          co_await file_system.client.get_attributes(inode_id));
+      CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
+          node, attributes, KernelInodes::Usage::kOpenFile));
       co_return file_system.truncation_proofs.issue_token(inode_id);
     }
     if (value.has_error()) co_return value.get_error();
@@ -134,19 +139,20 @@ Task<Result<TruncationAction>> check_truncation(Request request,
                                                 bool has_proof) {
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
-  // SIGKILL can leave a proof to a rollback, so it decides only if no refresh
-  // reaches the file.
-  if (has_proof && thread_id == 0 &&
-      file_system.kernel_inodes.is_unverified(to_integer(inode_id)) &&
-      !file_system.truncations.find_failure_id(inode_id)) {
-    co_return TruncationAction::kApply;
-  }
+  const bool had_failure =
+      file_system.truncations.find_failure_id(inode_id).has_value();
   const bool had_size =
       file_system.truncations.find_size(inode_id, thread_id) == size;
   const bool is_requested = file_system.truncations.consume_check(
       inode_id, thread_id, {info.fh, info.lock_owner});
   KernelInodes& inodes = file_system.kernel_inodes;
   const fuse_ino_t node = to_integer(inode_id);
+  // A signal can leave a proof to a rollback, so it decides only if no refresh
+  // reaches the file.
+  if (has_proof && thread_id == 0 && inodes.is_unverified(node) &&
+      !had_failure) {
+    co_return TruncationAction::kApply;
+  }
   // A rollback has a handle, and the size that the kernel has cached.
   if (info.fh == 0 || !inodes.was_size(node, size) ||
       !file_system.truncations.has_inode(inode_id)) {

@@ -1,0 +1,42 @@
+"""A hidden append that gives EFAULT erases B's closed record after a failed ftruncate (P1).
+
+No refresh reaches the file, which has no security.capability, and no call is killed.
+With --remove, RLIMIT_FSIZE fails the ftruncate, and a removexattr follows it.
+The control leaves the ftruncate out.
+"""
+
+import errno
+import os
+import resource
+import sys
+
+from case_calls import read_file, try_call, write_file
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from failed_io_uring_append_truncates import submit_write
+
+
+def run_case() -> bool:
+    with start_cluster(mounts=2, size="64M") as cluster:
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
+                                  "setpriv", "--bounding-set=-dac_read_search")
+        a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
+        descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+        b = b.rename(b.with_suffix(".old"))
+        write_file(b, b"record of B")
+        if "--remove" in sys.argv:
+            resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 30, -1))
+            print(try_call(os.ftruncate, descriptor, 1 << 31),
+                  try_call(os.removexattr, descriptor, "security.capability"))
+        elif not IS_CONTROL:
+            print(try_call(os.ftruncate, descriptor, (1 << 62) + 1))
+        result = submit_write(descriptor, address=0, length=4096)
+        os.close(descriptor)
+        assert result == -errno.EFAULT, f"the append returned {result=}"
+        content = read_file(b)
+    print(f"{content=}")
+    return content != b"record of B"
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)

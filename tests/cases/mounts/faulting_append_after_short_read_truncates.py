@@ -1,0 +1,39 @@
+"""A hidden append that gives EFAULT erases B's closed record after a successful ftruncate, if a
+short page read has lowered the kernel's size since (P1).
+
+No refresh reaches the file. In the control, B makes that truncation, and A calls fstat.
+"""
+
+import mmap
+import os
+
+from case_calls import read_file, write_file
+from case_faults import restart_mount_with_prefix
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from failed_io_uring_append_truncates import submit_write
+
+
+def run_case() -> bool:
+    with start_cluster(mounts=2, size="64M") as cluster:
+        prefix = ("setpriv", "--bounding-set=-dac_read_search")
+        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
+        a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
+        descriptor = os.open(a, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+        b = b.rename(b.with_suffix(".old"))
+        write_file(b, b"x" * 300)
+        os.truncate(b if IS_CONTROL else descriptor, 200)
+        assert os.fstat(descriptor).st_size == 200
+        with mmap.mmap(descriptor, 200, mmap.MAP_PRIVATE) as mapping:
+            os.truncate(b, 1)
+            assert mapping[:1] == b"x"
+        with open(b, "ab") as file:
+            file.write(b"record of B")
+        result = submit_write(descriptor, address=0, length=4096)
+        os.close(descriptor)
+        content = read_file(b)
+    print(f"{result=} {content=}")
+    return content != b"xrecord of B"
+
+
+if __name__ == "__main__":
+    run_and_exit(run_case)
