@@ -179,6 +179,8 @@ class Client {
   // With `is_inherited`, the process that opened `handle` gets no result.
   Task<Result<void>> flush_file(FileHandle* handle, bool is_closing,
                                 bool is_inherited = false);
+  // Records that an fsync(2) of `handle` returns `error` without flush_file().
+  void record_sync_error(const FileHandle* handle, const Error& error);
   // Commits the write that preceded it, for O_SYNC. A failure counts as one of
   // that write, which may still be committed, and so must not be repeated.
   Task<Result<void>> flush_write(FileHandle* handle);

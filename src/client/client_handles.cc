@@ -145,6 +145,10 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
   co_return add_handle(client, operation, inode, mode, result.attributes());
 }
 
+void Client::record_sync_error(const FileHandle* handle, const Error& error) {
+  record_returned_error(*components_, *handle, error, /*is_certain=*/true);
+}
+
 Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing,
                                       bool is_inherited) {
   Result<void> result =

@@ -10,6 +10,9 @@
 
 namespace arenafs::fuse {
 
+// Returns the process of `thread_id`, or zero on failure.
+pid_t read_process_id(pid_t thread_id);
+
 // Returns a copy of a descriptor of the thread's process, or -1. Requires
 // clear_descriptor_table().
 int copy_descriptor(pid_t thread_id, int descriptor);

@@ -214,8 +214,9 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
   const Result<void> pages_flushed =
       co_await file_system.page_writer.prepare_flush(
           handle.inode_id, handle.file, /*releases_locks=*/true);
-  const bool is_inherited = thread_id != handle.opener_id && has_own_proc() &&
-                            !contains_caller({handle.opener_id}, thread_id);
+  const bool is_inherited =
+      thread_id != handle.opener_id && has_own_proc() &&
+      !contains_caller({handle.opener_process_id}, thread_id);
   const Result<void> flushed = co_await client.flush_file(
       handle.file, /*is_closing=*/true, is_inherited);
   struct flock whole_file {};
@@ -236,9 +237,14 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
 Task<Result<void>> sync_file(Request request, fuse_ino_t /*inode*/,
                              int /*is_data_only*/, fuse_file_info info) {
   const OpenHandle& handle = get_handle(info);
-  CO_RETURN_IF_ERROR(
+  const Result<void> pages_flushed =
       co_await request.get_file_system().page_writer.prepare_flush(
-          handle.inode_id, handle.file, /*releases_locks=*/false));
+          handle.inode_id, handle.file, /*releases_locks=*/false);
+  if (pages_flushed.has_error()) {
+    request.get_client().record_sync_error(handle.file,
+                                           pages_flushed.get_error());
+    co_return pages_flushed;
+  }
   co_return co_await request.reply_status(
       request.get_client().flush_file(handle.file, /*is_closing=*/false));
 }

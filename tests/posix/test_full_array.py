@@ -4,12 +4,15 @@ import ctypes
 import errno
 import os
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
+from harness import wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, KIB, LIBC, allocate_range,
                           call_libc, expect_errno, map_shared, open_descriptor)
 
@@ -104,6 +107,36 @@ def test_hole_punch_fails_once_after_the_close_of_a_duplicate(path: Path, descri
     with expect_errno(errno.ENOSPC):
         punch_record(descriptor)
     punch_record(descriptor)
+
+
+def test_close_reports_the_loss_after_the_opening_thread_has_exited(path: Path) -> None:
+    with ThreadPoolExecutor(1) as executor:
+        thread_id = executor.submit(threading.get_native_id).result()
+        descriptor = executor.submit(os.open, path, os.O_WRONLY).result()
+    try:
+        wait_until(lambda: not Path(f"/proc/self/task/{thread_id}").exists(), "the thread exited")
+        drop_write(path, descriptor)
+        subprocess.run(["true"], check=True)
+        with expect_errno(errno.ENOSPC):
+            path.rename(path.with_name("complete"))
+        with expect_errno(errno.ENOSPC):
+            os.close(os.dup(descriptor))
+        path.rename(path.with_name("failed"))
+    finally:
+        LIBC.close(descriptor)
+
+
+def test_fsync_reports_dropped_stores(path: Path, descriptor: int) -> None:
+    address = map_shared(descriptor, RECORD_SIZE)
+    ctypes.memmove(address, LIVE_RECORD, RECORD_SIZE)
+    # The kernel fails the first call without a request.
+    results = [LIBC.fsync(descriptor) for _ in range(2)]
+    call_libc("munmap", address, ctypes.c_size_t(RECORD_SIZE))
+    assert results == [-1, -1]
+    with pytest.raises(OSError):
+        path.rename(path.with_name("filler"))
+    punch_record(descriptor)
+    os.ftruncate(descriptor, RECORD_SIZE)
 
 
 @pytest.mark.parametrize("drop_data", [drop_write, drop_stores])
