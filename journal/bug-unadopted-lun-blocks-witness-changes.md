@@ -6,9 +6,14 @@ Found by an independent test of the operator's tools, by a model.
 
 **Cause.** The leader planned no change of the witnesses while any LUN awaited its adoption, and reported them as current.
 
-**Fix.** It plans from the adopted LUNs. Until all are adopted, it also keeps each witness that an unadopted row names, or that has never
-served an adopted LUN, because a LUN can have moved to it after the backup.
+**Failed attempt.** The leader planned from the adopted LUNs, and kept each witness that an unadopted row named or that had never
+served an adopted LUN. An independent test of the store, by a model, lost acknowledged files with it: a row names the server at the time of the backup,
+so a running witness with unadopted LUNs was replaced without storing the change, and later validated an outdated log. A row could also keep a stopped
+server as the only witness. The attempt was undone, and N281 is open.
 
-**Test.** `operator/unadopted_lun_freezes_witnesses`.
+**Mitigation.** `lun move` refuses beforehand if the LUNs' incarnations are in different store epochs, and the configuration file gives no witness a LUN.
+It compares names only, so it accepts a witness at a new address, which the replicas reach only after a restart with that file.
+It also misses an unadopted LUN that has itself been moved since the restore.
 
-**Cost.** None is known.
+**Tests.** `operator/unadopted_witness_is_removed` (the loss), `operator/unadopted_row_keeps_stopped_witness` (the refusal and its remedy), and
+`operator/unadopted_lun_freezes_witnesses` (expected to fail).

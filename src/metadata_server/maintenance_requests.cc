@@ -1,7 +1,6 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
-#include <set>
 
 #include "metadata/members.h"
 #include "metadata/space.h"
@@ -13,41 +12,15 @@ namespace {
 
 constexpr Duration kWitnessUpdateInterval = 200ms;
 
-// Returns the witnesses that can have a LUN that awaits its adoption. Its row
-// names the server at the time of the backup, so any other witness is included
-// too, unless it has served an adopted LUN.
-std::vector<raft::GroupMember> list_unadopted_witnesses(
-    const LeaderTerm& term) {
-  std::set<std::string> unadopted_names;
-  std::set<std::string> adopted_addresses;
-  for (const auto& [lun_id, lun] : term.state.get_state()->luns.get_rows()) {
-    if (lun.awaits_adoption) {
-      unadopted_names.insert(lun.server_name);
-      continue;
-    }
-    const proto::Lun description = metadata::describe_lun(lun_id, lun);
-    adopted_addresses.insert(description.former_addresses().begin(),
-                             description.former_addresses().end());
-    adopted_addresses.insert(lun.server_address);
-  }
-  if (unadopted_names.empty()) return {};
-  std::vector<raft::GroupMember> witnesses =
-      raft::list_witnesses(term.replica.get_configuration(), /*is_raise=*/true);
-  std::erase_if(witnesses, [&](const raft::GroupMember& witness) {
-    return !unadopted_names.contains(witness.name) &&
-           adopted_addresses.contains(witness.address);
-  });
-  return witnesses;
-}
-
 // A founding block server that has not registered a LUN yet stays a witness,
 // so others are removed only after a move.
 raft::ChangeStep plan_witness_update(const LeaderTerm& term) {
   std::map<std::string, const metadata::LunRow*> latest_luns;
   bool has_moved_lun = false;
   for (const auto& [lun_id, lun] : term.state.get_state()->luns.get_rows()) {
-    // Its row names the server that it had at the time of the backup.
-    if (lun.awaits_adoption) continue;
+    // Its row names the server that it had at the time of the backup, so any
+    // witness can still store the watermark on it.
+    if (lun.awaits_adoption) return std::optional<raft::Configuration>();
     const metadata::LunRow*& latest = latest_luns[lun.server_name];
     if (latest == nullptr || latest->incarnation < lun.incarnation)
       latest = &lun;
@@ -57,9 +30,6 @@ raft::ChangeStep plan_witness_update(const LeaderTerm& term) {
   servers.reserve(latest_luns.size());
   for (const auto& [name, lun] : latest_luns)
     servers.push_back({name, lun->server_address});
-  for (const raft::GroupMember& witness : list_unadopted_witnesses(term)) {
-    if (!latest_luns.contains(witness.name)) servers.push_back(witness);
-  }
   return raft::plan_witness_change(term.replica.get_configuration(), servers,
                                    has_moved_lun);
 }

@@ -1,6 +1,8 @@
 """The steps of a `lun move` that several scripts share."""
 
 import os
+import shutil
+from pathlib import Path
 
 from administration import choose_address, edit_config
 from case_calls import try_call
@@ -16,6 +18,22 @@ def start_successor(cluster: FaultCluster, index: int) -> list[str]:
     cluster.start_process(server["name"])
     lun_ids = [str(lun["id"]) for lun in server["luns"]]
     return ["lun", "move", *lun_ids, "--attest-off", f"block-{index}"]
+
+
+def restore_without_last_server(cluster: FaultCluster, backup_path: Path) -> None:
+    """The LUNs of block-1 then await their adoption."""
+    names = cluster.get_names("metadata-")
+    cluster.kill(*names, "block-1")
+    for name in names:
+        shutil.rmtree(cluster.directory / name)
+    with edit_config(cluster) as config:
+        config["block_servers"].pop()
+    cluster.run_command("backup", "restore", backup_path, "--name", names[0])
+    for name in names:
+        cluster.start_process(name)
+    cluster.get_leader()
+    cluster.run_command("backup", "adopt", "--all")
+    cluster.wait_until_writable(0)
 
 
 def stall_until_killed(cluster: FaultCluster, *names: str) -> None:
