@@ -23,3 +23,25 @@ It misses callers that the daemon cannot inspect, and was not tested for deadloc
 
 **N274** (`sendfile_hides_dropped_data`). `filemap_splice_read` (`mm/filemap.c`) takes cached pages without a request, and all handles share them.
 An error would require refusing the pages to every other handle, whose mappings would then raise SIGBUS. That was not built.
+
+## Errors that did not count as the report
+
+An independent test of that fix, by a model, found two programs that had received ENOSPC, but whose truncations kept failing.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| The opening thread exits before the `close` (a regression of the fix above) | The handle knew only that thread, so its process looked like a child | A writable handle records the process |
+| `fsync` returns the error of refused pages | That path returned before the client recorded the report | It calls `record_sync_error` |
+
+**Tests.** `test_close_reports_the_loss_after_the_opening_thread_has_exited` and `test_fsync_reports_dropped_stores`.
+
+**Cost.** A writable open makes one more system call, and reads `/proc/PID/status` unless its caller is a main thread.
+
+## Open
+
+No fix of these was attempted.
+
+- **N310**, `hidden_child_hides_dropped_data`, from the same test. Outside the daemon's PID namespace, parent and child both have thread ID 0, so the child's close
+  counts. Ignoring every such close would refuse the rename of a program whose `close` has returned the error.
+- **N311**, `truncation_fails_after_one_failed_fsync`. The kernel's `fuse_fsync` returns a new writeback error without a request, so the daemon sees only the second call.
+  If the refused pages have also failed the handle, truncations are refused until then. Refusing only one would let another program consume the writer's error.

@@ -20,3 +20,6 @@ No port or lock shows a stopped original.
 Each start now records its directory in `.last-directory`. If the recorded directory is another one that still has a cluster with the same storage, the start is refused.
 A moved directory starts as before. A copy of a cluster that last started under 0.3.1 or earlier has no record. The test is `operator/cluster_up_of_copy_takes_original_luns`,
 and the cost is one synced file at the first start.
+
+**Open: N312**, found by a further independent test, by a model. If the original is renamed after the copy, the recorded directory is missing, so the copy counts as moved
+and starts. A record beside the LUNs could identify the original; that was not attempted. The test is `operator/cluster_up_of_copy_after_rename`.

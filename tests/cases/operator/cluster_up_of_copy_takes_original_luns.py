@@ -11,7 +11,7 @@ from case_setup import IS_CONTROL, MIB, create_cluster, run_and_exit
 from harness import run_arenafs
 
 
-def run_case():
+def run_case(is_original_renamed: bool = False) -> bool:
     with create_cluster() as cluster:
         original, copy = cluster.directory / "original", cluster.directory / "copy"
         flags = [] if IS_CONTROL else ["--data-dir", cluster.directory / "data"]
@@ -21,7 +21,13 @@ def run_case():
             (original / "mnt/0/frame").write_bytes(data)
             run_arenafs("cluster", "down", original)
             subprocess.run(["cp", "-a", original, copy], check=True)
+            if is_original_renamed:
+                original = original.rename(cluster.directory / "renamed")
             if run_arenafs("cluster", "up", copy, check=False).returncode == 0:
+                if is_original_renamed and not IS_CONTROL:
+                    # The original's start would fail only after its timeout.
+                    print("the copy started on the original's LUNs")
+                    return True
                 (copy / "mnt/0/frame").unlink()
             run_arenafs("cluster", "down", copy)
             result = run_arenafs("cluster", "up", original, check=False)
