@@ -12,3 +12,6 @@ A buffered write of a part of a page had the same gap.
 **Cost.** At most two pages for each file with an `O_RDWR` handle, outside the capacity of the bases.
 
 **Tests.** `PageBasesTest.PinnedCopyOutlastsEvictionDuringTruncation`, and the case `truncation_beside_mapped_reader_drops_stores`, which lost 152 of 166 edits without the fix.
+
+**Open as N317.** An independent test of this fix, by a model, evicted a base outside any update, before another mount wrote to that page (`evicted_base_drops_unlocked_store`).
+Only the checksum remains, so the writeback cannot merge, and fails. No fix was tried.

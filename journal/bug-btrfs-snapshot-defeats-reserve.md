@@ -13,3 +13,6 @@ Found by an independent test of the tools, by a model.
 **Cost.** One `ioctl` per record write on Btrfs. Each snapshot keeps the reserve that it shares.
 
 **What remains.** If the file system fills before the next record write after a snapshot, that reserve is unusable. This is part of N205.
+
+**Cost found later.** An independent test of this fix, by a model, took snapshots of 8 LUNs. Each kept 35 MiB (0.1 MiB in 0.3.1), and delayed the next `close` by 0.4 s. Ten filled a host of 512 MiB.
+The fix stays, because without it one snapshot makes every mutation fail on a full host.
