@@ -41,3 +41,8 @@ These times are the medians of three runs each, on a busy 32-core machine. One o
 
 `names/low_priority_process_blocks_directory` and `timeout_tracker_test.cc`. On a node that runs only low-priority jobs, the kernel
 caches no entries of directories. That cost was not measured.
+
+## Independent test of the fix
+
+A test by a model, with one run, used `SCHED_BATCH` at nice 9 beside 12 busy processes, and renamed a directory to the absent name.
+The fix of N95 held, with a wait of 0.27 s.

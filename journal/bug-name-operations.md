@@ -28,3 +28,8 @@ The first read of each directory handle reads `/proc/PID/auxv`. Each ACL that th
 
 Two other remainders were fixed later: [32-bit programs outside the daemon's PID namespace](bug-permissions-not-rechecked.md), and
 [an open file that another mount moves into a quota](bug-quota-accounting.md).
+
+## Independent test of the fix
+
+A test by a model, with one run, tried the fix of N82 with directories that were replaced by a rename, removed remotely, nested or inverted,
+and with a held file, symbolic link and FIFO. The fix held.

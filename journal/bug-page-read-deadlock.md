@@ -11,3 +11,8 @@ reply, and the size is lowered afterwards. A system call gets EINTR, because it 
 **Test.** The case `page_read_deadlocks_with_resize`, in both kernel modes.
 
 **Cost.** The race still stalls both calls for 1 to 2 s. A caller that the daemon cannot inspect gets the error, and so SIGBUS (N272).
+
+## Independent test of the fix
+
+A test by a model, with one run, raced a load or `sendfile` 960 times with a truncation, copy, hole punch or write, in both kernel modes.
+The fix held, and the longest stall was 3 s, in the baseline mode.

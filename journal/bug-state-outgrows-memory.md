@@ -35,3 +35,13 @@ where the group now only loses that replica. The freed pages of a table have had
 
 A test by a model, with one run, reached the limit on three replicas with one paused, and catch-up, backup, `fsck`, a scrub and a leadership
 transfer worked. At the limit, shrinking an extended attribute gives ENOSPC, and its removal works.
+
+## A dead replica with less memory (N302, open)
+
+Found by an independent test of the group's limit, by a model.
+
+**Symptom.** Of two replicas with 256 MiB, one died as the leader. Under the larger replica, the other aborted, and the mount gave EIO.
+
+**Cause.** A leader learns the limits from heartbeat responses, and counted a voter that had never answered as large enough.
+
+**Test.** `store/dead_smaller_replica_raises_limit`.

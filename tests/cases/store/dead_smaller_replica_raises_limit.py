@@ -1,0 +1,9 @@
+"""Of two replicas with less memory, one dies as the leader. The larger replica has never received
+its limit, and lets the metadata grow until the other aborts (N302).
+"""
+
+from case_setup import run_and_exit
+from smaller_followers_stop_store import run_case
+
+if __name__ == "__main__":
+    run_and_exit(lambda: run_case(kills_smaller_leader=True))
