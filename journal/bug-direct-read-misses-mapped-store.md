@@ -16,5 +16,5 @@ in those same pages can still be lost, which N54 lists.
 
 **Test.** `mounts/read_misses_mapped_store` can fail only on such a kernel, so run it with `scripts/test-kernel.sh`. With the fix, one run on Linux 6.1 had no stale read in 90.
 
-**Cost.** Before Linux 6.6, each direct read of a file that has cached pages and an `O_RDWR` descriptor starts a thread, and waits for the inode's lock. That was not timed.
+**Cost.** Before Linux 6.6, each direct read of a file that has cached pages and an `O_RDWR` descriptor starts a thread, and waits for the inode's lock. An independent test measured 3 to 35 times the latency, and 6 s behind a blocked write (N320). The open emits `inotify` events.
 Such a read can also trigger N167.

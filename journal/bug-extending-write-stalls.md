@@ -16,3 +16,5 @@ and the writes of the test at most 0.30 s. In 145 random sequences beside other 
 in that page is lost until it has.
 
 **Test.** `extending_write_beside_reader_stalls`. It now produces the volatile record without a race, so that all 10 of its writes stall in version 0.3.1.
+
+**Open as N320.** Beside mapped stores, an independent test of this fix, by a model, still saw a write of 1 s in 12 of 100 files (14 of 98 in 0.3.1).

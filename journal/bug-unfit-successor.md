@@ -29,3 +29,7 @@ A restart of all replicas has no delay. Replicas of 0.3.0 and 0.3.1 ignore the r
 
 With the new election timing, the 200 default simulation seeds no longer reached the fence brake, which no single fault caused.
 The partition of a mount from the other mounts had no effect, and now separates all mounts from the store.
+
+**Open as N319.** An independent test of the idle disk's probe, by a model, filled the disks of all replicas. In 3 of 20 rounds, 9 to 74 calls of `wait-healthy` then left no leader, and in none with 0.3.1
+(`health_probe_deposes_leader_on_full_disk`). Probably the leader gets ENOSPC first, and hands over to followers that then get it too. No fix was tried.
+The probe stays, because without it the command reports health after one disk has stalled.

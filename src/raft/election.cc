@@ -151,7 +151,11 @@ bool Election::validate_votes() {
     quorum_ = std::move(recovered_votes);
     return true;
   }
-  if (has_read_watermark_) {
+  // A server that has replaced its LUNs with new ones answers with no claimed
+  // term, also if other witnesses have succeeded it.
+  const bool is_watermark_missing =
+      state_.watermark.claimed_term == 0 && state_.log.get_last().term > 0;
+  if (has_read_watermark_ && (!is_watermark_missing || is_unanimous())) {
     COUNT_EVENT("raft.election_validated_by_watermark");
     return true;
   }
