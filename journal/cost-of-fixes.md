@@ -68,3 +68,17 @@ That lowers the medians of `fbe121d` most. No run had an error, a wrong byte or 
 | One stream, GB/s read | 2.11, 2.50, 2.05 | 2.31, 1.98, 2.08 | 0.99 |
 
 An independent test, by a model, measured the cost of N206's extra log entry with log syncs of 10 ms: writing small files in turn takes 35% longer.
+
+The same at `9074057` (0.3.2), without warm-up runs. No run had an error, a wrong byte or a stale result.
+
+| Workload | `fbe121d` | `9074057` | Ratio of medians |
+|---|---|---|--:|
+| `farm`, frames/s | 114, 144, 141 | 128, 139, 136 | 0.96 |
+| `farm`, GB/s | 6.18, 7.72, 7.58 | 6.94, 7.47, 7.34 | 0.97 |
+| `farm`, p99 ms | 513, 306, 322 | 362, 318, 328 | 1.02 |
+| `job-start`, jobs/s | 211, 203, 190 | 191, 195, 195 | 0.96 |
+| `hot-directory`, creates/s | 3,318, 3,246, 2,882 | 2,590, 2,622, 2,686 | 0.81 |
+| `stream`, all mounts, GB/s written | 5.7, 8.7, 7.99 | 7.89, 8.24, 7.57 | 0.99 |
+| `stream`, all mounts, GB/s read | 12.6, 13.2, 12.3 | 12.3, 12.7, 12.0 | 0.98 |
+| `stream`, one stream, GB/s written | 1.91, 1.96, 1.82 | 2.03, 1.98, 1.99 | 1.04 |
+| `stream`, one stream, GB/s read | 2.38, 2.23, 2.08 | 2.37, 2.27, 2.33 | 1.04 |
