@@ -11,6 +11,9 @@ held the watermark answers with zero, and stores the claim.
 **Fix.** A watermark without a claimed term validates a log with a term above zero only if every replica has voted.
 From the code, that does not cover a former server that starts with an outdated copy of its LUNs, which stays open.
 
-**Cost.** From the code, an election that needs the watermark waits for every replica if no witness has ever stored a claim.
+An independent test of the fix, by a model, still lost the file with a new LUN in two variants, 2 of 2 runs each. A former leader that was only paused has a claim in its cached watermark
+(`cached_claim_validates_old_log`, expected to fail), and the votes of two empty replicas make an election unanimous. Testing only this election's answers, and counting only complete voters, is untried.
+
+**Cost.** An election that needs the watermark waits for every replica if no witness has ever stored a claim.
 
 **Test.** `operator/replaced_witness_validates_old_log`.

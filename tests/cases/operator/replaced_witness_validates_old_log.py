@@ -24,14 +24,25 @@ def start_with_new_lun(cluster, server: dict, lun_id: int) -> None:
     cluster.start_process(server["name"])
 
 
-def run_case() -> bool:
+def run_case(is_paused_leader: bool = False) -> bool:
     """--control leaves the former server stopped."""
     with start_cluster(mounts=1, size="256M", block_servers=1) as cluster:
         root = cluster.get_mount_path(0)
         first_server = cluster.load_config()["block_servers"][0]
         leader = cluster.get_leader()
         lagging_name, empty_name = sorted(set(cluster.get_names("metadata-")) - {leader})
-        cluster.kill(lagging_name)
+        if is_paused_leader:
+            leader, lagging_name = lagging_name, leader
+            cluster.run_command("transfer-leadership", leader)
+            time.sleep(1)
+            cluster.pause(lagging_name)
+            # Keeps the later entries out of its socket buffers.
+            for _ in range(100):
+                os.mkdir(root / "shot")
+                os.rmdir(root / "shot")
+            time.sleep(4)
+        else:
+            cluster.kill(lagging_name)
         start_with_new_lun(
             cluster, first_server | {"name": "block-1", "address": choose_address(cluster, 50)}, 8)
         run_and_print(cluster, "lun", "add", 8, check=True)
@@ -45,8 +56,11 @@ def run_case() -> bool:
         shutil.rmtree(cluster.directory / empty_name)
         if not IS_CONTROL:
             start_with_new_lun(cluster, first_server, 9)
-        for name in (lagging_name, empty_name):
-            cluster.start_process(name)
+        if not is_paused_leader:
+            cluster.start_process(lagging_name)
+        cluster.start_process(empty_name)
+        if is_paused_leader:
+            cluster.resume(lagging_name)
         time.sleep(6)
         print(f"leader without the complete log: {cluster.get_status()['leader']}")
         for name in (leader, "mount-0"):
