@@ -101,12 +101,12 @@ in 12 of 12 runs of `faulting_append_after_killed_call_truncates`. That case now
 
 From the code, a hidden `removexattr` of the absent attribute gives 0 instead of ENODATA while another call holds a token, and `chown(-1, -1)` then keeps the change time.
 
-**Regressions.** An independent test of the tokens, by a model, found these. Their cases now pass 20 of 20 runs.
+**Regressions.** An independent test of the tokens, by a model, found these. The first two cases now pass 20 of 20 runs.
 
 | Case | Cause | Fix |
 |---|---|---|
 | `faulting_append_after_short_read_truncates`, `faulting_append_after_failed_ftruncate_truncates` | A truncation that its proof admitted left its check to a later rollback | Each truncation consumes its check |
-| `hidden_ftruncate_stalls_after_remote_chmod` (110 ms per call, and a false ESTALE) | A refresh under the caller's lock cannot pass that lock, so it never confirmed new permissions | The query refreshes too, as before the tokens |
+| `hidden_ftruncate_stalls_after_remote_chmod` (110 ms per call, and a false ESTALE) | A refresh under the caller's lock cannot pass that lock, so it never confirmed new permissions | Open as N321. A refresh at the query passed this case, but made `ftruncate` keep a new set-user-ID bit (`test_set_user_id_needs_a_capability`) |
 
 **Still open.** Without a token, the earlier mechanism decides.
 

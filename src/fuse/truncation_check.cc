@@ -100,11 +100,6 @@ Task<Result<size_t>> prepare_truncation(Request request, fuse_ino_t node,
     const Result<std::string> value = co_await read_extended_attribute(
         file_system.client, inode_id, kCapabilityName);
     if (value.has_error(ErrorCode::kNoAttribute)) {
-      // The refresh under the caller's lock cannot confirm new permissions.
-      CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                          co_await file_system.client.get_attributes(inode_id));
-      CO_RETURN_IF_ERROR(co_await request.update_kernel_inode(
-          node, attributes, KernelInodes::Usage::kOpenFile));
       co_return file_system.truncation_proofs.issue_token(inode_id);
     }
     if (value.has_error()) co_return value.get_error();
