@@ -8,7 +8,7 @@ Found by an independent test of the mounts, by a model.
 
 **Fix.** `WriteTimes` gives a commit the time of the last write that it holds completely, and always less than that of the latest.
 
-**Tests.** `modification_time_precedes_data` and `src/client/write_times_test.cc`.
+**Tests.** `modification_time_precedes_data` and `src/client/write/write_times_test.cc`.
 
 **Cost.** 16 bytes per 64 KiB of uncommitted data.
 

@@ -8,7 +8,7 @@ and no plumbing that needs a library. The layout and the duplicates fail the rev
 
 | Subject | Finding | Change |
 |---|---|---|
-| CMake links | `net`, `raft` and `client` use `config`, and `block_server` uses `raft/watermark.h`, without linking them | Link `config` from `net`. Move `watermark.h` and `log_position.h` to `protocol` |
+| CMake links | `net`, `raft` and `client` use `config`, and `block_server` uses `raft/witness/watermark.h`, without linking them | Link `config` from `net`. Move `watermark.h` and `log_position.h` to `protocol` |
 | `src/fuse` | 81 files in one directory | Divide it into operations, transport, callers, kernel cache and inodes |
 | `src/metadata_server` | The same | Add `requests/` and `coherence/`. Move `keyed_condition.h` to `runtime` |
 | Tests | Suites import 11 modules from each other. `get_used_bytes`, `repeat_in_background` and `read_with_sendfile` have copies | Add `tests/support` |

@@ -4,8 +4,8 @@
 
 #include "backup/destination_watchdog.h"
 #include "base/checksum.h"
-#include "metadata/snapshot.h"
-#include "raft/record.h"
+#include "metadata/tables/snapshot.h"
+#include "raft/storage/record.h"
 
 namespace arenafs::backup {
 namespace {

@@ -1,6 +1,6 @@
 // A backup file is a signature followed by BackupRecords in the framing of
-// raft/record.h: a header, the chunks of one snapshot, and an end record. The
-// checksum of each record also covers the records before it.
+// raft/storage/record.h: a header, the chunks of one snapshot, and an end
+// record. The checksum of each record also covers the records before it.
 #pragma once
 
 #include <memory>

@@ -7,15 +7,15 @@
 
 #include "base/counter.h"
 #include "base/store_epoch.h"
-#include "block_server/lun.h"
-#include "block_server/retired_name_keeper.h"
-#include "block_server/watermark_keeper.h"
+#include "block_server/data/lun.h"
+#include "block_server/records/lun_watermark_store.h"
+#include "block_server/records/retired_name_store.h"
 #include "config/config_file.h"
 #include "net/replica_probe.h"
 #include "net/server.h"
 #include "protocol/limits.h"
 #include "protocol/request_metrics.h"
-#include "raft/watermark_message.h"
+#include "raft/witness/watermark_message.h"
 
 namespace arenafs {
 namespace {
@@ -120,7 +120,7 @@ class BlockServer::Implementation {
       *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
       proto::BlockServerStatus::LunHealth& health = *status.add_lun_healths();
       health.set_lun_id(to_integer(lun_id));
-      health.set_problem(lun.get_problem());
+      health.set_problem(lun.get_health_error());
     }
     for (const MetadataServerConfig& replica : leader_.list_replicas()) {
       (*status.mutable_replica_addresses())[replica.name] = replica.address;
@@ -413,8 +413,9 @@ class BlockServer::Implementation {
   // As at the start.
   BlockServerConfig server_config_;
   std::map<LunId, Lun> luns_;
-  block::WatermarkKeeper watermark_{runtime_, name_, luns_, watermark_written_};
-  block::RetiredNameKeeper retired_names_{runtime_, luns_};
+  block::LunWatermarkStore watermark_{runtime_, name_, luns_,
+                                      watermark_written_};
+  block::RetiredNameStore retired_names_{runtime_, luns_};
   uint64_t rejected_write_count_ = 0;
   Server server_;
 };

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "block_server/block_server.h"
-#include "block_server/records.h"
+#include "block_server/records/records.h"
 #include "block_server/scripted_store.h"
 #include "net/channel.h"
 #include "protocol/block.pb.h"

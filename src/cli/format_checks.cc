@@ -9,7 +9,7 @@
 #include <map>
 
 #include "base/units.h"
-#include "block_server/records.h"
+#include "block_server/records/records.h"
 #include "system/descriptor.h"
 
 namespace arenafs {

@@ -2,7 +2,7 @@
 #include "client/client.h"
 
 #include "base/counter.h"
-#include "client/loss_checks.h"
+#include "client/write/loss_checks.h"
 #include "protocol/limits.h"
 
 namespace arenafs {

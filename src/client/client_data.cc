@@ -2,8 +2,8 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "client/loss_checks.h"
-#include "client/quota_reclaim.h"
+#include "client/write/loss_checks.h"
+#include "client/write/quota_reclaim.h"
 #include "protocol/limits.h"
 #include "protocol/timestamp.h"
 

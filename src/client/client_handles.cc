@@ -4,7 +4,7 @@
 
 #include "base/counter.h"
 #include "base/metrics.h"
-#include "client/loss_checks.h"
+#include "client/write/loss_checks.h"
 
 namespace arenafs {
 namespace {

@@ -8,9 +8,9 @@
 #include <optional>
 #include <set>
 
-#include "client/file_reader.h"
-#include "client/file_writer.h"
+#include "client/read/file_reader.h"
 #include "client/reclaim_observer.h"
+#include "client/write/file_writer.h"
 
 namespace arenafs {
 

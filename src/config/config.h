@@ -36,7 +36,7 @@ struct TimerConfig {
   Duration membership_lease = 6s;
   Duration cache_lease = 1s;
   // The longest time for which a mass expiry holds back fences.
-  Duration brake_hold = 60s;
+  Duration mass_expiry_delay = 60s;
   // The longest wait of an operation under a live lease.
   Duration operation_timeout = 60s;
   // The longest time for which an open file's writes stay uncommitted.

@@ -121,7 +121,7 @@ void read_timers(TableReader& root, TimerConfig& timers) {
   reader.read_duration("membership_renewal", timers.membership_renewal);
   reader.read_duration("membership_lease", timers.membership_lease);
   reader.read_duration("cache_lease", timers.cache_lease);
-  reader.read_duration("brake_hold", timers.brake_hold);
+  reader.read_duration("brake_hold", timers.mass_expiry_delay);
   reader.read_duration("operation_timeout", timers.operation_timeout);
   reader.read_duration("commit_interval", timers.commit_interval);
 

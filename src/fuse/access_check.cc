@@ -7,7 +7,7 @@
 #include "base/counter.h"
 #include "fuse/hidden_caller.h"
 #include "fuse/lost_races.h"
-#include "fuse/operations.h"
+#include "fuse/operations/operations.h"
 #include "protocol/file_mode.h"
 
 namespace arenafs::fuse {

@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "client/lru_cache.h"
+#include "base/lru_cache.h"
 #include "fuse/caller_set.h"
 #include "fuse/page_cache.h"
 #include "fuse/page_writer.h"

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-#include "client/lru_cache.h"
+#include "base/lru_cache.h"
 #include "runtime/synchronization.h"
 #include "system/descriptor.h"
 #include "system/system_runtime.h"

@@ -166,13 +166,13 @@ Task<Result<fuse_ino_t>> DirectoryMover::put_directory(InodeId directory_id,
   const InodeId occupant_id = get_inode_id(occupant);
   if (occupant != 0 && occupant_id != directory_id &&
       tracker_.find_node(occupant_id) == occupant) {
-    CO_RETURN_IF_ERROR(co_await vacate_name(occupant, target));
+    CO_RETURN_IF_ERROR(co_await move_occupant(occupant, target));
   }
   co_return co_await look_up_target(directory_id, std::move(target));
 }
 
-Task<Result<void>> DirectoryMover::vacate_name(fuse_ino_t node,
-                                               Location source) {
+Task<Result<void>> DirectoryMover::move_occupant(fuse_ino_t node,
+                                                 Location source) {
   if (moving_nodes_.size() < kMaxChainLength &&
       std::ranges::count(moving_nodes_, node) == 0) {
     const uint64_t start_sequence = start_sequence_;

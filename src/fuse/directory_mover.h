@@ -35,7 +35,7 @@ class DirectoryMover {
   // Gives the kernel the directory at `target`, and returns its node.
   Task<Result<fuse_ino_t>> put_directory(InodeId directory_id, Location target);
   // Moves the tracked `node` away from `source`, unless it was removed.
-  Task<Result<void>> vacate_name(fuse_ino_t node, Location source);
+  Task<Result<void>> move_occupant(fuse_ino_t node, Location source);
   // As put_directory(), but the kernel drops any other directory at `target`.
   Task<Result<fuse_ino_t>> look_up_target(InodeId directory_id,
                                           Location target);

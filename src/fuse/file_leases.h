@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/identifiers.h"
-#include "client/lru_cache.h"
+#include "base/lru_cache.h"
 #include "fuse/own_mount.h"
 #include "runtime/synchronization.h"
 #include "system/system_runtime.h"

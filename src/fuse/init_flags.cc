@@ -6,7 +6,7 @@
 #include <cstring>
 #include <utility>
 
-#include "fuse/request_reader.h"
+#include "fuse/transport/request_reader.h"
 
 namespace arenafs::fuse {
 namespace {

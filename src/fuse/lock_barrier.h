@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "base/lru_cache.h"
 #include "base/units.h"
-#include "client/lru_cache.h"
 #include "fuse/node_table.h"
 #include "fuse/own_mount.h"
 #include "runtime/synchronization.h"

@@ -4,10 +4,10 @@
 
 #include <filesystem>
 
-#include "client/membership.h"
-#include "fuse/connection_watchdog.h"
-#include "fuse/kernel_session.h"
-#include "fuse/request_reader.h"
+#include "client/session/membership.h"
+#include "fuse/transport/connection_watchdog.h"
+#include "fuse/transport/kernel_session.h"
+#include "fuse/transport/request_reader.h"
 #include "fuse/unlinked_nodes.h"
 #include "monitoring/monitor.h"
 #include "protocol/mount_source.h"

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/lru_cache.h"
 #include "base/result.h"
-#include "client/lru_cache.h"
 
 namespace arenafs::fuse {
 

@@ -2,8 +2,8 @@
 
 #include <fuse_lowlevel.h>
 
+#include "base/lru_cache.h"
 #include "base/units.h"
-#include "client/lru_cache.h"
 #include "fuse/permissions.h"
 
 namespace arenafs::fuse {

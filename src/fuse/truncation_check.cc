@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <array>
 
-#include "fuse/operations.h"
+#include "fuse/operations/operations.h"
 
 namespace arenafs::fuse {
 namespace {

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/identifiers.h"
+#include "base/lru_cache.h"
 #include "base/units.h"
-#include "client/lru_cache.h"
 
 namespace arenafs::fuse {
 

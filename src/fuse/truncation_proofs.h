@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/lru_cache.h"
 #include "base/units.h"
-#include "client/lru_cache.h"
 
 namespace arenafs::fuse {
 

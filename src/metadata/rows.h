@@ -8,7 +8,7 @@
 #include <tuple>
 
 #include "base/identifiers.h"
-#include "metadata/compact_name.h"
+#include "metadata/tables/compact_name.h"
 
 namespace arenafs::metadata {
 

@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "metadata/withheld_arenas.h"
+#include "metadata/quarantined_arenas.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -261,7 +261,7 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
 proto::Usage get_usage(const State& state) {
   proto::Usage usage;
   usage.set_capacity_bytes(state.globals.capacity_bytes);
-  usage.set_withheld_bytes(count_withheld_bytes(state));
+  usage.set_withheld_bytes(count_quarantined_bytes(state));
   usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes -
                        usage.withheld_bytes());
   usage.set_inode_count(state.inodes.get_rows().size());

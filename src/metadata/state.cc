@@ -37,7 +37,7 @@ void index_row(const State& state, Indexes& indexes, uint64_t address,
                const ArenaRow& arena) {
   index_grantable_arena(state, indexes, address);
   if (arena.undrained_incarnation != 0)
-    indexes.withheld_arena_addresses.insert(address);
+    indexes.quarantined_arena_addresses.insert(address);
 }
 
 void index_row(const State& /*state*/, Indexes& indexes, Generation generation,

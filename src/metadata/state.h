@@ -12,7 +12,7 @@
 
 #include "base/identifiers.h"
 #include "metadata/rows.h"
-#include "metadata/table.h"
+#include "metadata/tables/table.h"
 
 namespace arenafs::metadata {
 
@@ -60,7 +60,7 @@ struct Indexes {
 
   // Arenas with a row, free bytes and no grant, that are not withheld.
   absl::btree_set<GrantableArena> grantable_arenas;
-  absl::btree_set<uint64_t> withheld_arena_addresses;
+  absl::btree_set<uint64_t> quarantined_arena_addresses;
   // Holder and arena address.
   absl::btree_set<std::pair<Generation, uint64_t>> open_grants;
   absl::btree_set<uint64_t> revoked_arena_addresses;

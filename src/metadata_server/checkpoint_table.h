@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "metadata/snapshot.h"
+#include "metadata/tables/snapshot.h"
 #include "net/credentials.h"
 #include "runtime/synchronization.h"
 

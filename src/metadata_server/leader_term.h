@@ -6,17 +6,17 @@
 
 #include "config/config.h"
 #include "metadata/state_machine.h"
-#include "metadata_server/admission_control.h"
-#include "metadata_server/cache_coherence.h"
-#include "metadata_server/direct_mutations.h"
-#include "metadata_server/fence_controller.h"
+#include "metadata_server/array/fence_controller.h"
+#include "metadata_server/array/grant_scheduler.h"
+#include "metadata_server/array/lun_feed.h"
+#include "metadata_server/array/watermark_waits.h"
+#include "metadata_server/coherence/cache_coherence.h"
 #include "metadata_server/lock_wait_graph.h"
-#include "metadata_server/lun_feed.h"
 #include "metadata_server/new_extent_queue.h"
-#include "metadata_server/proposer.h"
+#include "metadata_server/pipeline/admission_control.h"
+#include "metadata_server/pipeline/direct_mutations.h"
+#include "metadata_server/pipeline/proposer.h"
 #include "metadata_server/reclaim_tracker.h"
-#include "metadata_server/space_arbiter.h"
-#include "metadata_server/watermark_waits.h"
 #include "metadata_server/write_lease_queue.h"
 #include "net/credentials.h"
 #include "raft/replica.h"
@@ -70,7 +70,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   CacheCoherence coherence;
   WriteLeaseQueue lease_queue;
   ReclaimTracker reclaim;
-  SpaceArbiter space;
+  GrantScheduler space;
   LunFeed lun_feed;
   NewExtentQueue new_extents;
   LockWaitGraph lock_waits;
@@ -104,7 +104,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   static Task<void> commit_command(Pointer term, proto::Command command);
 
   void add_member(Generation generation);
-  void claim_withheld_space(TimePoint now);
+  void claim_quarantined_space(TimePoint now);
   void handle_fence(Generation generation);
   void add_unlinked_inodes();
   void apply_membership_effects(const proto::Command& command,

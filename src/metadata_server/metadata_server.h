@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "config/config.h"
 #include "metadata/state_machine.h"
-#include "metadata_server/session_table.h"
+#include "metadata_server/coherence/session_table.h"
 #include "net/credentials.h"
 #include "raft/replica.h"
 #include "runtime/runtime.h"

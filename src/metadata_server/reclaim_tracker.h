@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "metadata/effects.h"
-#include "metadata_server/barrier.h"
-#include "metadata_server/session_table.h"
+#include "metadata_server/coherence/barrier.h"
+#include "metadata_server/coherence/session_table.h"
 
 namespace arenafs::metadata_server {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "metadata/invariants/invariants.h"
-#include "metadata/snapshot.h"
+#include "metadata/tables/snapshot.h"
 #include "raft/application.h"
 
 namespace arenafs::metadata_server {

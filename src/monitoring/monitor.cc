@@ -26,7 +26,7 @@ std::function<RoleState()> add_read_failures(
   return [tracker = ReadFailureTracker(runtime, role),
           describe_state = std::move(describe_state)] {
     RoleState state = describe_state();
-    if (state.problem.empty()) state.problem = tracker.get_problem();
+    if (state.problem.empty()) state.problem = tracker.get_health_error();
     return state;
   };
 }

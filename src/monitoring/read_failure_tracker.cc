@@ -48,7 +48,7 @@ Task<void> ReadFailureTracker::run_sampler(std::shared_ptr<State> state) {
   }
 }
 
-std::string ReadFailureTracker::get_problem() const {
+std::string ReadFailureTracker::get_health_error() const {
   state_->sample_counters();
   if (state_->runtime.get_time() >= state_->report_end_time) return "";
   return fmt::format("a read has failed in the last {} s",

@@ -16,7 +16,7 @@ class ReadFailureTracker {
 
   // Returns an empty string unless a read has failed recently. Call it from a
   // task of the runtime.
-  std::string get_problem() const;
+  std::string get_health_error() const;
 
  private:
   struct State;

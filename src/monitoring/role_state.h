@@ -5,7 +5,7 @@
 #include <string>
 
 #include "block_server/block_server.h"
-#include "client/membership.h"
+#include "client/session/membership.h"
 #include "metadata_server/metadata_server.h"
 #include "monitoring/metric_set.h"
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/counter.h"
-#include "raft/membership_change.h"
+#include "raft/core/membership_change.h"
 #include "raft/test_group.h"
 
 namespace arenafs::raft {

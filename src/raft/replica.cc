@@ -7,8 +7,8 @@
 #include "base/counter.h"
 #include "base/metrics.h"
 #include "raft/applier.h"
-#include "raft/file_verifier.h"
-#include "raft/snapshot_manager.h"
+#include "raft/storage/file_verifier.h"
+#include "raft/storage/snapshot_manager.h"
 #include "raft/transport.h"
 
 namespace arenafs::raft {
@@ -438,7 +438,7 @@ ReplicaStatus Replica::get_status() const {
   if (context.is_restoring && status.recovery_reason.empty()) {
     status.recovery_reason = "loading the leader's snapshot";
   }
-  status.file_damage = implementation_->verifier.get_problem();
+  status.file_damage = implementation_->verifier.get_health_error();
   status.pending_verification_index =
       implementation_->verifier.get_pending_index();
   status.log_problem = status.file_damage;

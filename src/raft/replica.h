@@ -7,9 +7,9 @@
 #include "net/credentials.h"
 #include "net/server.h"
 #include "raft/application.h"
-#include "raft/configuration.h"
+#include "raft/core/configuration.h"
 #include "raft/options.h"
-#include "raft/watermark_store.h"
+#include "raft/witness/watermark_store.h"
 #include "runtime/runtime.h"
 
 namespace arenafs::raft {

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "raft/application.h"
-#include "raft/core.h"
-#include "raft/log_store.h"
+#include "raft/core/core.h"
+#include "raft/storage/log_store.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
 

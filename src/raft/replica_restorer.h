@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "raft/application.h"
-#include "raft/snapshot_file.h"
+#include "raft/storage/snapshot_file.h"
 #include "runtime/runtime.h"
 
 namespace arenafs::raft {

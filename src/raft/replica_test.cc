@@ -4,9 +4,9 @@
 
 #include "base/counter.h"
 #include "net/channel.h"
-#include "raft/membership_change.h"
+#include "raft/core/membership_change.h"
 #include "raft/raft.pb.h"
-#include "raft/record.h"
+#include "raft/storage/record.h"
 #include "raft/test_group.h"
 
 namespace arenafs::raft {
@@ -320,7 +320,7 @@ TEST_F(ReplicaTest, VerificationReportsDamageOfEachFile) {
       1, {.min_snapshot_log_size = 8 * kKiB, .segment_size = 4 * kKiB});
   commit_commands(100);
   group_->simulation.advance_clock(1s);
-  const auto get_problem = [&] {
+  const auto get_health_error = [&] {
     node.replica->request_file_verification(/*log_index=*/7);
     node.replica->request_file_verification(/*log_index=*/8);
     EXPECT_EQ(node.replica->get_status().pending_verification_index, 7U);
@@ -332,9 +332,9 @@ TEST_F(ReplicaTest, VerificationReportsDamageOfEachFile) {
   ASSERT_NE(disk.find_file("/raft/snapshot"), nullptr);
   for (const std::string& path : disk.get_file_paths()) {
     if (path != "/raft/snapshot" && !path.starts_with("/raft/log-")) continue;
-    ASSERT_EQ(get_problem(), "");
+    ASSERT_EQ(get_health_error(), "");
     disk.find_file(path)->flip_bit(17);
-    EXPECT_THAT(get_problem(), HasSubstr(path));
+    EXPECT_THAT(get_health_error(), HasSubstr(path));
     disk.find_file(path)->flip_bit(17);
   }
 }

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
-#include "raft/snapshot_file.h"
+#include "raft/storage/snapshot_file.h"
 
 namespace arenafs::raft {
 namespace {

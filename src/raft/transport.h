@@ -6,7 +6,7 @@
 #include "config/address_overrides.h"
 #include "net/channel.h"
 #include "raft/replica_context.h"
-#include "raft/watermark_store.h"
+#include "raft/witness/watermark_store.h"
 
 namespace arenafs::raft {
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "client/array_client.h"
+#include "client/array/array_client.h"
 
 namespace arenafs::scrubber {
 

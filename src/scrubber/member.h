@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/array_client.h"
-#include "client/session.h"
+#include "client/array/array_client.h"
+#include "client/session/session.h"
 #include "scrubber/cluster_access.h"
 #include "scrubber/lun_monitor.h"
 

@@ -8,7 +8,7 @@
 #include "metadata/directories.h"
 #include "metadata/extent_map.h"
 #include "metadata/findings.h"
-#include "metadata/snapshot.h"
+#include "metadata/tables/snapshot.h"
 #include "scrubber/checkpoint.h"
 #include "scrubber/extent_verifier.h"
 

@@ -181,7 +181,7 @@ void EventLoop::run_worker() {
     const bool has_work = claim_poller_role() && poll();
     if (runtime_.has_ready_task()) {
       run_ready_tasks();
-    } else if (!has_work && !is_stopping_ && !stand_by()) {
+    } else if (!has_work && !is_stopping_ && !wait_as_standby()) {
       return;
     }
   }
@@ -361,7 +361,7 @@ void EventLoop::resume_completed_calls() {
   }
 }
 
-bool EventLoop::stand_by() {
+bool EventLoop::wait_as_standby() {
   const bool was_poller = is_poller();
   resign_as_poller();
   // A helper that completed a call may have seen this thread as the poller.

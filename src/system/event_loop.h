@@ -180,9 +180,9 @@ class EventLoop {
 
   // Resigns as the poller, and returns when there may be work, or false if
   // this thread must exit.
-  bool stand_by();
+  bool wait_as_standby();
   // These four are called without the lock. The first acquires it, unless it
-  // returns false as stand_by() does.
+  // returns false as wait_as_standby() does.
   bool wait_for_poller_role();
   // Returns when there is no poller, or the spin budget is used up.
   void run_helper();

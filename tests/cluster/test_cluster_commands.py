@@ -112,12 +112,12 @@ def test_up_refills_a_deleted_replica_directory(cluster):
 
 
 def test_reused_pid_is_neither_trusted_nor_signalled(cluster):
-    bystander = cluster.start_child("sleep", 600)
+    unrelated_process = cluster.start_child("sleep", 600)
     for action in (cluster.start, cluster.stop):
         cluster.kill("mount-0")
-        (cluster.directory / "run/mount-0.pid").write_text(f"{bystander.pid}\n")
+        (cluster.directory / "run/mount-0.pid").write_text(f"{unrelated_process.pid}\n")
         action()
-    assert bystander.poll() is None
+    assert unrelated_process.poll() is None
 
 
 def test_later_flags_must_match_except_more_mounts(cluster, scratch_directory):

@@ -114,7 +114,7 @@ def test_stalled_store_fences_nobody(start_cluster, record_duration, inject_faul
 @pytest.mark.parametrize("mount_count, durations", [
     pytest.param(8, [10], id="8_mounts"),
     pytest.param(120, [10, 30], id="120_mounts", marks=pytest.mark.long)])
-def test_brake_holds_the_fences_of_delayed_mounts(start_cluster, record_duration, mount_count,
+def test_mass_expiry_delays_fences_of_late_mounts(start_cluster, record_duration, mount_count,
                                                   durations):
     cluster = start_cluster(mounts=mount_count, **CLUSTER_FLAGS)
     delayed_indexes = range(mount_count // 2)
@@ -123,7 +123,7 @@ def test_brake_holds_the_fences_of_delayed_mounts(start_cluster, record_duration
         load = FarmLoad(cluster, faulty_indexes=delayed_indexes)
         open_file = OpenFile(cluster, 0, f"open-{duration}")
         old_members = cluster.get_members()
-        old_braked_count = cluster.get_counter("metadata_server.fence_braked")
+        old_delayed_fence_count = cluster.get_counter("metadata_server.fence_braked")
         open_file.write_before_fault()
         network.store.set_policy(Policy(delay_seconds=duration), Direction.REQUESTS)
         open_file.start_close()
@@ -146,7 +146,7 @@ def test_brake_holds_the_fences_of_delayed_mounts(start_cluster, record_duration
         load.verify_frames()
         assert_members_unchanged(cluster, old_members)
         assert (cluster.get_counter("metadata_server.fence_braked")
-                >= old_braked_count + len(delayed_indexes))
+                >= old_delayed_fence_count + len(delayed_indexes))
 
 
 @pytest.mark.parametrize("mount_count, dead_count, timers", [
@@ -177,7 +177,7 @@ def test_mounts_that_die_together_are_fenced(start_cluster, record_duration, mou
     assert [members[name]["arena_count"] for name in dead_names] == [0] * dead_count
 
 
-def test_lock_waiter_overrides_the_brake(start_cluster):
+def test_lock_waiter_overrides_the_mass_expiry_delay(start_cluster):
     cluster = start_cluster(mounts=5)
     cluster.set_timers(brake_hold="1h")
     load = FarmLoad(cluster, faulty_indexes=[0, 1, 2])

@@ -82,7 +82,7 @@ def test_mount_without_a_lease_fails_calls_and_recovers(start_cluster, is_timed,
 def test_failed_rename_does_not_take_effect_after_recovery(start_cluster, is_fenced):
     cluster = start_cluster(mounts=5)
     mount_path = cluster.get_mount_path(0)
-    # Three silent mounts engage the brake.
+    # Three silent mounts engage the mass-expiry delay.
     held_indexes = [0] if is_fenced else [0, 1, 2]
     network = cluster.insert_proxies(held_indexes)
     load = FarmLoad(cluster, mount_indexes=[3, 4])

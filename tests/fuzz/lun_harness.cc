@@ -1,6 +1,6 @@
 // Starts a block server on a label and a reserved area, beside a leader.
 #include "base/checksum.h"
-#include "block_server/records.h"
+#include "block_server/records/records.h"
 #include "tests/fuzz/damage.h"
 #include "tests/fuzz/harness.h"
 #include "tests/fuzz/servers.h"

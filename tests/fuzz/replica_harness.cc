@@ -3,9 +3,9 @@
 #include <absl/strings/str_cat.h>
 
 #include "base/checksum.h"
-#include "metadata/snapshot.h"
-#include "raft/directory.h"
-#include "raft/record.h"
+#include "metadata/tables/snapshot.h"
+#include "raft/storage/directory.h"
+#include "raft/storage/record.h"
 #include "tests/fuzz/damage.h"
 #include "tests/fuzz/harness.h"
 #include "tests/fuzz/servers.h"

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "client/metadata_client.h"
+#include "client/session/metadata_client.h"
 
 namespace arenafs::member_bench {
 

@@ -115,8 +115,8 @@ def test_reboot_without_release_withholds_granted_arenas(exit_stack, start_clust
     boot_server(cluster, "first", is_virtual)
     cluster.run_command("wait-healthy")
     cluster.run_command("fence", "mount-0")
-    is_withheld = is_virtual and not is_released
-    assert (cluster.get_status()["free_bytes"] != free_bytes) == is_withheld
-    assert ("Withheld:" in cluster.run_command("status").stdout) == is_withheld
+    is_quarantined = is_virtual and not is_released
+    assert (cluster.get_status()["free_bytes"] != free_bytes) == is_quarantined
+    assert ("Withheld:" in cluster.run_command("status").stdout) == is_quarantined
     cluster.run_command("lun", "move", *lun_ids, "--reuse-space")
     assert cluster.get_status()["free_bytes"] == free_bytes

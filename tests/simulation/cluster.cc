@@ -1,7 +1,7 @@
 #include "tests/simulation/cluster.h"
 
 #include "base/counter.h"
-#include "block_server/records.h"
+#include "block_server/records/records.h"
 #include "net/channel.h"
 #include "scrubber/scrubber.h"
 #include "tests/simulation/recorded_client.h"

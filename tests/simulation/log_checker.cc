@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/counter.h"
-#include "metadata/snapshot.h"
+#include "metadata/tables/snapshot.h"
 
 namespace arenafs {
 namespace {

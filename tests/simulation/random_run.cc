@@ -19,7 +19,7 @@ TimerConfig draw_timers(Random& random) {
   return {.membership_renewal = lease / 3,
           .membership_lease = lease,
           .cache_lease = pick_value<Duration>(random, {300ms, 1s}),
-          .brake_hold = pick_value<Duration>(random, {5s, 60s}),
+          .mass_expiry_delay = pick_value<Duration>(random, {5s, 60s}),
           .operation_timeout = pick_value<Duration>(random, {8s, 60s}),
           .commit_interval = pick_value<Duration>(random, {20ms, 1s})};
 }

@@ -378,8 +378,9 @@ TEST_F(FarmTest, StalledStoreDisksFenceNobody) {
   expect_no_loss();
 }
 
-TEST_F(FarmTest, BrakeSurvivesDelayedRenewals) {
-  const uint64_t braked_count = get_counter("metadata_server.fence_braked");
+TEST_F(FarmTest, MassExpiryDelayOutlastsLateRenewals) {
+  const uint64_t delayed_fence_count =
+      get_counter("metadata_server.fence_braked");
   for (const Duration duration : {10s, 30s}) {
     run_outage(
         duration,
@@ -390,7 +391,8 @@ TEST_F(FarmTest, BrakeSurvivesDelayedRenewals) {
         },
         [&] { scenario_.simulation.get_network().heal(); });
   }
-  EXPECT_GE(get_counter("metadata_server.fence_braked"), braked_count + 120);
+  EXPECT_GE(get_counter("metadata_server.fence_braked"),
+            delayed_fence_count + 120);
   expect_no_loss();
 }
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/counter.h"
-#include "block_server/records.h"
+#include "block_server/records/records.h"
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/scenario.h"
 #include "tests/simulation/scrub_checks.h"

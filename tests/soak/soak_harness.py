@@ -95,7 +95,7 @@ class SoakHarness(FaultHarness):
         yield
 
     def pause_many_mounts(self):
-        """Engages the mass-expiry brake."""
+        """Engages the mass-expiry delay."""
         count = self._random.randint(max(3, len(self._mounts) // 4), len(self._mounts))
         return self._pause_processes(*self._random.sample(self._mounts, count))
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "block_server/records.h"
+#include "block_server/records/records.h"
 #include "cli/cluster/layout.h"
 #include "config/values.h"
 

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <climits>
 
-#include "block_server/records.h"
+#include "block_server/records/records.h"
 #include "config/config_file.h"
 #include "config/local_file.h"
 

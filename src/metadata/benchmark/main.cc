@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "metadata/snapshot.h"
 #include "metadata/state_machine.h"
+#include "metadata/tables/snapshot.h"
 #include "protocol/extent_format.h"
 
 namespace arenafs::metadata {

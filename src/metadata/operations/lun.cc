@@ -5,8 +5,8 @@
 #include "base/units.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
+#include "metadata/quarantined_arenas.h"
 #include "metadata/space.h"
-#include "metadata/withheld_arenas.h"
 #include "protocol/limits.h"
 #include "protocol/server_host.h"
 
@@ -160,7 +160,7 @@ Result<void> change_server(Context& context, const proto::Lun& lun,
                       attested_incarnation);
   }
   if (!known.is_released && context.rules_version >= 1) {
-    withhold_granted_arenas(context, lun_id, known.incarnation);
+    quarantine_granted_arenas(context, lun_id, known.incarnation);
   }
   LunRow& row = context.state.luns.edit_row(lun_id);
   assign_server(context, lun, row);
@@ -208,7 +208,7 @@ Result<proto::Lun> apply_register_lun(Context& context,
   }
   const LunRow& known = state.luns.get_row(lun_id);
   if (context.rules_version >= 2 && is_undrained_reboot(known, lun)) {
-    withhold_granted_arenas(context, lun_id, known.incarnation);
+    quarantine_granted_arenas(context, lun_id, known.incarnation);
   }
   LunRow& row = state.luns.edit_row(lun_id);
   assign_server(context, lun, row);
@@ -243,8 +243,8 @@ Result<void> apply_confirm_lun(Context& context,
 Result<void> apply_release_lun(Context& context,
                                const proto::ReleaseLun& request) {
   const LunId lun_id{request.lun_id()};
-  if (has_withheld_arena(context.state, lun_id, request.incarnation())) {
-    reuse_withheld_arenas(context, lun_id, request.incarnation());
+  if (has_quarantined_arena(context.state, lun_id, request.incarnation())) {
+    reuse_quarantined_arenas(context, lun_id, request.incarnation());
     return {};
   }
   RETURN_IF_ERROR(
@@ -276,7 +276,7 @@ Result<void> apply_move_lun(Context& context, const proto::MoveLun& request) {
         change_server(context, lun, request.attested_incarnation()));
   }
   if (request.reuses_withheld_space()) {
-    reuse_withheld_arenas(context, lun_id, std::nullopt);
+    reuse_quarantined_arenas(context, lun_id, std::nullopt);
   }
   return {};
 }

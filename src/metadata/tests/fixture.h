@@ -13,9 +13,9 @@
 #include <string>
 #include <vector>
 
-#include "metadata/snapshot.h"
 #include "metadata/state.h"
 #include "metadata/state_machine.h"
+#include "metadata/tables/snapshot.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
 

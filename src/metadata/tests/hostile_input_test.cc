@@ -1,7 +1,7 @@
 #include <absl/strings/match.h>
 
 #include "base/checksum.h"
-#include "metadata/row_codec.h"
+#include "metadata/tables/row_codec.h"
 #include "metadata/tests/fixture.h"
 
 namespace arenafs::metadata {

@@ -1,4 +1,4 @@
-#include "metadata/paged_map.h"
+#include "metadata/tables/paged_map.h"
 
 #include <gtest/gtest.h>
 

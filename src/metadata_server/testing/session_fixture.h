@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "metadata_server/session_table.h"
+#include "metadata_server/coherence/session_table.h"
 #include "metadata_server/testing/manual_scheduler.h"
 
 namespace arenafs::metadata_server {

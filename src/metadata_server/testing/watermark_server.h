@@ -5,7 +5,7 @@
 
 #include "net/server.h"
 #include "protocol/block.pb.h"
-#include "raft/watermark_message.h"
+#include "raft/witness/watermark_message.h"
 
 namespace arenafs::metadata_server {
 

@@ -34,7 +34,7 @@ os.close(descriptor)
         assert holder.stdout.readline() == "locked\n"
         cluster.pause(*names)
         time.sleep(9)
-        assert not cluster.get_events(), "the brake did not hold the fences"
+        assert not cluster.get_events(), "the mass-expiry delay did not hold the fences"
         descriptor = os.open(cluster.get_mount_path(3) / "job", os.O_RDWR)
         try:
             lock_file(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

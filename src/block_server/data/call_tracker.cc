@@ -1,0 +1,34 @@
+#include "block_server/data/call_tracker.h"
+
+#include <algorithm>
+
+namespace arenafs::block {
+
+CallTracker::Call::Call(CallTracker& tracker, LunId lun_id)
+    : tracker_(&tracker) {
+  const TimePoint now = tracker.scheduler_.get_time();
+  position_ = tracker.calls_.insert(tracker.calls_.end(), {lun_id, now, now});
+}
+
+CallTracker::Call::~Call() {
+  if (tracker_ == nullptr) return;
+  record_progress();
+  tracker_->completion_time_ = position_->progress_time;
+  tracker_->calls_.erase(position_);
+}
+
+void CallTracker::Call::record_progress() {
+  const TimePoint now = tracker_->scheduler_.get_time();
+  for (auto call = position_; call != tracker_->calls_.end(); ++call) {
+    call->progress_time = now;
+  }
+}
+
+std::optional<CallTracker::CallTimes> CallTracker::find_oldest_call(
+    LunId lun_id) const {
+  const auto call = std::ranges::find(calls_, lun_id, &CallTimes::lun_id);
+  if (call == calls_.end()) return std::nullopt;
+  return *call;
+}
+
+}  // namespace arenafs::block

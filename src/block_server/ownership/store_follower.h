@@ -1,0 +1,104 @@
+#pragma once
+
+#include "block_server/data/admission_table.h"
+#include "block_server/data/disk.h"
+#include "block_server/ownership/copy_verifier.h"
+#include "block_server/records/reserved_area.h"
+#include "net/leader_channel.h"
+
+namespace arenafs::block {
+
+// Keeps the admission table of one LUN current with the metadata store, and
+// confirms fences and revocations to it. The references must outlive it.
+class StoreFollower {
+ public:
+  StoreFollower(Runtime& runtime, LeaderChannel& leader,
+                const BlockServerConfig& server, ReservedArea& reserved_area,
+                Disk& disk);
+
+  // Returns kAlreadyExists if a leader says before `deadline` that the LUN
+  // belongs to another store, whose watermark must not be served.
+  Task<Result<void>> check_same_store(TimePoint deadline);
+  // Requires that the reserved area and the disk are open.
+  void spawn_tasks();
+
+  // The LUN is open from the first complete state under an incarnation until
+  // that incarnation is superseded or its store epoch ends, whether or not the
+  // store has a leader.
+  bool is_open() const;
+  std::string describe_closure() const;
+  uint64_t get_incarnation() const { return incarnation_; }
+  proto::LunAttachment describe_attachment() const;
+  // As describe_attachment(), after the verification that `request` asks for.
+  Task<Result<proto::LunAttachment>> inspect_lun(proto::InspectLun request);
+  // Returns why an open LUN has not heard from the store for long, if so.
+  std::string get_health_error() const;
+  // Returns the age of the admission table once a request has waited in vain
+  // for a newer one, and otherwise zero.
+  Duration get_lag() const;
+
+  // Closes the LUN for good, waits for the admitted requests, flushes, and
+  // tells the store, so that another host may serve the LUN without an
+  // attestation.
+  Task<Result<void>> release_lun(TimePoint deadline);
+
+  // As AdmissionTable::admit_request(), and kUnavailable while closed.
+  Result<AdmissionTable::Admission> admit_request(const Claim& claim);
+  // Waits up to kMaxServerWait for an outcome of admit_request() other than
+  // kUnavailable, and returns it. The request is not admitted.
+  Task<Result<void>> check_claim(const Claim& claim);
+
+  // Moves the LUN into its reserved store epoch, once no request of an earlier
+  // one is in flight. kUnavailable if that takes longer than kMaxServerWait.
+  Task<Result<void>> adopt_reserved_epoch();
+
+ private:
+  // Returns the first log index of the reserved store epoch.
+  uint64_t get_base_index() const;
+  void close_lun();
+  // Waits for the admitted requests of a closed LUN, and flushes.
+  Task<Result<void>> drain_lun(TimePoint deadline);
+  // Closes and drains a LUN that another server may have taken.
+  Task<void> close_lun_for_owner();
+  Task<Result<void>> send_release(uint64_t incarnation, TimePoint deadline);
+  Task<void> report_drain(uint64_t incarnation);
+  Task<void> run_watcher();
+  proto::RegisterLun make_registration() const;
+  Task<Result<void>> register_lun();
+  Task<Result<void>> watch_changes();
+  // Yields a foreign LUN, and asks the store while the owner record is invalid.
+  Task<void> run_owner_checker();
+  Task<void> run_confirmer();
+  Task<Result<void>> confirm_index(uint64_t log_index);
+  Task<Result<proto::MetadataResponse>> call_store(
+      const proto::MetadataRequest& request);
+  // Logs `error` unless it repeats the previous one, and delays the retry.
+  Task<void> back_off(Error error);
+
+  Runtime& runtime_;
+  LeaderChannel& leader_;
+  const BlockServerConfig& server_;
+  ReservedArea& reserved_area_;
+  Disk& disk_;
+  CopyVerifier copy_verifier_;
+
+  Condition table_changed_;
+  Condition confirmation_possible_;
+  AdmissionTable table_;
+  bool is_open_ = false;
+  bool is_registered_ = false;
+  bool is_stopping_ = false;
+  // The store has refused the last registration.
+  bool is_refused_ = false;
+  // `lun move` has selected this server.
+  bool is_move_target_ = false;
+  // Zero until the first registration.
+  uint64_t incarnation_ = 0;
+  // The store awaits a confirmation of some change up to this index.
+  uint64_t unconfirmed_index_ = 0;
+  TimePoint last_change_time_{};
+  bool is_lagging_ = false;
+  std::string last_error_message_;
+};
+
+}  // namespace arenafs::block

@@ -1,0 +1,259 @@
+#include "client/array/allocator.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/counter.h"
+
+namespace arenafs {
+namespace {
+
+// Two grants spread one stream over two LUNs, and hide an acquisition.
+constexpr size_t kMinGrantCount = 2;
+constexpr size_t kMaxGrantCount = 4;
+// Two extents, so that one is sent while the other is flushed.
+constexpr uint64_t kFullQueueSize = 24 * kMiB;
+constexpr uint64_t kPrefetchThreshold = 64 * kMiB;
+constexpr Duration kPrefetchBackoff = 1s;
+
+struct FreeRange {
+  uint64_t address = 0;
+  uint64_t length = 0;
+};
+
+// Returns the first range of at least `length`, or else the longest.
+FreeRange find_range(const RangeSet& ranges, uint64_t length) {
+  FreeRange best;
+  for (const auto& [start, end] : ranges.get_ranges()) {
+    if (end - start > best.length) best = {start, end - start};
+    if (best.length >= length) return {best.address, length};
+  }
+  return best;
+}
+
+}  // namespace
+
+Allocator::Reservation::Reservation(Allocator& allocator,
+                                    std::shared_ptr<Grant> grant,
+                                    uint64_t address, uint64_t length)
+    : allocator_(allocator),
+      grant_(std::move(grant)),
+      address_(address),
+      length_(length) {
+  grant_->free_ranges.erase(address, length);
+  ++grant_->reservation_count;
+}
+
+Allocator::Reservation::~Reservation() {
+  if (!grant_) return;
+  set_queued_size(0);
+  if (--grant_->reservation_count == 0) allocator_.grant_idle_.notify_all();
+}
+
+GrantEpoch Allocator::Reservation::get_epoch() const { return grant_->epoch; }
+
+void Allocator::Reservation::shrink(uint64_t length) {
+  CHECK(length <= length_);
+  grant_->free_ranges.insert(address_ + length, length_ - length);
+  length_ = length;
+  allocator_.space_changed_.notify_all();
+}
+
+void Allocator::Reservation::set_queued_size(uint64_t size) {
+  if (size < queued_size_) allocator_.space_changed_.notify_all();
+  grant_->queued_size += size - std::exchange(queued_size_, size);
+}
+
+void Allocator::Reservation::retire_grant() { grant_->is_retired = true; }
+
+Allocator::Allocator(Runtime& runtime, Membership& membership,
+                     MetadataClient& metadata, ArrayClient& array)
+    : runtime_(runtime),
+      membership_(membership),
+      metadata_(metadata),
+      array_(array) {
+  runtime_.spawn(run_releaser());
+}
+
+Task<Result<void>> Allocator::wait_for_space(Operation operation) {
+  const uint64_t initial_shortage_count = shortage_count_;
+  while (!has_space()) {
+    CO_RETURN_IF_ERROR(
+        co_await request_space(operation, initial_shortage_count));
+  }
+  co_return membership_.check_operation(operation);
+}
+
+Task<Result<void>> Allocator::wait_for_reachable_space(Operation operation) {
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await wait_for_space(operation));
+    std::vector<Task<bool>> probes;
+    for (const auto& grant : grants_) {
+      if (!is_usable(*grant)) continue;
+      probes.push_back(array_.verify_lun(get_lun_id(grant->arena_address)));
+    }
+    const std::vector<bool> results =
+        co_await collect_all(runtime_, std::move(probes));
+    if (std::ranges::all_of(results, std::identity())) co_return {};
+  }
+}
+
+Task<Result<void>> Allocator::request_space(Operation operation,
+                                            uint64_t initial_shortage_count) {
+  start_acquisition(/*is_prefetch=*/false);
+  CO_RETURN_IF_ERROR(
+      co_await membership_.wait_for_change(space_changed_, operation));
+  if (refused_shortage_count_ > initial_shortage_count && !has_space()) {
+    co_return make_error(ErrorCode::kNoSpace, "the array is full");
+  }
+  co_return {};
+}
+
+bool Allocator::is_congested() const {
+  return std::ranges::none_of(grants_, [this](const auto& grant) {
+    return grant->queued_size < kFullQueueSize && is_usable(*grant);
+  });
+}
+
+Task<Result<void>> Allocator::wait_for_queue_change(Operation operation) {
+  COUNT_EVENT("client.write_queues_full");
+  if (should_prefetch()) start_acquisition(/*is_prefetch=*/true);
+  co_return co_await membership_.wait_for_change(space_changed_, operation);
+}
+
+Task<Result<Allocator::Reservation>> Allocator::reserve(Operation operation,
+                                                        uint64_t length) {
+  CO_RETURN_IF_ERROR(co_await wait_for_space(operation));
+  std::optional<Reservation> reservation = take_range(length);
+  CHECK(reservation.has_value());
+  if (should_prefetch()) start_acquisition(/*is_prefetch=*/true);
+  co_return std::move(*reservation);
+}
+
+void Allocator::retire_grants() {
+  for (const auto& grant : grants_) grant->is_retired = true;
+  next_prefetch_time_ = runtime_.get_time() + kPrefetchBackoff;
+  grant_idle_.notify_all();
+}
+
+void Allocator::reset() {
+  grants_.clear();
+  space_changed_.notify_all();
+}
+
+bool Allocator::is_usable(const Grant& grant) const {
+  return !grant.is_retired &&
+         !array_.get_suspended_luns().contains(
+             get_lun_id(grant.arena_address)) &&
+         find_range(grant.free_ranges, grant.minimum_useful_length).length ==
+             grant.minimum_useful_length;
+}
+
+bool Allocator::has_space() const {
+  return std::any_of(grants_.begin(), grants_.end(),
+                     [this](const auto& grant) { return is_usable(*grant); });
+}
+
+std::optional<Allocator::Reservation> Allocator::take_range(uint64_t length) {
+  const auto compute_rank = [](const Grant& grant, const FreeRange& range) {
+    return std::tuple(grant.queued_size >= kFullQueueSize, ~range.length,
+                      grant.queued_size);
+  };
+  FreeRange best;
+  auto best_grant = grants_.end();
+  for (auto grant = grants_.begin(); grant != grants_.end(); ++grant) {
+    if (!is_usable(**grant)) continue;
+    const FreeRange range = find_range((*grant)->free_ranges, length);
+    if (best_grant == grants_.end() ||
+        compute_rank(**grant, range) < compute_rank(**best_grant, best)) {
+      best = range;
+      best_grant = grant;
+    }
+  }
+  if (best_grant == grants_.end()) return std::nullopt;
+  std::rotate(best_grant, best_grant + 1, grants_.end());
+  return Reservation(*this, grants_.back(), best.address, best.length);
+}
+
+bool Allocator::should_prefetch() const {
+  size_t usable_count = 0;
+  uint64_t free_bytes = 0;
+  for (const auto& grant : grants_) {
+    if (!is_usable(*grant)) continue;
+    ++usable_count;
+    free_bytes += grant->free_ranges.get_total_length();
+  }
+  return runtime_.get_time() >= next_prefetch_time_ &&
+         usable_count < kMaxGrantCount &&
+         (usable_count < kMinGrantCount || free_bytes < kPrefetchThreshold ||
+          is_congested());
+}
+
+void Allocator::start_acquisition(bool is_prefetch) {
+  if (std::exchange(is_acquiring_, true)) return;
+  if (!is_prefetch && !std::exchange(is_in_shortage_, true)) ++shortage_count_;
+  grant_idle_.notify_all();
+  runtime_.spawn(
+      acquire_grant(membership_.begin_background_operation(), is_prefetch));
+}
+
+Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
+  proto::Mutation mutation;
+  proto::AcquireGrant& request = *mutation.mutable_acquire_grant();
+  request.set_is_prefetch(is_prefetch);
+  for (const LunId lun_id : array_.get_suspended_luns()) {
+    request.add_excluded_lun_ids(to_integer(lun_id));
+  }
+  const Result<proto::MutationResult> result =
+      co_await metadata_.run_mutation(operation, mutation);
+  if (!is_prefetch && !result.has_error(ErrorCode::kWouldBlock)) {
+    is_in_shortage_ = false;
+  }
+  if (operation.generation != membership_.get_generation()) {
+    // The fence has revoked the grant, if there is one.
+  } else if (!result.has_error()) {
+    add_grant(result.get_value().grant());
+  } else if (is_prefetch) {
+    next_prefetch_time_ = runtime_.get_time() + kPrefetchBackoff;
+  } else if (result.has_error(ErrorCode::kNoSpace) &&
+             request.excluded_lun_ids().empty()) {
+    COUNT_EVENT("client.no_space");
+    refused_shortage_count_ = shortage_count_;
+  } else {
+    std::ignore = co_await membership_.wait_before_retry(operation);
+  }
+  is_acquiring_ = false;
+  space_changed_.notify_all();
+}
+
+void Allocator::add_grant(const proto::Grant& granted) {
+  auto grant = std::make_shared<Grant>();
+  grant->arena_address = granted.arena_address();
+  grant->epoch = GrantEpoch{granted.epoch()};
+  uint64_t longest_length = 0;
+  for (const proto::Range& range : granted.ranges()) {
+    grant->free_ranges.insert(range.address(), range.length());
+    longest_length = std::max(longest_length, range.length());
+  }
+  // Short remainders go back to the free map, where they can merge, instead of
+  // fragmenting files. A grant that starts with short ranges uses them.
+  grant->minimum_useful_length =
+      std::clamp(longest_length / 16, kBlockSize, kMiB);
+  grants_.push_back(std::move(grant));
+}
+
+Task<void> Allocator::run_releaser() {
+  while (true) {
+    co_await grant_idle_.wait();
+    std::erase_if(grants_, [this](const std::shared_ptr<Grant>& grant) {
+      if (grant->reservation_count > 0 || is_usable(*grant)) return false;
+      proto::Mutation mutation;
+      mutation.mutable_release_grant()->set_arena_address(grant->arena_address);
+      mutation.mutable_release_grant()->set_epoch(to_integer(grant->epoch));
+      metadata_.spawn_mutation(std::move(mutation));
+      return true;
+    });
+  }
+}
+
+}  // namespace arenafs

@@ -1,0 +1,330 @@
+#include "client/array/array_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+#include "protocol/limits.h"
+#include "protocol/request_metrics.h"
+
+namespace arenafs {
+namespace {
+
+constexpr uint64_t kBulkTransferSize = 256 * kKiB;
+constexpr Duration kProbeInterval = 100ms;
+// A probe only reads, so it cannot tell when a failing disk takes writes again.
+constexpr Duration kDiskErrorDelay = 5s;
+// A backlog that has not advanced for this long is stalled.
+constexpr Duration kBacklogTimeout = 3s;
+// A connection without a reply for this long is dead, even if its server
+// answers on another one.
+constexpr Duration kConnectionTimeout = 15s;
+constexpr Duration kSlowServerPeriod = 300s;
+constexpr Duration kReloadInterval = 1s;
+
+bool is_server_error(const Error& error) {
+  return is_transport_error(error) || error.code == ErrorCode::kUnauthenticated;
+}
+
+}  // namespace
+
+ArrayClient::ArrayClient(Runtime& runtime, const Config& config,
+                         Credentials credentials, Membership& membership,
+                         MetadataClient& metadata)
+    : runtime_(runtime),
+      credentials_(std::move(credentials)),
+      membership_(membership),
+      metadata_(metadata),
+      addresses_(config.block_servers),
+      max_backlog_wait_(config.timers.operation_timeout / 4 * 3) {}
+
+Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
+                                              proto::ReadBlocks request) {
+  const LunId lun_id = get_lun_id(request.ranges(0).address());
+  uint64_t expected_size = 0;
+  for (const proto::Range& range : request.ranges()) {
+    expected_size += range.length();
+  }
+  request.set_generation(to_integer(operation.generation));
+  proto::BlockRequest envelope;
+  *envelope.mutable_read() = std::move(request);
+  while (true) {
+    Result<Reply<proto::BlockResponse>> reply = co_await call(
+        operation, lun_id, envelope, membership_.get_wait_deadline(operation));
+    if (!reply.has_error()) {
+      if (reply.get_value().payload.size() != expected_size) {
+        co_return make_error(ErrorCode::kIoError,
+                             "lun_id={} returned {} bytes, expected {}", lun_id,
+                             reply.get_value().payload.size(), expected_size);
+      }
+      co_return std::move(reply.get_value().payload);
+    }
+    if (!is_transport_error(reply.get_error())) co_return reply.get_error();
+    COUNT_EVENT("client.read_retried");
+    CO_RETURN_IF_ERROR(co_await membership_.wait_before_retry(operation));
+  }
+}
+
+Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
+                                                 proto::WriteBlocks request,
+                                                 BufferList payload,
+                                                 WriteAttempt attempt) {
+  CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
+  const LunId lun_id = get_lun_id(request.address());
+  request.set_generation(to_integer(operation.generation));
+  proto::BlockRequest envelope;
+  *envelope.mutable_write() = std::move(request);
+  const Result<Reply<proto::BlockResponse>> reply = co_await call(
+      operation, lun_id, envelope, runtime_.get_time() + attempt.timeout,
+      std::move(payload), attempt);
+  if (!reply.has_error()) co_return reply.get_value().message.incarnation();
+  suspend_lun(lun_id, reply.get_error());
+  co_return reply.get_error();
+}
+
+Task<Result<void>> ArrayClient::flush_lun(Operation operation, LunId lun_id,
+                                          uint64_t incarnation,
+                                          WriteAttempt attempt) {
+  proto::BlockRequest request;
+  request.mutable_flush()->set_generation(to_integer(operation.generation));
+  request.mutable_flush()->set_lun_id(to_integer(lun_id));
+  request.mutable_flush()->set_incarnation(incarnation);
+  const Result<Reply<proto::BlockResponse>> reply =
+      co_await call(operation, lun_id, request,
+                    runtime_.get_time() + attempt.timeout, {}, attempt);
+  if (!reply.has_error()) co_return {};
+  suspend_lun(lun_id, reply.get_error());
+  co_return reply.get_error();
+}
+
+Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
+    Operation operation, LunId lun_id, const proto::BlockRequest& request,
+    TimePoint deadline, BufferList payload, WriteAttempt attempt) {
+  CO_RETURN_IF_ERROR(membership_.check_operation(operation));
+  if (!luns_.contains(lun_id))
+    CO_RETURN_IF_ERROR(co_await load_luns(operation));
+  const auto lun = luns_.find(lun_id);
+  if (lun == luns_.end()) {
+    co_return make_error(ErrorCode::kIoError, "unknown lun_id={}", lun_id);
+  }
+  const uint64_t transfer_size = request.read().ranges().empty()
+                                     ? get_total_size(payload)
+                                     : request.read().ranges(0).length();
+  const TimePoint start_time = runtime_.get_time();
+  // The server verifies the checksums of a write, and `payload` keeps its
+  // bytes.
+  const PayloadMode mode =
+      !payload.empty() && transfer_size >= kBulkTransferSize
+          ? PayloadMode::kByReference
+          : PayloadMode::kCopy;
+  ProgressMonitor& monitor = get_monitor(lun_id);
+  Connection& connection =
+      select_connection(lun->second, request.has_write(), transfer_size);
+  std::optional<decltype(monitor.track_request())> tracking;
+  DeadlineExtension extension;
+  if (request.has_read() || request.has_write() || request.has_flush()) {
+    tracking.emplace(monitor.track_request());
+    extension = [&] {
+      return std::min(
+          operation.deadline,
+          request.has_read()
+              ? std::min(start_time + max_backlog_wait_,
+                         monitor.get_progress_time() + kBacklogTimeout)
+              : extend_write(lun_id,
+                             request.has_write() ? &connection : nullptr,
+                             start_time, attempt));
+    };
+  }
+  Result<Reply<proto::BlockResponse>> reply =
+      co_await connection.channel->call<proto::BlockResponse>(
+          ServiceId::kBlock, request, deadline, payload, mode, extension);
+  if (reply.has_error()) {
+    membership_.observe_error(operation.generation, reply.get_error());
+    if (is_server_error(reply.get_error()) &&
+        !std::exchange(is_reloading_luns_, true)) {
+      runtime_.spawn(reload_luns());
+    }
+  } else {
+    connection.last_reply_time = runtime_.get_time();
+    if (request.has_write()) {
+      last_write_time_ = connection.last_reply_time;
+      if (!attempt.is_failing()) upload_progress_time_ = last_write_time_;
+    }
+    record_request(request, transfer_size, runtime_.get_time() - start_time);
+  }
+  co_return std::move(reply);
+}
+
+TimePoint ArrayClient::extend_write(LunId lun_id, const Connection* connection,
+                                    TimePoint start_time,
+                                    WriteAttempt attempt) {
+  const TimePoint now = runtime_.get_time();
+  const ProgressMonitor& monitor = get_monitor(lun_id);
+  TimePoint deadline = monitor.get_progress_time() + kBacklogTimeout;
+  if (connection != nullptr) {
+    const TimePoint link_deadline =
+        std::min(monitor.get_no_backlog_time() + kBacklogTimeout,
+                 std::max(start_time, connection->last_reply_time) +
+                     std::max(kConnectionTimeout, attempt.timeout));
+    deadline = std::max(deadline, link_deadline);
+  }
+  if (deadline <= now) return deadline;
+  if (!attempt.is_failing()) upload_progress_time_ = now;
+  if (now - start_time >= max_backlog_wait_ / 3) {
+    slow_server_expiries_[luns_.at(lun_id).server_name()] =
+        now + kSlowServerPeriod;
+  }
+  // A resend to a server that is as slow would only lengthen the queues.
+  if (attempt.failure_count > 1 || !has_fast_server()) return deadline;
+  return std::min(deadline, start_time + max_backlog_wait_);
+}
+
+bool ArrayClient::has_fast_server() const {
+  return std::ranges::any_of(luns_, [this](const auto& entry) {
+    const auto expiry = slow_server_expiries_.find(entry.second.server_name());
+    return !suspended_luns_.contains(entry.first) &&
+           (expiry == slow_server_expiries_.end() ||
+            expiry->second <= runtime_.get_time());
+  });
+}
+
+Task<Result<void>> ArrayClient::load_luns(Operation operation) {
+  proto::Query query;
+  query.mutable_list_luns();
+  CO_ASSIGN_OR_RETURN(const proto::QueryResult result,
+                      co_await metadata_.run_query(operation, query));
+  for (const proto::Lun& lun : result.luns()) {
+    addresses_.forget_addresses(lun.server_name(), lun.former_addresses());
+    luns_[LunId{lun.lun_id()}] = lun;
+  }
+  co_return {};
+}
+
+Task<void> ArrayClient::reload_luns() {
+  COUNT_EVENT("client.luns_reloaded");
+  std::ignore = co_await load_luns(membership_.begin_background_operation());
+  co_await runtime_.sleep_for(kReloadInterval);
+  is_reloading_luns_ = false;
+}
+
+ArrayClient::Connection& ArrayClient::select_connection(
+    const proto::Lun& lun, bool is_write, uint64_t transfer_size) {
+  const std::string& address =
+      addresses_.resolve_address(lun.server_name(), lun.server_address());
+  Connections& connections =
+      (is_write ? write_connections_ : connections_)[address];
+  const size_t index =
+      transfer_size < kBulkTransferSize
+          ? 0
+          : 1 + connections.bulk_count++ % (connections.channels.size() - 1);
+  Connection& connection = connections.channels[index];
+  if (!connection.channel) {
+    connection.channel =
+        std::make_unique<Channel>(runtime_, credentials_, address);
+  }
+  return connection;
+}
+
+ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {
+  // A timeout can close the connection, so it must not precede those of the
+  // requests that share it.
+  const auto probe = [this, lun_id] {
+    return probe_backlog(lun_id, max_backlog_wait_);
+  };
+  return monitors_.try_emplace(lun_id, runtime_, probe).first->second;
+}
+
+Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
+    LunId lun_id, Duration timeout) {
+  proto::BlockRequest request;
+  request.set_probe_lun_id(to_integer(lun_id));
+  const Result<Reply<proto::BlockResponse>> reply =
+      co_await call(membership_.begin_background_operation(), lun_id, request,
+                    runtime_.get_time() + timeout);
+  if (reply.has_error()) co_return reply.get_error();
+  const proto::BlockResponse& response = reply.get_value().message;
+  std::optional<Duration> idle_duration;
+  if (response.has_backlog_idle_ms()) {
+    idle_duration = 1ms * response.backlog_idle_ms();
+  }
+  co_return idle_duration;
+}
+
+Task<bool> ArrayClient::verify_lun(LunId lun_id) {
+  const Result<std::optional<Duration>> backlog =
+      co_await probe_backlog(lun_id, kBacklogTimeout);
+  if (backlog.has_error()) {
+    suspend_lun(lun_id, backlog.get_error());
+  } else if (backlog.get_value().value_or(Duration()) >= kBacklogTimeout) {
+    suspend_lun(lun_id, {ErrorCode::kIoError, "its disk is stalled"});
+  }
+  co_return !suspended_luns_.contains(lun_id);
+}
+
+TimePoint ArrayClient::get_write_progress_time() const {
+  TimePoint time = last_write_time_;
+  for (const auto& [lun_id, monitor] : monitors_) {
+    time = std::max(time, monitor.get_progress_time());
+  }
+  return time;
+}
+
+Error ArrayClient::explain_write_error(Error error) const {
+  if (error.code != ErrorCode::kTimeout || !lacks_backing_storage()) {
+    return error;
+  }
+  return make_error(ErrorCode::kNoSpace,
+                    "the storage that backs a LUN is full: {}", error.message);
+}
+
+void ArrayClient::suspend_lun(LunId lun_id, const Error& error) {
+  if (error.code == ErrorCode::kNoSpace) {
+    // Outlasts the suspension, after which a write is tried again.
+    no_space_expiry_ = runtime_.get_time() + 3 * kDiskErrorDelay;
+  }
+  const bool is_disk_error =
+      error.code == ErrorCode::kIoError || error.code == ErrorCode::kNoSpace;
+  if (!luns_.contains(lun_id) || (!is_disk_error && !is_server_error(error))) {
+    return;
+  }
+  for (const auto& [other_id, other] : luns_) {
+    const bool is_affected =
+        other_id == lun_id ||
+        (is_server_error(error) &&
+         other.server_name() == luns_.at(lun_id).server_name());
+    if (is_affected && suspended_luns_.insert(other_id).second) {
+      COUNT_EVENT("client.lun_suspended");
+      spdlog::warn("lun_id={} takes no writes: {}", other_id, error.message);
+      runtime_.spawn(
+          probe_lun(other_id, is_disk_error ? kDiskErrorDelay : Duration{}));
+    }
+  }
+}
+
+Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
+  co_await runtime_.sleep_for(delay);
+  proto::BlockRequest request;
+  proto::Range& range = *request.mutable_read()->add_ranges();
+  range.set_address(
+      make_address(lun_id, luns_.at(lun_id).first_arena_offset()));
+  range.set_length(kBlockSize);
+  while (true) {
+    co_await runtime_.sleep_for(kProbeInterval);
+    const Operation operation = membership_.begin_background_operation();
+    request.mutable_read()->set_generation(to_integer(operation.generation));
+    const Result<Reply<proto::BlockResponse>> reply = co_await call(
+        operation, lun_id, request, runtime_.get_time() + 2 * kMaxServerWait);
+    // A damaged first block must not exclude the whole LUN for ever.
+    if (reply.has_error() && !reply.has_error(ErrorCode::kIoError)) continue;
+    // A LUN whose sync hangs still answers reads.
+    const Result<std::optional<Duration>> backlog =
+        co_await probe_backlog(lun_id, 2 * kMaxServerWait);
+    if (!backlog.has_error() &&
+        backlog.get_value().value_or(Duration()) < kMaxServerWait) {
+      break;
+    }
+  }
+  spdlog::info("lun_id={} takes writes again", lun_id);
+  suspended_luns_.erase(lun_id);
+}
+
+}  // namespace arenafs

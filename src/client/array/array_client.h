@@ -1,0 +1,122 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "client/array/progress_monitor.h"
+#include "client/session/metadata_client.h"
+#include "config/address_overrides.h"
+#include "net/channel.h"
+#include "protocol/block.pb.h"
+
+namespace arenafs {
+
+// The state of an uploader when it starts an extent.
+struct WriteAttempt {
+  Duration timeout{};
+  // The failed uploads since the uploader's last commit.
+  uint64_t failure_count = 0;
+
+  // The writes of such an uploader are no evidence of progress.
+  bool is_failing() const { return failure_count > 3; }
+};
+
+// This member's connections to the block servers, and their reachability.
+class ArrayClient {
+ public:
+  ArrayClient(Runtime& runtime, const Config& config, Credentials credentials,
+              Membership& membership, MetadataClient& metadata);
+
+  // Returns the unverified contents of `request.ranges`. Retries while the LUN
+  // is unreachable.
+  Task<Result<Buffer>> read_blocks(Operation operation,
+                                   proto::ReadBlocks request);
+
+  // One attempt each. A failure of the LUN or of its server suspends the LUN.
+  // write_blocks() returns the incarnation that flush_lun() must name.
+  Task<Result<uint64_t>> write_blocks(Operation operation,
+                                      proto::WriteBlocks request,
+                                      BufferList payload, WriteAttempt attempt);
+  Task<Result<void>> flush_lun(Operation operation, LunId lun_id,
+                               uint64_t incarnation, WriteAttempt attempt);
+
+  // Sends any request to the server of `lun_id`, once. A read, write or flush
+  // outlasts `deadline` while the LUN has a backlog that advances. So does a
+  // write that waits for a slow link to a server without a backlog. A write
+  // leaves a slow server only for one that can be faster.
+  Task<Result<Reply<proto::BlockResponse>>> call(
+      Operation operation, LunId lun_id, const proto::BlockRequest& request,
+      TimePoint deadline, BufferList payload = {}, WriteAttempt attempt = {});
+
+  // Suspends the LUN and returns false if it is unreachable or stalled.
+  Task<bool> verify_lun(LunId lun_id);
+  // The LUNs that take no new writes until they answer a probe.
+  const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
+  // Returns when a write was last acknowledged, or a backlog advanced.
+  TimePoint get_write_progress_time() const;
+  // Returns when a write of an uploader that is not failing was last
+  // acknowledged, or was found in a queue that advances.
+  TimePoint get_upload_progress_time() const { return upload_progress_time_; }
+  // Whether a LUN has recently lacked backing storage, as a sparse file on a
+  // full file system does.
+  bool lacks_backing_storage() const {
+    return runtime_.get_time() < no_space_expiry_;
+  }
+  // Returns kNoSpace in place of the kTimeout of a write in that case.
+  Error explain_write_error(Error error) const;
+
+ private:
+  struct Connection {
+    std::unique_ptr<Channel> channel;
+    TimePoint last_reply_time = TimePoint::min();
+  };
+
+  // The first connection carries small requests, so that they never queue
+  // behind bulk data. The others take bulk transfers in turn.
+  struct Connections {
+    std::array<Connection, 5> channels;
+    size_t bulk_count = 0;
+  };
+
+  // Returns until when a write or a flush that has passed its deadline may
+  // wait. `connection` is null for a flush, which has no payload to wait for.
+  TimePoint extend_write(LunId lun_id, const Connection* connection,
+                         TimePoint start_time, WriteAttempt attempt);
+  // Whether any server is reachable, and has not been slow recently.
+  bool has_fast_server() const;
+  Task<Result<void>> load_luns(Operation operation);
+  // Finds the new server or address of a LUN that has moved.
+  Task<void> reload_luns();
+  Connection& select_connection(const proto::Lun& lun, bool is_write,
+                                uint64_t transfer_size);
+  ProgressMonitor& get_monitor(LunId lun_id);
+  Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id,
+                                                      Duration timeout);
+  void suspend_lun(LunId lun_id, const Error& error);
+  Task<void> probe_lun(LunId lun_id, Duration delay);
+
+  Runtime& runtime_;
+  Credentials credentials_;
+  Membership& membership_;
+  MetadataClient& metadata_;
+  AddressOverrides addresses_;
+  // Leaves time to send a write to another LUN before its operation fails.
+  const Duration max_backlog_wait_;
+
+  std::map<LunId, proto::Lun> luns_;
+  bool is_reloading_luns_ = false;
+  // By address. Writes have their own, so that no other request queues behind
+  // their payloads.
+  std::map<std::string, Connections> connections_;
+  std::map<std::string, Connections> write_connections_;
+  TimePoint last_write_time_ = TimePoint::min();
+  TimePoint upload_progress_time_ = TimePoint::min();
+  // By name: until when a server counts as slow.
+  std::map<std::string, TimePoint> slow_server_expiries_;
+  std::map<LunId, ProgressMonitor> monitors_;
+  std::set<LunId> suspended_luns_;
+  TimePoint no_space_expiry_ = TimePoint::min();
+};
+
+}  // namespace arenafs

@@ -1,0 +1,204 @@
+#include "client/read/file_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/counter.h"
+#include "protocol/limits.h"
+
+namespace arenafs {
+namespace {
+
+constexpr Duration kInterruptPollInterval = 200ms;
+constexpr int kMaxUnstableAttemptCount = 16;
+// After these, a seek continues in the newer version of a changing file. Each
+// offset that it skips then had the other kind at some time during the call.
+constexpr int kMaxSeekRestartCount = 2;
+
+// The network can corrupt a reply too, so a checksum mismatch must repeat more
+// often than a disk error before it counts as damage.
+int get_max_attempt_count(const Error& error) {
+  return error.code == ErrorCode::kChecksumMismatch ? 4 : 2;
+}
+
+bool covers(const proto::QueryResult& mapping, uint64_t start, uint64_t end) {
+  const uint64_t size = mapping.attributes().size();
+  return start >= size ||
+         (mapping.extent_map().start_offset() <= start &&
+          std::min(end, size) <= mapping.extent_map().end_offset());
+}
+
+// Appends the part of `source`, which starts at `position`, in [start, end).
+void append_range(const BufferList& source, uint64_t position, uint64_t start,
+                  uint64_t end, BufferList& buffers) {
+  for (const Buffer& buffer : source) {
+    const uint64_t first = std::max(start, position);
+    const uint64_t last = std::min(end, position + buffer.size());
+    if (first < last) {
+      buffers.push_back(buffer.get_slice(first - position, last - first));
+    }
+    position += buffer.size();
+  }
+}
+
+}  // namespace
+
+Task<Result<BufferList>> FileReader::read(
+    Operation operation, uint64_t offset, uint64_t length,
+    const std::function<bool()>& is_interrupted) {
+  const uint64_t requested_end = offset + length;
+  BufferList buffers;
+  // The extent of the previous attempt's failure.
+  std::optional<uint64_t> suspect_nonce;
+  std::string last_message;
+  int attempt_count = 0;
+  while (offset < requested_end) {
+    CO_ASSIGN_OR_RETURN(const SharedQueryResult mapping,
+                        co_await get_mapping(operation, offset, requested_end,
+                                             suspect_nonce.has_value()));
+    max_write_version_ =
+        std::max(max_write_version_, mapping->attributes().write_version());
+    const uint64_t size = mapping->attributes().size();
+    if (offset >= size) break;
+    const uint64_t end =
+        std::min({requested_end, size, mapping->extent_map().end_offset()});
+    CO_ASSIGN_OR_RETURN(const auto failed_piece,
+                        co_await read_pieces(operation, *mapping, offset, end,
+                                             buffers, is_interrupted));
+    if (!failed_piece) {
+      if (end == size) break;
+      offset = end;
+      suspect_nonce.reset();
+      continue;
+    }
+
+    // The failure may be in readahead, or the extent may have been freed. It is
+    // damage if it repeats on an extent that the file referenced both before
+    // and after the first attempt.
+    COUNT_EVENT("client.read_repeated");
+    CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+    window_.clear();
+    const proto::Slice& slice = failed_piece->slice;
+    const Error& error = failed_piece->result->get_error();
+    if (suspect_nonce != slice.extent().nonce()) attempt_count = 0;
+    // Damage on the array gives the same error each time. A mismatch with
+    // changing checksums more likely comes from the network.
+    const bool is_stable =
+        std::exchange(last_message, error.message) == error.message;
+    if (++attempt_count >= get_max_attempt_count(error) &&
+        (is_stable || attempt_count >= kMaxUnstableAttemptCount)) {
+      report_damage(slice, error);
+      co_return error;
+    }
+    suspect_nonce = slice.extent().nonce();
+  }
+  co_return std::move(buffers);
+}
+
+Task<Result<uint64_t>> FileReader::seek(Operation operation, uint64_t start,
+                                        bool is_hole) {
+  SharedQueryResult mapping;
+  uint64_t offset = start;
+  int restart_count = 0;
+  while (true) {
+    if (!mapping || !covers(*mapping, offset, offset + 1)) {
+      CO_ASSIGN_OR_RETURN(const SharedQueryResult page,
+                          co_await get_mapping(operation, offset, offset + 1,
+                                               /*bypass_cache=*/false));
+      if (mapping &&
+          page->attributes().data_version() !=
+              mapping->attributes().data_version() &&
+          restart_count++ < kMaxSeekRestartCount) {
+        offset = start;
+      }
+      mapping = page;
+      continue;
+    }
+    const uint64_t size = mapping->attributes().size();
+    if (offset >= size) {
+      if (is_hole && size > start) co_return size;
+      co_return make_error(ErrorCode::kPastEndOfFile, "offset={} size={}",
+                           offset, size);
+    }
+    const proto::Slice* slice = find_slice(mapping->extent_map(), offset);
+    const bool is_in_data = slice != nullptr && slice->file_offset() <= offset;
+    if (is_in_data != is_hole) co_return offset;
+    if (slice == nullptr) {
+      offset = mapping->extent_map().end_offset();
+    } else {
+      offset = is_hole ? get_file_end(*slice) : slice->file_offset();
+    }
+  }
+}
+
+Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
+                                                        uint64_t offset,
+                                                        uint64_t end,
+                                                        bool bypass_cache) {
+  proto::Query query = make_inode_query(inode_id_);
+  if (!bypass_cache) {
+    CO_ASSIGN_OR_RETURN(SharedQueryResult inode,
+                        co_await context_.session.read(operation, query));
+    if (covers(*inode, offset, end)) co_return std::move(inode);
+    const SharedQueryResult* page = context_.map_pages.find(this);
+    if (page != nullptr && covers(**page, offset, end) &&
+        (*page)->attributes().data_version() ==
+            inode->attributes().data_version()) {
+      co_return *page;
+    }
+  }
+  query.mutable_get_inode()->set_extent_map_offset(
+      std::min(offset, kMaxFileSize - 1));
+  CO_ASSIGN_OR_RETURN(SharedQueryResult page,
+                      co_await context_.session.fetch(operation, query));
+  context_.map_pages.insert(this, page, estimate_heap_size(*page));
+  co_return std::move(page);
+}
+
+Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
+    Operation operation, const proto::QueryResult& mapping, uint64_t start,
+    uint64_t end, BufferList& buffers,
+    const std::function<bool()>& is_interrupted) {
+  const ReadWindow::PieceList pieces = window_.start_read(
+      operation, mapping.attributes(), mapping.extent_map(), start, end);
+  for (const auto& piece : pieces) {
+    while (!piece->result.has_value()) {
+      CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+      TimePoint deadline = context_.membership.get_wait_deadline(operation);
+      if (is_interrupted) {
+        deadline = std::min(
+            deadline, context_.runtime.get_time() + kInterruptPollInterval);
+      }
+      const bool is_notified = co_await piece->completed.wait(deadline);
+      CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
+      if (!is_notified && is_interrupted && is_interrupted())
+        co_return make_error(ErrorCode::kInterrupted, "the reader was killed");
+    }
+    if (piece->result->has_error()) co_return piece;
+  }
+  for (const auto& piece : pieces) {
+    append_range(piece->result->get_value(), piece->slice.file_offset(), start,
+                 end, buffers);
+  }
+  co_return nullptr;
+}
+
+void FileReader::report_damage(const proto::Slice& slice, const Error& error) {
+  if (error.code != ErrorCode::kChecksumMismatch &&
+      error.code != ErrorCode::kIoError) {
+    return;
+  }
+  COUNT_EVENT("client.damage_found");
+  spdlog::error("cannot read inode_id={} at offset={}: {}", inode_id_,
+                slice.file_offset(), error.message);
+  proto::Mutation mutation;
+  proto::ReportDamage& report = *mutation.mutable_report_damage();
+  *report.mutable_extent() = slice.extent();
+  report.set_extent_offset(slice.extent_offset());
+  report.set_length(static_cast<uint32_t>(slice.length()));
+  report.set_is_read_error(error.code == ErrorCode::kIoError);
+  context_.metadata.spawn_mutation(std::move(mutation));
+}
+
+}  // namespace arenafs

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/lru_cache.h"
+#include "client/read/read_window.h"
+#include "client/session/session.h"
+
+namespace arenafs {
+
+class FileReader;
+
+// What the readers of one client share.
+struct ReaderContext {
+  Runtime& runtime;
+  Membership& membership;
+  MetadataClient& metadata;
+  Session& session;
+  ExtentReader& extents;
+  ReadaheadBudget& readahead_budget;
+  // The last page of the extent map that each reader has fetched by offset.
+  LruCache<const FileReader*, SharedQueryResult> map_pages;
+};
+
+// Reads the committed contents of a file for one handle.
+class FileReader {
+ public:
+  FileReader(ReaderContext& context, InodeId inode_id)
+      : context_(context),
+        inode_id_(inode_id),
+        window_(context.runtime, context.extents, context.readahead_budget) {}
+  FileReader(const FileReader&) = delete;
+  ~FileReader() { context_.map_pages.erase(this); }
+
+  // Returns fewer than `length` bytes only at the end of the file. Damage gives
+  // kChecksumMismatch or kIoError, and is reported to the store. A long wait
+  // for the array polls `is_interrupted`, which may be empty.
+  Task<Result<BufferList>> read(Operation operation, uint64_t offset,
+                                uint64_t length,
+                                const std::function<bool()>& is_interrupted);
+
+  // Returns the first offset at or after `start` in a hole, or else in data.
+  Task<Result<uint64_t>> seek(Operation operation, uint64_t start,
+                              bool is_hole);
+
+  // Returns the highest write version that read() has used.
+  uint64_t get_max_write_version() const { return max_write_version_; }
+
+ private:
+  // Returns current attributes with an extent map that covers [offset, end), so
+  // that a read sees one version, or else a full page of it from `offset`.
+  Task<Result<SharedQueryResult>> get_mapping(Operation operation,
+                                              uint64_t offset, uint64_t end,
+                                              bool bypass_cache);
+  // Appends [start, end) to `buffers`, or returns the piece that failed.
+  Task<Result<std::shared_ptr<ReadWindow::Piece>>> read_pieces(
+      Operation operation, const proto::QueryResult& mapping, uint64_t start,
+      uint64_t end, BufferList& buffers,
+      const std::function<bool()>& is_interrupted);
+  void report_damage(const proto::Slice& slice, const Error& error);
+
+  ReaderContext& context_;
+  InodeId inode_id_;
+  ReadWindow window_;
+  uint64_t max_write_version_ = 0;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,291 @@
+#include "client/session/session.h"
+
+#include "base/counter.h"
+#include "protocol/key_query.h"
+#include "protocol/limits.h"
+
+namespace arenafs {
+
+proto::Query make_inode_query(InodeId inode_id) {
+  proto::Query query;
+  query.mutable_get_inode()->set_inode_id(to_integer(inode_id));
+  return query;
+}
+
+void Session::start(Delegate& delegate) {
+  delegate_ = &delegate;
+  metadata_.set_cache_observer(*this);
+  runtime_.spawn(run());
+  runtime_.spawn(run_closed_reporter());
+}
+
+void Session::reset() {
+  cache_.clear();
+  if (external_cache_ != nullptr) external_cache_->recall_all();
+  if (observer_ != nullptr) observer_->end_all_leases();
+  id_ = 0;
+  processed_sequence_ = 0;
+  last_recall_sequence_ = 0;
+  cache_expiry_ = TimePoint::min();
+  closed_inode_ids_.clear();
+}
+
+TimePoint Session::get_lease_expiry(const proto::Attributes& attributes) {
+  const SharedQueryResult cached =
+      cache_.find(make_inode_query(InodeId{attributes.inode_id()}));
+  const bool is_current = cached && use_cache() &&
+                          cached->attributes().SerializeAsString() ==
+                              attributes.SerializeAsString();
+  return is_current ? cache_expiry_ : TimePoint::min();
+}
+
+Task<Result<uint64_t>> Session::wait_for_id(Operation operation) {
+  while (id_ == 0) {
+    CO_RETURN_IF_ERROR(
+        co_await membership_.wait_for_change(session_started_, operation));
+  }
+  co_return id_;
+}
+
+Task<Result<SharedQueryResult>> Session::read(Operation operation,
+                                              proto::Query query) {
+  if (use_cache()) {
+    if (SharedQueryResult result = cache_.find(query)) {
+      COUNT_EVENT("client.cache_hit");
+      co_return std::move(result);
+    }
+    query.set_has_cache_lease(true);
+  }
+  if (query.has_lookup()) {
+    prefetcher_.extend_query(query, cache_, runtime_.get_time());
+  }
+  co_return co_await fetch(operation, std::move(query));
+}
+
+void Session::record_listing(const proto::Query::ListDirectory& request,
+                             const proto::QueryResult& page) {
+  prefetcher_.record_page(request, page, runtime_.get_time());
+}
+
+std::optional<InodeId> Session::find_entry(uint64_t parent_id,
+                                           const std::string& name) {
+  if (!use_cache()) return std::nullopt;
+  return cache_.find_entry(parent_id, name);
+}
+
+SharedQueryResult Session::find_permissions(InodeId inode_id) {
+  SharedQueryResult result = cache_.find_permissions(to_integer(inode_id));
+  if (!result || cache_.has_attributes(to_integer(inode_id)) || !use_cache()) {
+    return nullptr;
+  }
+  return result;
+}
+
+Task<Result<SharedQueryResult>> Session::fetch(Operation operation,
+                                               proto::Query query) {
+  query.set_session_id(id_);
+  const RequestStart start{id_, dropped_keys_.get_clock()};
+  CO_ASSIGN_OR_RETURN(proto::QueryResult result,
+                      co_await metadata_.run_query(operation, query));
+  store_prefetched_keys(std::move(*result.mutable_prefetched_keys()), start);
+  co_return store_result(query, std::move(result), start);
+}
+
+void Session::report_closed(InodeId inode_id) {
+  if (id_ == 0) return;
+  closed_inode_ids_.push_back(to_integer(inode_id));
+  inode_closed_.notify_all();
+}
+
+void Session::prepare_renewal(proto::Renew& request) {
+  if (!std::exchange(is_active_, false)) return;
+  request.set_session_id(id_);
+  request.set_acknowledged_sequence(processed_sequence_);
+}
+
+void Session::complete_renewal(const proto::Renew& request,
+                               const proto::Renewed& response,
+                               TimePoint send_time) {
+  if (id_ == 0 || request.session_id() != id_) return;
+  if (response.cache_lease_ns() == 0) {
+    reset();
+    return;
+  }
+  process_notices(response.notices());
+  cache_expiry_ = send_time + Duration(response.cache_lease_ns());
+}
+
+uint64_t Session::begin_update(proto::Mutation& mutation) {
+  // Makes the leader ignore delayed copies of the abandoned mutations' updates.
+  if (mutation.has_barrier()) mutation.mutable_cache_update();
+  // A member that does not read has no lease, and nothing to gain.
+  if (runtime_.get_time() < cache_expiry_) {
+    proto::CacheUpdate update = plan_cache_update(mutation, cache_);
+    if (update.dropped_keys_size() + update.prefetched_keys_size() > 0) {
+      dropped_keys_.begin_mutation(update);
+      for (const proto::CacheKey& key : update.dropped_keys()) {
+        drop_key(key, /*is_recall=*/false);
+      }
+      *mutation.mutable_cache_update() = std::move(update);
+    }
+  }
+  if (mutation.has_cache_update()) {
+    mutation.mutable_cache_update()->set_session_id(id_);
+  }
+  return dropped_keys_.get_clock();
+}
+
+void Session::end_update(const proto::CacheUpdate& update, uint64_t token,
+                         proto::MetadataResponse* response) {
+  dropped_keys_.end_mutation(update);
+  if (response != nullptr) {
+    store_prefetched_keys(std::move(*response->mutable_prefetched_keys()),
+                          {update.session_id(), token});
+  }
+  dropped_keys_.reject_earlier_results(update);
+}
+
+SharedQueryResult Session::store_result(const proto::Query& query,
+                                        proto::QueryResult result,
+                                        RequestStart start) {
+  if (!dropped_keys_.is_cacheable(query.lookup().parent_id(),
+                                  query.lookup().name(), start.clock)) {
+    result.clear_is_entry_leased();
+  }
+  if (!dropped_keys_.is_cacheable(result.attributes().inode_id(), "",
+                                  start.clock)) {
+    result.clear_is_inode_leased();
+  }
+  SharedQueryResult shared =
+      std::make_shared<proto::QueryResult>(std::move(result));
+  if (shared->notice_sequence() < last_recall_sequence_) {
+    COUNT_EVENT("client.reply_overtaken");
+  } else if (id_ != 0 && id_ == start.session_id) {
+    cache_.insert(query, shared);
+  }
+  return shared;
+}
+
+void Session::store_prefetched_keys(
+    google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
+    RequestStart start) {
+  for (proto::PrefetchedKey& key : keys) {
+    store_result(make_key_query(key.key()), std::move(*key.mutable_result()),
+                 start);
+  }
+}
+
+void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
+  cache_.erase(key);
+  if (observer_ != nullptr && !key.name().empty()) {
+    observer_->end_lease(InodeId{key.inode_id()}, key.name(), is_recall);
+  }
+  if (external_cache_ != nullptr && key.name().empty()) {
+    external_cache_->recall_inode(InodeId{key.inode_id()});
+  }
+}
+
+bool Session::use_cache() {
+  is_active_ = true;
+  if (runtime_.get_time() < cache_expiry_) return metadata_.is_settled();
+  if (id_ != 0) membership_.request_renewal();
+  return false;
+}
+
+Task<void> Session::run() {
+  while (true) {
+    Result<void> result = co_await membership_.wait_until_live(kNoDeadline);
+    const Operation operation = membership_.begin_background_operation();
+    if (!result.has_error() && id_ == 0) {
+      result = co_await open_session(operation);
+    } else if (!result.has_error()) {
+      result = co_await poll(operation);
+    }
+    if (result.has_error() &&
+        !result.has_error(ErrorCode::kFailedPrecondition)) {
+      co_await runtime_.sleep_for(20ms);
+    }
+  }
+}
+
+// The poll in run() may be waiting at the leader, so reports get their own.
+Task<void> Session::run_closed_reporter() {
+  while (true) {
+    co_await inode_closed_.wait();
+    runtime_.spawn(send_closed_report());
+  }
+}
+
+Task<void> Session::send_closed_report() {
+  if (closed_inode_ids_.empty()) co_return;
+  std::ignore = co_await poll(membership_.begin_background_operation());
+}
+
+Task<Result<void>> Session::open_session(Operation operation) {
+  proto::MetadataRequest request;
+  proto::StartSession& start = *request.mutable_start_session();
+  start.set_generation(to_integer(operation.generation));
+  start.set_session_id(++last_requested_id_);
+  const std::vector<uint64_t> inode_ids = delegate_->list_open_inodes();
+  start.mutable_open_inode_ids()->Add(inode_ids.begin(), inode_ids.end());
+  start.set_has_unlisted_creates(delegate_->has_unlisted_creates());
+  CO_RETURN_IF_ERROR(co_await send(operation, request));
+  COUNT_EVENT("client.session_started");
+  id_ = start.session_id();
+  session_started_.notify_all();
+  co_return {};
+}
+
+Task<Result<void>> Session::poll(Operation operation) {
+  proto::MetadataRequest request;
+  proto::Poll& poll = *request.mutable_poll();
+  poll.set_generation(to_integer(operation.generation));
+  poll.set_session_id(id_);
+  poll.set_acknowledged_sequence(processed_sequence_);
+  poll.set_has_unlisted_creates(delegate_->has_unlisted_creates());
+  // If the request is lost, the leader asks about these inodes again.
+  poll.mutable_closed_inode_ids()->Add(closed_inode_ids_.begin(),
+                                       closed_inode_ids_.end());
+  closed_inode_ids_.clear();
+
+  const Result<proto::MetadataResponse> response =
+      co_await send(operation, request);
+  if (id_ != poll.session_id()) co_return {};
+  if (response.has_error(ErrorCode::kFailedPrecondition)) reset();
+  if (response.has_error()) co_return response.get_error();
+  process_notices(response.get_value().notices().notices());
+  co_return {};
+}
+
+Task<Result<proto::MetadataResponse>> Session::send(
+    Operation operation, const proto::MetadataRequest& request) {
+  // Covers a long poll and the longest round trip that sustains the lease. A
+  // timeout would close the connection of the renewals too.
+  Result<proto::MetadataResponse> response = co_await leader_.call_once(
+      request, runtime_.get_time() + 3 * kMaxServerWait,
+      LeaderChannel::Lane::kLeases);
+  if (response.has_error()) {
+    membership_.observe_error(operation.generation, response.get_error());
+  }
+  CO_RETURN_IF_ERROR(membership_.check_operation(operation));
+  co_return std::move(response);
+}
+
+void Session::process_notices(
+    const google::protobuf::RepeatedPtrField<proto::Notice>& notices) {
+  for (const proto::Notice& notice : notices) {
+    if (notice.sequence() <= processed_sequence_) continue;
+    processed_sequence_ = notice.sequence();
+    if (notice.has_recall()) {
+      COUNT_EVENT("client.recall");
+      last_recall_sequence_ = notice.sequence();
+      for (const proto::CacheKey& key : notice.recall().keys()) {
+        drop_key(key, /*is_recall=*/true);
+      }
+    } else {
+      delegate_->handle_notice(notice);
+    }
+  }
+}
+
+}  // namespace arenafs

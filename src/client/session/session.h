@@ -1,0 +1,139 @@
+#pragma once
+
+#include <vector>
+
+#include "client/session/entry_observer.h"
+#include "client/session/external_cache.h"
+#include "client/session/listing_prefetcher.h"
+#include "client/session/metadata_cache.h"
+#include "client/session/metadata_client.h"
+#include "client/session/own_mutations.h"
+
+namespace arenafs {
+
+// This member's cache session with the leader. Answers queries from the cache
+// while its lease is valid, and receives the leader's notices.
+class Session : public Membership::Observer,
+                public MetadataClient::CacheObserver {
+ public:
+  class Delegate {
+   public:
+    virtual ~Delegate() = default;
+
+    virtual std::vector<uint64_t> list_open_inodes() = 0;
+    // Whether a create that began before that call is still in progress.
+    virtual bool has_unlisted_creates() const { return false; }
+    // Receives every notice except recalls.
+    virtual void handle_notice(const proto::Notice& notice) = 0;
+  };
+
+  Session(Runtime& runtime, LeaderChannel& leader, Membership& membership,
+          MetadataClient& metadata, uint64_t cache_capacity)
+      : runtime_(runtime),
+        leader_(leader),
+        membership_(membership),
+        metadata_(metadata),
+        prefetcher_(cache_capacity / 8) {
+    set_cache_capacity(cache_capacity);
+  }
+
+  // The prefetcher keeps its eighth of the initial capacity.
+  void set_cache_capacity(uint64_t capacity) {
+    cache_.set_capacity(capacity / 8 * 7);
+  }
+
+  void start(Delegate& delegate);
+  // Drops the cache. A new session follows.
+  void reset();
+
+  void set_external_cache(ExternalCache& cache) { external_cache_ = &cache; }
+  void set_entry_observer(EntryObserver& observer) { observer_ = &observer; }
+  // See Client::get_lease_expiry().
+  TimePoint get_lease_expiry(const proto::Attributes& attributes);
+  // Returns whether the cache may answer now. Keeps its lease renewed.
+  bool use_cache();
+
+  // Zero between sessions.
+  uint64_t get_id() const { return id_; }
+  Task<Result<uint64_t>> wait_for_id(Operation operation);
+
+  // A linearizable read, from the cache or else from the leader.
+  Task<Result<SharedQueryResult>> read(Operation operation, proto::Query query);
+  // Returns nothing unless the cache can resolve the name. Zero is absent.
+  std::optional<InodeId> find_entry(uint64_t parent_id,
+                                    const std::string& name);
+  // Returns null unless the directory's permissions are cached, and its other
+  // attributes are not.
+  SharedQueryResult find_permissions(InodeId inode_id);
+  // As read(), always from the leader.
+  Task<Result<SharedQueryResult>> fetch(Operation operation,
+                                        proto::Query query);
+
+  // Lookups of the names in `page` will prefetch the others.
+  void record_listing(const proto::Query::ListDirectory& request,
+                      const proto::QueryResult& page);
+
+  // Answers a report_when_closed notice.
+  void report_closed(InodeId inode_id);
+
+  void prepare_renewal(proto::Renew& request) override;
+  void complete_renewal(const proto::Renew& request,
+                        const proto::Renewed& response,
+                        TimePoint send_time) override;
+
+  uint64_t begin_update(proto::Mutation& mutation) override;
+  void end_update(const proto::CacheUpdate& update, uint64_t token,
+                  proto::MetadataResponse* response) override;
+
+ private:
+  // When a request was sent.
+  struct RequestStart {
+    uint64_t session_id = 0;
+    // Of `dropped_keys_`.
+    uint64_t clock = 0;
+  };
+
+  // Caches the parts of `result` that are still leased.
+  SharedQueryResult store_result(const proto::Query& query,
+                                 proto::QueryResult result, RequestStart start);
+  void store_prefetched_keys(
+      google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
+      RequestStart start);
+  void drop_key(const proto::CacheKey& key, bool is_recall);
+  Task<void> run();
+  Task<void> run_closed_reporter();
+  Task<Result<void>> open_session(Operation operation);
+  Task<Result<void>> poll(Operation operation);
+  Task<void> send_closed_report();
+  Task<Result<proto::MetadataResponse>> send(
+      Operation operation, const proto::MetadataRequest& request);
+  void process_notices(
+      const google::protobuf::RepeatedPtrField<proto::Notice>& notices);
+
+  Runtime& runtime_;
+  LeaderChannel& leader_;
+  Membership& membership_;
+  MetadataClient& metadata_;
+  Delegate* delegate_ = nullptr;
+
+  MetadataCache cache_;
+  ListingPrefetcher prefetcher_;
+  DroppedKeyTable dropped_keys_;
+  ExternalCache* external_cache_ = nullptr;
+  EntryObserver* observer_ = nullptr;
+  uint64_t id_ = 0;
+  uint64_t last_requested_id_ = 0;
+  uint64_t processed_sequence_ = 0;
+  uint64_t last_recall_sequence_ = 0;
+  TimePoint cache_expiry_ = TimePoint::min();
+  // The cache was consulted since the last renewal.
+  bool is_active_ = false;
+  std::vector<uint64_t> closed_inode_ids_;
+  Condition session_started_{runtime_};
+  Condition inode_closed_{runtime_};
+};
+
+// Returns a query for the attributes and the first slices of `inode_id`.
+proto::Query make_inode_query(InodeId inode_id);
+
+}  // namespace arenafs

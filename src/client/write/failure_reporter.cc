@@ -1,0 +1,100 @@
+#include "client/write/failure_reporter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/counter.h"
+
+namespace arenafs {
+
+void FailureReporter::report_failure(InodeId inode_id, const Error& cause) {
+  const bool is_refusal = cause.code == ErrorCode::kNoSpace ||
+                          cause.code == ErrorCode::kQuotaExceeded;
+  start_report(inode_id, cause,
+               is_refusal ? proto::ReportFailedClose::REFUSED_WRITE
+                          : proto::ReportFailedClose::LOST_WRITE);
+}
+
+void FailureReporter::start_report(InodeId inode_id, const Error& cause,
+                                   proto::ReportFailedClose::Kind kind) {
+  proto::Mutation mutation;
+  proto::ReportFailedClose& report = *mutation.mutable_report_failed_close();
+  report.set_inode_id(to_integer(inode_id));
+  report.set_cause(cause.message);
+  report.set_kind(kind);
+  ++pending_report_count_;
+  runtime_.spawn(send_report(std::move(mutation)));
+}
+
+void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
+  constexpr Duration kReportPeriod = 10s;
+  constexpr uint64_t kMaxPendingCount = 256;
+  if (cause.code == ErrorCode::kInterrupted) return;
+  // The health of a mount includes the state of its lease separately.
+  if (cause.code != ErrorCode::kSuspended && cause.code != ErrorCode::kFenced) {
+    COUNT_EVENT("client.read_failed");
+  }
+  if (cause.code == ErrorCode::kChecksumMismatch) return;
+  if (runtime_.get_time() >= period_end_time_) {
+    unreadable_inode_ids_.clear();
+    period_end_time_ = runtime_.get_time() + kReportPeriod;
+  }
+  if (!unreadable_inode_ids_.insert(inode_id).second) return;
+  spdlog::warn("read of inode_id={} failed: {}", inode_id, cause.message);
+  if (pending_report_count_ >= kMaxPendingCount) return;
+  start_report(inode_id, cause, proto::ReportFailedClose::FAILED_READ);
+}
+
+void FailureReporter::report_data_loss(const proto::ReportDataLoss& report) {
+  const InodeId inode_id{report.inode_id()};
+  std::deque<proto::Mutation>& queue = loss_reports_[inode_id];
+  // Each dropped page of a mapping repeats the report.
+  if (!queue.empty() && queue.back().report_data_loss().SerializeAsString() ==
+                            report.SerializeAsString()) {
+    return;
+  }
+  *queue.emplace_back().mutable_report_data_loss() = report;
+  ++pending_report_count_;
+  if (queue.size() == 1) runtime_.spawn(send_loss_reports(inode_id));
+}
+
+Task<void> FailureReporter::wait_for_loss_reports(InodeId inode_id,
+                                                  TimePoint deadline) {
+  while (loss_reports_.contains(inode_id) && runtime_.get_time() < deadline) {
+    co_await report_completed_.wait(deadline);
+  }
+}
+
+Task<void> FailureReporter::send_loss_reports(InodeId inode_id) {
+  for (auto& queue = loss_reports_.at(inode_id); !queue.empty();
+       queue.pop_front()) {
+    co_await send_report(queue.front());
+  }
+  loss_reports_.erase(inode_id);
+  report_completed_.notify_all();
+}
+
+Task<Result<void>> FailureReporter::wait_for_reports(TimePoint deadline) {
+  while (pending_report_count_ > 0) {
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "{} reports of failed writes are unanswered",
+                           pending_report_count_);
+    }
+    co_await report_completed_.wait(deadline);
+  }
+  co_return {};
+}
+
+Task<void> FailureReporter::send_report(proto::Mutation mutation) {
+  Result<proto::MutationResult> result = Error{ErrorCode::kFenced, ""};
+  while (result.has_error(ErrorCode::kFenced)) {
+    const Result<void> live = co_await membership_.wait_until_live(kNoDeadline);
+    if (live.has_error()) break;
+    result = co_await metadata_.run_mutation(
+        membership_.begin_background_operation(), mutation);
+  }
+  --pending_report_count_;
+  report_completed_.notify_all();
+}
+
+}  // namespace arenafs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "client/session/metadata_client.h"
+
+namespace arenafs {
+
+// Adds the files that may lack accepted writes, or could not be read, to the
+// store's events, and marks the files that lack them.
+class FailureReporter {
+ public:
+  FailureReporter(Runtime& runtime, Membership& membership,
+                  MetadataClient& metadata)
+      : runtime_(runtime), membership_(membership), metadata_(metadata) {}
+
+  // Sends the report in the background. It outlasts a fence, which is a common
+  // cause of the failure.
+  void report_failure(InodeId inode_id, const Error& cause);
+  // Names the file of a failed read, at most once in 10 s. Ignores damage,
+  // which has a finding.
+  void report_failed_read(InodeId inode_id, const Error& cause);
+  // The reports of one file are applied in order.
+  void report_data_loss(const proto::ReportDataLoss& report);
+  // Waits until those of `inode_id` are applied, or until `deadline`.
+  Task<void> wait_for_loss_reports(InodeId inode_id, TimePoint deadline);
+  // kTimeout if a report is still unanswered at `deadline`.
+  Task<Result<void>> wait_for_reports(TimePoint deadline);
+
+ private:
+  void start_report(InodeId inode_id, const Error& cause,
+                    proto::ReportFailedClose::Kind kind);
+  Task<void> send_report(proto::Mutation mutation);
+  Task<void> send_loss_reports(InodeId inode_id);
+
+  Runtime& runtime_;
+  Membership& membership_;
+  MetadataClient& metadata_;
+  uint64_t pending_report_count_ = 0;
+  Condition report_completed_{runtime_};
+  // The first of each queue is in flight.
+  std::map<InodeId, std::deque<proto::Mutation>> loss_reports_;
+  // The files with a failed read in the period that ends at that time.
+  std::set<InodeId> unreadable_inode_ids_;
+  TimePoint period_end_time_;
+};
+
+}  // namespace arenafs

@@ -1,0 +1,382 @@
+// Requests for the attributes of an inode and of the file system.
+#include <absl/cleanup/cleanup.h>
+#include <linux/fuse.h>
+
+#include <cstring>
+
+#include "fuse/conversion.h"
+#include "fuse/fenced_handles.h"
+#include "fuse/guarded_reply.h"
+#include "fuse/inode_overwrite.h"
+#include "fuse/link_counts.h"
+#include "fuse/moved_directories.h"
+#include "fuse/operations/operations.h"
+#include "fuse/owner_check.h"
+#include "fuse/permission_check.h"
+#include "fuse/rename_lookups.h"
+#include "fuse/set_group_id.h"
+#include "fuse/transport/request_reader.h"
+#include "fuse/truncation_check.h"
+#include "protocol/file_mode.h"
+#include "protocol/limits.h"
+#include "protocol/quota.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// There is no inode table. Each free block can hold one more file.
+struct statvfs convert_to_statvfs(const proto::Usage& usage) {
+  struct statvfs status {};
+  status.f_bsize = status.f_frsize = kBlockSize;
+  status.f_blocks = usage.capacity_bytes() / kBlockSize;
+  status.f_bfree = status.f_bavail = usage.free_bytes() / kBlockSize;
+  status.f_ffree = status.f_favail = status.f_bfree;
+  status.f_files = usage.inode_count() + status.f_ffree;
+  if (usage.has_byte_quota()) {
+    status.f_blocks = usage.byte_quota().limit() / kBlockSize;
+    status.f_bfree = get_remaining(usage.byte_quota()) / kBlockSize;
+    status.f_bavail = std::min(status.f_bavail, status.f_bfree);
+  }
+  if (usage.has_inode_quota()) {
+    status.f_files = usage.inode_quota().limit();
+    status.f_ffree = status.f_favail = get_remaining(usage.inode_quota());
+  }
+  status.f_namemax = kMaxNameLength;
+  return status;
+}
+
+// `fields` is a combination of FUSE_SET_ATTR_ flags.
+proto::SetAttributes make_update(fuse_ino_t inode, const struct stat& values,
+                                 int fields) {
+  const auto has_field = [&](int field) { return (fields & field) != 0; };
+  proto::SetAttributes update;
+  update.set_inode_id(to_integer(get_inode_id(inode)));
+  if (has_field(FUSE_SET_ATTR_MODE)) update.set_mode(values.st_mode & ALLPERMS);
+  if (has_field(FUSE_SET_ATTR_UID)) update.set_uid(values.st_uid);
+  if (has_field(FUSE_SET_ATTR_GID)) update.set_gid(values.st_gid);
+  if (has_field(FUSE_SET_ATTR_SIZE)) update.set_size(values.st_size);
+  if (has_field(FUSE_SET_ATTR_ATIME_NOW)) {
+    update.mutable_access_time();
+  } else if (has_field(FUSE_SET_ATTR_ATIME)) {
+    *update.mutable_access_time()->mutable_value() =
+        convert_to_timestamp(values.st_atim);
+  }
+  if (has_field(FUSE_SET_ATTR_MTIME_NOW)) {
+    update.mutable_modification_time();
+  } else if (has_field(FUSE_SET_ATTR_MTIME)) {
+    *update.mutable_modification_time()->mutable_value() =
+        convert_to_timestamp(values.st_mtim);
+  }
+  return update;
+}
+
+// The kernel uses a FIFO or a working directory without opening it, so nothing
+// delays its reclaim.
+Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
+                                                fuse_ino_t node,
+                                                pid_t thread_id) {
+  const InodeId inode_id = get_inode_id(node);
+  std::optional<proto::Attributes> cached =
+      co_await find_attributes_for_check(file_system, inode_id, thread_id);
+  if (cached) co_return std::move(*cached);
+  Result<proto::Attributes> result =
+      co_await file_system.client.get_attributes(inode_id);
+  if (!result.has_error(ErrorCode::kStaleInode)) co_return std::move(result);
+  const KernelInodes::Permissions permissions =
+      file_system.kernel_inodes.get_permissions(node);
+  if (const auto* fifo = file_system.find_fifo_attributes(inode_id)) {
+    result = *fifo;
+    result.get_value().set_link_count(0);
+  } else if (S_ISDIR(permissions.mode)) {
+    proto::Attributes directory;
+    directory.set_inode_id(to_integer(inode_id));
+    directory.set_mode(permissions.mode);
+    directory.set_uid(permissions.uid);
+    directory.set_gid(permissions.gid);
+    // Every cached entry is outdated.
+    directory.set_data_version(UINT64_MAX);
+    result = std::move(directory);
+  }
+  co_return std::move(result);
+}
+
+bool is_cacheable(const FileSystem& file_system, fuse_ino_t node,
+                  bool is_directory) {
+  if (file_system.kernel_cache_mode != KernelCacheMode::kAll) {
+    return file_system.origins.is_cacheable(node);
+  }
+  // The pages of an open file depend on the request that precedes each read.
+  return is_directory || !file_system.is_open(get_inode_id(node));
+}
+
+// `request_id` is the `unique` field of the request's header.
+Task<Result<void>> get_attributes(Request request, uint64_t request_id,
+                                  fuse_ino_t node, const OpenHandle* handle) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id = get_inode_id(node);
+  const pid_t thread_id = request.get_context().pid;
+  file_system.timeouts.observe_request(thread_id);
+  file_system.lookups.end_lookups(thread_id);
+  co_await file_system.origins.check_walk(node, thread_id);
+  // A request with a handle precedes a buffered read, or lseek(2).
+  const bool precedes_read = handle != nullptr && handle->is_buffered;
+  // That read can use pages that another handle has filled.
+  if (precedes_read) {
+    CO_RETURN_IF_ERROR(file_system.client.check_generation(handle->file));
+  }
+  // Programs call fstat(2) before they map a file.
+  if (!precedes_read && file_system.pages.can_have_pages(inode_id) &&
+      !is_own_thread(thread_id)) {
+    CO_RETURN_IF_ERROR(co_await file_system.pages.revalidate_pages(inode_id));
+  }
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await read_attributes(file_system, node, thread_id));
+  if (precedes_read) {
+    CO_RETURN_IF_ERROR(
+        co_await file_system.buffered_io.prepare_read(attributes, thread_id));
+    CO_RETURN_IF_ERROR(
+        file_system.page_writer.check_lost_stores(inode_id, handle->file));
+  } else {
+    co_await file_system.buffered_io.prepare_attributes(attributes, thread_id);
+  }
+  const KernelInodes::Usage usage = handle != nullptr
+                                        ? KernelInodes::Usage::kDescriptor
+                                        : file_system.get_usage(inode_id);
+  CO_RETURN_IF_ERROR(
+      co_await request.update_kernel_inode(node, attributes, usage));
+  const bool is_directory = S_ISDIR(attributes.mode());
+  bool is_settled = true;
+  if (is_directory) {
+    // A path such as "." needs no LOOKUP.
+    file_system.kernel_inodes.record_path_reply(node);
+    // find_attributes_for_check() returns an old data version.
+    const bool is_hot =
+        file_system.client.find_permissions(inode_id).has_value();
+    CO_ASSIGN_OR_RETURN(
+        is_settled, co_await wait_for_moves(
+                        request, node, is_hot ? 0 : attributes.data_version()));
+  }
+  if (is_directory && file_system.entry_cache.observe_directory(attributes) &&
+      !is_own_thread(thread_id)) {
+    CO_RETURN_IF_ERROR(co_await file_system.entry_cache.check_directory(
+        inode_id, attributes.data_version()));
+  }
+  struct stat status = request.make_entry(attributes).attr;
+  const bool awaits_decrement = status.st_nlink != attributes.link_count();
+  if (awaits_decrement && handle == nullptr && !is_own_thread(thread_id)) {
+    // stat(2) returns the count in the reply.
+    status.st_nlink = attributes.link_count();
+    co_await discard_pending_replies(file_system, node);
+  }
+  AttributeCache::Grant grant;
+  if (is_settled && !awaits_decrement && request.can_grant_timeout() &&
+      is_cacheable(file_system, node, is_directory)) {
+    grant =
+        file_system.attribute_cache.grant_timeout(node, attributes, thread_id);
+  }
+  if (grant.timeout == Duration::zero()) {
+    co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+    co_return {};
+  }
+  const GuardedReply reply{file_system.device_descriptor, request_id, status,
+                           grant.timeout, grant.reply_deadline};
+  co_await request.reply(send_guarded_reply, &reply);
+  co_return {};
+}
+
+void dispatch_get_attributes(fuse_req_t raw_request, fuse_ino_t inode,
+                             fuse_file_info* info) {
+  fuse_in_header header{};
+  std::memcpy(&header, BorrowedRequest().get_bytes().data(), sizeof(header));
+  const OpenHandle* handle =
+      info == nullptr || info->fh == 0 ? nullptr : &get_handle(*info);
+  const Request request(raw_request);
+  request.start_handler(get_attributes(request, header.unique, inode, handle));
+}
+
+// Whether the kernel has derived the mode of `update` from its cached one, to
+// clear the set-ID bits. It does for chown, truncate, fallocate and
+// copy_file_range. For the last two, the request resembles a chmod.
+Task<bool> is_derived_mode(Request request, fuse_ino_t node,
+                           const proto::SetAttributes& update) {
+  if (!update.has_mode()) co_return false;
+  if (update.has_size() || update.has_uid() || update.has_gid()) co_return true;
+  const auto [mode, uid, gid] =
+      request.get_file_system().kernel_inodes.get_permissions(node);
+  if (request.get_context().uid == uid || !S_ISREG(mode) ||
+      clear_privilege_bits(mode) == mode ||
+      update.mode() != (clear_privilege_bits(mode) & ALLPERMS)) {
+    co_return false;
+  }
+  // For a caller that may change the mode, a chmod is right in both cases.
+  proto::Attributes inode;
+  inode.set_uid(uid);
+  const Caller caller = co_await request.read_caller();
+  if (caller.can_act_as_owner(inode)) co_return false;
+  if (!caller.is_hidden) co_return true;
+  // The caller can have CAP_FOWNER. The two cases differ only for a file with
+  // kCapabilityName, which the kernel removes before it sends a derived mode.
+  Client& client = request.get_client();
+  const Result<std::string> capability = co_await read_extended_attribute(
+      client, get_inode_id(node), kCapabilityName);
+  if (capability.has_error()) co_return true;
+  const Result<proto::Attributes> current =
+      co_await client.get_attributes(get_inode_id(node));
+  co_return current.has_error() || current.get_value().mode() != mode;
+}
+
+Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
+                                             proto::SetAttributes update,
+                                             FileHandle* file,
+                                             bool must_keep_size) {
+  const bool is_chown = update.has_uid() || update.has_gid();
+  const bool is_derived = co_await is_derived_mode(request, node, update);
+  if (update.has_size()) {
+    CO_RETURN_IF_ERROR(
+        co_await clear_foreign_set_group_id(request, node, file));
+  }
+  if (is_derived) update.clear_mode();
+  update.set_clear_privileges(
+      is_chown || is_derived ||
+      (update.has_size() && request.must_clear_privileges(node)));
+  const bool has_time =
+      update.has_access_time() || update.has_modification_time();
+  if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
+    co_return co_await apply_owner_update(request, node, std::move(update));
+  }
+  Result<proto::Attributes> result =
+      co_await request.get_client().set_attributes(std::move(update), file,
+                                                   must_keep_size);
+  if (!must_keep_size || !result.has_error(ErrorCode::kFailedPrecondition))
+    co_return std::move(result);
+  co_return co_await request.get_client().get_attributes(get_inode_id(node));
+}
+
+// Completes once the client has the stores that a change of `fields` follows.
+Task<Result<void>> prepare_data_update(Request request, InodeId inode_id,
+                                       int fields, uint64_t size) {
+  FileSystem& file_system = request.get_file_system();
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    co_await file_system.page_writer.prepare_partial_page(inode_id, size);
+    // The kernel blocks writeback during a truncation.
+    co_return co_await file_system.page_writer.wait_for_deferred_pages(
+        inode_id);
+  }
+  if ((fields & FUSE_SET_ATTR_MTIME) == 0) co_return {};
+  // A later writeback would replace the time.
+  co_return co_await file_system.page_writer.write_back_pages(
+      inode_id, request.get_context().pid, /*is_inode_locked=*/true);
+}
+
+Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
+                                  struct stat values, int fields,
+                                  fuse_file_info info) {
+  FileHandle* file = info.fh == 0 ? nullptr : get_handle(info).file;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    CO_RETURN_IF_ERROR(
+        co_await reject_file_alias(request.get_file_system(), node));
+  }
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id = get_inode_id(node);
+  TruncationAction action = TruncationAction::kApply;
+  bool needs_revalidation = false;
+  const absl::Cleanup extension_ender = [&] {
+    file_system.page_writer.get_known_sizes().end_extension(inode_id);
+  };
+  using Proof = TruncationProofs::Proof;
+  const Proof proof = file_system.truncation_proofs.consume_proof(inode_id);
+  if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
+    file_system.truncations.record_change(inode_id, request.get_context().pid);
+    if (fields == 0 && proof == Proof::kRemovalAfterTwoQueries) {
+      // Only the token has caused this request.
+      action = TruncationAction::kSkip;
+    } else {
+      const proto::SetAttributes update = make_update(node, values, fields);
+      CO_RETURN_IF_ERROR(
+          co_await reject_fenced_descriptor(request, inode_id, update));
+    }
+    CO_RETURN_IF_ERROR(
+        co_await file_system.page_writer.get_known_sizes().revalidate_size(
+            inode_id));
+  } else {
+    if (file == nullptr) file_system.kernel_inodes.expect_truncation(node);
+    CO_ASSIGN_OR_RETURN(
+        action, co_await check_truncation(request, inode_id, values.st_size,
+                                          info, proof != Proof::kNone));
+    CO_ASSIGN_OR_RETURN(
+        needs_revalidation,
+        co_await file_system.page_writer.get_known_sizes().prepare_extension(
+            inode_id, values.st_size, request.get_context().pid));
+  }
+  CO_RETURN_IF_ERROR(
+      co_await prepare_data_update(request, inode_id, fields, values.st_size));
+  const bool can_keep_kernel_size =
+      file_system.kernel_inodes.was_size(node, values.st_size);
+  InodeOverwrite overwrite(request, node);
+  Task<Result<proto::Attributes>> updating =
+      action != TruncationAction::kSkip
+          ? apply_update(request, node, make_update(node, values, fields), file,
+                         action == TruncationAction::kApplyIfSameSize)
+          : file_system.client.get_attributes(inode_id);
+  CO_ASSIGN_OR_RETURN(
+      const proto::Attributes attributes,
+      co_await overwrite.run_mutation(std::move(updating), fields));
+  const pid_t thread_id = request.get_context().pid;
+  BufferedIo& buffered_io = file_system.buffered_io;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    buffered_io.record_truncation(attributes, thread_id);
+    if (!needs_revalidation)
+      file_system.pages.record_truncation(attributes, !can_keep_kernel_size);
+    file_system.page_writer.record_truncation(inode_id, attributes.size());
+  } else {
+    co_await file_system.page_writer.get_known_sizes().prepare_size(
+        inode_id, attributes.size());
+    co_await buffered_io.prepare_attributes(attributes, thread_id);
+  }
+  const struct stat status = request.make_entry(attributes).attr;
+  co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+  co_return {};
+}
+
+// libfuse does not pass on the lock owner.
+void dispatch_set_attributes(fuse_req_t raw_request, fuse_ino_t node,
+                             struct stat* values, int fields,
+                             fuse_file_info* raw_info) {
+  fuse_setattr_in arguments{};
+  std::memcpy(
+      &arguments,
+      BorrowedRequest().get_bytes().subspan(sizeof(fuse_in_header)).data(),
+      sizeof(arguments));
+  fuse_file_info info = copy_argument(raw_info);
+  info.lock_owner = arguments.lock_owner;
+  const Request request(raw_request);
+  request.start_handler(set_attributes(request, node, *values, fields, info));
+}
+
+Task<Result<void>> read_symlink(Request request, fuse_ino_t inode) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string target,
+      co_await request.get_client().read_symlink(get_inode_id(inode)));
+  co_await request.reply(fuse_reply_readlink, target.c_str());
+  co_return {};
+}
+
+Task<Result<void>> get_usage(Request request, fuse_ino_t inode) {
+  CO_ASSIGN_OR_RETURN(
+      const proto::Usage usage,
+      co_await request.get_client().get_usage(get_inode_id(inode)));
+  const struct statvfs status = convert_to_statvfs(usage);
+  co_await request.reply(fuse_reply_statfs, &status);
+  co_return {};
+}
+
+}  // namespace
+
+void add_attribute_operations(fuse_lowlevel_ops& operations) {
+  operations.getattr = dispatch_get_attributes;
+  operations.setattr = dispatch_set_attributes;
+  operations.readlink = dispatch<read_symlink>;
+  operations.statfs = dispatch<get_usage>;
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,181 @@
+// Requests for record locks and flock(2) locks.
+#include <sys/file.h>
+#include <sys/syscall.h>
+
+#include "fuse/conversion.h"
+#include "fuse/operations/operations.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// close(2) does not wait for the RELEASE that ends a flock(2) lock. A request
+// with LOCK_NB waits this long for it, so that it succeeds after that close.
+constexpr Duration kReleaseTimeout = 50ms;
+constexpr Duration kReleasePollInterval = 5ms;
+constexpr Duration kInspectionTimeout = 1s;
+
+// The request for an open file description lock equals that for a record lock.
+Task<bool> is_description_lock(Request request) {
+  const pid_t thread_id = request.get_context().pid;
+  if (thread_id == 0) co_return false;
+  const SystemCall call =
+      co_await request.get_file_system().inspector.try_wait_for_call(
+          thread_id, kInspectionTimeout);
+  co_return call.number == SYS_fcntl&& static_cast<int>(call.arguments[1]) ==
+      F_OFD_SETLKW;
+}
+
+Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
+                             fuse_file_info info, struct flock lock) {
+  CO_ASSIGN_OR_RETURN(
+      const proto::FileLock conflict,
+      co_await request.get_client().test_lock(
+          get_handle(info).file, convert_to_file_lock(lock, info.lock_owner)));
+  lock = convert_to_flock(conflict);
+  co_await request.reply(fuse_reply_lock, &lock);
+  co_return {};
+}
+
+// Repeats a request for `timeout` after its refusal. A wait at the leader would
+// end the hold on the fence of the lock's holder, and count in deadlock
+// detection.
+Task<Result<void>> poll_for_lock(FileSystem& file_system, FileHandle* file,
+                                 proto::FileLock lock, Duration timeout) {
+  Client& client = file_system.client;
+  Result<void> result = co_await client.set_lock(file, lock, nullptr);
+  const TimePoint deadline = file_system.runtime.get_time() + timeout;
+  bool has_expired = timeout == Duration::zero();
+  while (result.has_error(ErrorCode::kWouldBlock) && !has_expired) {
+    co_await file_system.runtime.sleep_for(kReleasePollInterval);
+    CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
+                        co_await client.test_lock(file, lock));
+    has_expired = file_system.runtime.get_time() >= deadline;
+    // Unlike a query, a mutation follows an unlock that is not committed yet.
+    if (conflict.type() == proto::FileLock::UNLOCKED || has_expired) {
+      result = co_await client.set_lock(file, lock, nullptr);
+    }
+  }
+  co_return std::move(result);
+}
+
+Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
+                                 proto::FileLock lock) {
+  FileSystem& file_system = request.get_file_system();
+  const auto is_interrupted = [request, &file_system] {
+    return fuse_req_interrupted(request.get()) != 0 ||
+           file_system.is_draining();
+  };
+  if (!lock.is_flock()) {
+    Result<void> attempt =
+        co_await file_system.client.set_lock(file, lock, nullptr);
+    if (!attempt.has_error(ErrorCode::kWouldBlock))
+      co_return std::move(attempt);
+    const bool is_description = co_await is_description_lock(request);
+    lock.set_is_description_lock(is_description);
+  }
+  Result<void> result =
+      co_await file_system.client.set_lock(file, lock, is_interrupted);
+  // The kernel turns EINTR into a restart, which requires a pending signal.
+  if (result.has_error(ErrorCode::kInterrupted) &&
+      fuse_req_interrupted(request.get()) == 0) {
+    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+  }
+  co_return std::move(result);
+}
+
+Task<bool> pass_inode_lock(Request request, InodeId inode_id) {
+  FileSystem& file_system = request.get_file_system();
+  const bool has_lease =
+      co_await file_system.writeback.get_leases().has_write_lease(
+          inode_id, request.get_context().pid);
+  if (has_lease) co_return false;
+  co_return co_await file_system.buffered_io.pass_inode_lock(inode_id);
+}
+
+// Waits up to `timeout` for a conflicting lock.
+Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
+                               proto::FileLock lock, Duration timeout) {
+  FileSystem& file_system = request.get_file_system();
+  const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
+  Task<Result<void>> locking =
+      timeout == Duration::max()
+          ? wait_for_lock(request, handle.file, lock)
+          : poll_for_lock(file_system, handle.file, lock, timeout);
+  Result<void> result = co_await locking;
+  if (!result.has_error() && !is_unlock) {
+    result = co_await file_system.mapping_owner.check_lock(handle.inode_id,
+                                                           handle.file, lock);
+    if (result.has_error()) {
+      lock.set_type(proto::FileLock::UNLOCKED);
+      std::ignore =
+          co_await file_system.client.set_lock(handle.file, lock, nullptr);
+    }
+  }
+  if (!result.has_error() || lock.type() == proto::FileLock::UNLOCKED) {
+    file_system.mapping_owner.record_lock(handle.inode_id, lock);
+  }
+  if (result.has_error() || is_unlock) co_return std::move(result);
+  co_await file_system.pages.complete_truncations(
+      handle.inode_id, pass_inode_lock(request, handle.inode_id));
+  file_system.pages.record_opener(handle.inode_id, request.get_context().pid);
+  co_return co_await file_system.pages.revalidate_pages(handle.inode_id);
+}
+
+// Locks also order the accesses through shared mappings.
+Task<Result<void>> set_lock(Request request, fuse_file_info info,
+                            proto::FileLock lock, Duration timeout) {
+  const OpenHandle& handle = get_handle(info);
+  FileSystem& file_system = request.get_file_system();
+  PageWriter& page_writer = file_system.page_writer;
+  page_writer.record_lock(handle.inode_id, handle.file, lock);
+  if (lock.type() != proto::FileLock::EXCLUSIVE) {
+    // complete_unlock() or the next flush reports a failure.
+    std::ignore = co_await page_writer.write_back_pages(
+        handle.inode_id, request.get_context().pid, /*is_inode_locked=*/false);
+    co_await page_writer.settle_deferred_pages(handle.inode_id);
+    if (page_writer.has_written_pages(handle.inode_id)) {
+      // If another mount is the owner, the next lock fails.
+      std::ignore =
+          co_await file_system.mapping_owner.claim_file(handle.inode_id, lock);
+    }
+  }
+  const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
+  CO_RETURN_IF_ERROR(co_await change_lock(request, handle, lock, timeout));
+  // The next holder does not see the stores that were refused.
+  if (is_unlock) {
+    CO_RETURN_IF_ERROR(co_await page_writer.complete_unlock(
+        handle.inode_id, handle.file, lock.owner()));
+  }
+  co_await request.reply(fuse_reply_err, 0);
+  co_return {};
+}
+
+Task<Result<void>> set_record_lock(Request request, fuse_ino_t /*inode*/,
+                                   fuse_file_info info, struct flock lock,
+                                   int is_blocking) {
+  return set_lock(request, info, convert_to_file_lock(lock, info.lock_owner),
+                  is_blocking != 0 ? Duration::max() : Duration::zero());
+}
+
+Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
+                             fuse_file_info info, int operation) {
+  struct flock whole_file {};
+  whole_file.l_type = F_UNLCK;
+  if ((operation & LOCK_SH) != 0) whole_file.l_type = F_RDLCK;
+  if ((operation & LOCK_EX) != 0) whole_file.l_type = F_WRLCK;
+  proto::FileLock lock = convert_to_file_lock(whole_file, info.lock_owner);
+  lock.set_is_flock(true);
+  const Duration timeout =
+      (operation & LOCK_NB) == 0 ? Duration::max() : kReleaseTimeout;
+  return set_lock(request, info, std::move(lock), timeout);
+}
+
+}  // namespace
+
+void add_lock_operations(fuse_lowlevel_ops& operations) {
+  operations.getlk = dispatch<test_lock>;
+  operations.setlk = dispatch<set_record_lock>;
+  operations.flock = dispatch<set_flock>;
+}
+
+}  // namespace arenafs::fuse

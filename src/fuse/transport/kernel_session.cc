@@ -1,0 +1,147 @@
+#include "fuse/transport/kernel_session.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <linux/fuse.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+#include <fstream>
+
+#include "fuse/direct_io.h"
+#include "fuse/init_flags.h"
+#include "fuse/mount_clone.h"
+#include "fuse/operations/operations.h"
+#include "fuse/page_retrieval.h"
+#include "fuse/transport/request_reader.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// Readahead, page writeback and RELEASE requests in flight.
+constexpr unsigned kMaxBackgroundRequestCount = 128;
+
+// Omitted on purpose:
+//   ATOMIC_O_TRUNC:  the kernel makes some of its checks after the OPEN.
+//   AUTO_INVAL_DATA: this mount's own writeback would drop pinned pages.
+//   WRITEBACK_CACHE: the kernel would ignore sizes that other nodes set.
+//   ASYNC_DIO:       the parts of one append could be reordered.
+//   HANDLE_KILLPRIV: without it, the kernel clears privilege bits in most
+//   cases.
+constexpr unsigned kCapabilities =
+    FUSE_CAP_ASYNC_READ | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK |
+    FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
+    FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
+
+void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
+  connection->want = connection->capable & kCapabilities;
+  connection->max_write = kMaxTransferSize;
+  connection->max_read = kMaxTransferSize;
+  connection->max_background = kMaxBackgroundRequestCount;
+  enable_init_flag(FUSE_SETXATTR_EXT);
+  auto& file_system = *static_cast<FileSystem*>(user_data);
+  if (!negotiate_direct_io(*connection) && file_system.needs_shared_mmap) {
+    file_system.buffered_io.enable_buffering();
+    // Only this makes a GETATTR precede each buffered read.
+    if (file_system.buffered_io.is_buffered(O_RDONLY)) {
+      connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
+    }
+  }
+  spdlog::info("FUSE protocol {}.{}, libfuse {}", connection->proto_major,
+               connection->proto_minor, fuse_pkgversion());
+}
+
+fuse_lowlevel_ops make_operations() {
+  fuse_lowlevel_ops operations{.init = negotiate_capabilities};
+  add_name_operations(operations);
+  add_attribute_operations(operations);
+  add_extended_attribute_operations(operations);
+  add_directory_operations(operations);
+  add_open_operations(operations);
+  add_data_operations(operations);
+  add_lock_operations(operations);
+  add_retrieval_operations(operations);
+  return operations;
+}
+
+ssize_t write_reply(int descriptor, iovec* vectors, int vector_count,
+                    void* user_data) {
+  const std::span<const iovec> reply(vectors, vector_count);
+  amend_init_reply(reply);
+  return static_cast<FileSystem*>(user_data)->replies.write_reply(descriptor,
+                                                                  reply);
+}
+
+ssize_t read_request(int descriptor, void* destination, size_t size,
+                     void* /*user_data*/) {
+  return read(descriptor, destination, size);
+}
+
+bool intercept_replies(fuse_session* session) {
+  const fuse_custom_io io{.writev = write_reply, .read = read_request};
+  return fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0;
+}
+
+bool may_allow_other_users() {
+  if (getuid() == 0) return true;
+  std::ifstream configuration("/etc/fuse.conf");
+  for (std::string line; std::getline(configuration, line);) {
+    if (absl::StripAsciiWhitespace(line) == "user_allow_other") return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void SessionDeleter::operator()(fuse_session* session) const {
+  // libfuse would detach whatever is at the path, such as the successor of a
+  // lazily unmounted daemon.
+  if (!location || location->contains_inode(
+                       read_cached_status(AT_FDCWD, location->path.c_str()))) {
+    fuse_session_unmount(session);
+  }
+  fuse_session_destroy(session);
+}
+
+Result<KernelSession> mount_session(FileSystem& file_system,
+                                    const std::string& mount_point,
+                                    std::span<const std::string> flags) {
+  std::string program_name = "arenafs";
+  std::string options = fmt::format(
+      "-onosuid,nodev,noatime,default_permissions,subtype=arenafs,max_read={}{"
+      "}",
+      kMaxTransferSize, may_allow_other_users() ? ",allow_other" : "");
+  for (const std::string& flag : flags) {
+    options += "," + absl::StrReplaceAll(flag, {{",", "\\,"}, {"\\", "\\\\"}});
+  }
+  std::array<char*, 2> argument_values{program_name.data(), options.data()};
+  fuse_args arguments{.argc = argument_values.size(),
+                      .argv = argument_values.data()};
+  const fuse_lowlevel_ops operations = make_operations();
+  KernelSession session(fuse_session_new(&arguments, &operations,
+                                         sizeof(operations), &file_system));
+  fuse_opt_free_args(&arguments);
+  if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0 ||
+      !intercept_replies(session.get())) {
+    return make_error(ErrorCode::kIoError,
+                      "cannot mount {}: libfuse wrote the cause to stderr",
+                      mount_point);
+  }
+  MountLocation location = locate_mount(mount_point);
+  location.clone_path = clone_mount(
+      location,
+      file_system.sync_barrier.prepare_markers(fuse_session_fd(session.get())));
+  session.get_deleter().location = location;
+  file_system.writeback.set_mount(location, file_system.sync_barrier);
+  file_system.buffered_io.set_mount(location);
+  file_system.barrier.set_mount(location);
+  file_system.origins.set_mount(location);
+  file_system.kernel_inodes.set_mount(location);
+  file_system.pages.set_session(session.get());
+  file_system.attribute_cache.set_session(session.get());
+  file_system.device_descriptor = fuse_session_fd(session.get());
+  return session;
+}
+
+}  // namespace arenafs::fuse

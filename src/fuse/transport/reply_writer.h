@@ -1,0 +1,73 @@
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "fuse/transport/reply_thread.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs::fuse {
+
+// Writes replies to the FUSE device. A caller whose requests follow each other
+// closely gets a ReplyThread, for as long as that succeeds.
+//
+// A forwarded reply can reach the kernel after write_reply() has returned,
+// which is equivalent to a caller that is slow to wake. Replies that carry a
+// timeout and notifications are never forwarded.
+class ReplyWriter {
+ public:
+  explicit ReplyWriter(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Enables forwarding, if the process has the privilege.
+  void start(int device_descriptor);
+  // Completes the forwarded replies, and ends forwarding. No call of
+  // write_reply() may be in progress. Close the device before the destructor.
+  void stop();
+
+  // Call it from a task, before the request's reply.
+  void observe_request(const fuse_in_header& request);
+  // Returns what writev(2) returns. Thread-safe.
+  ssize_t write_reply(int device_descriptor, std::span<const iovec> reply);
+
+ private:
+  static constexpr size_t kMaxCallerCount = 16;
+
+  struct ForwardableRequest {
+    // Zero if there is none.
+    uint64_t id : 56;
+    uint64_t opcode : 8;
+  };
+
+  struct Caller {
+    // Set after `thread`.
+    std::atomic<ForwardableRequest> request;
+    std::atomic<pid_t> thread_id = 0;
+    std::atomic<bool> should_activate = false;
+    // What forwarding has saved recently, minus its cost.
+    std::atomic<int64_t> benefit = 0;
+    std::unique_ptr<ReplyThread> thread;
+
+    TimePoint request_time;
+    uint64_t burst_length = 0;
+    TimePoint backoff_end_time;
+    Duration backoff{};
+  };
+
+  // Returns null if all entries belong to other recent callers.
+  Caller* find_caller(pid_t thread_id, TimePoint now);
+  // Returns false while forwarding is suspended because it was not worthwhile.
+  static bool update_backoff(Caller& caller, TimePoint now);
+  bool start_thread(Caller& caller) const;
+  Task<void> watch_threads();
+
+  Scheduler& scheduler_;
+  // Negative while forwarding is disabled.
+  int device_descriptor_ = -1;
+  bool is_watching_ = false;
+  std::array<Caller, kMaxCallerCount> callers_;
+};
+
+}  // namespace arenafs::fuse

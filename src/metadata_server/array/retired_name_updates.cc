@@ -1,0 +1,78 @@
+#include "metadata_server/array/retired_name_updates.h"
+
+#include "metadata/members.h"
+#include "net/channel.h"
+#include "protocol/block.pb.h"
+#include "protocol/limits.h"
+#include "raft/core/configuration.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+constexpr Duration kUpdateInterval = 200ms;
+
+using Names = std::set<std::string>;
+
+// The list since its last change in this term.
+struct ListVersion {
+  Names names;
+  uint64_t log_index;
+  std::set<std::string> acknowledging_witnesses;
+};
+
+struct Updates {
+  // Null at first: the LUNs can hold any list of an earlier term.
+  std::shared_ptr<ListVersion> version;
+  std::set<std::string> pending_witnesses;
+};
+
+Task<void> store_names(std::shared_ptr<LeaderTerm> term,
+                       Credentials credentials, std::string witness_name,
+                       std::string address, std::shared_ptr<Updates> updates,
+                       std::shared_ptr<ListVersion> version) {
+  proto::BlockRequest request;
+  proto::RetiredNames& list = *request.mutable_store_retired_names();
+  list.set_log_index(version->log_index);
+  for (const std::string& name : version->names) list.add_names(name);
+  Channel channel(term->runtime, credentials, std::move(address));
+  const auto reply = co_await channel.call<proto::BlockResponse>(
+      ServiceId::kBlock, request,
+      term->runtime.get_time() + term->timers.operation_timeout);
+  updates->pending_witnesses.erase(witness_name);
+  if (reply.has_error() || version != updates->version) co_return;
+  version->acknowledging_witnesses.insert(witness_name);
+  term->stored_retired_names = version->names;
+}
+
+}  // namespace
+
+Task<void> run_retired_name_updates(std::shared_ptr<LeaderTerm> term,
+                                    Credentials credentials,
+                                    AddressOverrides addresses) {
+  const auto updates = std::make_shared<Updates>();
+  std::shared_ptr<ListVersion>& version = updates->version;
+  while (term->is_active()) {
+    Names names = metadata::list_retired_names(*term->state.get_state());
+    if (version == nullptr || version->names != names) {
+      version = std::make_shared<ListVersion>(
+          ListVersion{std::move(names), term->state.get_applied_index()});
+      term->stored_retired_names.reset();
+    }
+    for (const raft::GroupMember& witness : raft::list_witnesses(
+             term->replica.get_configuration(), /*is_raise=*/true)) {
+      addresses.forget_addresses(witness.name, witness.former_addresses);
+      const std::string address =
+          addresses.resolve_address(witness.name, witness.address);
+      if (version->acknowledging_witnesses.contains(witness.name) ||
+          !term->replica.is_log_verified() ||
+          !updates->pending_witnesses.insert(witness.name).second) {
+        continue;
+      }
+      term->runtime.spawn(store_names(term, credentials, witness.name, address,
+                                      updates, version));
+    }
+    co_await term->runtime.sleep_for(kUpdateInterval);
+  }
+}
+
+}  // namespace arenafs::metadata_server

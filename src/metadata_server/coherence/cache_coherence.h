@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <span>
+
+#include "metadata/effects.h"
+#include "metadata_server/coherence/barrier.h"
+#include "metadata_server/coherence/hot_key_detector.h"
+#include "metadata_server/coherence/session_table.h"
+
+namespace arenafs::metadata_server {
+
+// Decides what each reply must wait for, so that none reveals a mutation while
+// a member can still serve the old value from its cache.
+class CacheCoherence {
+ public:
+  // `inherited_members` may hold cache leases from earlier terms. Every barrier
+  // includes the term's initial one, which settles when each of them is
+  // synchronized, or after one cache lease.
+  CacheCoherence(Scheduler& scheduler, SessionTable& sessions,
+                 Duration cache_lease,
+                 std::span<const Generation> inherited_members);
+
+  // Records that the member holds no cache lease from an earlier term.
+  void mark_synchronized(Generation generation);
+
+  // Recalls the keys that a command changed, and returns its barrier, which
+  // also waits for `durability_barrier`. That is null or unsettled.
+  BarrierPointer apply_changes(std::span<const metadata::CacheKey> changed_keys,
+                               std::span<const metadata::CacheKey> read_keys,
+                               BarrierPointer durability_barrier = nullptr);
+  // Recalls keys that a command is expected to change. That command inherits
+  // the wait.
+  void recall_early(std::span<const metadata::CacheKey> keys);
+  // Returns the barrier of a reply that depends on `read_keys`.
+  BarrierPointer get_barrier(std::span<const metadata::CacheKey> read_keys);
+  // Returns whether get_barrier() would return a barrier.
+  bool has_barrier(std::span<const KeyDigest> read_keys) const;
+  // Returns whether `key` changes too often to be leased.
+  bool is_hot(const KeyDigest& key) const {
+    return hot_keys_.has_key(key) &&
+           hot_keys_.is_hot(key, scheduler_.get_time());
+  }
+  // Returns whether the member may cache `key`.
+  bool lease_key(Generation generation, const KeyDigest& key);
+
+  // Settles whatever waited for an expired lease, and frees settled barriers.
+  void expire_leases();
+  // Settles every barrier. Their waiters must check that the term continues.
+  void abandon_barriers();
+
+ private:
+  using BarrierList = absl::InlinedVector<BarrierPointer, 4>;
+
+  void collect_barriers(std::span<const KeyDigest> keys,
+                        BarrierList& barriers) const;
+  BarrierPointer combine_barriers(const BarrierList& barriers);
+  BarrierPointer recall_keys(std::span<const metadata::CacheKey> keys,
+                             std::span<const KeyDigest> digests);
+  void settle_initial_barrier();
+
+  Scheduler& scheduler_;
+  SessionTable& sessions_;
+  HotKeyDetector hot_keys_;
+  absl::flat_hash_map<KeyDigest, BarrierPointer> key_barriers_;
+  absl::flat_hash_set<Generation> unsynchronized_members_;
+  TimePoint inherited_lease_expiry_;
+  // Null once it is settled.
+  BarrierPointer initial_barrier_;
+};
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,262 @@
+#include "metadata_server/coherence/session_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/counter.h"
+#include "metadata_server/clock_drift.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+// No acknowledgement reaches this sequence.
+constexpr uint64_t kMaxSequence = std::numeric_limits<uint64_t>::max();
+
+}  // namespace
+
+SessionTable::SessionTable(Scheduler& scheduler, Duration cache_lease,
+                           SessionLimits limits)
+    : scheduler_(scheduler),
+      cache_lease_(cache_lease),
+      limits_(limits),
+      notice_sent_(scheduler) {}
+
+void SessionTable::add_member(Generation generation) {
+  sessions_.try_emplace(generation);
+  sessionless_.insert(generation);
+}
+
+void SessionTable::fence_member(Generation generation) {
+  end_session(generation);
+  sessionless_.erase(generation);
+}
+
+void SessionTable::remove_member(Generation generation) {
+  if (!sessions_.contains(generation)) return;
+  fence_member(generation);
+  drop_cache_state(generation);
+  expiring_.erase(generation);
+  sessions_.erase(generation);
+}
+
+Result<void> SessionTable::start_session(
+    Generation generation, uint64_t session_id,
+    std::span<const uint64_t> open_inode_ids) {
+  Session& session = sessions_.at(generation);
+  if (session_id <= session.session_id) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "session_id={} is not above the last session_id={}",
+                      session_id, session.session_id);
+  }
+  if (open_inode_ids.size() > limits_.max_open_inode_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "open_inode_ids has {} elements, above the limit of {}",
+                      open_inode_ids.size(), limits_.max_open_inode_count);
+  }
+  end_session(generation);
+  drop_cache_state(generation);
+  session = {.state = State::kStarted,
+             .session_id = session_id,
+             .open_inode_count = open_inode_ids.size()};
+  for (const uint64_t inode_id : open_inode_ids) {
+    revealed_inodes_.add_holder(InodeId{inode_id}, generation);
+  }
+  return {};
+}
+
+bool SessionTable::activate_session(Generation generation,
+                                    uint64_t session_id) {
+  Session* session = find_session(generation);
+  if (session == nullptr || session->state != State::kStarted ||
+      session->session_id != session_id) {
+    return false;
+  }
+  session->state = State::kActive;
+  sessionless_.erase(generation);
+  return true;
+}
+
+bool SessionTable::is_current(Generation generation,
+                              uint64_t session_id) const {
+  const Session* session = find_session(generation);
+  return session != nullptr && session->state == State::kActive &&
+         session->session_id == session_id;
+}
+
+bool SessionTable::has_active_session(Generation generation) const {
+  const Session* session = find_session(generation);
+  return session != nullptr && session->state == State::kActive;
+}
+
+void SessionTable::renew_cache_lease(Generation generation) {
+  sessions_.at(generation).cache_expiry =
+      scheduler_.get_time() + add_drift_margin(cache_lease_);
+}
+
+void SessionTable::send_notice(Generation generation, proto::Notice notice) {
+  Session* session = find_session(generation);
+  if (session == nullptr || session->state != State::kActive) return;
+  session->notices.push_notice(std::move(notice));
+  notice_sent_.notify_key(generation);
+  if (session->notices.get_byte_count() > limits_.max_notice_bytes) {
+    end_overflowed_session(generation, "notices");
+  }
+}
+
+bool SessionTable::send_recall(Generation generation, proto::Notice notice) {
+  send_notice(generation, std::move(notice));
+  return scheduler_.get_time() < sessions_.at(generation).cache_expiry;
+}
+
+void SessionTable::add_pending_recall(Generation generation,
+                                      BarrierPointer barrier) {
+  Session& session = sessions_.at(generation);
+  barrier->increment_count();
+  session.pending_recalls.push_back(
+      {.sequence = session.state == State::kActive
+                       ? session.notices.get_last_sequence()
+                       : kMaxSequence,
+       .expiry = session.cache_expiry,
+       .barrier = std::move(barrier)});
+  expiring_.insert(generation);
+}
+
+Result<void> SessionTable::acknowledge_notices(Generation generation,
+                                               uint64_t sequence) {
+  Session& session = sessions_.at(generation);
+  if (sequence > session.notices.get_last_sequence()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "acknowledged_sequence={} is above the last sequence={}",
+                      sequence, session.notices.get_last_sequence());
+  }
+  session.notices.acknowledge_notices(sequence);
+  settle_recalls(session, sequence, TimePoint::min());
+  return {};
+}
+
+const NoticeQueue& SessionTable::get_notices(Generation generation) const {
+  const Session* session = find_session(generation);
+  return session == nullptr ? empty_notices_ : session->notices;
+}
+
+bool SessionTable::lease_key(Generation generation, const KeyDigest& key) {
+  if (!has_active_session(generation)) return false;
+  const size_t key_count = leased_keys_.add_holder(key, generation);
+  if (exceeds_limits(key_count, leased_keys_.get_pair_count())) {
+    end_overflowed_session(generation, "leased keys");
+    return false;
+  }
+  return true;
+}
+
+HolderList SessionTable::list_cache_holders(const KeyDigest& key) const {
+  HolderList holders;
+  for (const Generation generation : leased_keys_.get_holders(key)) {
+    if (scheduler_.get_time() < sessions_.at(generation).cache_expiry) {
+      holders.push_back(generation);
+    }
+  }
+  return holders;
+}
+
+void SessionTable::reveal_inode(Generation generation, InodeId inode_id) {
+  const Session* session = find_session(generation);
+  if (session == nullptr || session->state == State::kEnded) return;
+  const size_t key_count = revealed_inodes_.add_holder(inode_id, generation);
+  // The open inodes are exempt: the next session would list them again.
+  if (key_count > session->open_inode_count &&
+      exceeds_limits(key_count - session->open_inode_count,
+                     revealed_inodes_.get_pair_count())) {
+    end_overflowed_session(generation, "revealed inodes");
+  }
+}
+
+HolderList SessionTable::take_inode_holders(InodeId inode_id) {
+  HolderList holders = revealed_inodes_.take_holders(inode_id);
+  for (const Generation generation : unlisted_creators_) {
+    if (std::ranges::find(holders, generation) == holders.end()) {
+      holders.push_back(generation);
+    }
+  }
+  return holders;
+}
+
+void SessionTable::expire_leases() {
+  const TimePoint now = scheduler_.get_time();
+  for (auto iterator = expiring_.begin(); iterator != expiring_.end();) {
+    Session& session = sessions_.at(*iterator);
+    if (!session.pending_recalls.empty() &&
+        session.pending_recalls.front().expiry <= now) {
+      COUNT_EVENT("metadata_server.recall_expired");
+    }
+    settle_recalls(session, /*sequence=*/0, now);
+    const bool is_ended = session.state == State::kEnded;
+    const bool is_finished = is_ended ? session.cache_expiry <= now
+                                      : session.pending_recalls.empty();
+    if (is_ended && is_finished) drop_cache_state(*iterator);
+    iterator = is_finished ? expiring_.erase(iterator) : std::next(iterator);
+  }
+}
+
+void SessionTable::abandon_sessions() {
+  for (const Generation generation : expiring_) {
+    settle_recalls(sessions_.at(generation), kMaxSequence, kNoDeadline);
+  }
+  notice_sent_.notify_all();
+}
+
+void SessionTable::settle_recalls(Session& session, uint64_t sequence,
+                                  TimePoint time) {
+  std::deque<PendingRecall>& recalls = session.pending_recalls;
+  while (!recalls.empty() && (recalls.front().sequence <= sequence ||
+                              recalls.front().expiry <= time)) {
+    recalls.front().barrier->decrement_count();
+    recalls.pop_front();
+  }
+}
+
+SessionTable::Session* SessionTable::find_session(Generation generation) {
+  const auto entry = sessions_.find(generation);
+  return entry == sessions_.end() ? nullptr : &entry->second;
+}
+
+const SessionTable::Session* SessionTable::find_session(
+    Generation generation) const {
+  const auto entry = sessions_.find(generation);
+  return entry == sessions_.end() ? nullptr : &entry->second;
+}
+
+void SessionTable::end_session(Generation generation) {
+  Session& session = sessions_.at(generation);
+  session.state = State::kEnded;
+  session.notices = {};
+  revealed_inodes_.remove_holder(generation);
+  end_unlisted_creates(generation);
+  sessionless_.insert(generation);
+  expiring_.insert(generation);
+  notice_sent_.notify_key(generation);
+}
+
+void SessionTable::end_overflowed_session(Generation generation,
+                                          std::string_view resource) {
+  COUNT_EVENT("metadata_server.session_overflowed");
+  spdlog::info("ending the session of generation={}: too many {}",
+               to_integer(generation), resource);
+  end_session(generation);
+}
+
+void SessionTable::drop_cache_state(Generation generation) {
+  settle_recalls(sessions_.at(generation), kMaxSequence, kNoDeadline);
+  leased_keys_.remove_holder(generation);
+}
+
+bool SessionTable::exceeds_limits(size_t key_count,
+                                  size_t total_key_count) const {
+  return key_count > limits_.max_keys_per_session ||
+         (total_key_count > limits_.max_total_keys &&
+          key_count > limits_.max_total_keys / sessions_.size());
+}
+
+}  // namespace arenafs::metadata_server

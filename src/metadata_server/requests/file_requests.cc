@@ -1,0 +1,319 @@
+#include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
+
+#include "base/counter.h"
+#include "metadata/state.h"
+#include "metadata_server/array/quarantined_space.h"
+#include "metadata_server/coherence/cache_updates.h"
+#include "metadata_server/coherence/early_recall.h"
+#include "metadata_server/quota_moves.h"
+#include "metadata_server/requests/requests.h"
+#include "metadata_server/time_updates.h"
+#include "protocol/limits.h"
+#include "protocol/permission_key.h"
+
+namespace arenafs::metadata_server {
+namespace {
+
+Task<Result<void>> wait_for_lock(LeaderTerm& term, Generation generation,
+                                 const proto::FileLock& lock,
+                                 TimePoint deadline) {
+  const LockWaitGraph::Wait wait(term.lock_waits, generation, lock);
+  while (term.runtime.get_time() < deadline && !wait.is_cancelled()) {
+    const std::vector<metadata::LockConflict> conflicts =
+        term.state.list_lock_conflicts(generation, lock);
+    if (conflicts.empty()) break;
+    if (term.lock_waits.has_cycle(term.state, generation, lock)) {
+      COUNT_EVENT("metadata_server.lock_deadlock");
+      co_return make_error(ErrorCode::kDeadlock,
+                           "the lock wait on inode_id={} closes a cycle",
+                           lock.inode_id());
+    }
+    for (const metadata::LockConflict& conflict : conflicts) {
+      term.fences.record_lock_waiter(conflict.generation,
+                                     term.runtime.get_time());
+    }
+    co_await term.lock_released.wait_for_key(InodeId{lock.inode_id()},
+                                             deadline);
+    // An unlock wakes all waiters of its inode. Each takes a pass of the event
+    // loop, so that heartbeats and renewals run between them.
+    const Semaphore::Permit permit = co_await term.lock_wakeup_mutex.acquire();
+    co_await term.runtime.yield();
+    CO_RETURN_IF_ERROR(check_lease(term, generation));
+  }
+  co_return {};
+}
+
+// Waits for what delays every query alike.
+Task<Result<void>> wait_until_readable(LeaderTerm& term) {
+  CO_RETURN_IF_ERROR(
+      co_await term.watermark_waits.wait_for_epoch_confirmation());
+  const Semaphore::Permit permit =
+      co_await term.admission.acquire_query_permit();
+  COUNT_EVENT("metadata_server.query_confirmed");
+  CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  BarrierPointer initial_barrier = term.coherence.get_barrier({});
+  co_return co_await term.wait_for_barrier(std::move(initial_barrier));
+}
+
+void lease_result(LeaderTerm& term, const proto::Query& request,
+                  const metadata::CacheKeyList& read_keys,
+                  std::span<const KeyDigest> digests,
+                  proto::QueryResult& result) {
+  const Generation generation{request.generation()};
+  const proto::Attributes& attributes = result.attributes();
+  result.set_notice_sequence(
+      term.sessions.get_notices(generation).get_last_sequence());
+  for (size_t index = 0; index < read_keys.size(); ++index) {
+    const metadata::CacheKey& key = read_keys[index];
+    if (!key.name.empty()) {
+      // In a hot directory, an absent name is usually about to be created.
+      result.set_is_entry_leased(
+          (result.has_attributes() || !term.coherence.is_hot({key.inode_id})) &&
+          term.coherence.lease_key(generation, digests[index]));
+    } else if (key.inode_id == InodeId{attributes.inode_id()} &&
+               attributes.link_count() > 0) {
+      result.set_is_inode_leased(
+          term.coherence.lease_key(generation, digests[index]));
+      if (!result.is_inode_leased() && request.has_get_inode() &&
+          S_ISDIR(attributes.mode())) {
+        COUNT_EVENT("metadata_server.hot_directory_read");
+        result.set_is_entry_leased(term.coherence.lease_key(
+            generation, {key.inode_id, kPermissionKeyName}));
+      }
+    }
+  }
+}
+
+metadata::QueryOutcome run_query(LeaderTerm& term,
+                                 const proto::Query& request) {
+  if (is_open_refused(term, request)) {
+    COUNT_EVENT("metadata_server.open_refused");
+    return {.result = make_error(ErrorCode::kStaleInode,
+                                 "inode_id={} is being reclaimed",
+                                 request.get_inode().inode_id()),
+            .read_keys = {{InodeId{request.get_inode().inode_id()}}}};
+  }
+  metadata::QueryOutcome outcome = term.state.run_query(request);
+  record_query_outcome(term, request, outcome,
+                       compute_digests(outcome.read_keys));
+  return outcome;
+}
+
+// Returns the inode whose write lease another member would have to hand over.
+std::optional<InodeId> find_contended_inode(const LeaderTerm& term,
+                                            const proto::Mutation& request) {
+  InodeId inode_id{};
+  if (request.has_acquire_write_lease()) {
+    inode_id = InodeId{request.acquire_write_lease().inode_id()};
+  } else if (request.set_attributes().has_size()) {
+    inode_id = InodeId{request.set_attributes().inode_id()};
+  } else {
+    return std::nullopt;
+  }
+  const std::optional<metadata::WriteLease> lease =
+      term.state.find_write_lease(inode_id);
+  if (lease.has_value() &&
+      lease->generation == Generation{request.generation()}) {
+    return std::nullopt;
+  }
+  return inode_id;
+}
+
+// Also after `deadline`, a request waits for up to kMaxOvertakingDelay while
+// its proposal would take the lease before the head of the queue.
+Task<void> wait_for_write_lease(LeaderTerm& term, Generation generation,
+                                InodeId inode_id, TimePoint deadline) {
+  constexpr Duration kMaxOvertakingDelay = kMaxServerWait / 2;
+  const TimePoint final_deadline = deadline + kMaxOvertakingDelay;
+  while (term.is_active() && term.runtime.get_time() < final_deadline) {
+    const std::optional<metadata::WriteLease> lease =
+        term.state.find_write_lease(inode_id);
+    if (lease.has_value() ? lease->generation == generation
+                          : term.lease_queue.is_first(inode_id, generation)) {
+      break;
+    }
+    const bool is_overdue = term.runtime.get_time() >= deadline;
+    if (is_overdue && lease.has_value() &&
+        !term.proposer.has_pending_release(inode_id)) {
+      break;
+    }
+    term.advance_handover(inode_id);
+    co_await term.write_lease_changed.wait_for_key(
+        inode_id, is_overdue ? final_deadline : deadline);
+  }
+}
+
+Task<Result<AppliedCommand>> execute_mutation(
+    LeaderTerm& term, const AdmissionControl::Ticket& ticket,
+    proto::Mutation& request) {
+  const AdmissionControl::ProposalPermit permit =
+      co_await term.admission.acquire_permit(ticket);
+  CO_RETURN_IF_ERROR(check_lease(term, Generation{request.generation()}));
+  send_early_recalls(term, request);
+  proto::Command command;
+  *command.mutable_mutation() = std::move(request);
+  co_return co_await term.proposer.execute_command(std::move(command));
+}
+
+// Proposes the mutation even if the wait timed out: an earlier copy of its
+// sequence may have been applied, so only the state machine can refuse it.
+Task<Result<AppliedCommand>> execute_queued_mutation(
+    LeaderTerm& term, const AdmissionControl::Ticket& ticket,
+    proto::Mutation& request, InodeId inode_id, TimePoint deadline) {
+  const Generation generation{request.generation()};
+  term.lease_queue.add_request(inode_id, generation);
+  co_await wait_for_write_lease(term, generation, inode_id, deadline);
+  Result<AppliedCommand> applied =
+      co_await execute_mutation(term, ticket, request);
+  const bool will_retry =
+      !applied.has_error() &&
+      applied.get_value().result.has_error(ErrorCode::kWouldBlock);
+  term.lease_queue.remove_request(inode_id, generation, will_retry,
+                                  term.runtime.get_time());
+  term.write_lease_changed.notify_key(inode_id);
+  co_return applied;
+}
+
+bool excludes_all_luns(const LeaderTerm& term,
+                       const proto::AcquireGrant& request) {
+  const auto& excluded_ids = request.excluded_lun_ids();
+  if (excluded_ids.empty()) return false;
+  const absl::flat_hash_set<uint32_t> lun_ids(excluded_ids.begin(),
+                                              excluded_ids.end());
+  for (const auto& [lun_id, lun] : term.state.get_state()->luns.get_rows()) {
+    if (!lun_ids.contains(to_integer(lun_id))) return false;
+  }
+  return true;
+}
+
+// Delays a kWouldBlock until a new attempt is worthwhile, or replaces it with
+// kNoSpace. The state machine has recorded the refusal of the sequence, so
+// neither answer can contradict a retry.
+Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
+                                 bool is_cut_off, AppliedCommand& applied,
+                                 TimePoint deadline) {
+  if (!applied.result.has_error(ErrorCode::kWouldBlock)) {
+    term.space.end_shortage(generation);
+    co_return;
+  }
+  if (applied.is_retry) co_return;
+  // No recall helps it, and other members must not wait for its turn.
+  if (is_cut_off && !term.space.has_no_free_bytes()) {
+    term.space.end_shortage(generation);
+    co_await term.runtime.sleep_for(GrantScheduler::kCutOffRetryInterval);
+    co_return;
+  }
+  const bool is_full = co_await term.space.wait_until_full(
+      generation, applied.log_index, deadline);
+  if (is_full) {
+    COUNT_EVENT("metadata_server.array_full");
+    applied.result = make_error(
+        ErrorCode::kNoSpace, "no arena has free space, and none can be freed");
+  }
+}
+
+}  // namespace
+
+bool needs_confirmation(const LeaderTerm& term, const proto::Query& request) {
+  return !request.has_cache_lease() ||
+         !term.sessions.is_current(Generation{request.generation()},
+                                   request.session_id());
+}
+
+bool is_open_refused(const LeaderTerm& term, const proto::Query& request) {
+  return request.get_inode().is_open() &&
+         term.reclaim.is_open_refused(InodeId{request.get_inode().inode_id()});
+}
+
+void record_query_outcome(LeaderTerm& term, const proto::Query& request,
+                          metadata::QueryOutcome& outcome,
+                          std::span<const KeyDigest> digests) {
+  if (outcome.result.has_error()) return;
+  const Generation generation{request.generation()};
+  proto::QueryResult& result = outcome.result.get_value();
+  const bool is_session_current =
+      use_session(term, generation, request.session_id());
+  if (result.has_attributes()) {
+    term.sessions.reveal_inode(generation,
+                               InodeId{result.attributes().inode_id()});
+  }
+  if (result.usage().has_unlinked_bytes()) {
+    describe_quota_reclaim(term, request, *result.mutable_usage());
+  }
+  if (is_session_current) {
+    lease_result(term, request, outcome.read_keys, digests, result);
+  }
+}
+
+Response make_query_response(metadata::QueryOutcome outcome) {
+  proto::MetadataResponse response;
+  ASSIGN_OR_RETURN(*response.mutable_query_result(), std::move(outcome.result));
+  return response;
+}
+
+Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
+  const Generation generation{request.generation()};
+  CO_RETURN_IF_ERROR(check_lease(term, generation));
+  CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
+                      term.admission.admit_request(generation));
+  if (needs_confirmation(term, request) ||
+      term.coherence.get_barrier({}) != nullptr) {
+    CO_RETURN_IF_ERROR(co_await wait_until_readable(term));
+  }
+  if (request.test_lock().cancel_waits()) {
+    term.lock_waits.cancel_waits(generation, request.test_lock().lock());
+    term.lock_released.notify_key(
+        InodeId{request.test_lock().lock().inode_id()});
+  } else if (request.test_lock().wait()) {
+    CO_RETURN_IF_ERROR(
+        co_await wait_for_lock(term, generation, request.test_lock().lock(),
+                               term.runtime.get_time() + kMaxServerWait));
+  }
+  metadata::QueryOutcome outcome = run_query(term, request);
+  if (BarrierPointer barrier = term.coherence.get_barrier(outcome.read_keys)) {
+    CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(std::move(barrier)));
+  }
+  CO_RETURN_IF_ERROR(co_await term.watermark_waits.wait_for_inherited_keys(
+      compute_digests(outcome.read_keys), request.has_test_lock()));
+  if (!outcome.result.has_error()) {
+    prefetch_keys(term, generation, request.session_id(),
+                  request.prefetched_keys(),
+                  *outcome.result.get_value().mutable_prefetched_keys());
+  }
+  co_return make_query_response(std::move(outcome));
+}
+
+Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
+  const Generation generation{request.generation()};
+  const PendingUpdate update = begin_cache_update(term, request);
+  CO_RETURN_IF_ERROR(check_lease(term, generation));
+  CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
+                      term.admission.admit_request(generation));
+  const TimePoint deadline = term.runtime.get_time() + kMaxServerWait;
+  if (request.has_acquire_grant())
+    co_await term.space.wait_for_turn(generation);
+  const bool needs_space =
+      request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
+  const bool is_cut_off = needs_space && term.is_active() &&
+                          excludes_all_luns(term, request.acquire_grant());
+  co_await wait_for_earlier_writes(term, request);
+  std::vector<InodeId> entering_ids = list_entering_inodes(term, request);
+  const std::optional<InodeId> inode_id = find_contended_inode(term, request);
+  Task<Result<AppliedCommand>> execution =
+      inode_id.has_value()
+          ? execute_queued_mutation(term, ticket, request, *inode_id, deadline)
+          : execute_mutation(term, ticket, request);
+  CO_ASSIGN_OR_RETURN(AppliedCommand applied, co_await execution);
+  if (needs_space) {
+    co_await resolve_grant_refusal(term, generation, is_cut_off, applied,
+                                   deadline);
+  }
+  if (!entering_ids.empty() && !applied.result.has_error())
+    co_await renew_allowances(term, std::move(entering_ids));
+  CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
+  complete_cache_update(term, update, applied.result);
+  co_return std::move(applied.result);
+}
+
+}  // namespace arenafs::metadata_server

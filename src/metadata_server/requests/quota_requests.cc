@@ -1,0 +1,31 @@
+#include "metadata/quotas.h"
+#include "metadata_server/requests/requests.h"
+
+namespace arenafs::metadata_server {
+
+Task<Response> serve_quota_request(LeaderTerm& term,
+                                   const proto::QuotaRequest& request) {
+  if (request.has_set()) {
+    proto::Command command;
+    *command.mutable_set_quota() = request.set();
+    CO_ASSIGN_OR_RETURN(
+        AppliedCommand applied,
+        co_await term.proposer.execute_command(std::move(command)));
+    CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
+    co_return std::move(applied.result);
+  }
+  CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  const metadata::State& state = *term.state.get_state();
+  proto::MetadataResponse response;
+  if (request.has_list_after_inode_id()) {
+    *response.mutable_quotas() =
+        metadata::list_quotas(state, InodeId{request.list_after_inode_id()});
+  } else {
+    CO_ASSIGN_OR_RETURN(*response.mutable_quotas(),
+                        metadata::list_covering_quotas(
+                            state, InodeId{request.show_inode_id()}));
+  }
+  co_return std::move(response);
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,243 @@
+#include "raft/core/leadership.h"
+
+#include "base/counter.h"
+
+namespace arenafs::raft {
+namespace {
+
+// A member whose log is this close to the commit index has caught up.
+constexpr uint64_t kMaxLagEntryCount = 16384;
+
+uint64_t append_empty_entry(CoreState& state) {
+  state.log.append_entry(state.term, "");
+  return state.log.get_last().index;
+}
+
+// The first leader of a group records the founding configuration.
+uint64_t append_first_entry(CoreState& state) {
+  if (state.configurations.get_latest_index() != 0) {
+    return append_empty_entry(state);
+  }
+  state.append_configuration(state.get_configuration());
+  return state.log.get_last().index;
+}
+
+}  // namespace
+
+Leadership::Leadership(CoreState& state, const Votes& quorum)
+    : state_(state),
+      first_index_(append_first_entry(state)),
+      followers_(state, quorum),
+      committer_(state, followers_),
+      commit_time_(state.now) {
+  ++state_.activity_id;
+}
+
+Duration Leadership::get_quorum_silence() const {
+  if (state_.voter_count == 1) return {};
+  return state_.now -
+         followers_.get_quorum_value(state_.get_majority(),
+                                     &Followers::Progress::contact_time);
+}
+
+bool Leadership::must_step_down() const {
+  // Nothing is replicated before the first entry is durable.
+  const bool cannot_start =
+      state_.voter_count > 1 && state_.log.get_durable_index() < first_index_ &&
+      state_.now - commit_time_ >= 3 * state_.timing.stall_timeout;
+  return cannot_start ||
+         get_quorum_silence() >= state_.timing.election_timeout * 3 / 2;
+}
+
+bool Leadership::is_healthy() const {
+  return !state_.unverified_position &&
+         get_quorum_silence() <= state_.timing.election_timeout / 2 &&
+         followers_.get_confirmed_round() >= resume_round_ &&
+         state_.now - commit_time_ < state_.timing.stall_timeout;
+}
+
+Result<LogPosition> Leadership::append_command(std::string command) {
+  if (transfer_) {
+    return make_error(ErrorCode::kNotLeader,
+                      "the leadership of term={} is being transferred",
+                      state_.term);
+  }
+  state_.log.append_entry(state_.term, std::move(command));
+  return state_.log.get_last();
+}
+
+bool Leadership::is_transfer_candidate(size_t member_index) const {
+  const Followers::Progress& progress = followers_.get_progress(member_index);
+  return member_index != state_.self_index && state_.is_voter(member_index) &&
+         !progress.is_recovering && progress.is_reachable &&
+         !progress.is_disk_stalled && !progress.is_apply_lagging &&
+         state_.now - progress.contact_time <=
+             state_.timing.election_timeout / 2;
+}
+
+Result<void> Leadership::begin_transfer(std::optional<size_t> target_index) {
+  if (transfer_ && target_index.value_or(transfer_->target_index) ==
+                       transfer_->target_index) {
+    return {};
+  }
+  std::optional<size_t> best_index;
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
+    if (index == target_index.value_or(index) && is_transfer_candidate(index) &&
+        (!best_index || followers_.get_progress(index).match_index >
+                            followers_.get_progress(*best_index).match_index)) {
+      best_index = index;
+    }
+  }
+  if (!best_index) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no active follower can take over from term={}",
+                      state_.term);
+  }
+  COUNT_EVENT("raft.transfer_started");
+  transfer_ = {*best_index, state_.now + state_.timing.election_timeout};
+  return {};
+}
+
+uint64_t Leadership::get_configuration_index() const {
+  return std::max(first_index_, state_.configurations.get_latest_index());
+}
+
+bool Leadership::is_configuration_stable() const {
+  return !state_.get_configuration().is_transitional() &&
+         state_.commit_index >= get_configuration_index();
+}
+
+// The active witnesses can fail before one has stored the transition, which
+// then ends only after they are replaced.
+bool Leadership::can_amend_transition(const Configuration& successor) const {
+  const Configuration& configuration = state_.get_configuration();
+  return is_witness_transition(configuration) &&
+         state_.commit_index >= get_configuration_index() &&
+         std::ranges::equal(configuration.replicas(), successor.replicas(),
+                            [](const auto& left, const auto& right) {
+                              return left.SerializeAsString() ==
+                                     right.SerializeAsString();
+                            });
+}
+
+std::string Leadership::get_member_problem(size_t member_index) const {
+  if (member_index == state_.self_index) return "";
+  const Followers::Progress& progress = followers_.get_progress(member_index);
+  if (!progress.is_reachable ||
+      state_.now - progress.contact_time > state_.timing.election_timeout / 2) {
+    return "it does not answer the leader";
+  }
+  if (progress.is_disk_stalled) return "its log disk is full or stalled";
+  if (progress.is_recovering || progress.match_index < first_index_ ||
+      progress.match_index + kMaxLagEntryCount < state_.commit_index) {
+    return fmt::format("it is catching up: index={} of {}",
+                       progress.match_index, state_.commit_index);
+  }
+  return progress.is_apply_lagging ? "it is still applying its log" : "";
+}
+
+Result<void> Leadership::check_successor(const Configuration& successor) const {
+  size_t changed_count = 0;
+  size_t healthy_count = 0;
+  std::string problems;
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
+    if (is_voter(successor, index) != state_.is_voter(index)) ++changed_count;
+    if (!is_voter(successor, index)) continue;
+    const std::string& name = successor.replicas(index).name();
+    CHECK(find_member(state_.get_configuration(), name) == index);
+    const std::string problem = get_member_problem(index);
+    if (problem.empty()) {
+      ++healthy_count;
+    } else if (!state_.is_voter(index)) {
+      return make_error(ErrorCode::kBusy, "{} cannot vote yet: {}", name,
+                        problem);
+    } else {
+      problems += fmt::format("; {}: {}", name, problem);
+    }
+  }
+  CHECK(changed_count <= 1 && is_voter(successor, state_.self_index));
+  if (2 * healthy_count > count_voters(successor)) return {};
+  return make_error(ErrorCode::kWouldBlock,
+                    "only {} of the resulting {} voters would be available{}",
+                    healthy_count, count_voters(successor), problems);
+}
+
+Result<void> Leadership::change_configuration(Configuration successor) {
+  if (transfer_ ||
+      !(is_configuration_stable() || can_amend_transition(successor)) ||
+      successor.version() != state_.get_configuration().version()) {
+    return Error{ErrorCode::kBusy,
+                 "another change of the replicas or the leader is in progress"};
+  }
+  RETURN_IF_ERROR(check_successor(successor));
+  COUNT_EVENT("raft.configuration_changed");
+  successor.set_version(successor.version() + 1);
+  successor.set_is_transitional(true);
+  append_configuration(successor);
+  return {};
+}
+
+void Leadership::append_configuration(const Configuration& configuration) {
+  state_.append_configuration(configuration);
+  followers_.update_members();
+}
+
+void Leadership::advance_state() {
+  const uint64_t old_commit_index = state_.commit_index;
+  followers_.update_progress();
+  committer_.advance_state();
+  if (state_.commit_index > old_commit_index ||
+      state_.commit_index == state_.log.get_last().index) {
+    commit_time_ = state_.now;
+  }
+  // A candidate with the earlier configuration reads no joining witness, so a
+  // raise counts on one only after an active witness has stored the change.
+  if (state_.get_configuration().is_transitional() && !transfer_ &&
+      std::min(state_.commit_index, committer_.get_raised_index()) >=
+          get_configuration_index()) {
+    append_configuration(complete_transition(state_.get_configuration()));
+  }
+  handle_stalled_disk();
+  advance_transfer();
+  followers_.send_requests();
+}
+
+TimePoint Leadership::get_next_deadline() const {
+  return std::min(followers_.get_next_deadline(),
+                  committer_.get_next_deadline());
+}
+
+// An entry that commits without this disk proves that the others can elect a
+// leader. The delay after it excludes disks that all resume together.
+void Leadership::handle_stalled_disk() {
+  if (!state_.is_disk_stalled() || transfer_) {
+    probe_index_ = 0;
+    handover_time_ = kNoDeadline;
+  } else if (probe_index_ == 0) {
+    COUNT_EVENT("raft.leader_disk_stalled");
+    probe_index_ = append_empty_entry(state_);
+  } else if (state_.commit_index >= probe_index_) {
+    handover_time_ = std::min(
+        handover_time_, state_.now + 2 * state_.timing.heartbeat_interval);
+    if (state_.now >= handover_time_ &&
+        !begin_transfer(std::nullopt).has_error()) {
+      COUNT_EVENT("raft.stalled_leader_handed_over");
+    }
+  }
+}
+
+void Leadership::advance_transfer() {
+  if (!transfer_) return;
+  if (state_.now >= transfer_->deadline ||
+      !followers_.get_progress(transfer_->target_index).is_reachable) {
+    COUNT_EVENT("raft.transfer_timed_out");
+    transfer_.reset();
+  } else if (!transfer_->is_campaign_requested &&
+             followers_.get_progress(transfer_->target_index).match_index ==
+                 state_.log.get_last().index) {
+    transfer_->is_campaign_requested = true;
+    followers_.request_campaign(transfer_->target_index);
+  }
+}
+
+}  // namespace arenafs::raft

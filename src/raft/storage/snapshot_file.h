@@ -1,0 +1,50 @@
+// A snapshot file is a sequence of SnapshotChunk records. The last has no data.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "raft/core/messages.h"
+#include "raft/storage/directory.h"
+
+namespace arenafs::raft {
+
+class SnapshotFileWriter {
+ public:
+  // Writes to `temporary_name` until the file is published.
+  SnapshotFileWriter(Directory& directory, std::string temporary_name)
+      : directory_(directory), temporary_name_(std::move(temporary_name)) {}
+
+  // The file is durable after the chunk without data.
+  Task<Result<void>> write_chunk(const wire::SnapshotChunk& chunk);
+  // Durably replaces the directory's snapshot.
+  Task<Result<void>> publish_file();
+  Task<Result<void>> remove_file();
+  uint64_t get_size() const { return size_; }
+
+ private:
+  Directory& directory_;
+  std::string temporary_name_;
+  std::unique_ptr<File> file_;
+  uint64_t size_ = 0;
+  uint64_t synced_size_ = 0;
+};
+
+// Reads the snapshot that the directory holds at the first call, even if it is
+// replaced afterwards.
+class SnapshotFileReader {
+ public:
+  explicit SnapshotFileReader(Directory& directory) : directory_(directory) {}
+
+  // kNotFound if there is no snapshot, and kChecksumMismatch if it is damaged.
+  Task<Result<void>> read_chunk(wire::SnapshotChunk& chunk);
+  uint64_t get_offset() const { return offset_; }
+
+ private:
+  Directory& directory_;
+  std::unique_ptr<File> file_;
+  uint64_t offset_ = 0;
+  LogPosition position_;
+};
+
+}  // namespace arenafs::raft
