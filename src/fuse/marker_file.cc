@@ -129,7 +129,7 @@ struct MarkerFile::Attempt {
   std::counting_semaphore<> writebacks{0};
 };
 
-Task<bool> MarkerFile::mark_dirty(std::string path) {
+Task<bool> MarkerFile::mark_dirty(std::string path, Duration timeout) {
   const auto attempt = std::make_shared<Attempt>();
   const auto run_attempt = [attempt, previous = attempt_, path] {
     // The close of the previous descriptors would clean the inode.
@@ -149,7 +149,7 @@ Task<bool> MarkerFile::mark_dirty(std::string path) {
   has_appended_ = false;
   is_marking_ = true;
   const auto wait_for_size = [&] {
-    attempt->wait_for_step(Step::kSizeLowered);
+    attempt->wait_for_step(Step::kSizeLowered, timeout);
   };
   co_await runtime_.run_blocking(wait_for_size);
   is_marking_ = false;

@@ -32,8 +32,9 @@ class MarkerFile {
 
   // Makes the kernel send a SETATTR at the next writeback of the mount, or when
   // a descriptor of the file is closed. `path` must lead to the file. Returns
-  // false on failure. Calls must not overlap.
-  Task<bool> mark_dirty(std::string path);
+  // false on failure, or if step 4 has not ended within `timeout`. Calls must
+  // not overlap.
+  Task<bool> mark_dirty(std::string path, Duration timeout);
   // Makes syncfs(2) return `error_number`, once for each descriptor.
   Task<void> record_error(std::string path, int error_number);
 

@@ -56,6 +56,9 @@ class SyncBarrier {
   // The marker that is dirty, or will be next.
   size_t current_index_ = 0;
   bool is_dirty_ = false;
+  // True after the first successful mark, which shows that the kernel allows
+  // it.
+  bool is_probed_ = false;
   bool is_own_sync_running_ = false;
   // The next writeback of a marker records it, unless it is zero.
   int pending_error_number_ = 0;
