@@ -161,8 +161,7 @@ Result<void> check_attestation(MaintenanceClient& client, const Target& target,
   if (attachment.has_error()) {
     silent_addresses.insert(address);
   } else if (attachment.get_value().is_attached() &&
-             (attachment.get_value().server_name().empty() ||
-              attachment.get_value().server_name() == name)) {
+             attachment.get_value().server_name() == name) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is not off: it answers at {} and has attached LUN {}",
                       name, address, target.lun_id);

@@ -173,14 +173,14 @@ void Membership::update_epoch_expiry(const proto::Renewed& renewed,
                                      TimePoint send_time) {
   const Duration epoch_lease(renewed.epoch_lease_ns());
   const TimePoint expiry = send_time + epoch_lease + kEpochExpiryMargin;
-  if (renewed.has_epoch_lease_ns() && epoch_lease == 0s) {
+  if (epoch_lease == 0s) {
     epoch_expiry_ = std::min(epoch_expiry_, expiry);
     return;
   }
   if (has_epoch_lapsed() && epoch_expiry_ != TimePoint::min())
     epoch_resume_time_ = runtime_.get_time();
   previous_epoch_lapse_time_ = get_epoch_lapse_time();
-  epoch_expiry_ = renewed.has_epoch_lease_ns() ? expiry : kNoDeadline;
+  epoch_expiry_ = expiry;
 }
 
 Task<Result<TimePoint>> Membership::renew() {

@@ -13,7 +13,7 @@
 
 namespace arenafs::metadata {
 
-// A row's get_fields() are followed by those that versions 4 and 5 of the
+// A row's get_fields() are followed by those that versions 4 to 6 of the
 // snapshot have added. A row of an earlier version leaves them at their
 // defaults.
 template <typename Row>
@@ -29,6 +29,15 @@ template <typename Row>
 constexpr auto get_version_5_fields() {
   if constexpr (requires { Row::get_version_5_fields(); }) {
     return Row::get_version_5_fields();
+  } else {
+    return std::tuple();
+  }
+}
+
+template <typename Row>
+constexpr auto get_version_6_fields() {
+  if constexpr (requires { Row::get_version_6_fields(); }) {
+    return Row::get_version_6_fields();
   } else {
     return std::tuple();
   }
@@ -52,7 +61,8 @@ class RowEncoder {
       std::apply(
           [&](auto... fields) { (encode_value(value.*fields), ...); },
           std::tuple_cat(Value::get_fields(), get_version_4_fields<Value>(),
-                         get_version_5_fields<Value>()));
+                         get_version_5_fields<Value>(),
+                         get_version_6_fields<Value>()));
     }
   }
 
@@ -95,7 +105,9 @@ class RowDecoder {
              (chunk_.version() < 4 ||
               std::apply(decode_fields, get_version_4_fields<Value>())) &&
              (chunk_.version() < 5 ||
-              std::apply(decode_fields, get_version_5_fields<Value>()));
+              std::apply(decode_fields, get_version_5_fields<Value>())) &&
+             (chunk_.version() < 6 ||
+              std::apply(decode_fields, get_version_6_fields<Value>()));
     }
   }
 

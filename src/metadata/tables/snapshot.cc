@@ -13,10 +13,11 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 5;
+constexpr uint32_t kSnapshotVersion = 6;
 constexpr uint32_t kMinSnapshotVersion = 3;
-// Versions 3 and 4 have only these first tables of for_each_table().
+// Earlier versions have only these first tables of for_each_table().
 constexpr size_t kVersion4TableCount = 24;
+constexpr size_t kVersion5TableCount = 26;
 // A chunk ends with the row that reaches this size. The digest depends on it.
 constexpr size_t kChunkSize = 512 * kKiB;
 
@@ -172,10 +173,13 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
         parsed.version(), kMinSnapshotVersion, kSnapshotVersion));
   }
   // The globals and the checksum follow the tables.
-  const size_t skipped_count =
-      parsed.version() < 5 && parsed.table_index() >= kVersion4TableCount
-          ? progress.loaders.size() - 2 - kVersion4TableCount
-          : 0;
+  const size_t current_table_count = progress.loaders.size() - 2;
+  size_t stored_table_count = current_table_count;
+  if (parsed.version() < 6) stored_table_count = kVersion5TableCount;
+  if (parsed.version() < 5) stored_table_count = kVersion4TableCount;
+  const size_t skipped_count = parsed.table_index() >= stored_table_count
+                                   ? current_table_count - stored_table_count
+                                   : 0;
   const size_t table_index = parsed.table_index() + skipped_count;
   RowDecoder decoder(parsed);
   RowInstaller install_rows;
@@ -192,7 +196,7 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
         table_index == progress.table_count ||
         table_index + 1 == progress.table_count ||
         (table_index - skipped_count == progress.table_count &&
-         progress.table_count == kVersion4TableCount);
+         progress.table_count == stored_table_count);
     if (prefix_checksum != progress.checksum || !is_expected_table ||
         version != progress.version || !install_rows || !install_rows()) {
       return make_error(ErrorCode::kChecksumMismatch,

@@ -1,4 +1,4 @@
-"""Three of 30 mounts that are silent together are fenced, because the mass-expiry delay also counts the
+"""Three of 30 mounts that are silent together are fenced, because the threshold also counts the
 scrubber.
 """
 
