@@ -58,7 +58,7 @@ void Ownership::compare_record(const proto::LunOwner& owner) {
       owner.server_address() == own_record_.server_address() &&
       (owner.is_released() || !has_other_host_);
   // Only acquire() makes a foreign LUN this server's.
-  has_other_owner_ |= !is_recorded_ && (was_recorded || !is_predecessor);
+  is_owned_elsewhere_ |= !is_recorded_ && (was_recorded || !is_predecessor);
   // A copy of this machine that still runs looks like an earlier boot.
   needs_takeover_delay_ |= succession != Succession::kSameLock;
 }
@@ -93,7 +93,7 @@ bool Ownership::has_unchecked_pause() const {
 Result<void> Ownership::check_held() const {
   if (!abandonment_reason_.empty())
     return Error{ErrorCode::kUnavailable, abandonment_reason_};
-  if (has_other_owner_) {
+  if (is_owned_elsewhere_) {
     COUNT_EVENT("block.foreign_lun_refused");
     return Error{ErrorCode::kUnavailable,
                  "the LUN belongs to another block server"};
@@ -156,7 +156,7 @@ Task<void> Ownership::confirm(TimePoint start_time) {
 }
 
 Task<Result<void>> Ownership::record_release() {
-  if (has_other_owner_ || has_unchecked_pause() || needs_confirmation())
+  if (is_owned_elsewhere_ || has_unchecked_pause() || needs_confirmation())
     co_return {};
   own_record_.set_is_released(true);
   co_return co_await write_record();
@@ -165,16 +165,16 @@ Task<Result<void>> Ownership::record_release() {
 Task<Result<void>> Ownership::acquire() {
   if (!abandonment_reason_.empty())
     co_return Error{ErrorCode::kUnavailable, abandonment_reason_};
-  if (is_recorded_ && !has_other_owner_) co_return {};
+  if (is_recorded_ && !is_owned_elsewhere_) co_return {};
   const TimePoint start_time = runtime_.get_time();
   CO_RETURN_IF_ERROR(co_await write_record());
   is_recorded_ = true;
   confirmation_time_ = std::max(confirmation_time_, start_time);
-  if (has_other_owner_ || needs_takeover_delay_) {
+  if (is_owned_elsewhere_ || needs_takeover_delay_) {
     COUNT_EVENT("block.lun_taken_over");
     co_await runtime_.sleep_for(kTakeoverDelay);
     needs_takeover_delay_ = false;
-    has_other_owner_ = !is_recorded_;
+    is_owned_elsewhere_ = !is_recorded_;
   }
   co_return {};
 }

@@ -28,9 +28,11 @@ class Ownership {
 
   const proto::ServerHost& get_host() const { return own_record_.host(); }
   // Whether the record named another server when it was last read.
-  bool has_other_owner() const { return has_other_owner_; }
+  bool is_owned_elsewhere() const { return is_owned_elsewhere_; }
   // Also true if another host has released the LUN.
-  bool has_other_owner() const { return has_other_owner_ || has_other_host_; }
+  bool has_other_owner() const {
+    return is_owned_elsewhere_ || has_other_host_;
+  }
   // Whether it has named this server, in this boot of its machine.
   bool is_recorded() const { return is_recorded_; }
   // Whether no earlier boot of this machine can still write: the host excludes
@@ -83,7 +85,7 @@ class Ownership {
   RecordFile& file_;
   Condition changed_;
   bool is_recorded_ = false;
-  bool has_other_owner_ = false;
+  bool is_owned_elsewhere_ = false;
   bool has_other_host_ = false;
   bool is_released_ = false;
   bool excludes_other_boots_ = false;

@@ -222,7 +222,7 @@ void StoreFollower::close_lun() {
 
 Task<void> StoreFollower::run_watcher() {
   while (!is_stopping_) {
-    if (reserved_area_.get_ownership().has_other_owner())
+    if (reserved_area_.get_ownership().is_owned_elsewhere())
       co_await close_lun_for_owner();
     Task<Result<void>> step = is_registered_ ? watch_changes() : register_lun();
     const Result<void> result = co_await step;
@@ -267,7 +267,7 @@ Task<Result<void>> StoreFollower::check_same_store(TimePoint deadline) {
 
 Task<Result<void>> StoreFollower::register_lun() {
   // A restored store accepts the first server that registers an adopted LUN.
-  if (reserved_area_.get_ownership().has_other_owner() && !is_move_target_ &&
+  if (reserved_area_.get_ownership().is_owned_elsewhere() && !is_move_target_ &&
       get_base_index() > 0 &&
       reserved_area_.get_highest_seen_index() == get_base_index()) {
     co_return Error{ErrorCode::kFailedPrecondition,
@@ -347,7 +347,8 @@ Task<void> StoreFollower::run_owner_checker() {
   Ownership& ownership = reserved_area_.get_ownership();
   while (true) {
     co_await ownership.wait_for_read();
-    if (is_open_ && ownership.has_other_owner()) co_await close_lun_for_owner();
+    if (is_open_ && ownership.is_owned_elsewhere())
+      co_await close_lun_for_owner();
     if (!is_registered_ || !ownership.is_record_invalid()) continue;
     // Without `after_index`, the incarnation is checked by a linearizable read.
     proto::MetadataRequest request;

@@ -93,7 +93,7 @@ size_t LunWatermarkStore::start_writes(size_t max_lun_count) {
     if (lun_count == max_lun_count) break;
     ReservedArea& area = lun.get_reserved_area();
     area.raise_watermark(received_watermark_);
-    if (!area.get_ownership().has_other_owner() && !area.has_write_error()) {
+    if (!area.get_ownership().is_owned_elsewhere() && !area.has_write_error()) {
       ++lun_count;
     }
   }
@@ -116,7 +116,7 @@ bool LunWatermarkStore::is_durable(const Watermark& watermark) const {
   bool has_pending_copy = false;
   for (auto& [lun_id, lun] : luns_) {
     ReservedArea& area = lun.get_reserved_area();
-    if (area.get_ownership().has_other_owner()) continue;
+    if (area.get_ownership().is_owned_elsewhere()) continue;
     if (covers_watermark(area.get_durable_watermark(), watermark)) {
       ++copy_count;
     } else if (!area.has_write_error()) {

@@ -42,7 +42,7 @@ Task<Result<void>> ReservedArea::open(std::string volume_id) {
       const HostIdentity host,
       co_await runtime_.identify_host(server_address_, config_.path));
   co_await ownership_.open(get_label().uuid(), host);
-  if (ownership_.has_other_owner()) co_return {};
+  if (ownership_.is_owned_elsewhere()) co_return {};
   // The previous process may have left this copy in the page cache only. A torn
   // write of identical bytes does no harm.
   const Result<void> written = co_await write_progress(durable_progress_);
@@ -56,7 +56,7 @@ Task<Result<void>> ReservedArea::open(std::string volume_id) {
 }
 
 Task<Result<void>> ReservedArea::acquire_ownership() {
-  needs_reload_ |= ownership_.has_other_owner();
+  needs_reload_ |= ownership_.is_owned_elsewhere();
   const bool has_stale_pages = needs_reload_ || !ownership_.is_recorded();
   CO_RETURN_IF_ERROR(co_await ownership_.acquire());
   if (has_stale_pages) CO_RETURN_IF_ERROR(co_await file_->drop_cached_pages());
@@ -68,7 +68,7 @@ Task<Result<void>> ReservedArea::acquire_ownership() {
 Task<void> ReservedArea::run_foreign_reader() {
   while (true) {
     co_await ownership_.wait_for_read();
-    if (ownership_.has_other_owner()) std::ignore = co_await read_progress();
+    if (ownership_.is_owned_elsewhere()) std::ignore = co_await read_progress();
   }
 }
 
@@ -94,7 +94,8 @@ Task<Result<void>> ReservedArea::read_progress() {
                          "both copies of the watermark are invalid: {}; {}",
                          even.get_error().message, odd.get_error().message);
   }
-  if ((even.has_error() || odd.has_error()) && !ownership_.has_other_owner()) {
+  if ((even.has_error() || odd.has_error()) &&
+      !ownership_.is_owned_elsewhere()) {
     COUNT_EVENT("block.progress_copy_invalid");
     spdlog::warn("LUN {}: ignoring one copy of the watermark: {}", config_.id,
                  (even.has_error() ? even : odd).get_error().message);
