@@ -14,6 +14,20 @@ struct MetadataServerConfig {
   std::string directory;
 };
 
+// How a LUN's new owner stops the writes of the previous one. See
+// docs/fencing.md.
+enum class FenceMethod { kNone, kProcess, kScsi, kNvme, kAgent };
+
+// Powers off the host of one block server.
+struct FenceAgentConfig {
+  // Empty if the server has no agent.
+  std::string program;
+  // Holds the NAME=VALUE lines for the agent's standard input.
+  std::string options_file;
+  // For each run of `program`.
+  Duration timeout = 60s;
+};
+
 struct LunConfig {
   LunId id{};
   std::string path;
@@ -22,12 +36,14 @@ struct LunConfig {
   uint64_t size = 0;
   // Bypasses the block server's page cache.
   bool direct_io = false;
+  FenceMethod fence = FenceMethod::kNone;
 };
 
 struct BlockServerConfig {
   std::string name;
   std::string address;
   std::vector<LunConfig> luns;
+  FenceAgentConfig fence_agent;
 };
 
 // Members take the two lease durations from the leader's replies.

@@ -5,6 +5,7 @@
 #include <set>
 #include <sstream>
 
+#include "config/fence_config.h"
 #include "config/local_file.h"
 #include "config/table_reader.h"
 #include "config/values.h"
@@ -31,9 +32,11 @@ class ServerReader {
     BlockServerConfig& server = config_.block_servers.emplace_back();
     reader.require_keys({"name", "address", "luns"});
     const std::string host = read_identity(reader, server.name, server.address);
-    for (TableReader& lun_reader :
-         reader.read_tables("luns", {"id", "path", "size", "direct_io"})) {
+    read_fence_agent(reader, server.fence_agent);
+    for (TableReader& lun_reader : reader.read_tables(
+             "luns", {"id", "path", "size", "direct_io", "fence"})) {
       server.luns.push_back(read_lun(lun_reader, host));
+      read_fence_method(lun_reader, server.fence_agent, server.luns.back());
     }
   }
 
@@ -104,8 +107,8 @@ void read_servers(TableReader& root, Config& config) {
   }
   root.check_result("metadata_servers",
                     validate_replica_count(config.metadata_servers.size()));
-  for (TableReader& reader :
-       root.read_tables("block_servers", {"name", "address", "luns"})) {
+  for (TableReader& reader : root.read_tables(
+           "block_servers", {"name", "address", "luns", "fence_agent"})) {
     server_reader.read_block_server(reader);
   }
 }
@@ -192,6 +195,24 @@ std::string quote_string(const std::string& text) {
   return stream.str();
 }
 
+std::string format_lun_entry(const LunConfig& lun) {
+  std::string text = fmt::format("id = {}, path = {}, size = \"{}\"", lun.id,
+                                 quote_string(lun.path), format_size(lun.size));
+  if (lun.direct_io) text += ", direct_io = true";
+  if (lun.fence != FenceMethod::kNone) {
+    text += fmt::format(", fence = \"{}\"", get_fence_method_name(lun.fence));
+  }
+  return fmt::format("  {{ {} }},\n", text);
+}
+
+std::string format_fence_agent(const FenceAgentConfig& agent) {
+  if (agent.program.empty()) return "";
+  return fmt::format(
+      "fence_agent = {{ program = {}, options_file = {}, timeout = \"{}\" }}\n",
+      quote_string(agent.program), quote_string(agent.options_file),
+      format_duration(agent.timeout));
+}
+
 }  // namespace
 
 Result<Config> parse_config(std::string_view text,
@@ -252,12 +273,8 @@ std::string format_config(const Config& config) {
     text +=
         fmt::format("\n[[block_servers]]\nname = {}\naddress = {}\n",
                     quote_string(server.name), quote_string(server.address));
-    text += "luns = [\n";
-    for (const LunConfig& lun : server.luns) {
-      text += fmt::format("  {{ id = {}, path = {}, size = \"{}\"{} }},\n",
-                          lun.id, quote_string(lun.path), format_size(lun.size),
-                          lun.direct_io ? ", direct_io = true" : "");
-    }
+    text += format_fence_agent(server.fence_agent) + "luns = [\n";
+    for (const LunConfig& lun : server.luns) text += format_lun_entry(lun);
     text += "]\n";
   }
   const MonitoringConfig& ports = config.monitoring;

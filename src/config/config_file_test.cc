@@ -65,6 +65,23 @@ TEST(ConfigFileTest, FormattedConfigParsesToTheSameValues) {
       config.key_directory);
 }
 
+TEST(ConfigFileTest, FenceKeysSurviveFormatting) {
+  const std::string text = absl::StrReplaceAll(
+      kText, {{"true", "true, fence = 'agent'"},
+              {"name = \"block-a\"",
+               "name = 'a'\nfence_agent = { program = '/sbin/fence_ipmilan', "
+               "options_file = 'a.options', timeout = '90s' }"}});
+  const std::string formatted_text =
+      format_config(parse_config(text, kPath).get_value());
+  const BlockServerConfig server =
+      parse_config(formatted_text, kPath).get_value().block_servers.at(0);
+  EXPECT_EQ(server.luns.at(0).fence, FenceMethod::kAgent);
+  EXPECT_EQ(server.luns.at(1).fence, FenceMethod::kNone);
+  EXPECT_EQ(server.fence_agent.program, "/sbin/fence_ipmilan");
+  EXPECT_EQ(server.fence_agent.options_file, "/etc/arenafs/a.options");
+  EXPECT_EQ(server.fence_agent.timeout, 90s);
+}
+
 TEST(ConfigFileTest, ErrorsNameFileLineAndKey) {
   const struct {
     const char* original;
@@ -89,6 +106,14 @@ TEST(ConfigFileTest, ErrorsNameFileLineAndKey) {
       {"block-a", "meta", "8: block_servers.name: duplicate name meta"},
       {"host-a:7401", "HOST-A:07400", "9: block_servers.address: duplicate"},
       {"true", "\"yes\"", "10: block_servers.luns.direct_io: expected true"},
+      {"true", "true, fence = 'ipmi'",
+       "10: block_servers.luns.fence: 'ipmi' is not a method"},
+      {"true", "false, fence = 'scsi'",
+       "10: block_servers.luns.fence: 'scsi' requires direct_io"},
+      {"true", "true, fence = 'agent'",
+       "10: block_servers.luns.fence: 'agent' requires the server's"},
+      {"[timers]", "fence_agent = { program = 'a' }\n[timers]",
+       "16: block_servers.fence_agent.options_file: required key"},
       {"1.5G", "1M", "11: block_servers.luns.size: 1MiB must exceed"},
       {"one.lun", "/dev//sdb", "11: block_servers.luns.path: duplicate path"},
       {"id = 2", "id = 1", "15: block_servers.luns.id: duplicate LUN id 1"},

@@ -29,6 +29,7 @@ class TableReader {
   TableReader(Source& source, const toml::table& table, std::string prefix,
               const std::set<std::string>& keys);
 
+  bool has_key(const std::string& key) const { return table_.contains(key); }
   void require_keys(const std::vector<std::string>& keys);
 
   // Each of these leaves `target` unchanged if `key` is absent.
