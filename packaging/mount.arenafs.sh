@@ -16,7 +16,7 @@ get_checksum() {
 
 is_mounted() {
   # Reads the mount table, because stat would block on a paused mount.
-  findmnt --nocanonicalize --types fuse.arenafs --mountpoint "$mount_point" >/dev/null
+  findmnt --nocanonicalize --types fuse.arenafs,fuseblk.arenafs --mountpoint "$mount_point" >/dev/null
 }
 
 # Whether the mount point is, or is an entry of, a directory that an automounter manages.

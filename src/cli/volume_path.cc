@@ -64,7 +64,9 @@ std::optional<Location> find_location(const MountTable& mounts,
     location.remainder.insert(0, "/" + prefix.filename().string());
   }
   location.mount = mounts.at(prefix);
-  if (location.mount.type != "fuse.arenafs") return std::nullopt;
+  if (location.mount.type != "fuse.arenafs" &&
+      location.mount.type != "fuseblk.arenafs")
+    return std::nullopt;
   return location;
 }
 

@@ -18,15 +18,19 @@ thread_local bool is_reply_pending = false;
 
 }  // namespace
 
+uint64_t get_offered_flags(const fuse_init_in& arguments) {
+  const uint64_t high_flags =
+      (arguments.flags & FUSE_INIT_EXT) != 0 ? arguments.flags2 : 0;
+  return high_flags << 32 | arguments.flags;
+}
+
 bool enable_init_flag(uint64_t flag) {
   const BorrowedRequest request;
   fuse_init_in arguments{};
   std::memcpy(&arguments,
               request.get_bytes().subspan(sizeof(fuse_in_header)).data(),
               sizeof(arguments));
-  const uint64_t high_flags =
-      (arguments.flags & FUSE_INIT_EXT) != 0 ? arguments.flags2 : 0;
-  enabled_flags |= flag & (high_flags << 32 | arguments.flags);
+  enabled_flags |= flag & get_offered_flags(arguments);
   is_reply_pending = true;
   return is_init_flag_enabled(flag);
 }

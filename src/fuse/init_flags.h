@@ -1,12 +1,15 @@
 // Negotiates the protocol flags that libfuse 3.14 does not know.
 #pragma once
 
+#include <linux/fuse.h>
 #include <sys/uio.h>
 
 #include <cstdint>
 #include <span>
 
 namespace arenafs::fuse {
+
+uint64_t get_offered_flags(const fuse_init_in& arguments);
 
 // Call it while INIT is processed. `flag` is a FUSE_ constant of linux/fuse.h.
 // Returns whether the kernel offers it.

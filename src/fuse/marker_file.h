@@ -42,12 +42,13 @@ class MarkerFile {
   void handle_request(const fuse_in_header& request);
   // Answers the SETATTR with `request_id`.
   void complete_writeback(uint64_t request_id);
+  // Writes a reply, or a notification if `request_id` is zero.
+  void send_message(uint64_t request_id, int code, ByteSpan body = {},
+                    ByteSpan data = {}) const;
 
   struct Attempt;
 
  private:
-  void send_message(uint64_t request_id, int code, ByteSpan body = {},
-                    ByteSpan data = {}) const;
   void reply_attributes(uint64_t request_id) const;
   fuse_attr get_attributes() const;
   void handle_write(const fuse_in_header& request);

@@ -41,10 +41,10 @@ class Mount {
         file_system_(runtime, client_, config.mount.kernel_cache),
         reader_(runtime.get_event_loop(), file_system_.replies,
                 file_system_.sync_barrier, client_.get_write_budget()),
+        source_(get_mount_source(config.volume_id)),
         flags_(std::move(flags)),
         operation_timeout_(config.timers.operation_timeout) {
     file_system_.needs_shared_mmap = config.mount.shared_mmap;
-    flags_.push_back("fsname=" + get_mount_source(config.volume_id));
   }
 
   Membership& get_membership() { return client_.get_membership(); }
@@ -69,7 +69,7 @@ class Mount {
   Task<Result<void>> serve_requests(const std::string& mount_point) {
     Result<fuse::KernelSession> mounted = fuse::KernelSession();
     const auto mount = [&] {
-      mounted = fuse::mount_session(file_system_, mount_point, flags_);
+      mounted = fuse::mount_session(file_system_, source_, mount_point, flags_);
       if (!mounted.has_error()) start_watchdog(mounted.get_value());
     };
     co_await runtime_.run_blocking(mount);
@@ -78,6 +78,7 @@ class Mount {
                  client_.get_generation());
 
     file_system_.replies.start(fuse_session_fd(session_.get()));
+    runtime_.spawn(file_system_.sync_barrier.probe_kernel());
     const Result<void> served = co_await reader_.read_requests(session_.get());
     spdlog::info("unmounting {}", mount_point);
     co_await write_back_mappings();
@@ -153,7 +154,8 @@ class Mount {
   // Its destruction unmounts, after the pending writes are committed.
   fuse::KernelSession session_;
   fuse::RequestReader reader_;
-  std::vector<std::string> flags_;
+  const std::string source_;
+  const std::vector<std::string> flags_;
   const Duration operation_timeout_;
   // Set when the mount starts to stop.
   TimePoint stop_deadline_ = kNoDeadline;

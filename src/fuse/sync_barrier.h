@@ -13,10 +13,10 @@ namespace arenafs::fuse {
 // Makes syncfs(2) wait for the commit of the accepted writes, and return its
 // error.
 //
-// The kernel sends no request for that call, but waits for the writeback of the
-// dirty inodes. So a MarkerFile is dirty while a write can be uncommitted, and
-// its SETATTR is answered after the commit. That needs CAP_SYS_ADMIN and
-// CAP_DAC_READ_SEARCH. See journal/bug-syncfs-commits-nothing.md.
+// From Linux 6.18 on, the call sends SYNCFS. An older kernel only waits for the
+// writeback of the dirty inodes. There a MarkerFile is dirty while a write can
+// be uncommitted, and its SETATTR is answered after the commit. See
+// journal/syncfs-request.md.
 class SyncBarrier {
  public:
   SyncBarrier(SystemRuntime& runtime, Client& client);
@@ -24,6 +24,8 @@ class SyncBarrier {
   // Returns the `initialize` argument of clone_mount(), which opens the
   // markers. `device` is the session's descriptor of /dev/fuse.
   std::function<void(const MountLocation&)> prepare_markers(int device);
+  // Selects the method. Start it once, when requests are served.
+  Task<void> probe_kernel();
   // Ends the calls on the mount. Requests must still be served.
   Task<void> stop();
 
@@ -36,7 +38,8 @@ class SyncBarrier {
   // program must get. `error_number` is its errno, or zero.
   void begin_own_sync() { is_own_sync_running_ = true; }
   Task<void> end_own_sync(int error_number);
-  // Returns false unless `request` is for a marker. Its arguments follow it.
+  // Returns false unless `request` is SYNCFS or for a marker. Its arguments
+  // follow it.
   bool try_handle_request(const fuse_in_header& request);
 
  private:
@@ -45,7 +48,13 @@ class SyncBarrier {
   static constexpr size_t kErrorIndex = 2;
   using Paths = std::array<std::string, kErrorIndex + 1>;
 
-  Task<void> mark_next_file();
+  enum class Method { kUnknown, kRequest, kMarker, kNone };
+
+  Task<Method> select_method();
+  Task<bool> mark_next_file();
+  // Returns the errno for syncfs(2), or zero.
+  Task<int> commit_writes();
+  Task<void> serve_syncfs(uint64_t request_id, pid_t thread_id);
   Task<void> serve_writeback(size_t index, uint64_t request_id);
 
   SystemRuntime& runtime_;
@@ -56,14 +65,17 @@ class SyncBarrier {
   // The marker that is dirty, or will be next.
   size_t current_index_ = 0;
   bool is_dirty_ = false;
-  // True after the first successful mark, which shows that the kernel allows
-  // it.
-  bool is_probed_ = false;
+  Method method_ = Method::kUnknown;
+  bool has_received_syncfs_ = false;
+  bool is_stopped_ = false;
+  // Until this time, a write waits for `method_`.
+  TimePoint probe_wait_deadline_ = TimePoint::min();
+  Condition method_selected_{runtime_};
   bool is_own_sync_running_ = false;
-  // The next writeback of a marker records it, unless it is zero.
+  // The next commit_writes() returns it, unless it is zero.
   int pending_error_number_ = 0;
   size_t preparing_write_count_ = 0;
-  // mark_next_file() does nothing before this time.
+  // No marker is dirtied before this time.
   TimePoint retry_time_ = TimePoint::min();
   TimePoint next_commit_time_ = TimePoint::min();
   Semaphore call_permits_{runtime_, 1};

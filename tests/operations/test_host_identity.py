@@ -40,7 +40,7 @@ def boot_server():
         (adapter_path / "addr_assign_type").write_text("0\n")
         (adapter_path / "address").write_text("00:00:5e:00:53:01\n")
         # The namespace's copy of a mount would keep its daemon alive after the unmount.
-        script = ("umount --all --lazy --no-canonicalize --types fuse.arenafs; "
+        script = ("umount --all --lazy --no-canonicalize --types fuse.arenafs,fuseblk.arenafs; "
                   f'mount --bind "$1" {BOOT_ID_PATH} && mount --bind "$2" /etc/machine-id && '
                   'mount --bind "$3" /proc/cpuinfo && mount --bind "$4" /sys/class/net && '
                   'shift 4 && exec "$@"')

@@ -2,14 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/mount.h>
 #include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+
+#include "fuse/transport/detached_mount.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -28,15 +28,9 @@ Descriptor open_abort_file(dev_t device) {
   const std::string path = fmt::format("{}/{}", kControlDirectory, name);
   Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
   if (file.get() >= 0) return file;
-  // A container rarely has the file system. This instance has no mount point.
-  const Descriptor context(syscall(SYS_fsopen, "fusectl", FSOPEN_CLOEXEC));
-  if (context.get() < 0 ||
-      syscall(SYS_fsconfig, context.get(), FSCONFIG_CMD_CREATE, nullptr,
-              nullptr, 0) != 0) {
-    return file;
-  }
-  const Descriptor root(
-      syscall(SYS_fsmount, context.get(), FSMOUNT_CLOEXEC, 0));
+  // A container rarely has the file system.
+  const Descriptor root = create_detached_mount("fusectl");
+  if (root.get() < 0) return file;
   return Descriptor(openat(root.get(), name.c_str(), O_WRONLY | O_CLOEXEC));
 }
 

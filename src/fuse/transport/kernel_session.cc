@@ -14,6 +14,8 @@
 #include "fuse/mount_clone.h"
 #include "fuse/operations/operations.h"
 #include "fuse/page_retrieval.h"
+#include "fuse/transport/loop_source.h"
+#include "fuse/transport/protocol_probe.h"
 #include "fuse/transport/request_reader.h"
 
 namespace arenafs::fuse {
@@ -40,6 +42,7 @@ void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->max_read = kMaxTransferSize;
   connection->max_background = kMaxBackgroundRequestCount;
   enable_init_flag(FUSE_SETXATTR_EXT);
+  enable_init_flag(kSyncfsFlag);
   auto& file_system = *static_cast<FileSystem*>(user_data);
   if (!negotiate_direct_io(*connection) && file_system.needs_shared_mmap) {
     file_system.buffered_io.enable_buffering();
@@ -92,21 +95,9 @@ bool may_allow_other_users() {
   return false;
 }
 
-}  // namespace
-
-void SessionDeleter::operator()(fuse_session* session) const {
-  // libfuse would detach whatever is at the path, such as the successor of a
-  // lazily unmounted daemon.
-  if (!location || location->contains_inode(
-                       read_cached_status(AT_FDCWD, location->path.c_str()))) {
-    fuse_session_unmount(session);
-  }
-  fuse_session_destroy(session);
-}
-
-Result<KernelSession> mount_session(FileSystem& file_system,
-                                    const std::string& mount_point,
-                                    std::span<const std::string> flags) {
+Result<KernelSession> create_session(FileSystem& file_system,
+                                     const std::string& mount_point,
+                                     const std::vector<std::string>& flags) {
   std::string program_name = "arenafs";
   std::string options = fmt::format(
       "-onosuid,nodev,noatime,default_permissions,subtype=arenafs,max_read={}{"
@@ -128,6 +119,48 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);
   }
+  return session;
+}
+
+// Makes a plain mount if no loop device is available.
+Result<KernelSession> create_block_session(
+    FileSystem& file_system, const std::string& source,
+    const std::string& mount_point, const std::vector<std::string>& flags) {
+  std::vector<std::string> block_flags = flags;
+  block_flags.insert(block_flags.end(),
+                     {"blkdev", fmt::format("blksize={}", getpagesize())});
+  Result<KernelSession> session = KernelSession();
+  const Result<void> attached = run_with_loop_source(source, [&] {
+    session = create_session(file_system, mount_point, block_flags);
+  });
+  if (!attached.has_error()) return session;
+  spdlog::warn("SYNCFS requests need a loop device: {}",
+               attached.get_error().message);
+  return create_session(file_system, mount_point, flags);
+}
+
+}  // namespace
+
+void SessionDeleter::operator()(fuse_session* session) const {
+  // libfuse would detach whatever is at the path, such as the successor of a
+  // lazily unmounted daemon.
+  if (!location || location->contains_inode(
+                       read_cached_status(AT_FDCWD, location->path.c_str()))) {
+    fuse_session_unmount(session);
+  }
+  fuse_session_destroy(session);
+}
+
+Result<KernelSession> mount_session(FileSystem& file_system,
+                                    const std::string& source,
+                                    const std::string& mount_point,
+                                    std::vector<std::string> flags) {
+  flags.push_back("fsname=" + source);
+  ASSIGN_OR_RETURN(
+      KernelSession session,
+      needs_block_device_for_syncfs()
+          ? create_block_session(file_system, source, mount_point, flags)
+          : create_session(file_system, mount_point, flags));
   MountLocation location = locate_mount(mount_point);
   location.clone_path = clone_mount(
       location,

@@ -24,7 +24,8 @@ using KernelSession = std::unique_ptr<fuse_session, SessionDeleter>;
 // Mounts `file_system` at the absolute path `mount_point`. Blocks. Requests
 // wait in the kernel until a RequestReader reads them.
 Result<KernelSession> mount_session(FileSystem& file_system,
+                                    const std::string& source,
                                     const std::string& mount_point,
-                                    std::span<const std::string> flags);
+                                    std::vector<std::string> flags);
 
 }  // namespace arenafs::fuse

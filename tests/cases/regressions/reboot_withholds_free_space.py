@@ -10,7 +10,7 @@ from case_calls import try_call, write_file
 from case_faults import attach_loop_devices
 from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_cluster
 
-BOOT_SCRIPT = ("umount --all --lazy --no-canonicalize --types fuse.arenafs; "
+BOOT_SCRIPT = ("umount --all --lazy --no-canonicalize --types fuse.arenafs,fuseblk.arenafs; "
                'mount --bind "$1" /proc/sys/kernel/random/boot_id && shift && exec "$@"')
 
 
