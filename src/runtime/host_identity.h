@@ -16,6 +16,9 @@ struct HostIdentity {
   // No other boot with this `machine_id`, such as that of a paused clone, can
   // still write the file.
   bool excludes_other_boots = false;
+  // Of the file or device itself, so a copy has another: a hash of the inode
+  // number and birth time, or of the WWID. Zero for a device without one.
+  uint64_t storage_id = 0;
 };
 
 }  // namespace arenafs

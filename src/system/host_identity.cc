@@ -10,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "system/descriptor.h"
+#include "system/storage_id.h"
 #include "system/system_network.h"
 
 namespace arenafs {
@@ -90,8 +91,10 @@ bool is_loopback_literal(const std::string& address,
 Result<HostIdentity> read_host_identity(const std::string& address,
                                         const std::string& path) {
   ASSIGN_OR_RETURN(const std::string ip_address, resolve_ip_address(address));
+  const uint64_t storage_id = read_storage_id(path);
   // No other host can take over such an address.
-  if (is_loopback_literal(address, ip_address)) return HostIdentity();
+  if (is_loopback_literal(address, ip_address))
+    return HostIdentity{.storage_id = storage_id};
 
   const std::string boot_id = read_first_line(kBootIdPath);
   if (boot_id.empty()) {
@@ -115,7 +118,7 @@ Result<HostIdentity> read_host_identity(const std::string& address,
       (is_physical_machine() && !read_adapter_address().empty());
   return HostIdentity{compute_id(describe_machine(ip_address)),
                       compute_id(boot_id), compute_id(locked_object),
-                      excludes_other_boots};
+                      excludes_other_boots, storage_id};
 }
 
 uint64_t read_pid_namespace_id() {
