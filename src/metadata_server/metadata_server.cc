@@ -240,7 +240,7 @@ class MetadataServer::Implementation final : public raft::Application {
       co_return std::move(reply);
     }
     if (request.has_join() && principal.role == Role::kMount) {
-      reachability_.last_join_time = runtime_.get_time();
+      reachability_.last_mount_time = runtime_.get_time();
     }
     // Joins, and the reads of a scrubber, name no generation.
     if (request.has_join() || request.has_scrub() ||

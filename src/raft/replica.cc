@@ -102,7 +102,10 @@ class Replica::Implementation {
     if (!context.core || context.storage_error) co_return;
     const CoreState& state = context.core->get_state();
     if (state.self.is_recovering) co_return;
-    if (!state.write_start_time) context.update_core().request_write();
+    if (!state.write_start_time && !context.core->needs_write()) {
+      is_probe_requested_ = true;
+      context.update_core().request_write();
+    }
     co_await write_completed_.wait(context.runtime.get_time() +
                                    2 * state.timing.stall_timeout);
   }
@@ -181,9 +184,17 @@ class Replica::Implementation {
 
   Task<Result<void>> write_record() {
     wire::LogRecord record = context.core->begin_write();
+    const bool is_probe =
+        std::exchange(is_probe_requested_, false) &&
+        record.batch().entries().empty() &&
+        record.term() == context.core->get_state().durable_term;
+    const auto write_log = [&] {
+      return is_probe ? context.log_store.probe_tail()
+                      : context.log_store.append_record(record);
+    };
     CO_RETURN_IF_ERROR(co_await context.record_damage());
     const TimePoint start_time = context.runtime.get_time();
-    Result<void> result = co_await context.log_store.append_record(record);
+    Result<void> result = co_await write_log();
     // To the core, a full disk is a stalled one.
     int error_count = 0;
     while (result.has_error() && context.log_store.can_retry_append() &&
@@ -192,7 +203,7 @@ class Replica::Implementation {
       COUNT_EVENT("raft.log_write_retried");
       spdlog::warn("retrying a log write: {}", result.get_error().message);
       co_await context.runtime.sleep_for(context.options.timing.stall_timeout);
-      result = co_await context.log_store.append_record(record);
+      result = co_await write_log();
     }
     if (result.has_error()) co_return result.get_error();
     process_metrics.log_syncs.record_duration(context.runtime.get_time() -
@@ -261,6 +272,7 @@ class Replica::Implementation {
     co_return std::move(reply);
   }
 
+  bool is_probe_requested_ = false;
   Condition write_needed_;
   Condition write_completed_;
 };
@@ -322,18 +334,16 @@ uint64_t Replica::compute_state_size_limit() const {
   const uint64_t own_limit = context.options.state_size_limit;
   const CoreState& state = context.core->get_state();
   const Configuration& group = state.get_configuration();
-  std::vector<uint64_t> lower_limits;
+  std::vector<uint64_t> limits{own_limit};
   for (int index = 0; index < group.replicas_size(); ++index) {
     const uint64_t limit = implementation_->transport.get_state_size_limit(
         group.replicas(index).name());
-    if (state.is_voter(index) && limit != 0 && limit < own_limit) {
-      lower_limits.push_back(limit);
+    if (state.is_voter(index) && limit != 0) {
+      limits.push_back(std::min(limit, own_limit));
     }
   }
-  const size_t minority_count = state.voter_count - state.get_majority();
-  if (lower_limits.size() <= minority_count) return own_limit;
-  std::ranges::sort(lower_limits);
-  return lower_limits[minority_count];
+  std::ranges::sort(limits, std::greater());
+  return limits[std::min<size_t>(state.get_majority(), limits.size()) - 1];
 }
 
 uint64_t Replica::get_watermark_index() const {

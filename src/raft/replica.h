@@ -110,7 +110,7 @@ class Replica {
   uint64_t get_watermark_index() const;
 
   // The highest ReplicaOptions::state_size_limit that this replica and a
-  // majority of the voters reach. An unknown limit counts as sufficient.
+  // majority of the voters reach. Only the voters that answer count.
   uint64_t compute_state_size_limit() const;
 
   // The bytes of the entries that are not yet both applied and durable here.
@@ -122,7 +122,7 @@ class Replica {
   // are kNotLeader, and kUnavailable if the target is not an active follower.
   Result<void> transfer_leadership(const std::string& target_name = "");
 
-  // Waits for a log write, and starts one without entries if the log is idle.
+  // Waits for a log write, and starts one of zeros if the log is idle.
   // If the disk is stalled, returns once get_status() reports that.
   Task<void> probe_disk();
 

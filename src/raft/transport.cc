@@ -53,9 +53,11 @@ Task<void> Transport::run_peer_request(PeerRequest request) {
       : request.load_limit != 0      ? send_stored_entries(request)
                                      : call_peer(request);
   const Result<wire::Response> response = co_await task;
-  if (request.message.has_heartbeat() && !response.has_error()) {
+  if (request.message.has_heartbeat() || request.message.has_vote()) {
     state_size_limits_[request.get_member().name()] =
-        response.get_value().state_size_limit();
+        response.has_error() ? 0 : response.get_value().state_size_limit();
+  }
+  if (request.message.has_heartbeat() && !response.has_error()) {
     // After the peer's power loss, calls on the old connection only time out.
     Peer& peer = get_peer(request);
     const uint64_t incarnation = response.get_value().incarnation();

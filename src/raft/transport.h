@@ -24,7 +24,7 @@ class Transport {
     return exclusion_message_;
   }
   void clear_exclusion() { exclusion_message_.clear(); }
-  // From the last answered heartbeat to the replica `name`, or zero.
+  // Zero unless the replica `name` has answered its last heartbeat or vote.
   uint64_t get_state_size_limit(const std::string& name) const {
     const auto entry = state_size_limits_.find(name);
     return entry == state_size_limits_.end() ? 0 : entry->second;

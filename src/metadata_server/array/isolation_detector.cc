@@ -51,7 +51,7 @@ std::optional<size_t> count_remaining_mounts(const LeaderTerm& term,
     silent_count = std::clamp(unanswered_count, silent_count, live_count);
   }
   if (live_count == 0 &&
-      term.health.get_healthy_duration(reachability.last_join_time, now) >=
+      term.health.get_healthy_duration(reachability.last_mount_time, now) >=
           kJoinSilence) {
     return 0;
   }
@@ -135,6 +135,9 @@ Task<void> run_isolation_detector(std::shared_ptr<LeaderTerm> term,
   while (true) {
     co_await term->runtime.sleep_for(kCheckInterval);
     if (!term->is_active()) co_return;
+    // The followers still count the probes of mounts that have just left.
+    if (term->fences.count_live_mounts() > 0)
+      reachability.last_mount_time = term->runtime.get_time();
     if (!count_remaining_mounts(*term, reachability,
                                 /*unanswered_count=*/SIZE_MAX) &&
         !count_remaining_block_servers(*term))

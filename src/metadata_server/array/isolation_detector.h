@@ -40,7 +40,8 @@ struct Reachability {
 
   SearchTracker mount_searches;
   SearchTracker block_server_searches;
-  TimePoint last_join_time = TimePoint::min();
+  // When a mount last sent a join, or was a member under this leader.
+  TimePoint last_mount_time = TimePoint::min();
   // When it last handed over because the mounts did not reach it.
   TimePoint mount_handover_time = TimePoint::min();
 };

@@ -266,7 +266,7 @@ Task<Result<void>> LogStore::write_tail(ByteSpan record) {
   co_return co_await tail_file_->write(record_end, zeros.get_span());
 }
 
-Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
+Task<Result<void>> LogStore::prepare_tail() {
   can_retry_append_ = false;
   if (!is_trimmed_) CO_RETURN_IF_ERROR(co_await trim_tail());
   if (tail_file_ == nullptr || end_offset_ >= segment_size_) {
@@ -274,13 +274,31 @@ Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
     can_retry_append_ = creation.has_error(ErrorCode::kNoSpace);
     if (creation.has_error()) co_return creation.get_error();
   }
+  co_return {};
+}
+
+Task<Result<void>> LogStore::write_and_sync_tail(ByteSpan bytes) {
+  const Result<void> write = co_await write_tail(bytes);
+  can_retry_append_ = write.has_error();
+  if (write.has_error()) co_return write.get_error();
+  co_return co_await tail_file_->sync();
+}
+
+Task<Result<void>> LogStore::probe_tail() {
+  const Buffer zeros = Buffer::allocate_zeroed(kBlockSize);
+  Result<void> result = co_await prepare_tail();
+  if (!result.has_error())
+    result = co_await write_and_sync_tail(zeros.get_span());
+  if (result.has_error(ErrorCode::kNoSpace) && can_retry_append_) co_return {};
+  co_return result;
+}
+
+Task<Result<void>> LogStore::append_record(const wire::LogRecord& record) {
+  CO_RETURN_IF_ERROR(co_await prepare_tail());
   const Buffer bytes = encode_record(
       record, directory_.get_salt(segment_numbers_.back(), end_offset_),
       kBlockSize);
-  const Result<void> write = co_await write_tail(bytes.get_span());
-  can_retry_append_ = write.has_error();
-  if (write.has_error()) co_return write.get_error();
-  CO_RETURN_IF_ERROR(co_await tail_file_->sync());
+  CO_RETURN_IF_ERROR(co_await write_and_sync_tail(bytes.get_span()));
   index_record(record.batch(), bytes.get_span());
   co_return {};
 }

@@ -28,6 +28,9 @@ class LogStore {
   // Makes `record` durable. After an error, the only valid append is a retry
   // with the same record, and only if can_retry_append().
   Task<Result<void>> append_record(const wire::LogRecord& record);
+  // Writes and syncs zeros in the place of the next record, which consumes no
+  // space. A full disk is no error. It must not overlap an append.
+  Task<Result<void>> probe_tail();
   // True after a failed write or a full disk, and false after a failed sync.
   bool can_retry_append() const { return can_retry_append_; }
 
@@ -71,6 +74,8 @@ class LogStore {
   Task<Result<void>> resize_tail(uint64_t size);
   Task<Result<void>> create_segment();
   Task<Result<void>> write_tail(ByteSpan record);
+  Task<Result<void>> prepare_tail();
+  Task<Result<void>> write_and_sync_tail(ByteSpan bytes);
   void index_record(const wire::EntryBatch& batch, ByteSpan record);
   // Returns the first record that starts after the entry that follows `index`.
   Locations::const_iterator find_next_location(uint64_t index) const;
