@@ -18,6 +18,19 @@ endif()
 include_directories(${PROJECT_SOURCE_DIR}/src)
 include_directories(SYSTEM ${PROJECT_BINARY_DIR}/generated)
 
+# arenafs_add_sharded_test(EXECUTABLE)
+#
+# Registers a GoogleTest executable as several tests that can run in parallel.
+function(arenafs_add_sharded_test executable)
+  set(shard_count 8)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${executable}.${index} COMMAND ${executable})
+    set_property(TEST ${executable}.${index} PROPERTY ENVIRONMENT
+                 GTEST_TOTAL_SHARDS=${shard_count} GTEST_SHARD_INDEX=${index})
+  endforeach()
+endfunction()
+
 # arenafs_add_library(NAME [DEPENDENCY...])
 #
 # Builds arenafs_NAME from the .cc files under the current directory, except
@@ -40,7 +53,7 @@ function(arenafs_add_library name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE arenafs_${name} GTest::gmock
                                                GTest::gtest_main)
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    arenafs_add_sharded_test(${name}_test)
   endif()
 endfunction()
 

@@ -64,17 +64,16 @@ run_pytest() {
     --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
 }
 
-# run_cluster_tests [PYTEST_ARGUMENT...]: runs the Python tests without the marker `long`: first
-# the ordinary ones, then the scripts of tests/cases, and last, alone, those that saturate CPUs.
+# run_cluster_tests [PYTEST_ARGUMENT...]: runs the Python tests without the marker `long`. Most only
+# wait, so they share one queue with more workers than cores. Those that saturate CPUs run last.
 run_cluster_tests() {
-  local selection options exit_code
-  for selection in 'not case' 'case and not cpu_heavy' cpu_heavy; do
-    options=()
-    [[ $selection == 'not case' ]] || options=(-rfEX)
-    [[ $selection != cpu_heavy ]] || options+=(--numprocesses 0)
+  local group exit_code result=0
+  for group in "$(($(get_job_count 2048) * 3 / 2)):not cpu_heavy" 0:cpu_heavy; do
     exit_code=0
-    run_pytest -m "not long and $selection" "${options[@]}" "$@" || exit_code=$?
+    run_pytest -m "not long and ${group#*:}" --numprocesses "${group%%:*}" -rfEX --durations=20 "$@" ||
+      exit_code=$?
     # Exit code 5 means that the arguments select no test of this group.
-    ((exit_code == 0 || (exit_code == 5 && $# > 0))) || return "$exit_code"
+    ((exit_code == 0 || (exit_code == 5 && $# > 0))) || result=$exit_code
   done
+  return "$result"
 }

@@ -9,12 +9,11 @@ source "$(dirname "$0")/common.sh"
 install_packages test
 install_packages package
 scripts/build.sh all
-# The simulation takes minutes on one core, so the linters use the others.
 ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(get_job_count 1024)" --output-on-failure \
   >"$BUILD_DIRECTORY/ctest.log" 2>&1 &
 failures=()
 scripts/lint.sh >"$BUILD_DIRECTORY/lint.log" 2>&1 || failures+=(scripts/lint.sh)
 wait $! || failures+=(ctest)
 cat "$BUILD_DIRECTORY"/{ctest,lint}.log
+run_cluster_tests "$@" || failures+=(pytest)
 ((${#failures[@]} == 0)) || exit_with_error "failed: ${failures[*]}"
-run_cluster_tests "$@"

@@ -32,7 +32,8 @@ IMPORT_DIRECTORIES = ("tests", "tests/cases", "tests/faults", "tests/operations"
 SCRIPT_TIMEOUT_SECONDS = 400
 # The namespace's copy of another cluster's mount would keep that daemon alive after its unmount.
 NAMESPACE_PREFIX = ("unshare", "--mount", "--propagation", "private", "sh", "-c",
-                    'umount --all --lazy --no-canonicalize --types fuse.arenafs,fuseblk.arenafs; exec "$@"', "sh")
+                    'umount --all --lazy --no-canonicalize '
+                    '--types fuse.arenafs,fuseblk.arenafs; exec "$@"', "sh")
 
 pytestmark = pytest.mark.case
 

@@ -1,5 +1,5 @@
 """Of two replicas with less memory, one dies as the leader. The larger replica has never received
-its limit, and lets the metadata grow until the other aborts (N302).
+its limit, and lets the metadata grow until the other aborts.
 """
 
 from case_setup import run_and_exit
