@@ -63,6 +63,23 @@ TEST_F(MembershipTest, LeaderStaysForDeadMountsAndForAMinorityOfMounts) {
   EXPECT_EQ(get_status().term(), status.term());
 }
 
+TEST_F(MembershipTest, LeaderStaysWhenItsLastMountLeavesBesideASearch) {
+  TestMember& member = add_member("node");
+  simulation_.advance_clock(10s);
+  const proto::ClusterStatus status = get_status();
+  auto& searcher = add_caller<TestCaller>(Role::kMount, "searcher");
+  simulation_.get_network().partition(status.leader(), "searcher");
+  simulation_.start_task(
+      searcher.process,
+      searcher.send_request(
+          parse_text<proto::MetadataRequest>("get_status <>")));
+  simulation_.advance_clock(1s);
+  searcher.process.crash();
+  ASSERT_FALSE(run_mutation(member, "leave <>").has_error());
+  simulation_.advance_clock(10s);
+  EXPECT_EQ(get_status().term(), status.term());
+}
+
 TEST_F(MembershipTest, ScrubRequestsAreBoundToRole) {
   TestMember& member = add_member("node");
   auto& scrubber = add_caller<TestCaller>(Role::kScrubber, "scrubber");
