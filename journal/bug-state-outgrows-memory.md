@@ -36,7 +36,7 @@ where the group now only loses that replica. The freed pages of a table have had
 A test by a model, with one run, reached the limit on three replicas with one paused, and catch-up, backup, `fsck`, a scrub and a leadership
 transfer worked. At the limit, shrinking an extended attribute gives ENOSPC, and its removal works.
 
-## A dead replica with less memory (N302, open)
+## A dead replica with less memory (N302)
 
 Found by an independent test of the group's limit, by a model.
 
@@ -45,3 +45,6 @@ Found by an independent test of the group's limit, by a model.
 **Cause.** A leader learns the limits from heartbeat responses, and counted a voter that had never answered as large enough.
 
 **Test.** `store/dead_smaller_replica_raises_limit`.
+
+**Fix.** Only the voters that have answered their last heartbeat or vote count, because only they can form the majority. Sending all limits to the followers was rejected
+without a trial: a restart of every replica would lose them, and a dead large replica would still count. The case passes.

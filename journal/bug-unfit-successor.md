@@ -33,3 +33,6 @@ The partition of a mount from the other mounts had no effect, and now separates 
 **Open as N319.** An independent test of the idle disk's probe, by a model, filled the disks of all replicas. In 3 of 20 rounds, 9 to 74 calls of `wait-healthy` then left no leader, and in none with 0.3.1
 (`health_probe_deposes_leader_on_full_disk`). Probably the leader gets ENOSPC first, and hands over to followers that then get it too. No fix was tried.
 The probe stays, because without it the command reports health after one disk has stalled.
+
+**Fix of N319.** The probe now writes and syncs zeros in the place of the next record, so it uses the same file and consumes no space. If even that block cannot be allocated, the disk
+has still answered, and the probe ends without an error. Abandoning a real record after ENOSPC was rejected: a later torn write over it would look like damage. The case passes.
