@@ -81,13 +81,7 @@ mkdir -p /run/arenafs && exec 8>"/run/arenafs/$(get_checksum "$mount_point").mou
 flock --timeout 5 8 || exit_with_error 32 "$mount_point is being mounted by another process"
 is_mounted && exit_with_error 32 "$mount_point is already mounted"
 
-# The process keeps the lock. A second one with the same name would fence it.
-# --exclusive also finds a process that this helper has not started.
-lock_path=/run/arenafs/$name-$(get_checksum "$volume_id").lock
-mkdir -p "${log_path%/*}" && touch "$log_path" && exec 9>"$lock_path" || exit 32
-flock --timeout 5 9 ||
-  exit_with_error 32 "name=$name is in use by another mount of volume $volume_id on this machine"
-
+mkdir -p "${log_path%/*}" && touch "$log_path" || exit 32
 executable=$(dirname "$(realpath "$0")")/../bin/arenafs
 log_size=$(stat --format %s "$log_path")
 cd / || exit 32

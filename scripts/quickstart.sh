@@ -2,7 +2,7 @@
 # Usage: scripts/quickstart.sh
 #
 # Installs missing dependencies, builds, and runs a short `farm` workload on a
-# temporary cluster of four mounts.
+# temporary cluster of four mounts. Fails on an error, a wrong byte or a stall.
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/common.sh"
 
@@ -19,7 +19,8 @@ scripts/build.sh
 cluster_directory=$(mktemp -d /var/tmp/arenafs-quickstart.XXXXXX)
 trap remove_cluster EXIT
 run_as_root "$BUILD_DIRECTORY/arenafs" cluster up "$cluster_directory" --mounts 4 --size 4G
-run_as_root "$BUILD_DIRECTORY/arenafs-bench" farm "$cluster_directory"/mnt/{0..3} \
+run_as_root scripts/detect-stalls.sh 10 "$cluster_directory"/mnt/{0..3} -- \
+  "$BUILD_DIRECTORY/arenafs-bench" farm "$cluster_directory"/mnt/{0..3} \
   --duration 10 --threads 2 --input-size 768MiB
 trap - EXIT
 remove_cluster

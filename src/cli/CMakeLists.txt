@@ -1,7 +1,7 @@
 arenafs_add_library(
   cli arenafs_block_server arenafs_config arenafs_fuse arenafs_metadata_server
   arenafs_monitoring arenafs_net arenafs_scrubber arenafs_system CLI11::CLI11
-  nlohmann_json::nlohmann_json PkgConfig::sodium)
+  nlohmann_json::nlohmann_json PkgConfig::mount PkgConfig::sodium)
 include(status_page/assets.cmake)
 
 target_link_libraries(arenafs_cli PUBLIC arenafs_backup)

@@ -1,14 +1,11 @@
 #include "cli/volume_path.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 #include <deque>
 #include <filesystem>
-#include <fstream>
 #include <map>
-#include <sstream>
 
+#include "cli/mount_entries.h"
 #include "protocol/mount_source.h"
 
 namespace arenafs {
@@ -19,30 +16,15 @@ namespace fs = std::filesystem;
 // As in the kernel.
 constexpr int kMaxSymlinkCount = 40;
 
-struct MountEntry {
-  // The mounted directory of the file system, which a bind mount selects.
-  std::string root;
-  std::string mount_point;
-  std::string type;
-  std::string source;
-};
-
 // Maps each mount point to its top mount.
 using MountTable = std::map<fs::path, MountEntry>;
 
 MountTable read_mount_table() {
   MountTable mounts;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    std::istringstream fields(line);
-    std::string field;
-    MountEntry entry;
-    fields >> field >> field >> field >> entry.root >> entry.mount_point;
-    while (fields >> field && field != "-") continue;
-    fields >> entry.type >> entry.source;
-    absl::CUnescape(entry.source, &entry.source);
-    absl::CUnescape(entry.root, &entry.root);
-    absl::CUnescape(entry.mount_point, &entry.mount_point);
+  const Result<std::vector<MountEntry>> entries = read_mount_entries();
+  // A path in the volume needs no mount.
+  if (entries.has_error()) return mounts;
+  for (const MountEntry& entry : entries.get_value()) {
     mounts[entry.mount_point] = entry;
   }
   return mounts;
@@ -64,9 +46,7 @@ std::optional<Location> find_location(const MountTable& mounts,
     location.remainder.insert(0, "/" + prefix.filename().string());
   }
   location.mount = mounts.at(prefix);
-  if (location.mount.type != "fuse.arenafs" &&
-      location.mount.type != "fuseblk.arenafs")
-    return std::nullopt;
+  if (!location.mount.is_arenafs()) return std::nullopt;
   return location;
 }
 

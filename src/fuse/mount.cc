@@ -9,6 +9,7 @@
 #include "fuse/transport/kernel_session.h"
 #include "fuse/transport/request_reader.h"
 #include "fuse/unlinked_nodes.h"
+#include "monitoring/mechanism_errors.h"
 #include "monitoring/monitor.h"
 #include "protocol/mount_source.h"
 
@@ -92,7 +93,7 @@ class Mount {
     auto started = fuse::ConnectionWatchdog::start_process(
         session.get_deleter().location->device);
     if (started.has_error()) {
-      spdlog::warn("after a SIGKILL, callers can hang until umount -f: {}",
+      set_mechanism_error("watchdog", "after a SIGKILL, callers can hang until umount -f: " +
                    started.get_error().message);
     } else {
       watchdog_ = std::move(started.get_value());

@@ -6,6 +6,7 @@
 
 #include "monitoring/activity.h"
 #include "monitoring/http_server.h"
+#include "monitoring/mechanism_errors.h"
 #include "monitoring/process_metrics.h"
 #include "monitoring/read_failure_tracker.h"
 #include "monitoring/state_mailbox.h"
@@ -21,12 +22,13 @@ std::string get_reachable_host(const std::string& host) {
   return name.data();
 }
 
-std::function<RoleState()> add_read_failures(
+std::function<RoleState()> add_process_errors(
     Runtime& runtime, Role role, std::function<RoleState()> describe_state) {
   return [tracker = ReadFailureTracker(runtime, role),
           describe_state = std::move(describe_state)] {
     RoleState state = describe_state();
     if (state.problem.empty()) state.problem = tracker.get_health_error();
+    if (state.problem.empty()) state.problem = describe_mechanism_errors();
     return state;
   };
 }
@@ -41,7 +43,7 @@ class HttpMonitor final : public Monitor {
                 {"role", get_role_name(principal.role)},
                 {"name", principal.name}},
         start_time_ns_(runtime.get_wall_time_ns()),
-        mailbox_(runtime, add_read_failures(runtime, principal.role,
+        mailbox_(runtime, add_process_errors(runtime, principal.role,
                                             std::move(describe_state))),
         server_(std::bind_front(&HttpMonitor::serve_request, this)) {}
   ~HttpMonitor() override { mailbox_.close_mailbox(); }

@@ -1,7 +1,6 @@
 #include "cli/cluster/mount_table.h"
 
 #include <linux/magic.h>
-#include <mntent.h>
 #include <spawn.h>
 #include <sys/mount.h>
 #include <sys/vfs.h>
@@ -11,6 +10,7 @@
 #include <array>
 #include <thread>
 
+#include "cli/mount_entries.h"
 #include "config/local_file.h"
 
 namespace arenafs {
@@ -37,18 +37,14 @@ Result<void> run_fusermount(const fs::path& mount_point) {
 }  // namespace
 
 Result<std::multiset<fs::path>> list_fuse_mounts(const fs::path& directory) {
-  constexpr const char* kTablePath = "/proc/self/mounts";
-  FILE* table = setmntent(kTablePath, "re");
-  if (table == nullptr) return make_errno_error("open", kTablePath);
+  ASSIGN_OR_RETURN(const std::vector<MountEntry> entries, read_mount_entries());
   std::multiset<fs::path> mount_points;
-  while (const mntent* entry = getmntent(table)) {
-    const fs::path mount_point = entry->mnt_dir;
-    if (std::string_view(entry->mnt_type).starts_with("fuse") &&
-        mount_point.parent_path() == directory) {
+  for (const MountEntry& entry : entries) {
+    const fs::path mount_point = entry.mount_point;
+    if (entry.type.starts_with("fuse") && mount_point.parent_path() == directory) {
       mount_points.insert(mount_point);
     }
   }
-  endmntent(table);
   return mount_points;
 }
 
