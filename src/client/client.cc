@@ -75,13 +75,13 @@ Task<Result<std::optional<Error>>> prepare_entry_publication(
 // the failure of a file whose writes were dropped meanwhile, if any.
 Task<Result<std::optional<Error>>> release_write_leases(
     ClientComponents& client, TimePoint deadline) {
-  std::vector<std::pair<std::shared_ptr<OpenInode>, uint64_t>> failure_counts;
+  std::vector<std::pair<std::shared_ptr<OpenInode>, LossCursor>> cursors;
   for (const auto& inode : client.inodes.list_written_inodes()) {
     inode->writer->request_commit(/*release=*/true);
-    failure_counts.emplace_back(inode, inode->writer->get_failure_count());
+    cursors.emplace_back(inode, inode->get_loss_state().get_cursor());
   }
   std::optional<Error> failure;
-  for (const auto& [inode, initial_failure_count] : failure_counts) {
+  for (const auto& [inode, cursor] : cursors) {
     FileWriter& writer = *inode->writer;
     while (writer.has_lease()) {
       CO_RETURN_IF_ERROR(co_await client.membership.wait_until_live(deadline));
@@ -90,8 +90,9 @@ Task<Result<std::optional<Error>>> release_write_leases(
           co_await writer.flush(operation, /*release=*/true);
       if (flushed.has_error(ErrorCode::kTimeout)) co_return flushed.get_error();
     }
-    if (writer.get_failure_count() != initial_failure_count) {
-      failure = writer.get_last_failure();
+    const Result<void> intact = writer.get_loss_state().check_failures(cursor);
+    if (intact.has_error()) {
+      failure = intact.get_error();
     }
   }
   co_return failure;
@@ -356,7 +357,7 @@ Task<Result<proto::Attributes>> Client::set_attributes(
     }
   }
   CO_RETURN_IF_ERROR(co_await check_truncation(
-      client, operation, inode_id, mutation.set_attributes().size()));
+      client, operation, inode_id, mutation.set_attributes().size(), handle));
   const std::shared_ptr<OpenInode> inode = client.inodes.acquire(inode_id);
   CO_ASSIGN_OR_RETURN(
       proto::MutationResult result,

@@ -56,7 +56,7 @@ Task<Result<void>> commit_change(ClientComponents& client, FileHandle& handle,
   // The hole can replace data whose new copy was dropped.
   if (is_hole) {
     CO_RETURN_IF_ERROR(co_await check_truncation(
-        client, operation, handle.inode->id, kMaxFileSize));
+        client, operation, handle.inode->id, kMaxFileSize, &handle));
   }
   commit.set_inode_id(to_integer(handle.inode->id));
   *commit.mutable_modification_time() =
@@ -129,12 +129,13 @@ Task<Result<BufferList>> Client::read(FileHandle* handle, uint64_t offset,
 Task<Result<uint64_t>> Client::write(FileHandle* handle,
                                      std::optional<uint64_t> offset,
                                      Buffer data, WriteOptions options) {
-  const Result<Operation> operation = components_->begin_write(*handle);
+  Result<Operation> operation = components_->begin_write(*handle);
   const bool is_writeback = options.prepare_data != nullptr;
   Result<uint64_t> result = offset.value_or(0);
   if (operation.has_error()) {
     result = operation.get_error();
   } else if (!data.empty()) {
+    components_->membership.watch_caller(operation.get_value(), options.caller_id);
     result = co_await handle->inode->writer->write(
         operation.get_value(), offset, std::move(data), std::move(options));
   }
@@ -145,19 +146,21 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
   if (result.has_error() && !result.has_error(ErrorCode::kFileTooLarge) &&
       !result.has_error(ErrorCode::kInterrupted)) {
     result = components_->array.explain_write_error(result.get_error());
-    const bool can_be_short_count = handle->has_written && !handle->write_error;
+    // Other processes can share the handle of a killed caller.
+    if (result.has_error(ErrorCode::kTimeout) && !operation.has_error() && components_->membership.is_caller_killed(operation.get_value())) {
+      co_return std::move(result);
+    }
     handle->write_error = result.get_error();
-    record_returned_error(*components_, *handle, result.get_error(),
-                          /*is_certain=*/!can_be_short_count);
+    if (!is_writeback) {
+      record_returned_error(*components_, *handle, result.get_error());
+    }
   }
   if (!result.has_error()) handle->has_written = true;
   co_return std::move(result);
 }
 
 Result<void> Client::check_lost_writes(const FileHandle* handle) {
-  const FileWriter& writer = *handle->inode->writer;
-  if (writer.get_failure_count() == handle->failure_count) return {};
-  return writer.get_last_failure();
+  return handle->inode->get_loss_state().check_failures(handle->open_cursor);
 }
 
 Result<void> Client::check_readable(const FileHandle* handle) {
@@ -170,11 +173,9 @@ bool Client::has_write_error(const FileHandle* handle) {
 
 void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
                                   const Error& error) {
-  handle->inode->writer->record_damage(
+  handle->inode->writer->record_dropped_pages(
       error, offset,
       std::max(handle->write_version, handle->reader.get_max_write_version()));
-  components_->losses.mark_mapped_stores(handle->inode->id);
-  handle->inode->has_dropped_pages = true;
   if (!std::exchange(handle->is_failed_close_reported, true)) {
     components_->failures.report_failure(handle->inode->id, error);
   }

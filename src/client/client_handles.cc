@@ -34,13 +34,12 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
                       const std::shared_ptr<OpenInode>& inode, OpenMode mode,
                       proto::Attributes attributes) {
   auto handle = std::make_unique<FileHandle>(client.reader_context, inode);
-  if (inode->writer) handle->loss_count = inode->writer->get_loss_count();
   handle->write_version = attributes.write_version();
   if (mode.is_writable) {
     handle->is_writable = true;
     handle->generation = operation.generation;
-    handle->failure_count = client.inodes.get_writer(inode).get_failure_count();
-    ++inode->writable_handle_counts[handle->failure_count];
+    client.inodes.get_writer(inode);
+    inode->writable_handles.insert(handle.get());
   }
   FileHandle* pointer = handle.get();
   client.handles.emplace(pointer, std::move(handle));
@@ -49,10 +48,11 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
 }
 
 Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
-                                bool is_closing) {
+                                bool is_closing, CallerId caller_id) {
   if (!handle.is_writable) {
     if (is_closing) co_return {};
     CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(handle));
+    client.membership.watch_caller(operation, caller_id);
     CO_RETURN_IF_ERROR(
         co_await client.commit_pending_writes(operation, handle.inode->id));
     co_return co_await check_synced_file(client, operation, handle);
@@ -65,6 +65,7 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
                                       !std::exchange(handle.was_synced, true));
   writer.request_commit(release);
   CO_ASSIGN_OR_RETURN(Operation operation, client.begin_write(handle));
+  client.membership.watch_caller(operation, caller_id);
   const TimePoint start_time = client.runtime.get_time();
   Result<void> result = co_await writer.flush(operation, release);
   process_metrics.file_flushes.record_duration(client.runtime.get_time() -
@@ -145,20 +146,17 @@ Task<Result<OpenedFile>> Client::create_file(proto::Create request,
   co_return add_handle(client, operation, inode, mode, result.attributes());
 }
 
-void Client::record_sync_error(const FileHandle* handle, const Error& error) {
-  record_returned_error(*components_, *handle, error, /*is_certain=*/true);
+void Client::record_sync_error(FileHandle* handle, const Error& error) {
+  if (record_returned_error(*components_, *handle, error)) {
+    handle->report_cursor = handle->inode->get_loss_state().get_cursor();
+  }
 }
 
-Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing,
-                                      bool is_inherited) {
-  Result<void> result =
-      co_await flush_handle(*components_, *handle, is_closing);
-  // The exit of a process discards the result of its close. A lack of space
-  // counts anyway, because renames must work on a full array.
-  if (result.has_error() && !is_inherited &&
-      (!is_closing || result.has_error(ErrorCode::kNoSpace))) {
-    record_returned_error(*components_, *handle, result.get_error(),
-                          /*is_certain=*/!is_closing);
+Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing, CallerId caller_id) {
+  Result<void> result = co_await flush_handle(*components_, *handle, is_closing, caller_id);
+  // exit(2), execve(2) and dup2(2) discard the result of a close.
+  if (result.has_error() && !is_closing) {
+    record_sync_error(handle, result.get_error());
   }
   // The writer reports the data that it drops, whichever handle wrote it.
   if (result.has_error() && is_closing &&
@@ -185,6 +183,14 @@ Task<Result<void>> Client::flush_write(FileHandle* handle) {
   co_return std::move(result);
 }
 
+void Client::set_kill_detector(std::function<bool(CallerId)> is_killed) {
+  components_->membership.set_kill_detector(
+      [&client = *components_, is_killed = std::move(is_killed)](CallerId caller_id) {
+        // While the array works, the exit of a process follows its commits.
+        return client.array.get_upload_progress_time() < client.runtime.get_time() - kKilledCallerTimeout && is_killed(caller_id);
+      });
+}
+
 void Client::set_reclaim_observer(ReclaimObserver& observer) {
   components_->inodes.set_reclaim_observer(observer);
 }
@@ -198,13 +204,9 @@ Task<Result<void>> Client::close_file(FileHandle* handle) {
   // Before any wait: the kernel can give the next handle the same lock owner.
   client.unlock_handle(*handle);
   Result<void> result = co_await flush_file(handle, /*is_closing=*/true);
-  auto& counts = handle->inode->writable_handle_counts;
-  if (handle->is_writable && --counts[handle->failure_count] == 0) {
-    counts.erase(handle->failure_count);
-    if (counts.empty()) {
-      handle->inode->writer->set_file_open(false);
-      handle->inode->has_dropped_pages = false;
-    }
+  auto& writable_handles = handle->inode->writable_handles;
+  if (writable_handles.erase(handle) > 0 && writable_handles.empty()) {
+    handle->inode->writer->set_file_open(false);
   }
   client.handles.erase(handle);
   client.divide_memory();

@@ -127,10 +127,7 @@ Result<Operation> ClientComponents::begin_write(
     return make_error(ErrorCode::kAccessDenied, "the handle is read-only");
   }
   if (handle.write_error) return *handle.write_error;
-  const FileWriter& writer = *handle.inode->writer;
-  if (writer.get_failure_count() != handle.failure_count) {
-    return writer.get_last_failure();
-  }
+  RETURN_IF_ERROR(handle.inode->get_loss_state().check_failures(handle.open_cursor));
   return begin_operation(handle);
 }
 

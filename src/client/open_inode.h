@@ -26,6 +26,11 @@ struct OpenInode {
   OpenInode& operator=(const OpenInode&) = delete;
   ~OpenInode();
 
+  const LossState& get_loss_state() const {
+    static const LossState kInitialState;
+    return writer ? writer->get_loss_state() : kInitialState;
+  }
+
   OpenInodeTable& table;
   InodeId id;
   // The leader of this generation knows that the inode may be open here.
@@ -38,11 +43,7 @@ struct OpenInode {
   std::map<std::pair<uint64_t, bool>, FileHandle*> lock_owners;
   uint64_t pending_unlock_count = 0;
   uint64_t handle_count = 0;
-  // Counts the open writable handles by their writer's failure count.
-  std::map<uint64_t, uint64_t> writable_handle_counts;
-  // Stores to a mapping were dropped, and a writable handle has been open ever
-  // since.
-  bool has_dropped_pages = false;
+  std::set<const FileHandle*> writable_handles;
   // A read that starts before this time counts as the retry of one that timed
   // out.
   TimePoint read_retry_end = TimePoint::min();
@@ -61,15 +62,14 @@ struct FileHandle {
   // Set if the handle is writable or has taken a lock: it ends with this
   // generation.
   std::optional<Generation> generation;
-  // The writer's failure count when a writable handle was opened.
-  uint64_t failure_count = 0;
-  // The writer's loss count when any handle was opened.
-  uint64_t loss_count = 0;
+  // The inode's LossState at the open.
+  LossCursor open_cursor = inode->get_loss_state().get_cursor();
+  // The same when an fsync, a truncation or a hole punch last returned a loss.
+  LossCursor report_cursor = open_cursor;
   // The file's Attributes.write_version at the open.
   uint64_t write_version = 0;
-  // The writer's loss count when the handle's lock owner took its first lock,
-  // or at its last unlock.
-  uint64_t lock_loss_count = 0;
+  // The LossState at the lock owner's first lock, or at its last unlock.
+  LossCursor lock_cursor{};
   bool has_written = false;
   // The first failure of a write.
   std::optional<Error> write_error;

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "client/session/membership.h"
+#include "fuse/killed_thread.h"
 #include "fuse/transport/connection_watchdog.h"
 #include "fuse/transport/kernel_session.h"
 #include "fuse/transport/request_reader.h"
@@ -53,6 +54,7 @@ class Mount {
   Task<Result<void>> run(std::string mount_point, Duration join_timeout) {
     CO_RETURN_IF_ERROR(
         co_await client_.wait_until_live(runtime_.get_time() + join_timeout));
+    client_.set_kill_detector([](CallerId caller_id) { return fuse::is_thread_killed(static_cast<pid_t>(caller_id)); });
     runtime_.spawn(stop_on_signal());
     // Installs the signal handler before a signal could leave a stale mount.
     co_await runtime_.yield();

@@ -4,10 +4,8 @@ import ctypes
 import errno
 import os
 import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -109,21 +107,35 @@ def test_hole_punch_fails_once_after_the_close_of_a_duplicate(path: Path, descri
     punch_record(descriptor)
 
 
-def test_close_reports_the_loss_after_the_opening_thread_has_exited(path: Path) -> None:
-    with ThreadPoolExecutor(1) as executor:
-        thread_id = executor.submit(threading.get_native_id).result()
-        descriptor = executor.submit(os.open, path, os.O_WRONLY).result()
+def test_no_close_reports_the_loss(path: Path) -> None:
+    descriptor = os.open(path, os.O_WRONLY)
+    drop_write(path, descriptor)
+    subprocess.run(["true"], check=True)
+    # The exit of a process would discard this result.
+    with expect_errno(errno.ENOSPC):
+        os.close(descriptor)
+    with expect_errno(errno.ENOSPC):
+        path.rename(path.with_name("complete"))
+    # The release of the handle is asynchronous.
+    wait_until(lambda: subprocess.run(["truncate", "-s", "+0", path]).returncode == 0,
+               "the contents were accepted")
+    path.rename(path.with_name("failed"))
+
+
+def test_each_handle_gets_its_own_report(path: Path, descriptor: int) -> None:
+    other_descriptor = os.open(path, os.O_RDWR)
     try:
-        wait_until(lambda: not Path(f"/proc/self/task/{thread_id}").exists(), "the thread exited")
         drop_write(path, descriptor)
-        subprocess.run(["true"], check=True)
         with expect_errno(errno.ENOSPC):
-            path.rename(path.with_name("complete"))
+            os.fsync(other_descriptor)
+        for _ in range(2):
+            with expect_errno(errno.ENOSPC):
+                os.truncate(path, RECORD_SIZE)
         with expect_errno(errno.ENOSPC):
-            os.close(os.dup(descriptor))
-        path.rename(path.with_name("failed"))
+            punch_record(descriptor)
+        punch_record(descriptor)
     finally:
-        LIBC.close(descriptor)
+        LIBC.close(other_descriptor)
 
 
 def test_fsync_reports_dropped_stores(path: Path, descriptor: int) -> None:

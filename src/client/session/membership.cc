@@ -47,6 +47,16 @@ Result<Operation> Membership::begin_operation() const {
   return operation;
 }
 
+void Membership::watch_caller(Operation& operation, CallerId caller_id) const {
+  if (caller_id == CallerId{} || !is_killed_) return;
+  operation.caller_id = caller_id;
+  operation.killed_caller_deadline = runtime_.get_time() + kKilledCallerTimeout;
+}
+
+bool Membership::is_caller_killed(const Operation& operation) const {
+  return operation.caller_id != CallerId{} && runtime_.get_time() >= operation.killed_caller_deadline && is_killed_(operation.caller_id);
+}
+
 Result<void> Membership::check_operation(const Operation& operation) const {
   if (operation.generation != generation_ || generation_ == Generation{}) {
     return make_error(ErrorCode::kFenced, "generation={} is fenced",
@@ -64,13 +74,18 @@ Result<void> Membership::check_operation(const Operation& operation) const {
     COUNT_EVENT("client.operation_timed_out");
     return make_error(ErrorCode::kTimeout, "operation_timeout has passed");
   }
+  if (is_caller_killed(operation)) {
+    return make_error(ErrorCode::kTimeout, "the caller was killed");
+  }
   return {};
 }
 
 TimePoint Membership::get_wait_deadline(const Operation& operation) const {
+  constexpr Duration kKillPollInterval = 200ms;
+  const TimePoint poll_time = std::max(operation.killed_caller_deadline, runtime_.get_time() + kKillPollInterval);
   return operation.is_background()
              ? runtime_.get_time() + timers_.membership_lease
-             : std::min(operation.deadline, lease_expiry_);
+             : std::min({operation.deadline, lease_expiry_, poll_time});
 }
 
 TimePoint Membership::get_request_deadline(const Operation& operation) const {

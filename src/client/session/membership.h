@@ -9,6 +9,12 @@
 
 namespace arenafs {
 
+// Identifies the thread that waits for an operation. Zero is none.
+enum class CallerId : uint32_t {};
+
+// How long an operation continues for a caller that has been killed.
+inline constexpr Duration kKilledCallerTimeout = 2s;
+
 // The scope of one piece of work. Every wait and retry in the client checks it.
 // A foreground operation serves a caller: it fails at its deadline and as soon
 // as the lease has lapsed. A background operation finishes accepted work: it
@@ -18,6 +24,9 @@ struct Operation {
   TimePoint deadline = kNoDeadline;
   // False if the deadline is not that of operation_timeout.
   bool is_extensible = false;
+  // See Membership::watch_caller().
+  CallerId caller_id{};
+  TimePoint killed_caller_deadline = kNoDeadline;
 
   bool is_background() const { return deadline == kNoDeadline; }
   // For a wait behind writes that advance.
@@ -79,6 +88,13 @@ class Membership {
 
   Result<Operation> begin_operation() const;
   Operation begin_background_operation() const { return {generation_}; }
+  void set_kill_detector(std::function<bool(CallerId)> is_killed) {
+    is_killed_ = std::move(is_killed);
+  }
+  // Shortens the timeout of `operation` to kKilledCallerTimeout once
+  // `caller_id` is killed.
+  void watch_caller(Operation& operation, CallerId caller_id) const;
+  bool is_caller_killed(const Operation& operation) const;
   // Returns kFenced, kSuspended or kTimeout if `operation` must end.
   Result<void> check_operation(const Operation& operation) const;
   // Returns the time by which a wait must end to check `operation` again.
@@ -117,6 +133,7 @@ class Membership {
   LeaderChannel& leader_;
   Observer* observer_ = nullptr;
   std::function<void()> on_fence_;
+  std::function<bool(CallerId)> is_killed_;
   std::function<std::string()> activity_source_;
 
   uint64_t process_id_ = 0;

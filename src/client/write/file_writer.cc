@@ -130,7 +130,7 @@ void FileWriter::adopt_lease(const proto::MutationResult& result) {
 Task<Result<uint64_t>> FileWriter::write(Operation operation,
                                          std::optional<uint64_t> offset,
                                          Buffer data, WriteOptions options) {
-  const uint64_t initial_failure_count = failure_count_;
+  const LossCursor cursor = loss_state_.get_cursor();
   std::optional<MemoryBudget::Deduction> deduction;
   if (!can_append() ||
       !lease_->has_quota_for(offset.value_or(lease_->size), data.size())) {
@@ -143,7 +143,7 @@ Task<Result<uint64_t>> FileWriter::write(Operation operation,
     CO_RETURN_IF_ERROR(co_await context_.allocator.wait_for_space(operation));
     CO_RETURN_IF_ERROR(co_await lock(operation));
     const absl::Cleanup unlocker = [this] { unlock(); };
-    if (failure_count_ != initial_failure_count) co_return last_failure_;
+    CO_RETURN_IF_ERROR(loss_state_.check_failures(cursor));
     if (!lease_) {
       CO_RETURN_IF_ERROR(co_await acquire_lease_for_write(operation));
       // The grant was recalled meanwhile. Data that waits for the next one
@@ -186,9 +186,9 @@ Task<Result<void>> FileWriter::flush_or_drop(Operation operation) {
 }
 
 Task<Result<void>> FileWriter::settle_writes(Operation& operation) {
-  const uint64_t initial_failure_count = failure_count_;
+  const LossCursor cursor = loss_state_.get_cursor();
   Result<void> result = co_await flush(operation, /*release=*/false);
-  if (failure_count_ != initial_failure_count) co_return {};
+  if (loss_state_.check_failures(cursor).has_error()) co_return {};
   co_return std::move(result);
 }
 
@@ -210,7 +210,7 @@ void FileWriter::request_commit(bool release) {
 
 Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     Operation operation, proto::Mutation mutation, bool must_keep_size) {
-  const uint64_t initial_loss_count = loss_count_;
+  const LossCursor cursor = loss_state_.get_cursor();
   CO_RETURN_IF_ERROR(co_await drop_blocked_writes(operation, mutation));
   CO_RETURN_IF_ERROR(co_await lock(operation));
   const absl::Cleanup unlocker = [this] { unlock(); };
@@ -219,8 +219,9 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   // mark.
   co_await context_.failures.wait_for_loss_reports(
       inode_id_, context_.membership.get_wait_deadline(operation));
-  if (loss_count_ != initial_loss_count && !erases_lost_writes(mutation)) {
-    co_return last_failure_;
+  const Result<void> settled = loss_state_.check_writes(cursor);
+  if (settled.has_error() && !erases_lost_writes(mutation)) {
+    co_return settled.get_error();
   }
   while (is_committing_ && !lease_) {
     CO_RETURN_IF_ERROR(
@@ -247,7 +248,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   }
 
   if (lease_) lease_->sent_position = lease_->log.get_end() + 1;
-  const uint64_t settled_loss_count = loss_count_;
+  const LossCursor settled_cursor = loss_state_.get_cursor();
   Result<proto::MutationResult> result =
       co_await context_.metadata.run_blocking_mutation(operation, mutation);
   const bool keeps_lease = mutation.set_attributes().acquire_write_lease();
@@ -265,7 +266,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     write_version_ = std::max(write_version_,
                               result.get_value().attributes().write_version());
     // The caller has erased the damaged part, or has accepted the contents.
-    if (mutation.has_set_attributes() && loss_count_ == settled_loss_count) {
+    if (mutation.has_set_attributes() && !loss_state_.has_loss_since(settled_cursor)) {
       context_.losses.erase_loss(inode_id_);
     }
   }
@@ -323,17 +324,14 @@ void FileWriter::report_handover_progress() {
 }
 
 void FileWriter::fail(const Error& error) {
-  ++failure_count_;
-  last_failure_ = error;
+  loss_state_.record_failure(error, lease_ && !lease_->log.empty());
   if (!lease_) return;
   COUNT_EVENT("client.write_lease_failed");
   spdlog::warn("dropping {} uncommitted bytes of inode_id={}: {}",
                lease_->log.get_end() - lease_->log.get_start(), inode_id_,
                error.message);
   if (!lease_->log.empty()) {
-    ++loss_count_;
-    record_damage(error, lease_->log.get_first_file_offset(), write_version_,
-                  lease_->epoch);
+    context_.losses.record_loss(inode_id_, {.cause = error, .first_offset = lease_->log.get_first_file_offset(), .write_version = write_version_, .lease_epoch = lease_->epoch});
   }
   if (lease_->operation.generation == context_.membership.get_generation()) {
     // The handle may never be closed, and a fence lists only leased files.
@@ -348,13 +346,9 @@ void FileWriter::fail(const Error& error) {
   end_lease();
 }
 
-void FileWriter::record_damage(const Error& error, uint64_t first_offset,
-                               uint64_t seen_version, LeaseEpoch ended_epoch) {
-  context_.losses.record_loss(
-      inode_id_, {.cause = error,
-                  .first_offset = first_offset,
-                  .write_version = std::max(write_version_, seen_version),
-                  .lease_epoch = ended_epoch});
+void FileWriter::record_dropped_pages(const Error& error, uint64_t first_offset, uint64_t seen_version) {
+  loss_state_.record_dropped_pages();
+  context_.losses.record_loss(inode_id_, {.cause = error, .first_offset = first_offset, .write_version = std::max(write_version_, seen_version)});
 }
 
 bool FileWriter::is_release_deferred() const {

@@ -7,6 +7,7 @@
 #include "client/write/compactor.h"
 #include "client/write/failure_reporter.h"
 #include "client/write/log_uploader.h"
+#include "client/write/loss_state.h"
 #include "client/write/lost_writes.h"
 #include "client/write/write_options.h"
 
@@ -83,18 +84,11 @@ class FileWriter {
   void set_file_open(bool is_open);
   // Drops the lease and the uncommitted data.
   void fail(const Error& error);
-  // Records that the file lacks accepted data at or above `first_offset`.
-  // get_loss_count() does not change.
-  // It had at most `seen_version` when that data was produced, unless this
-  // writer changed it.
-  void record_damage(const Error& error, uint64_t first_offset,
-                     uint64_t seen_version, LeaseEpoch ended_epoch = {});
+  // Records that the file lacks stores at or above `first_offset`. It had at
+  // most `seen_version` when they were made, unless this writer changed it.
+  void record_dropped_pages(const Error& error, uint64_t first_offset, uint64_t seen_version);
 
-  // Increases whenever accepted data may have been lost.
-  uint64_t get_failure_count() const { return failure_count_; }
-  // Increases with each failure that drops pending data.
-  uint64_t get_loss_count() const { return loss_count_; }
-  const Error& get_last_failure() const { return last_failure_; }
+  const LossState& get_loss_state() const { return loss_state_; }
   // Returns the memory that only request_commit() or more writes would free.
   uint64_t get_unsealed_memory() const;
   // Whether a failure of the array has prevented every commit for
@@ -191,9 +185,7 @@ class FileWriter {
   std::optional<LeaseEpoch> open_release_epoch_;
   // Of the last call that waited for the lease. Other calls queue behind it.
   TimePoint lease_wait_deadline_ = TimePoint::min();
-  uint64_t failure_count_ = 0;
-  uint64_t loss_count_ = 0;
-  Error last_failure_{};
+  LossState loss_state_;
   // Only this writer changed the data between these versions.
   uint64_t base_data_version_ = 0;
   uint64_t last_data_version_ = 0;

@@ -1,76 +1,33 @@
 #include "client/write/loss_checks.h"
 
+#include <algorithm>
+
 namespace arenafs {
 namespace {
 
-// Whether a writable handle that a failure has ended is still open.
-bool has_failed_handle(const ClientComponents& client, InodeId inode_id) {
+// Whether data was dropped since the `cursor` of an open writable handle.
+bool has_handle_before_loss(const ClientComponents& client, InodeId inode_id, LossCursor FileHandle::*cursor) {
   const std::shared_ptr<OpenInode> inode = client.inodes.find(inode_id);
-  return inode && !inode->writable_handle_counts.empty() &&
-         inode->writable_handle_counts.begin()->first !=
-             inode->writer->get_failure_count();
+  const auto precedes_loss = [&](const FileHandle* handle) {
+    return inode->get_loss_state().has_loss_since(handle->*cursor);
+  };
+  return inode && std::ranges::any_of(inode->writable_handles, precedes_loss);
 }
 
-// Returns the loss of a file whose writer can still rely on the dropped data.
-// Later writes by other programs do not repair the file for that writer.
-std::optional<WriteLoss> find_unnoticed_loss(ClientComponents& client,
-                                             InodeId inode_id) {
+Task<Result<std::optional<WriteLoss>>> read_loss(ClientComponents& client, Operation operation, InodeId inode_id) {
   std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
-  if (loss && (loss->is_reported || !has_failed_handle(client, inode_id))) {
-    loss.reset();
+  // Other programs' writes do not repair the file for a writer that can still
+  // rely on the dropped data.
+  if (loss && !loss->is_reported && has_handle_before_loss(client, inode_id, &FileHandle::open_cursor)) {
+    co_return std::move(loss);
   }
-  return loss;
-}
-
-// The same for a writer that may not have received the error.
-std::optional<WriteLoss> find_uncertain_loss(ClientComponents& client,
-                                             InodeId inode_id) {
-  const std::shared_ptr<OpenInode> inode = client.inodes.find(inode_id);
-  const bool has_writer = (inode && inode->has_dropped_pages) ||
-                          has_failed_handle(client, inode_id);
-  std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
-  if (loss && (loss->is_report_certain || !has_writer)) loss.reset();
-  return loss;
-}
-
-Task<Result<std::optional<WriteLoss>>> read_loss(ClientComponents& client,
-                                                 Operation operation,
-                                                 InodeId inode_id) {
-  std::optional<WriteLoss> loss = find_unnoticed_loss(client, inode_id);
-  if (loss) co_return std::move(loss);
-  // After a later write, dropped stores are returned one last time.
-  loss = find_uncertain_loss(client, inode_id);
-  CO_ASSIGN_OR_RETURN(
-      std::optional<WriteLoss> current_loss,
-      co_await client.losses.revalidate_loss(operation, inode_id));
-  if (!current_loss && loss && loss->has_mapped_stores) current_loss = loss;
-  co_return std::move(current_loss);
-}
-
-// Returns the loss of mapped stores, whose handles need not be open, unless the
-// file was written again or a truncation to `size` only accepts its contents.
-Task<Result<std::optional<WriteLoss>>> read_store_loss(ClientComponents& client,
-                                                       Operation operation,
-                                                       InodeId inode_id,
-                                                       uint64_t size) {
-  const std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
-  if (!loss || !loss->has_mapped_stores || size <= loss->first_offset) {
-    co_return std::optional<WriteLoss>();
-  }
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
-                      co_await client.read_attributes(operation, inode_id));
-  if (attributes.size() == size) co_return std::optional<WriteLoss>();
   co_return co_await client.losses.revalidate_loss(operation, inode_id);
 }
 
 }  // namespace
 
 Result<void> check_handle_intact(const FileHandle& handle) {
-  const FileWriter* writer = handle.inode->writer.get();
-  if (writer == nullptr || writer->get_loss_count() == handle.loss_count) {
-    return {};
-  }
-  return writer->get_last_failure();
+  return handle.inode->get_loss_state().check_writes(handle.open_cursor);
 }
 
 Result<void> check_own_writes(const FileHandle& handle) {
@@ -78,13 +35,12 @@ Result<void> check_own_writes(const FileHandle& handle) {
   return check_handle_intact(handle);
 }
 
-void record_returned_error(ClientComponents& client, const FileHandle& handle,
-                           const Error& error, bool is_certain) {
-  const Result<void> intact = check_handle_intact(handle);
-  if (handle.is_writable && intact.has_error(error.code)) {
-    client.losses.mark_reported(handle.inode->id);
-    if (is_certain) client.losses.mark_report_certain(handle.inode->id);
-  }
+bool record_returned_error(ClientComponents& client, const FileHandle& handle, const Error& error) {
+  const OpenInode& inode = *handle.inode;
+  const std::optional<WriteLoss> loss = client.losses.find_loss(inode.id);
+  const bool is_report = handle.is_writable && loss && loss->cause.code == error.code && inode.get_loss_state().has_loss_since(handle.open_cursor);
+  if (is_report) client.losses.mark_reported(inode.id);
+  return is_report;
 }
 
 Task<Result<void>> check_synced_file(ClientComponents& client,
@@ -98,7 +54,7 @@ Task<Result<void>> check_synced_file(ClientComponents& client,
   if (!loss) co_return {};
   // As on a local file system, the error does not persist for new handles: a
   // database syncs its journal before it recovers from it.
-  if (!has_failed_handle(client, inode_id)) {
+  if (!has_handle_before_loss(client, inode_id, &FileHandle::open_cursor)) {
     if (loss->is_reported) co_return {};
     client.losses.mark_reported(inode_id);
   }
@@ -120,21 +76,23 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
   co_return std::optional<Error>(loss->cause);
 }
 
-Task<Result<void>> check_truncation(ClientComponents& client,
-                                    Operation operation, InodeId inode_id,
-                                    uint64_t size) {
-  std::optional<WriteLoss> loss;
-  if (!find_uncertain_loss(client, inode_id)) {
-    CO_ASSIGN_OR_RETURN(
-        loss, co_await read_store_loss(client, operation, inode_id, size));
+Task<Result<void>> check_truncation(ClientComponents& client, Operation operation, InodeId inode_id, uint64_t size, FileHandle* handle) {
+  std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
+  if (!loss || size <= loss->first_offset) co_return {};
+  if (handle != nullptr) {
+    const LossState& state = handle->inode->get_loss_state();
+    if (state.has_loss_since(std::exchange(handle->report_cursor, state.get_cursor()))) {
+      co_return loss->cause;
+    }
+    if (state.has_loss_since(handle->open_cursor)) co_return {};
   }
-  // It can have been recorded during the wait.
-  if (!loss) loss = find_uncertain_loss(client, inode_id);
-  if (!loss || loss->is_report_certain || size <= loss->first_offset) {
-    co_return {};
-  }
-  if (!find_unnoticed_loss(client, inode_id)) {
-    client.losses.mark_report_certain(inode_id);
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await client.read_attributes(operation, inode_id));
+  CO_ASSIGN_OR_RETURN(loss, co_await read_loss(client, operation, inode_id));
+  if (!loss) co_return {};
+  if (!has_handle_before_loss(client, inode_id, &FileHandle::report_cursor)) {
+    // A truncation to the current size accepts the contents.
+    if (loss->is_reported || size == attributes.size()) co_return {};
+    client.losses.mark_reported(inode_id);
   }
   co_return loss->cause;
 }

@@ -12,10 +12,9 @@ Result<void> check_handle_intact(const FileHandle& handle);
 // contents, from which the handle's own writes can be missing.
 Result<void> check_own_writes(const FileHandle& handle);
 
-// Records that a call through `handle` returns `error` to its program. Without
-// `is_certain`, the program may get a short count instead, or no result.
-void record_returned_error(ClientComponents& client, const FileHandle& handle,
-                           const Error& error, bool is_certain);
+// Records that a write or an fsync through `handle` returns `error` to its
+// program. Returns whether that is the report of a loss.
+bool record_returned_error(ClientComponents& client, const FileHandle& handle, const Error& error);
 
 // Completes an fsync(2) through `handle`, after the commit.
 Task<Result<void>> check_synced_file(ClientComponents& client,
@@ -30,10 +29,8 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
                                                        InodeId inode_id);
 
 // Fails if a truncation to `size` would keep a part of the file that lacks
-// data, while the writer of that data does not know of the loss. Fails once if
-// it may not know.
-Task<Result<void>> check_truncation(ClientComponents& client,
-                                    Operation operation, InodeId inode_id,
-                                    uint64_t size);
+// data: once through each `handle` that was open at the loss, and otherwise
+// while such a handle has not returned it. `handle` can be null.
+Task<Result<void>> check_truncation(ClientComponents& client, Operation operation, InodeId inode_id, uint64_t size, FileHandle* handle);
 
 }  // namespace arenafs

@@ -24,7 +24,6 @@ void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss) {
   if (const WriteLoss* earlier = losses_.find(inode_id)) {
     loss.first_offset = std::min(loss.first_offset, earlier->first_offset);
     loss.write_version = std::max(loss.write_version, earlier->write_version);
-    loss.has_mapped_stores = earlier->has_mapped_stores;
   }
   loss.loss_id = ++last_loss_id_;
   last_cause_ = loss.cause;
@@ -35,13 +34,6 @@ void LostWriteTable::mark_reported(InodeId inode_id) {
   std::optional<WriteLoss> loss = find_loss(inode_id);
   if (loss && !std::exchange(loss->is_reported, true)) {
     store_loss(inode_id, std::move(*loss));
-  }
-}
-
-void LostWriteTable::set_local_flag(InodeId inode_id, bool WriteLoss::*flag) {
-  std::optional<WriteLoss> loss = find_loss(inode_id);
-  if (loss && !std::exchange((*loss).*flag, true)) {
-    insert_loss(inode_id, std::move(*loss));
   }
 }
 

@@ -17,12 +17,9 @@ struct WriteLoss {
   uint64_t first_offset = 0;
   // A higher Attributes.write_version means that the file was written again.
   uint64_t write_version = 0;
-  // A call has returned `cause` to the program that wrote the data.
+  // A call other than close(2), whose result is often discarded, has returned
+  // `cause`.
   bool is_reported = false;
-  // The kernel cannot have discarded that error, or replaced it with a count.
-  bool is_report_certain = false;
-  // The data includes stores to a mapping, whose program needs no descriptor.
-  bool has_mapped_stores = false;
   // Of the write lease that ended with the loss, or zero.
   LeaseEpoch lease_epoch{};
   // Assigned by the table. Increases with each loss.
@@ -46,13 +43,6 @@ class LostWriteTable {
     return std::exchange(last_cause_, std::nullopt);
   }
   void mark_reported(InodeId inode_id);
-  // These two change only this member's entry.
-  void mark_report_certain(InodeId inode_id) {
-    set_local_flag(inode_id, &WriteLoss::is_report_certain);
-  }
-  void mark_mapped_stores(InodeId inode_id) {
-    set_local_flag(inode_id, &WriteLoss::has_mapped_stores);
-  }
   void erase_loss(InodeId inode_id) { losses_.erase(inode_id); }
   // Sends no request, so the file may have been written again.
   std::optional<WriteLoss> find_loss(InodeId inode_id);
@@ -61,7 +51,6 @@ class LostWriteTable {
                                                          InodeId inode_id);
 
  private:
-  void set_local_flag(InodeId inode_id, bool WriteLoss::*flag);
   void store_loss(InodeId inode_id, WriteLoss loss);
   void insert_loss(InodeId inode_id, WriteLoss loss);
 

@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "client/session/membership.h"
 #include "runtime/task.h"
 
 namespace arenafs {
@@ -21,6 +22,8 @@ struct WriteOptions {
   // If set, called under the write lease with the data and the file's size. Its
   // result is written instead, and no other write comes between the two.
   std::function<Task<Result<Buffer>>(Buffer, uint64_t)> prepare_data;
+  // See Client::set_kill_detector().
+  CallerId caller_id{};
 };
 
 }  // namespace arenafs

@@ -141,6 +141,7 @@ Task<Result<void>> apply_write(Request request, Buffer data,
     co_await buffered_io.prepare_direct_write(inode_id, kernel_offset, length);
   }
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(inode_id));
+  options.caller_id = request.get_caller_id();
   options.clear_privileges =
       clears_privileges ||
       (handle.is_buffered && request.must_clear_privileges(node));

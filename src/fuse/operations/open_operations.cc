@@ -210,20 +210,19 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
     co_await request.reply(fuse_reply_err, 0);
     co_return {};
   }
-  const TimePoint deadline = client.get_operation_deadline();
+  TimePoint deadline = client.get_operation_deadline();
   const Result<void> pages_flushed =
       co_await file_system.page_writer.prepare_flush(
           handle.inode_id, handle.file, /*releases_locks=*/true);
-  const bool is_inherited =
-      thread_id != handle.opener_id && has_own_proc() &&
-      !contains_caller({handle.opener_process_id}, thread_id);
   const Result<void> flushed = co_await client.flush_file(
-      handle.file, /*is_closing=*/true, is_inherited);
+      handle.file, /*is_closing=*/true, request.get_caller_id());
   struct flock whole_file {};
   whole_file.l_type = F_UNLCK;
   const proto::FileLock lock =
       convert_to_file_lock(whole_file, info.lock_owner);
   file_system.mapping_owner.record_lock(handle.inode_id, lock);
+  // The unlock would wait for the same commit, even for a killed caller.
+  if (flushed.has_error(ErrorCode::kTimeout)) deadline = file_system.runtime.get_time();
   // The client continues a failed unlock in the background. A commit that
   // advances can outlast `deadline`, so its success restarts the timeout.
   std::ignore = co_await client.set_lock(
@@ -246,7 +245,7 @@ Task<Result<void>> sync_file(Request request, fuse_ino_t /*inode*/,
     co_return pages_flushed;
   }
   co_return co_await request.reply_status(
-      request.get_client().flush_file(handle.file, /*is_closing=*/false));
+      request.get_client().flush_file(handle.file, /*is_closing=*/false, request.get_caller_id()));
 }
 
 // The kernel ignores the result.
