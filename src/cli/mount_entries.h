@@ -10,7 +10,9 @@
 namespace arenafs {
 
 struct MountEntry {
-  bool is_arenafs() const { return type == "fuse.arenafs" || type == "fuseblk.arenafs"; }
+  bool is_arenafs() const {
+    return type == "fuse.arenafs" || type == "fuseblk.arenafs";
+  }
 
   // The mounted directory of the file system, which a bind mount selects.
   std::string root;
@@ -21,6 +23,7 @@ struct MountEntry {
 };
 
 // Returns the mounts of a process, in the kernel's order. Accesses none.
-Result<std::vector<MountEntry>> read_mount_entries(const std::string& process_id = "self");
+Result<std::vector<MountEntry>> read_mount_entries(
+    const std::string& process_id = "self");
 
 }  // namespace arenafs

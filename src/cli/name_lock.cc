@@ -45,7 +45,8 @@ bool has_machine_lock(const Descriptor& file) {
 std::vector<fs::path> list_entry_paths(const fs::path& directory) {
   std::vector<fs::path> paths;
   std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
+  for (fs::directory_iterator entry(directory, error), end;
+       !error && entry != end; entry.increment(error)) {
     paths.push_back(entry->path());
   }
   return paths;
@@ -88,22 +89,33 @@ std::string describe_remaining_mounts(const std::string& source) {
   std::set<dev_t> own_devices;
   std::string description;
   for (const fs::path& process : processes) {
-    if (!namespaces.insert(read_link_target(process / "ns/mnt")).second) continue;
+    if (!namespaces.insert(read_link_target(process / "ns/mnt")).second)
+      continue;
     const std::string process_id = process.filename();
     const auto entries = read_mount_entries(process_id);
     if (entries.has_error()) continue;
     for (const MountEntry& entry : entries.get_value()) {
       if (process_id == "self") own_devices.insert(entry.device);
-      if (entry.source != source || own_devices.contains(entry.device)) continue;
-      description += fmt::format("; the mount namespace of pid={} still has the volume at {}", process_id, entry.mount_point);
+      if (entry.source != source || own_devices.contains(entry.device))
+        continue;
+      description += fmt::format(
+          "; the mount namespace of pid={} still has the volume at {}",
+          process_id, entry.mount_point);
     }
   }
   return description;
 }
 
-Error make_name_in_use_error(const Config& config, const std::string& name, const std::optional<std::string>& holder_id) {
-  return make_error(ErrorCode::kBusy, "name={} is in use by another mount of volume {} on this machine{}{}", name, config.volume_id,
-      holder_id ? fmt::format(", whose daemon has pid={} and stops cleanly at SIGTERM", *holder_id) : "",
+Error make_name_in_use_error(const Config& config, const std::string& name,
+                             const std::optional<std::string>& holder_id) {
+  return make_error(
+      ErrorCode::kBusy,
+      "name={} is in use by another mount of volume {} on this machine{}{}",
+      name, config.volume_id,
+      holder_id ? fmt::format(
+                      ", whose daemon has pid={} and stops cleanly at SIGTERM",
+                      *holder_id)
+                : "",
       describe_remaining_mounts(get_mount_source(config.volume_id)));
 }
 
@@ -133,7 +145,8 @@ Result<NameLock> lock_member_name(const Config& config,
     lock.l_type = F_UNLCK;
     fcntl(key_file.get(), F_OFD_SETLK, &lock);
     if (std::chrono::steady_clock::now() >= deadline) {
-      return make_name_in_use_error(config, name, find_memory_file_holder(memory_file_name));
+      return make_name_in_use_error(config, name,
+                                    find_memory_file_holder(memory_file_name));
     }
     // Different delays keep two commands from colliding again.
     std::this_thread::sleep_for(kPollInterval +

@@ -135,7 +135,8 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
   if (operation.has_error()) {
     result = operation.get_error();
   } else if (!data.empty()) {
-    components_->membership.watch_caller(operation.get_value(), options.caller_id);
+    components_->membership.watch_caller(operation.get_value(),
+                                         options.caller_id);
     result = co_await handle->inode->writer->write(
         operation.get_value(), offset, std::move(data), std::move(options));
   }
@@ -147,7 +148,8 @@ Task<Result<uint64_t>> Client::write(FileHandle* handle,
       !result.has_error(ErrorCode::kInterrupted)) {
     result = components_->array.explain_write_error(result.get_error());
     // Other processes can share the handle of a killed caller.
-    if (result.has_error(ErrorCode::kTimeout) && !operation.has_error() && components_->membership.is_caller_killed(operation.get_value())) {
+    if (result.has_error(ErrorCode::kTimeout) && !operation.has_error() &&
+        components_->membership.is_caller_killed(operation.get_value())) {
       co_return std::move(result);
     }
     handle->write_error = result.get_error();

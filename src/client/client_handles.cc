@@ -152,8 +152,10 @@ void Client::record_sync_error(FileHandle* handle, const Error& error) {
   }
 }
 
-Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing, CallerId caller_id) {
-  Result<void> result = co_await flush_handle(*components_, *handle, is_closing, caller_id);
+Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing,
+                                      CallerId caller_id) {
+  Result<void> result =
+      co_await flush_handle(*components_, *handle, is_closing, caller_id);
   // exit(2), execve(2) and dup2(2) discard the result of a close.
   if (result.has_error() && !is_closing) {
     record_sync_error(handle, result.get_error());
@@ -185,9 +187,12 @@ Task<Result<void>> Client::flush_write(FileHandle* handle) {
 
 void Client::set_kill_detector(std::function<bool(CallerId)> is_killed) {
   components_->membership.set_kill_detector(
-      [&client = *components_, is_killed = std::move(is_killed)](CallerId caller_id) {
+      [&client = *components_,
+       is_killed = std::move(is_killed)](CallerId caller_id) {
         // While the array works, the exit of a process follows its commits.
-        return client.array.get_upload_progress_time() < client.runtime.get_time() - kKilledCallerTimeout && is_killed(caller_id);
+        return client.array.get_upload_progress_time() <
+                   client.runtime.get_time() - kKilledCallerTimeout &&
+               is_killed(caller_id);
       });
 }
 

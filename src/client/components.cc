@@ -127,7 +127,8 @@ Result<Operation> ClientComponents::begin_write(
     return make_error(ErrorCode::kAccessDenied, "the handle is read-only");
   }
   if (handle.write_error) return *handle.write_error;
-  RETURN_IF_ERROR(handle.inode->get_loss_state().check_failures(handle.open_cursor));
+  RETURN_IF_ERROR(
+      handle.inode->get_loss_state().check_failures(handle.open_cursor));
   return begin_operation(handle);
 }
 

@@ -54,7 +54,9 @@ class Mount {
   Task<Result<void>> run(std::string mount_point, Duration join_timeout) {
     CO_RETURN_IF_ERROR(
         co_await client_.wait_until_live(runtime_.get_time() + join_timeout));
-    client_.set_kill_detector([](CallerId caller_id) { return fuse::is_thread_killed(static_cast<pid_t>(caller_id)); });
+    client_.set_kill_detector([](CallerId caller_id) {
+      return fuse::is_thread_killed(static_cast<pid_t>(caller_id));
+    });
     runtime_.spawn(stop_on_signal());
     // Installs the signal handler before a signal could leave a stale mount.
     co_await runtime_.yield();
@@ -95,8 +97,9 @@ class Mount {
     auto started = fuse::ConnectionWatchdog::start_process(
         session.get_deleter().location->device);
     if (started.has_error()) {
-      set_mechanism_error("watchdog", "after a SIGKILL, callers can hang until umount -f: " +
-                   started.get_error().message);
+      set_mechanism_error(
+          "watchdog", "after a SIGKILL, callers can hang until umount -f: " +
+                          started.get_error().message);
     } else {
       watchdog_ = std::move(started.get_value());
     }

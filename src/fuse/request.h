@@ -22,7 +22,9 @@ class Request {
   FileSystem& get_file_system() const { return file_system_; }
   Client& get_client() const { return file_system_.client; }
   const fuse_ctx& get_context() const { return *fuse_req_ctx(request_); }
-  CallerId get_caller_id() const { return static_cast<CallerId>(get_context().pid); }
+  CallerId get_caller_id() const {
+    return static_cast<CallerId>(get_context().pid);
+  }
   // Reads the caller's groups and capabilities from /proc, which is slow.
   Task<Caller> read_caller() const;
   // Whether the caller's changes of file data clear the set-ID bits of `node`.

@@ -17,6 +17,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "monitoring/mechanism_errors.h"
+
 namespace arenafs::fuse {
 namespace {
 
@@ -84,8 +86,9 @@ bool can_read_stacks() {
   const std::ifstream device("/dev/fuse");
   std::ifstream symbols("/proc/kallsyms");
   if (has_lookup_symbols(symbols)) return true;
-  spdlog::warn(
-      "kernel_cache has no effect: /proc/kallsyms lacks the functions by which "
+  set_mechanism_error(
+      "kernel_cache",
+      "it has no effect, because /proc/kallsyms lacks the functions by which "
       "a stack shows a FUSE lookup");
   return false;
 }

@@ -15,7 +15,8 @@ std::map<std::string, std::string> mechanism_errors;
 
 }  // namespace
 
-void set_mechanism_error(const std::string& mechanism, const std::string& message) {
+void set_mechanism_error(const std::string& mechanism,
+                         const std::string& message) {
   const std::lock_guard lock(mechanism_mutex);
   if (std::exchange(mechanism_errors[mechanism], message) != message) {
     spdlog::warn("{}: {}", mechanism, message);
@@ -24,7 +25,8 @@ void set_mechanism_error(const std::string& mechanism, const std::string& messag
 
 void clear_mechanism_error(const std::string& mechanism) {
   const std::lock_guard lock(mechanism_mutex);
-  if (mechanism_errors.erase(mechanism) > 0) spdlog::info("{} works again", mechanism);
+  if (mechanism_errors.erase(mechanism) > 0)
+    spdlog::info("{} works again", mechanism);
 }
 
 std::string describe_mechanism_errors() {

@@ -44,7 +44,7 @@ class HttpMonitor final : public Monitor {
                 {"name", principal.name}},
         start_time_ns_(runtime.get_wall_time_ns()),
         mailbox_(runtime, add_process_errors(runtime, principal.role,
-                                            std::move(describe_state))),
+                                             std::move(describe_state))),
         server_(std::bind_front(&HttpMonitor::serve_request, this)) {}
   ~HttpMonitor() override { mailbox_.close_mailbox(); }
 

@@ -41,7 +41,8 @@ Result<std::multiset<fs::path>> list_fuse_mounts(const fs::path& directory) {
   std::multiset<fs::path> mount_points;
   for (const MountEntry& entry : entries) {
     const fs::path mount_point = entry.mount_point;
-    if (entry.type.starts_with("fuse") && mount_point.parent_path() == directory) {
+    if (entry.type.starts_with("fuse") &&
+        mount_point.parent_path() == directory) {
       mount_points.insert(mount_point);
     }
   }

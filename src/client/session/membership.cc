@@ -54,7 +54,9 @@ void Membership::watch_caller(Operation& operation, CallerId caller_id) const {
 }
 
 bool Membership::is_caller_killed(const Operation& operation) const {
-  return operation.caller_id != CallerId{} && runtime_.get_time() >= operation.killed_caller_deadline && is_killed_(operation.caller_id);
+  return operation.caller_id != CallerId{} &&
+         runtime_.get_time() >= operation.killed_caller_deadline &&
+         is_killed_(operation.caller_id);
 }
 
 Result<void> Membership::check_operation(const Operation& operation) const {
@@ -82,7 +84,8 @@ Result<void> Membership::check_operation(const Operation& operation) const {
 
 TimePoint Membership::get_wait_deadline(const Operation& operation) const {
   constexpr Duration kKillPollInterval = 200ms;
-  const TimePoint poll_time = std::max(operation.killed_caller_deadline, runtime_.get_time() + kKillPollInterval);
+  const TimePoint poll_time = std::max(operation.killed_caller_deadline,
+                                       runtime_.get_time() + kKillPollInterval);
   return operation.is_background()
              ? runtime_.get_time() + timers_.membership_lease
              : std::min({operation.deadline, lease_expiry_, poll_time});

@@ -266,7 +266,8 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     write_version_ = std::max(write_version_,
                               result.get_value().attributes().write_version());
     // The caller has erased the damaged part, or has accepted the contents.
-    if (mutation.has_set_attributes() && !loss_state_.has_loss_since(settled_cursor)) {
+    if (mutation.has_set_attributes() &&
+        !loss_state_.has_loss_since(settled_cursor)) {
       context_.losses.erase_loss(inode_id_);
     }
   }
@@ -331,7 +332,11 @@ void FileWriter::fail(const Error& error) {
                lease_->log.get_end() - lease_->log.get_start(), inode_id_,
                error.message);
   if (!lease_->log.empty()) {
-    context_.losses.record_loss(inode_id_, {.cause = error, .first_offset = lease_->log.get_first_file_offset(), .write_version = write_version_, .lease_epoch = lease_->epoch});
+    context_.losses.record_loss(
+        inode_id_, {.cause = error,
+                    .first_offset = lease_->log.get_first_file_offset(),
+                    .write_version = write_version_,
+                    .lease_epoch = lease_->epoch});
   }
   if (lease_->operation.generation == context_.membership.get_generation()) {
     // The handle may never be closed, and a fence lists only leased files.
@@ -346,9 +351,13 @@ void FileWriter::fail(const Error& error) {
   end_lease();
 }
 
-void FileWriter::record_dropped_pages(const Error& error, uint64_t first_offset, uint64_t seen_version) {
+void FileWriter::record_dropped_pages(const Error& error, uint64_t first_offset,
+                                      uint64_t seen_version) {
   loss_state_.record_dropped_pages();
-  context_.losses.record_loss(inode_id_, {.cause = error, .first_offset = first_offset, .write_version = std::max(write_version_, seen_version)});
+  context_.losses.record_loss(
+      inode_id_, {.cause = error,
+                  .first_offset = first_offset,
+                  .write_version = std::max(write_version_, seen_version)});
 }
 
 bool FileWriter::is_release_deferred() const {

@@ -6,7 +6,8 @@ namespace arenafs {
 namespace {
 
 // Whether data was dropped since the `cursor` of an open writable handle.
-bool has_handle_before_loss(const ClientComponents& client, InodeId inode_id, LossCursor FileHandle::*cursor) {
+bool has_handle_before_loss(const ClientComponents& client, InodeId inode_id,
+                            LossCursor FileHandle::*cursor) {
   const std::shared_ptr<OpenInode> inode = client.inodes.find(inode_id);
   const auto precedes_loss = [&](const FileHandle* handle) {
     return inode->get_loss_state().has_loss_since(handle->*cursor);
@@ -14,11 +15,14 @@ bool has_handle_before_loss(const ClientComponents& client, InodeId inode_id, Lo
   return inode && std::ranges::any_of(inode->writable_handles, precedes_loss);
 }
 
-Task<Result<std::optional<WriteLoss>>> read_loss(ClientComponents& client, Operation operation, InodeId inode_id) {
+Task<Result<std::optional<WriteLoss>>> read_loss(ClientComponents& client,
+                                                 Operation operation,
+                                                 InodeId inode_id) {
   std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
   // Other programs' writes do not repair the file for a writer that can still
   // rely on the dropped data.
-  if (loss && !loss->is_reported && has_handle_before_loss(client, inode_id, &FileHandle::open_cursor)) {
+  if (loss && !loss->is_reported &&
+      has_handle_before_loss(client, inode_id, &FileHandle::open_cursor)) {
     co_return std::move(loss);
   }
   co_return co_await client.losses.revalidate_loss(operation, inode_id);
@@ -35,10 +39,13 @@ Result<void> check_own_writes(const FileHandle& handle) {
   return check_handle_intact(handle);
 }
 
-bool record_returned_error(ClientComponents& client, const FileHandle& handle, const Error& error) {
+bool record_returned_error(ClientComponents& client, const FileHandle& handle,
+                           const Error& error) {
   const OpenInode& inode = *handle.inode;
   const std::optional<WriteLoss> loss = client.losses.find_loss(inode.id);
-  const bool is_report = handle.is_writable && loss && loss->cause.code == error.code && inode.get_loss_state().has_loss_since(handle.open_cursor);
+  const bool is_report =
+      handle.is_writable && loss && loss->cause.code == error.code &&
+      inode.get_loss_state().has_loss_since(handle.open_cursor);
   if (is_report) client.losses.mark_reported(inode.id);
   return is_report;
 }
@@ -76,17 +83,21 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
   co_return std::optional<Error>(loss->cause);
 }
 
-Task<Result<void>> check_truncation(ClientComponents& client, Operation operation, InodeId inode_id, uint64_t size, FileHandle* handle) {
+Task<Result<void>> check_truncation(ClientComponents& client,
+                                    Operation operation, InodeId inode_id,
+                                    uint64_t size, FileHandle* handle) {
   std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
   if (!loss || size <= loss->first_offset) co_return {};
   if (handle != nullptr) {
     const LossState& state = handle->inode->get_loss_state();
-    if (state.has_loss_since(std::exchange(handle->report_cursor, state.get_cursor()))) {
+    if (state.has_loss_since(
+            std::exchange(handle->report_cursor, state.get_cursor()))) {
       co_return loss->cause;
     }
     if (state.has_loss_since(handle->open_cursor)) co_return {};
   }
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await client.read_attributes(operation, inode_id));
+  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                      co_await client.read_attributes(operation, inode_id));
   CO_ASSIGN_OR_RETURN(loss, co_await read_loss(client, operation, inode_id));
   if (!loss) co_return {};
   if (!has_handle_before_loss(client, inode_id, &FileHandle::report_cursor)) {

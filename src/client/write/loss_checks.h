@@ -14,7 +14,8 @@ Result<void> check_own_writes(const FileHandle& handle);
 
 // Records that a write or an fsync through `handle` returns `error` to its
 // program. Returns whether that is the report of a loss.
-bool record_returned_error(ClientComponents& client, const FileHandle& handle, const Error& error);
+bool record_returned_error(ClientComponents& client, const FileHandle& handle,
+                           const Error& error);
 
 // Completes an fsync(2) through `handle`, after the commit.
 Task<Result<void>> check_synced_file(ClientComponents& client,
@@ -31,6 +32,8 @@ Task<Result<std::optional<Error>>> prepare_publication(ClientComponents& client,
 // Fails if a truncation to `size` would keep a part of the file that lacks
 // data: once through each `handle` that was open at the loss, and otherwise
 // while such a handle has not returned it. `handle` can be null.
-Task<Result<void>> check_truncation(ClientComponents& client, Operation operation, InodeId inode_id, uint64_t size, FileHandle* handle);
+Task<Result<void>> check_truncation(ClientComponents& client,
+                                    Operation operation, InodeId inode_id,
+                                    uint64_t size, FileHandle* handle);
 
 }  // namespace arenafs

@@ -222,7 +222,8 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
       convert_to_file_lock(whole_file, info.lock_owner);
   file_system.mapping_owner.record_lock(handle.inode_id, lock);
   // The unlock would wait for the same commit, even for a killed caller.
-  if (flushed.has_error(ErrorCode::kTimeout)) deadline = file_system.runtime.get_time();
+  if (flushed.has_error(ErrorCode::kTimeout))
+    deadline = file_system.runtime.get_time();
   // The client continues a failed unlock in the background. A commit that
   // advances can outlast `deadline`, so its success restarts the timeout.
   std::ignore = co_await client.set_lock(
@@ -244,8 +245,8 @@ Task<Result<void>> sync_file(Request request, fuse_ino_t /*inode*/,
                                            pages_flushed.get_error());
     co_return pages_flushed;
   }
-  co_return co_await request.reply_status(
-      request.get_client().flush_file(handle.file, /*is_closing=*/false, request.get_caller_id()));
+  co_return co_await request.reply_status(request.get_client().flush_file(
+      handle.file, /*is_closing=*/false, request.get_caller_id()));
 }
 
 // The kernel ignores the result.

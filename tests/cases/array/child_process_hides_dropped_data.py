@@ -8,17 +8,14 @@ import os
 import subprocess
 
 from case_calls import libc, punch_hole, read_file, try_call, write_file
-from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
 
 RECORD_SIZE = 512 * KIB
 
 
-def run_case(is_hidden: bool = False) -> bool:
+def run_case() -> bool:
     record = os.urandom(RECORD_SIZE)
     with start_cluster(mounts=2, size="16M") as cluster:
-        if is_hidden:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
         mount_a, mount_b = cluster.get_mount_paths()
         write_file(mount_a / "data", record)
         volume = os.statvfs(mount_a)
