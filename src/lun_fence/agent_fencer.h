@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "lun_fence/fence_agents.h"
+#include "lun_fence/process_fencer.h"
+
+namespace arenafs::fence {
+
+// Fences a block server by powering off its host. A writer on this server's own
+// host is fenced as a process.
+class AgentFencer final : public ProcessFencer {
+ public:
+  AgentFencer(std::string path, std::shared_ptr<FenceAgents> agents)
+      : ProcessFencer(std::move(path)), agents_(std::move(agents)) {}
+
+  Result<void> fence_writer(const proto::WriterIdentity& own,
+                            const proto::WriterIdentity& target) override {
+    if (target.boot_id() == own.boot_id() ||
+        target.server_name() == own.server_name() ||
+        target.machine_id() == own.machine_id()) {
+      return ProcessFencer::fence_writer(own, target);
+    }
+    return agents_->power_off_host(target.server_name(), target.boot_id());
+  }
+
+ private:
+  const std::shared_ptr<FenceAgents> agents_;
+};
+
+}  // namespace arenafs::fence

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "lun_fence/fencer.h"
+#include "lun_fence/reservation_path.h"
+
+namespace arenafs::fence {
+
+// Fences a block server by removing its key from a SCSI or NVMe reservation,
+// under which only registered hosts can write.
+//
+// The upper half of a key identifies the server and its machine, and the lower
+// half is random. A server registers only after its earlier writes have
+// returned, so a new key proves that of every earlier key with that upper half.
+class ReservationFencer final : public Fencer {
+ public:
+  using PathOpener =
+      std::function<Result<ReservationPaths>(const std::string& device_path)>;
+
+  ReservationFencer(std::string device_path, PathOpener open_paths)
+      : device_path_(std::move(device_path)),
+        open_paths_(std::move(open_paths)) {}
+
+  Result<void> register_writer(proto::WriterIdentity& own,
+                               uint64_t random_value) override;
+  Result<void> fence_writer(const proto::WriterIdentity& own,
+                            const proto::WriterIdentity& target) override;
+  Result<void> check_registration(const proto::WriterIdentity& own) override;
+
+ private:
+  struct Reservation {
+    // The path that has reported `keys`.
+    ReservationPath* path;
+    std::set<uint64_t> keys;
+  };
+
+  Result<void> lock_device();
+  // Reserves the LUN unless it is reserved. kFenced if `key` is not registered.
+  Result<Reservation> ensure_reservation(const ReservationPaths& paths,
+                                         uint64_t key) const;
+
+  const std::string device_path_;
+  const PathOpener open_paths_;
+  std::optional<Descriptor> locked_device_;
+  std::set<uint64_t> fenced_keys_;
+};
+
+}  // namespace arenafs::fence

@@ -1,0 +1,2 @@
+add_executable(lun_writer lun_writer.cc)
+target_link_libraries(lun_writer PRIVATE arenafs_lun_fence)
