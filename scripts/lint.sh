@@ -55,9 +55,6 @@ run_linter shellcheck --external-sources < <(select_files '\.sh$|^\.ci/run$')
 
 [[ -z $(select_files "$tidy_pattern") || -e $BUILD_DIRECTORY/compile_commands.json ]] ||
   exit_with_error "$BUILD_DIRECTORY/compile_commands.json is missing: run scripts/build.sh all"
-# Without carets, clang omits its count of suppressed warnings in system headers.
-run_linter --max-args=1 --max-procs="$(get_job_count 1200)" \
-  clang-tidy --quiet -p "$BUILD_DIRECTORY" --header-filter="^$(pwd -P)/(src|bench|tests)/" \
-  --extra-arg=-Wno-everything --extra-arg=-fno-caret-diagnostics \
-  < <(select_files "$tidy_pattern")
+run_linter /usr/bin/python3 scripts/run_clang_tidy.py --build-directory "$BUILD_DIRECTORY" \
+  --job-count "$(get_job_count 1500)" < <(select_files "$tidy_pattern")
 exit "$exit_code"
