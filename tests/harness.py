@@ -102,6 +102,10 @@ class Bench:
         return self.wait_for_report(check)
 
 
+class ProcessCrashed(AssertionError):
+    """The log of a cluster's process matches CRASH_PATTERN."""
+
+
 class Cluster:
     """One directory of `arenafs cluster up`. Names are those of the pid files, such as mount-0."""
 
@@ -282,7 +286,8 @@ class Cluster:
                 for path in sorted(self.directory.glob("log/*.log"))}
         for name, log in logs.items():
             print(f"--- {name}.log", *log.splitlines()[-20:], sep="\n")
-        assert not [name for name, log in logs.items() if CRASH_PATTERN.search(log)]
+        if crashed_names := [name for name, log in logs.items() if CRASH_PATTERN.search(log)]:
+            raise ProcessCrashed(f"crashed processes: {crashed_names}")
         assert result.returncode == 0 or not self.config_path.exists(), result.stderr
 
     @staticmethod

@@ -17,6 +17,8 @@ KIB = 1 << 10
 MIB = 1 << 20
 # The exit code of a script whose trigger needs a faster machine. The test is then skipped.
 TRIGGER_NOT_REACHED = 77
+# The exit code of a script in whose cluster a process crashed, whatever the script's result.
+PROCESS_CRASHED = 70
 # Leaves the trigger out.
 IS_CONTROL = "--control" in sys.argv
 # The control of a script without a fault: the same calls on one local directory.
@@ -42,10 +44,16 @@ def create_cluster():
         yield cluster
     finally:
         os.chdir("/")
-        # The script judges a crash, which can be the bug that it shows.
-        with contextlib.suppress(AssertionError):
+        try:
             cluster.destroy()
-        subprocess.run(["rm", "-rf", "--one-file-system", cluster.directory])
+        except harness.ProcessCrashed:
+            traceback.print_exc()
+            sys.exit(PROCESS_CRASHED)
+        except AssertionError as error:
+            # A script can leave a fault in place that prevents a clean stop.
+            print(f"cluster down failed: {error}")
+        finally:
+            subprocess.run(["rm", "-rf", "--one-file-system", cluster.directory])
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from case_setup import TRIGGER_NOT_REACHED
+from case_setup import PROCESS_CRASHED, TRIGGER_NOT_REACHED
 from harness import REPOSITORY, wait_until
 
 DIRECTORY = Path(__file__).parent
@@ -38,6 +38,10 @@ NAMESPACE_PREFIX = ("unshare", "--mount", "--propagation", "private", "sh", "-c"
 pytestmark = pytest.mark.case
 
 
+class BugReproduced(AssertionError):
+    """The only failure that is expected of an open bug's script."""
+
+
 def get_script_path(name):
     return DIRECTORY / f"{name}.py"
 
@@ -48,7 +52,8 @@ def create_parameter(name, *values, is_open=False):
         marks.append(pytest.mark.long)
     if is_open:
         # Not strict, because a race can pass by chance.
-        marks.append(pytest.mark.xfail(reason=f"open bug {OPEN_BUGS[name]}", strict=False))
+        marks.append(pytest.mark.xfail(reason=f"open bug {OPEN_BUGS[name]}", strict=False,
+                                       raises=BugReproduced))
     return pytest.param(name, *values, marks=marks, id=name)
 
 
@@ -85,7 +90,8 @@ def run_script(scratch_directory):
         "PYTHONPATH": ":".join(str(REPOSITORY / path) for path in IMPORT_DIRECTORIES)}
 
     def run(name, *flags):
-        return subprocess.run([*NAMESPACE_PREFIX, sys.executable, get_script_path(name), *flags],
+        command = [sys.executable, DIRECTORY / "case_launcher.py", get_script_path(name), *flags]
+        return subprocess.run([*NAMESPACE_PREFIX, *command],
                               cwd=REPOSITORY, env=environment, stdin=subprocess.DEVNULL,
                               timeout=SCRIPT_TIMEOUT_SECONDS).returncode
 
@@ -100,7 +106,11 @@ def test_case(run_script, name):
     exit_code = run_script(name)
     if exit_code == TRIGGER_NOT_REACHED:
         pytest.skip("this machine did not reach the trigger")
-    assert exit_code == 0, "the bug showed" if exit_code == 1 else "the set-up failed"
+    is_crash_the_bug = "\nIS_CRASH_THE_BUG = True\n" in get_script_path(name).read_text()
+    if exit_code == 1 or (exit_code == PROCESS_CRASHED and is_crash_the_bug):
+        raise BugReproduced("the bug showed")
+    assert exit_code != PROCESS_CRASHED, "a process crashed"
+    assert exit_code == 0, "the set-up failed"
 
 
 @pytest.mark.long
@@ -111,5 +121,16 @@ def test_control(run_script, name, flag):
 
 def test_open_bugs_have_a_script_and_a_known_issue():
     assert set(OPEN_BUGS) <= set(NAMES)
-    readme = (REPOSITORY / "README.md").read_text()
-    assert [bug_id for bug_id in OPEN_BUGS.values() if f"| {bug_id} |" not in readme] == []
+    issues = (REPOSITORY / "docs/known-issues.md").read_text()
+    assert [bug_id for bug_id in OPEN_BUGS.values() if f"| {bug_id} |" not in issues] == []
+
+
+@pytest.mark.parametrize(("source", "exit_code"), [
+    ("run_and_exit(lambda: True)", 1),
+    ("import missing_module", 2),
+    ("with start_cluster(mounts=1, size='64M') as cluster:\n"
+     "    (cluster.directory / 'log/other.log').write_text('CHECK(false) failed')",
+     PROCESS_CRASHED)], ids=["bug", "failed_import", "crash"])
+def test_exit_code_identifies_failure(run_script, scratch_directory, source, exit_code):
+    (scratch_directory / "script.py").write_text(f"from case_setup import *\n{source}\n")
+    assert run_script(scratch_directory / "script") == exit_code

@@ -5,5 +5,7 @@ its limit, and lets the metadata grow until the other aborts.
 from case_setup import run_and_exit
 from smaller_followers_stop_store import run_case
 
+IS_CRASH_THE_BUG = True
+
 if __name__ == "__main__":
     run_and_exit(lambda: run_case(kills_smaller_leader=True))

@@ -3,5 +3,7 @@
 from case_setup import run_and_exit
 from smaller_followers_stop_store import run_case
 
+IS_CRASH_THE_BUG = True
+
 if __name__ == "__main__":
     run_and_exit(lambda: run_case(first_smaller_index=2))
