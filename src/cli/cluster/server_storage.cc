@@ -1,8 +1,10 @@
 #include "cli/cluster/server_storage.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -40,6 +42,42 @@ Result<void> check_separate_storage(const ClusterLayout& layout,
   return {};
 }
 
+// Records the inode number of the cluster's directory, which a rename keeps and
+// a copy does not, and the LUNs outside it. Fails if one of them was recorded
+// with another number.
+Result<void> claim_external_luns(const ClusterLayout& layout,
+                                 const Config& config) {
+  const std::string directory = layout.get_directory();
+  const std::string record_path = directory + "/.external-luns";
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot stat {}", directory);
+  }
+  const Result<std::string> previous = read_local_file(record_path, 16 * kMiB);
+  std::string record = fmt::format("{}\n", status.st_ino);
+  const bool is_copy =
+      !previous.has_error() && !previous.get_value().starts_with(record);
+  for (const BlockServerConfig& server : config.block_servers) {
+    for (const LunConfig& lun : server.luns) {
+      if (lun.path.starts_with(directory + "/")) continue;
+      record += lun.path + "\n";
+      if (is_copy &&
+          absl::StrContains(previous.get_value(), "\n" + lun.path + "\n")) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{} is a copy of a cluster that uses {}: copy the "
+                          "storage and change its paths in {}, or remove {} if "
+                          "the original no longer exists",
+                          directory, lun.path,
+                          layout.get_config_path().string(), record_path);
+      }
+    }
+  }
+  if (!previous.has_error() && previous.get_value() == record) return {};
+  std::error_code ignored;
+  fs::remove(record_path, ignored);
+  return create_local_file(record_path, record, 0644);
+}
+
 }  // namespace
 
 bool is_file_locked(const std::filesystem::path& path) {
@@ -75,9 +113,13 @@ Result<void> claim_storage(const ClusterLayout& layout, const Config& config) {
   const fs::path record_path = layout.get_directory() / ".last-directory";
   const Result<std::string> directory = read_local_file(record_path, PATH_MAX);
   if (!directory.has_error()) {
-    if (directory.get_value() == layout.get_directory()) return {};
     RETURN_IF_ERROR(
         check_separate_storage(layout, config, directory.get_value()));
+  }
+  RETURN_IF_ERROR(claim_external_luns(layout, config));
+  if (!directory.has_error() &&
+      directory.get_value() == layout.get_directory()) {
+    return {};
   }
   std::error_code ignored;
   fs::remove(record_path, ignored);
