@@ -83,7 +83,8 @@ class Mount {
                  client_.get_generation());
 
     file_system_.replies.start(fuse_session_fd(session_.get()));
-    runtime_.spawn(file_system_.sync_barrier.probe_kernel());
+    runtime_.spawn(file_system_.sync_barrier.probe_kernel(
+        [this] { return file_system_.page_writer.has_deferred_pages(); }));
     const Result<void> served = co_await reader_.read_requests(session_.get());
     spdlog::info("unmounting {}", mount_point);
     co_await write_back_mappings();

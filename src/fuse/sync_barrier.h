@@ -25,7 +25,9 @@ class SyncBarrier {
   // markers. `device` is the session's descriptor of /dev/fuse.
   std::function<void(const MountLocation&)> prepare_markers(int device);
   // Selects the method. Start it once, when requests are served.
-  Task<void> probe_kernel();
+  // `has_deferred_pages` tells whether the client still lacks pages whose
+  // writeback has been answered.
+  Task<void> probe_kernel(std::function<bool()> has_deferred_pages);
   // Ends the calls on the mount. Requests must still be served.
   Task<void> stop();
 
@@ -52,6 +54,8 @@ class SyncBarrier {
 
   Task<Method> select_method();
   Task<bool> mark_next_file();
+  // Returns false without a lease, or after operation_timeout.
+  Task<bool> wait_for_deferred_pages();
   // Returns the errno for syncfs(2), or zero.
   Task<int> commit_writes();
   Task<void> serve_syncfs(uint64_t request_id, pid_t thread_id);
@@ -62,6 +66,7 @@ class SyncBarrier {
   std::array<MarkerFile, kErrorIndex + 1> markers_;
   std::future<Paths> pending_paths_;
   Paths paths_;
+  std::function<bool()> has_deferred_pages_;
   // The marker that is dirty, or will be next.
   size_t current_index_ = 0;
   bool is_dirty_ = false;

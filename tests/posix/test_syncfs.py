@@ -1,7 +1,9 @@
 """syncfs commits the writes of open files, or gives an error."""
 
 import contextlib
+import ctypes
 import errno
+import mmap
 import os
 import subprocess
 import threading
@@ -12,7 +14,7 @@ import pytest
 
 from fault_cluster import FaultCluster
 from harness import get_process_state, wait_until
-from system_calls import call_libc
+from system_calls import call_libc, map_shared
 from tcp_proxy import FORWARD, HOLD
 
 pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="the daemon needs capabilities"),
@@ -83,6 +85,29 @@ def test_syncfs_fails_without_a_lease_and_after_a_fence(cluster: FaultCluster) -
             sync_mount(path)
         sync_mount(path)
     finally:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+
+
+def test_syncfs_fails_while_stores_wait_for_a_lease(cluster: FaultCluster) -> None:
+    network = cluster.insert_proxies([0])
+    path = cluster.get_mount_path(0) / "file"
+    path.write_bytes(bytes(mmap.PAGESIZE))
+    descriptor = os.open(path, os.O_RDWR)
+    address = map_shared(descriptor, mmap.PAGESIZE)
+    try:
+        # memset releases the GIL, which the proxies need to serve the page fault.
+        ctypes.memset(address, 1, 1)
+        network.store.set_policy(HOLD)
+        ctypes.memset(address, 2, 1)
+        # The call ends with the lease.
+        with pytest.raises(OSError):
+            path.with_name("directory").mkdir()
+        with pytest.raises(OSError):
+            call_libc("syncfs", descriptor)
+    finally:
+        cluster.kill("mount-0")
+        call_libc("munmap", address, ctypes.c_size_t(mmap.PAGESIZE))
         with contextlib.suppress(OSError):
             os.close(descriptor)
 
