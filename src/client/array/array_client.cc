@@ -19,7 +19,7 @@ constexpr Duration kBacklogTimeout = 3s;
 // answers on another one.
 constexpr Duration kConnectionTimeout = 15s;
 constexpr Duration kSlowServerPeriod = 300s;
-constexpr Duration kReloadInterval = 1s;
+constexpr Duration kReloadInterval = 250ms;
 
 bool is_server_error(const Error& error) {
   return is_transport_error(error) || error.code == ErrorCode::kUnauthenticated;
@@ -48,8 +48,8 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
   proto::BlockRequest envelope;
   *envelope.mutable_read() = std::move(request);
   while (true) {
-    Result<Reply<proto::BlockResponse>> reply = co_await call(
-        operation, lun_id, envelope, membership_.get_wait_deadline(operation));
+    Result<Reply<proto::BlockResponse>> reply =
+        co_await send_read(operation, lun_id, envelope);
     if (!reply.has_error()) {
       if (reply.get_value().payload.size() != expected_size) {
         co_return make_error(ErrorCode::kIoError,
@@ -62,6 +62,25 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
     COUNT_EVENT("client.read_retried");
     CO_RETURN_IF_ERROR(co_await membership_.wait_before_retry(operation));
   }
+}
+
+Task<PathSelector::Response> ArrayClient::send_read(
+    Operation operation, LunId lun_id, const proto::BlockRequest& request) {
+  if (!luns_.contains(lun_id))
+    CO_RETURN_IF_ERROR(co_await load_luns(operation));
+  const auto lun = luns_.find(lun_id);
+  // After a checksum mismatch, only the owner's read is conclusive.
+  if (lun == luns_.end() || lun->second.paths_size() < 2 ||
+      request.read().bypasses_cache()) {
+    co_return co_await call(operation, lun_id, request,
+                            membership_.get_wait_deadline(operation));
+  }
+  PathSelector::Sender send = [this, operation, lun_id,
+                               request](const proto::LunPath& path) {
+    return call(operation, lun_id, request,
+                membership_.get_wait_deadline(operation), {}, {}, &path);
+  };
+  co_return co_await path_selector_.send_read(lun->second, std::move(send));
 }
 
 Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
@@ -98,7 +117,8 @@ Task<Result<void>> ArrayClient::flush_lun(Operation operation, LunId lun_id,
 
 Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     Operation operation, LunId lun_id, const proto::BlockRequest& request,
-    TimePoint deadline, BufferList payload, WriteAttempt attempt) {
+    TimePoint deadline, BufferList payload, WriteAttempt attempt,
+    const proto::LunPath* path) {
   CO_RETURN_IF_ERROR(membership_.check_operation(operation));
   if (!luns_.contains(lun_id))
     CO_RETURN_IF_ERROR(co_await load_luns(operation));
@@ -117,8 +137,14 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
           ? PayloadMode::kByReference
           : PayloadMode::kCopy;
   ProgressMonitor& monitor = get_monitor(lun_id);
+  const std::string& address =
+      path != nullptr && path->server_name() != lun->second.server_name()
+          ? addresses_.resolve_address(path->server_name(),
+                                       path->server_address())
+          : addresses_.resolve_address(lun->second.server_name(),
+                                       lun->second.server_address());
   Connection& connection =
-      select_connection(lun->second, request.has_write(), transfer_size);
+      select_connection(address, request.has_write(), transfer_size);
   std::optional<decltype(monitor.track_request())> tracking;
   DeadlineExtension extension;
   if (request.has_read() || request.has_write() || request.has_flush()) {
@@ -139,10 +165,7 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
           ServiceId::kBlock, request, deadline, payload, mode, extension);
   if (reply.has_error()) {
     membership_.observe_error(operation.generation, reply.get_error());
-    if (is_server_error(reply.get_error()) &&
-        !std::exchange(is_reloading_luns_, true)) {
-      runtime_.spawn(reload_luns());
-    }
+    if (is_server_error(reply.get_error())) start_lun_reload();
   } else {
     connection.last_reply_time = runtime_.get_time();
     if (request.has_write()) {
@@ -194,9 +217,36 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
                       co_await metadata_.run_query(operation, query));
   for (const proto::Lun& lun : result.luns()) {
     addresses_.forget_addresses(lun.server_name(), lun.former_addresses());
-    luns_[LunId{lun.lun_id()}] = lun;
+    const proto::Lun previous = std::exchange(luns_[LunId{lun.lun_id()}], lun);
+    if (previous.paths_size() > 1 &&
+        previous.server_name() != lun.server_name()) {
+      disconnect_owner(previous);
+    }
   }
   co_return {};
+}
+
+void ArrayClient::disconnect_owner(const proto::Lun& lun) {
+  COUNT_EVENT("client.lun_moved");
+  const std::string& address =
+      addresses_.resolve_address(lun.server_name(), lun.server_address());
+  for (auto* connections : {&connections_, &write_connections_}) {
+    for (Connection& connection : (*connections)[address].channels) {
+      if (connection.channel) connection.channel->disconnect();
+    }
+  }
+}
+
+void ArrayClient::start_lun_reload() {
+  if (!std::exchange(is_reloading_luns_, true)) runtime_.spawn(reload_luns());
+}
+
+Task<void> ArrayClient::poll_routes(std::weak_ptr<void> probe) {
+  while (true) {
+    co_await runtime_.sleep_for(kProbeInterval);
+    if (probe.expired()) co_return;
+    start_lun_reload();
+  }
 }
 
 Task<void> ArrayClient::reload_luns() {
@@ -207,9 +257,7 @@ Task<void> ArrayClient::reload_luns() {
 }
 
 ArrayClient::Connection& ArrayClient::select_connection(
-    const proto::Lun& lun, bool is_write, uint64_t transfer_size) {
-  const std::string& address =
-      addresses_.resolve_address(lun.server_name(), lun.server_address());
+    const std::string& address, bool is_write, uint64_t transfer_size) {
   Connections& connections =
       (is_write ? write_connections_ : connections_)[address];
   const size_t index =
@@ -237,6 +285,10 @@ Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
     LunId lun_id, Duration timeout) {
   proto::BlockRequest request;
   request.set_probe_lun_id(to_integer(lun_id));
+  const auto lifetime = std::make_shared<bool>();
+  if (luns_.contains(lun_id) && luns_.at(lun_id).paths_size() > 1) {
+    runtime_.spawn(poll_routes(lifetime));
+  }
   const Result<Reply<proto::BlockResponse>> reply =
       co_await call(membership_.begin_background_operation(), lun_id, request,
                     runtime_.get_time() + timeout);

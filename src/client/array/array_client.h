@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "client/array/path_selector.h"
 #include "client/array/progress_monitor.h"
 #include "client/session/metadata_client.h"
 #include "config/address_overrides.h"
@@ -44,10 +45,12 @@ class ArrayClient {
   // Sends any request to the server of `lun_id`, once. A read, write or flush
   // outlasts `deadline` while the LUN has a backlog that advances. So does a
   // write that waits for a slow link to a server without a backlog. A write
-  // leaves a slow server only for one that can be faster.
+  // leaves a slow server only for one that can be faster. `path`, if set,
+  // replaces the owner.
   Task<Result<Reply<proto::BlockResponse>>> call(
       Operation operation, LunId lun_id, const proto::BlockRequest& request,
-      TimePoint deadline, BufferList payload = {}, WriteAttempt attempt = {});
+      TimePoint deadline, BufferList payload = {}, WriteAttempt attempt = {},
+      const proto::LunPath* path = nullptr);
 
   // Suspends the LUN and returns false if it is unreachable or stalled.
   Task<bool> verify_lun(LunId lun_id);
@@ -88,7 +91,15 @@ class ArrayClient {
   Task<Result<void>> load_luns(Operation operation);
   // Finds the new server or address of a LUN that has moved.
   Task<void> reload_luns();
-  Connection& select_connection(const proto::Lun& lun, bool is_write,
+  void start_lun_reload();
+  // Reloads the routes until `probe` expires, to find a move away from a server
+  // that neither answers nor closes its connections.
+  Task<void> poll_routes(std::weak_ptr<void> probe);
+  // Fails the calls in progress to the owner of `lun`.
+  void disconnect_owner(const proto::Lun& lun);
+  Task<PathSelector::Response> send_read(Operation operation, LunId lun_id,
+                                         const proto::BlockRequest& request);
+  Connection& select_connection(const std::string& address, bool is_write,
                                 uint64_t transfer_size);
   ProgressMonitor& get_monitor(LunId lun_id);
   Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id,
@@ -105,6 +116,7 @@ class ArrayClient {
   const Duration max_backlog_wait_;
 
   std::map<LunId, proto::Lun> luns_;
+  PathSelector path_selector_{runtime_};
   bool is_reloading_luns_ = false;
   // By address. Writes have their own, so that no other request queues behind
   // their payloads.
