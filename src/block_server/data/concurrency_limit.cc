@@ -14,13 +14,21 @@ constexpr Duration kRaiseInterval = 1s;
 
 }  // namespace
 
-Task<Semaphore::Permit> ConcurrencyLimit::acquire() {
+Task<ConcurrencyLimit::Permit> ConcurrencyLimit::acquire(DiskRequest request) {
   raise_limit();
-  while (true) {
-    Semaphore::Permit permit = co_await permits_.acquire();
-    if (reserved_permits_.size() + get_limit() >= max_count_)
-      co_return std::move(permit);
-    reserved_permits_.push_back(std::move(permit));
+  if (permit_count_ < get_limit()) {
+    ++permit_count_;
+  } else {
+    const auto granted = std::make_shared<Condition>(scheduler_);
+    waiters_.push(request, granted);
+    co_await granted->wait();
+  }
+  co_return Permit(this);
+}
+
+void ConcurrencyLimit::grant_permits() {
+  while (permit_count_ < get_limit() && !waiters_.is_empty()) {
+    if (waiters_.pop()->notify_one()) ++permit_count_;
   }
 }
 
@@ -62,8 +70,7 @@ void ConcurrencyLimit::raise_limit() {
        change_time_ += kRaiseInterval) {
     limit_ = std::min(2 * limit_, max_count_);
   }
-  while (reserved_permits_.size() + get_limit() > max_count_)
-    reserved_permits_.pop_back();
+  grant_permits();
 }
 
 }  // namespace arenafs::block

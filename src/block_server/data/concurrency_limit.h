@@ -1,8 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <list>
+#include <memory>
 
+#include "block_server/data/fair_queue.h"
 #include "runtime/synchronization.h"
 
 namespace arenafs::block {
@@ -16,10 +17,18 @@ class ConcurrencyLimit {
       : scheduler_(scheduler),
         max_count_(max_count),
         limit_(max_count),
-        probe_limit_(max_count),
-        permits_(scheduler, max_count) {}
+        probe_limit_(max_count) {}
 
-  Task<Semaphore::Permit> acquire();
+  struct Releaser {
+    void operator()(ConcurrencyLimit* limit) const {
+      --limit->permit_count_;
+      limit->grant_permits();
+    }
+  };
+  using Permit = std::unique_ptr<ConcurrencyLimit, Releaser>;
+
+  // Waiting requests obtain their permits in the order of FairQueue.
+  Task<Permit> acquire(DiskRequest request);
   // Call when a disk call that began at `start_time` has completed.
   void record_call(TimePoint start_time);
   // Call periodically with the latency of a small read that needed no permit.
@@ -30,6 +39,7 @@ class ConcurrencyLimit {
  private:
   uint64_t get_limit() const { return std::min(limit_, probe_limit_); }
   void raise_limit();
+  void grant_permits();
 
   Scheduler& scheduler_;
   const uint64_t max_count_;
@@ -42,8 +52,9 @@ class ConcurrencyLimit {
   TimePoint change_time_{};
   // The latest start of a call that has completed within kMaxCallLatency.
   TimePoint fast_call_start_time_{};
-  Semaphore permits_;
-  std::list<Semaphore::Permit> reserved_permits_;
+  uint64_t permit_count_ = 0;
+  // Shared, because a stopping process destroys its tasks in any order.
+  FairQueue<std::shared_ptr<Condition>> waiters_;
 };
 
 }  // namespace arenafs::block

@@ -30,7 +30,8 @@ class ConcurrencyLimitTest : public testing::Test {
   }
 
   Task<void> hold_permit() {
-    const Semaphore::Permit permit = co_await limit_.acquire();
+    const DiskRequest request;
+    const auto permit = co_await limit_.acquire(request);
     ++permit_count_;
     co_await scheduler_.sleep_for(10ms);
   }

@@ -88,7 +88,9 @@ bool Disk::is_queue_stalled() const {
          get_idle_duration() > kMaxServerWait;
 }
 
-Task<Result<Disk::Permit>> Disk::acquire_permit() {
+Task<Result<Disk::Permit>> Disk::acquire_permit(TrafficClass traffic_class,
+                                                uint64_t size,
+                                                std::string_view member_name) {
   if (queued_count_ == 0)
     queue_start_time_ = queue_progress_time_ = runtime_.get_time();
   if (queued_count_ > 0 && is_queue_stalled()) {
@@ -99,7 +101,8 @@ Task<Result<Disk::Permit>> Disk::acquire_permit() {
         queued_count_);
   }
   ++queued_count_;
-  Semaphore::Permit permit = co_await permits_.acquire();
+  const DiskRequest request{traffic_class, size, member_name};
+  ConcurrencyLimit::Permit permit = co_await permits_.acquire(request);
   if (--queued_count_ > 0) queue_progress_time_ = runtime_.get_time();
   Permit tracked{std::move(permit), CallTracker::Call(calls_, config_.id)};
   co_return std::move(tracked);
@@ -177,14 +180,17 @@ Task<Result<void>> Disk::discard(uint64_t offset, uint64_t length) {
 
 Task<Result<void>> Disk::read_uncached(uint64_t offset,
                                        MutableByteSpan destination) {
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_permit());
+  CO_ASSIGN_OR_RETURN(
+      const auto permit,
+      co_await acquire_permit(TrafficClass::kScrub, destination.size()));
   File& file = direct_file_ ? *direct_file_ : *file_;
   co_return co_await file.read(offset, destination);
 }
 
 Task<Result<RangeSet>> Disk::list_written_ranges(uint64_t offset,
                                                  size_t max_count) {
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_permit());
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await acquire_permit(
+                                             TrafficClass::kScrub, /*size=*/0));
   co_return co_await file_->list_written_ranges(offset, max_count);
 }
 

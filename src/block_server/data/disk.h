@@ -15,7 +15,7 @@ namespace arenafs::block {
 class Disk {
  public:
   struct Permit {
-    Semaphore::Permit unit;
+    ConcurrencyLimit::Permit unit;
     CallTracker::Call call;
   };
 
@@ -38,7 +38,8 @@ class Disk {
 
   // Waits for the right to call read() or write(). Returns kUnavailable instead
   // of joining a queue whose calls have not advanced for kMaxServerWait.
-  Task<Result<Permit>> acquire_permit();
+  Task<Result<Permit>> acquire_permit(TrafficClass traffic_class, uint64_t size,
+                                      std::string_view member_name = {});
   // As ConcurrencyLimit::record_probe().
   void record_probe(Duration latency) {
     permits_.record_probe(latency,

@@ -137,7 +137,9 @@ Task<Result<uint64_t>> Lun::write_blocks(std::string_view member_name,
 Task<Result<uint64_t>> Lun::admit_and_write(const Claim& claim, Buffer data) {
   // Admission follows the queue, so a fence rejects the queued writes and waits
   // only for those that are on the disk.
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit(
+                                             TrafficClass::kWrite, data.size(),
+                                             claim.member_name));
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();
   const uint64_t incarnation = follower_.get_incarnation();
@@ -163,7 +165,9 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
   if (request.bypasses_cache()) {
     co_return co_await read_medium(disk_, request, total_length);
   }
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
+  CO_ASSIGN_OR_RETURN(const auto permit,
+                      co_await disk_.acquire_permit(TrafficClass::kRead,
+                                                    total_length, member_name));
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();
   Reply<proto::BlockResponse> reply;

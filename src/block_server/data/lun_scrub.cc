@@ -196,7 +196,8 @@ Task<Response> Lun::discard_blocks(
                             range.length()};
   CO_RETURN_IF_ERROR(check_range(range.address(), range.length()));
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
-  CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit());
+  CO_ASSIGN_OR_RETURN(const auto permit, co_await disk_.acquire_permit(
+                                             TrafficClass::kScrub, /*size=*/0));
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   COUNT_EVENT("block.discard");
   CO_RETURN_IF_ERROR(
