@@ -1,1 +1,2 @@
 arenafs_add_library(client arenafs_net arenafs_protocol arenafs_runtime)
+target_link_libraries(client_test PRIVATE arenafs_simulation)

@@ -1,0 +1,67 @@
+#include "client/array/path_selector.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulation.h"
+
+namespace arenafs {
+namespace {
+
+class PathSelectorTest : public testing::Test {
+ protected:
+  Task<PathSelector::Response> send_request(std::string name) {
+    co_await scheduler_.sleep_for(delays_[name] + 10ms);
+    if (errors_.contains(name)) co_return make_error(errors_[name], "injected");
+    co_return Reply<proto::BlockResponse>();
+  }
+  Task<void> run_read() {
+    proto::Lun lun;
+    lun.set_server_name("owner");
+    lun.add_paths()->set_server_name("standby");
+    lun.add_paths()->set_server_name("owner");
+    const TimePoint start_time = scheduler_.get_time();
+    const PathSelector::Sender send = [this](const proto::LunPath& path) {
+      return send_request(path.server_name());
+    };
+    response_.emplace(co_await selector_.send_read(lun, send));
+    latency_ = scheduler_.get_time() - start_time;
+  }
+  Duration measure_read() {
+    response_.reset();
+    scheduler_.spawn(run_read());
+    simulation_.advance_clock(3s);
+    return latency_;
+  }
+
+  Simulation simulation_;
+  Scheduler& scheduler_ = simulation_.start_process("mount");
+  PathSelector selector_{scheduler_};
+  std::map<std::string, Duration> delays_;
+  std::map<std::string, ErrorCode> errors_;
+  std::optional<PathSelector::Response> response_;
+  Duration latency_{};
+};
+
+TEST_F(PathSelectorTest, SlowOwnerIsAvoidedTemporarily) {
+  delays_["owner"] = 2s;
+  EXPECT_EQ(measure_read() / 100ms, 5);
+  EXPECT_LT(measure_read(), 100ms);
+  simulation_.advance_clock(10s);
+  EXPECT_EQ(measure_read() / 100ms, 5);
+}
+
+TEST_F(PathSelectorTest, RefusalStartsNextPathAtOnce) {
+  errors_["owner"] = ErrorCode::kUnavailable;
+  EXPECT_LT(measure_read(), 100ms);
+  EXPECT_FALSE(response_.value().has_error());
+}
+
+TEST_F(PathSelectorTest, ErrorOfStandbyIsNotFinal) {
+  delays_["owner"] = 2s;
+  errors_["standby"] = ErrorCode::kIoError;
+  EXPECT_GE(measure_read(), 2s);
+  EXPECT_FALSE(response_.value().has_error());
+}
+
+}  // namespace
+}  // namespace arenafs
