@@ -57,9 +57,6 @@ struct TimerConfig {
   Duration operation_timeout = 60s;
   // The longest time for which an open file's writes stay uncommitted.
   Duration commit_interval = 1s;
-  // The longest time for which the store serves mounts while no witness
-  // answers.
-  Duration store_epoch_lease = 5min;
 };
 
 // What the kernel may cache. See journal/kernel-cache.md.

@@ -119,18 +119,14 @@ std::string format_duration(Duration duration) {
 
 void read_timers(TableReader& root, TimerConfig& timers) {
   TableReader reader = root.read_table(
-      "timers",
-      {"membership_renewal", "membership_lease", "cache_lease", "brake_hold",
-       "operation_timeout", "commit_interval", "store_epoch_lease"});
+      "timers", {"membership_renewal", "membership_lease", "cache_lease",
+                 "brake_hold", "operation_timeout", "commit_interval"});
   reader.read_duration("membership_renewal", timers.membership_renewal);
   reader.read_duration("membership_lease", timers.membership_lease);
   reader.read_duration("cache_lease", timers.cache_lease);
   reader.read_duration("brake_hold", timers.mass_expiry_delay);
   reader.read_duration("operation_timeout", timers.operation_timeout);
   reader.read_duration("commit_interval", timers.commit_interval);
-  timers.store_epoch_lease =
-      std::max(timers.store_epoch_lease, timers.membership_lease);
-  reader.read_duration("store_epoch_lease", timers.store_epoch_lease);
 
   if (timers.membership_lease < 2 * timers.membership_renewal) {
     reader.report_error(
@@ -138,12 +134,6 @@ void read_timers(TableReader& root, TimerConfig& timers) {
         fmt::format("{} must be at least twice membership_renewal={}",
                     format_duration(timers.membership_lease),
                     format_duration(timers.membership_renewal)));
-  }
-  if (timers.store_epoch_lease < timers.membership_lease) {
-    reader.report_error("store_epoch_lease",
-                        fmt::format("{} must be at least membership_lease={}",
-                                    format_duration(timers.store_epoch_lease),
-                                    format_duration(timers.membership_lease)));
   }
   if (timers.cache_lease > timers.membership_lease) {
     reader.report_error("cache_lease",
