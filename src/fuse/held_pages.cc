@@ -100,13 +100,28 @@ HeldPages::HeldPages(SystemRuntime& runtime, Client& client, PageCache& pages,
                   !is_kernel_older_than("6.16")) {}
 
 // The WRITE has the stores to the pages that are still attached.
-void HeldPages::record_writeback(InodeId inode_id, uint64_t offset,
-                                 uint64_t length) {
-  update_pages(inode_id, offset, offset + round_up(length, page_size_),
+bool HeldPages::record_writeback(InodeId inode_id, uint64_t offset, const Buffer& data) {
+update_pages(inode_id, offset, offset + round_up(data.size(), page_size_),
                [](PageState& state) {
                  if (state != PageState::kDetached)
                    state = PageState::kForgotten;
                });
+return update_checksums(inode_id, offset, {data});
+}
+
+bool HeldPages::update_checksums(InodeId inode_id, uint64_t offset, const BufferList& data) {
+  const Buffer pages = Buffer::allocate(round_up(get_total_size(data), page_size_));
+  std::byte* end = pages.data();
+  for (const Buffer& buffer : data) { end = std::copy_n(buffer.data(), buffer.size(), end); }
+  std::fill(end, pages.data() + pages.size(), std::byte{0});
+  bool has_unchanged_page = false;
+  for (uint64_t position = 0; position < pages.size(); position += page_size_) {
+    const uint64_t checksum = compute_checksum(get_page(pages, position, page_size_));
+    const uint64_t* previous = checksums_.find({inode_id, offset + position});
+    has_unchanged_page |= previous != nullptr && *previous == checksum;
+    checksums_.insert({inode_id, offset + position}, checksum, /*heap_size=*/0);
+  }
+  return has_unchanged_page;
 }
 
 Task<void> HeldPages::hold_pages(InodeId inode_id, uint64_t offset, Buffer data,
@@ -142,7 +157,8 @@ Task<void> HeldPages::hold_pages(InodeId inode_id, uint64_t offset, Buffer data,
 }
 
 void HeldPages::record_page_read(InodeId inode_id, uint64_t offset,
-                                 uint64_t length) {
+                                 uint64_t length, const BufferList& data) {
+update_checksums(inode_id, offset, data);
   update_pages(inode_id, offset, offset + length, [](PageState& state) {
     if (state != PageState::kForgotten) state = PageState::kDetached;
   });

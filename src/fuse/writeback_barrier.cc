@@ -1,5 +1,6 @@
 #include "fuse/writeback_barrier.h"
 
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <thread>
@@ -18,6 +19,7 @@ Task<void> WritebackBarrier::stop() {
 }
 
 void WritebackBarrier::end_write(InodeId inode_id) {
+for (auto [wait, end] = copy_waits_.equal_range(inode_id); wait != end; ++wait) { wait->second = true; }
   if (--write_counts_[inode_id] > 0) return;
   write_counts_.erase(inode_id);
   write_ended_.notify_all();
@@ -54,6 +56,27 @@ Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id,
 
 Task<void> WritebackBarrier::wait_for_writes(InodeId inode_id) {
   while (write_counts_.contains(inode_id)) co_await write_ended_.wait();
+}
+
+// The GETXATTR follows the queued WRITEs. The reply to one can queue a newer
+// copy of its page.
+Task<void> WritebackBarrier::wait_for_page_copies(InodeId inode_id) {
+  if (!has_page_copies_) co_return;
+  const auto send_request = [mount = mount_](const SharedProgress& progress) {
+    if (clear_descriptor_table()) {
+      const std::string path = fmt::format("/proc/thread-self/fd/{}", open_root(mount, O_PATH));
+      getxattr(path.c_str(), kInvalidAttributeName, nullptr, 0);
+      clear_descriptor_table();
+    }
+    *progress = Progress::kClosed;
+  };
+  const auto wait = copy_waits_.emplace(inode_id, true);
+  while (std::exchange(wait->second, false)) {
+    const SharedProgress progress = start_thread(send_request);
+    co_await wait_for_progress(progress, Progress::kClosed);
+    co_await wait_for_writes(inode_id);
+  }
+  copy_waits_.erase(wait);
 }
 
 void WritebackBarrier::start_mount_writeback() {

@@ -4,15 +4,21 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/identifiers.h"
 #include "fuse/file_leases.h"
 #include "fuse/own_mount.h"
 #include "fuse/sync_barrier.h"
+#include "system/kernel_features.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
+
+// The kernel forwards this name without a permission check, and the daemon
+// refuses it at once.
+inline constexpr const char* kInvalidAttributeName = "system.#";
 
 // Writes dirty pages back without dropping them, and waits for that. Kernels
 // that write back a copy of a page regard the page as clean at once, so an
@@ -36,6 +42,10 @@ class WritebackBarrier {
   void begin_write(InodeId inode_id) { ++write_counts_[inode_id]; }
   void end_write(InodeId inode_id);
   Task<void> wait_for_writes(InodeId inode_id);
+  bool has_page_copies() const { return has_page_copies_; }
+  // Waits for the page copies that the kernel has queued, except those that the
+  // holder of the inode's lock blocks.
+  Task<void> wait_for_page_copies(InodeId inode_id);
 
   // Completes once the client has every earlier store. Returns false if the
   // daemon cannot open the inode, and then covers only the requests already
@@ -68,11 +78,14 @@ class WritebackBarrier {
   SyncBarrier* sync_barrier_ = nullptr;
   FileLeases leases_{runtime_};
   absl::flat_hash_map<InodeId, uint64_t> write_counts_;
+// For each wait_for_page_copies(), whether a write has ended.
+std::multimap<InodeId, bool> copy_waits_;
   Condition write_ended_{runtime_};
   uint64_t thread_count_ = 0;
   Condition thread_polled_{runtime_};
   bool is_mount_writeback_due_ = false;
   bool is_mount_writeback_running_ = false;
+const bool has_page_copies_ = !may_use_newer_kernel_features() || is_kernel_older_than("6.16");
   bool is_stopped_ = false;
 };
 
