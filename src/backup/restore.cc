@@ -1,7 +1,11 @@
 #include "backup/restore.h"
 
+#include <absl/strings/match.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "backup/backup_file.h"
 #include "base/store_epoch.h"
@@ -167,21 +171,64 @@ Task<Result<void>> reserve_store_epoch(AdminContext context,
   co_return {};
 }
 
+// Only the replica's own machine can confirm that nothing listens at `address`.
+Task<bool> is_connection_refused(Runtime& runtime, std::string address) {
+  const auto stream = co_await runtime.get_network().connect(
+      std::move(address), runtime.get_time() + kMaxServerWait);
+  co_return stream.has_error() &&
+      absl::EndsWith(stream.get_error().message, " refused");
+}
+
+// Returns how long an old replica can still serve mounts. Call it after the
+// reservation: a replica that starts later gets no lease.
+Task<Result<Duration>> get_remaining_epoch_lease(AdminContext context) {
+  Duration duration = context.config.timers.store_epoch_lease;
+  std::set<std::string> addresses;
+  for (const BlockServerConfig& server : context.config.block_servers) {
+    CO_ASSIGN_OR_RETURN(const proto::BlockServerStatus status,
+                        co_await fetch_status(context, server));
+    for (const proto::EpochLease& lease : status.epoch_leases()) {
+      duration = std::max<Duration>(
+          duration, std::chrono::milliseconds(lease.duration_ms()));
+      addresses.insert(lease.replica_addresses().begin(),
+                       lease.replica_addresses().end());
+    }
+  }
+  for (const std::string& address : addresses) {
+    const bool is_stopped =
+        co_await is_connection_refused(context.runtime, address);
+    if (is_stopped) continue;
+    spdlog::warn(
+        "the old replica at {} may still run: waiting {} s for its lease. If "
+        "it is off, "
+        "repeat the restore with --force --attest-stopped",
+        address, duration / 1s);
+    co_return duration;
+  }
+  co_return Duration();
+}
+
 Task<Result<void>> create_replica(AdminContext context,
                                   raft::ReplicaRestorer& restorer,
                                   const metadata::StateMachine& state,
-                                  bool force) {
+                                  const RestoreOptions& options) {
   const uint64_t base = state.get_applied_index();
   const raft::LogPosition position{base, base};
   metadata_server::StateSnapshotSource source(state);
-  CO_RETURN_IF_ERROR(co_await restorer.write_snapshot(source, position, force));
+  CO_RETURN_IF_ERROR(
+      co_await restorer.write_snapshot(source, position, options.force));
   // Loading and writing a large state leaves time for a replica to return.
   CO_RETURN_IF_ERROR(co_await check_store_stopped(context));
   CO_RETURN_IF_ERROR(
       co_await reserve_store_epoch(context, get_store_epoch(base)));
+  Duration epoch_lease{};
+  if (!options.attests_stopped) {
+    CO_ASSIGN_OR_RETURN(epoch_lease,
+                        co_await get_remaining_epoch_lease(context));
+  }
   // No leader can wait for the leases of members that joined after the backup.
   co_await context.runtime.sleep_for(metadata_server::add_drift_margin(
-      context.config.timers.membership_lease));
+      std::max(epoch_lease, context.config.timers.membership_lease)));
   co_return co_await restorer.publish_snapshot();
 }
 
@@ -219,7 +266,7 @@ Task<Result<RestoreReport>> restore_backup(AdminContext context,
 
   raft::ReplicaRestorer restorer(context.runtime, replica_options);
   const Result<void> created =
-      co_await create_replica(context, restorer, backup.state, options.force);
+      co_await create_replica(context, restorer, backup.state, options);
   if (created.has_error()) {
     std::ignore = co_await restorer.discard_snapshot();
     co_return created.get_error();

@@ -139,21 +139,9 @@ Task<Result<wire::Response>> Transport::send_snapshot(PeerRequest& request) {
 Task<void> Transport::run_watermark_request(WatermarkRequest request) {
   const TimePoint deadline =
       context_.runtime.get_time() + context_.options.timing.stall_timeout;
-  WatermarkResponse response;
-  std::vector<GroupMember> witnesses =
-      list_witnesses(*request.configuration, request.raised_value.has_value());
-  if (request.raised_value) {
-    const Result<void> result = co_await watermark_store_.raise_watermark(
-        *request.raised_value, std::move(witnesses), deadline);
-    if (!result.has_error()) response.stored_value = request.raised_value;
-    response.is_pending = result.has_error(ErrorCode::kWouldBlock);
-  } else {
-    const Result<Watermark> result = co_await watermark_store_.read_watermark(
-        std::move(witnesses), deadline);
-    if (!result.has_error()) response.stored_value = result.get_value();
-  }
-  if (!response.stored_value) COUNT_EVENT("raft.watermark_unavailable");
-  response.observations = watermark_store_.get_observations();
+  const WatermarkResponse response = co_await watermark_store_.call_witnesses(
+      request.configuration, request.raised_value, deadline);
+  if (!response.quorum_value) COUNT_EVENT("raft.watermark_unavailable");
   context_.update_core().complete_watermark_request(request, response);
 }
 

@@ -13,6 +13,8 @@ const std::vector<FaultInjector::FaultKind> FaultInjector::kKinds = {
     {"pause_process", &FaultInjector::pause_process},
     {"pause_randomly", &FaultInjector::pause_randomly},
     {"isolate_machine", &FaultInjector::isolate_machine},
+    {"isolate_array", &FaultInjector::isolate_array},
+    {"isolate_mounts", &FaultInjector::isolate_mounts},
     {"block_link", &FaultInjector::block_link},
     {"block_role", &FaultInjector::block_role},
     {"reset_connections", &FaultInjector::reset_connections},
@@ -197,6 +199,18 @@ Repair FaultInjector::block_links(const std::vector<Node*>& sources,
     for (const auto& link : links)
       network.unblock_link(link.first, link.second);
   };
+}
+
+Repair FaultInjector::isolate_array(Node& /*target*/) {
+  return block_links(cluster_.get_nodes(Role::kBlockServer),
+                     cluster_.get_nodes(Role::kMetadataServer),
+                     /*is_two_way=*/true);
+}
+
+Repair FaultInjector::isolate_mounts(Node& /*target*/) {
+  return block_links(cluster_.get_nodes(Role::kMount),
+                     cluster_.get_nodes(Role::kMetadataServer),
+                     /*is_two_way=*/true);
 }
 
 Repair FaultInjector::block_link(Node& target) {

@@ -54,6 +54,8 @@ class FaultInjector {
   Repair pause_process(Node& target);
   Repair pause_randomly(Node& target);
   Repair isolate_machine(Node& target);
+  Repair isolate_array(Node& target);
+  Repair isolate_mounts(Node& target);
   Repair block_link(Node& target);
   Repair block_role(Node& target);
   Repair reset_connections(Node& target);

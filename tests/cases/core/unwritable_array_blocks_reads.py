@@ -1,4 +1,4 @@
-"""While no LUN accepts writes, a failed mkdir makes the files beside it unreadable, a deletion
+"""While no LUN accepts writes, a mkdir makes the files beside it unreadable, a deletion
 frees nothing, and `wait-healthy` passes (P1, K10, S17, O6). The control leaves the mutations out.
 """
 
@@ -25,7 +25,7 @@ def run_case():
             reads = [get_read_outcome(mount / "frame", DATA) for mount in (a, b)]
             health = cluster.run_command("wait-healthy", "--timeout", "1s", check=False)
             print(f"mutations: {mutations}; reads: {reads}; wait-healthy: {health.stderr}")
-            if "ok" in mutations or reads != ["ok", "ok"] or "watermark" not in health.stderr:
+            if set(mutations + reads) != {"ok"} or "watermark" not in health.stderr:
                 return True
             wait_until(lambda: cluster.get_status()["inode_count"] == inode_count,
                        "the deleted file was reclaimed")

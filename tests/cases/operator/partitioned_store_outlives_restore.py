@@ -27,6 +27,7 @@ def repeat_stat(path):
 def run_case() -> bool:
     """--control lets the old replicas reach the block servers."""
     with ThreadPoolExecutor() as executor, start_cluster(mounts=1, size="64M") as cluster:
+        cluster.set_timers(store_epoch_lease="20s")
         root = cluster.get_mount_path(0)
         proxies = insert_watermark_proxies(cluster)
         backup_path = cluster.directory / "metadata.backup"

@@ -38,7 +38,7 @@ def run_case(*mount_prefix: str) -> bool:
             assert reader.stdout.readline() == "old\n"
             return reader
 
-        cluster.set_timers(operation_timeout="3s")
+        cluster.set_timers(operation_timeout="3s", store_epoch_lease="6s")
         if mount_prefix:
             restart_mount_with_prefix(cluster, *mount_prefix)
         path = shutil.copy("/bin/dash", cluster.get_mount_path(0) / "dash")
