@@ -78,8 +78,8 @@ Result<BlockServerConfig> find_block_server_config(const Config& config,
 class BlockServer::Implementation {
  public:
   Implementation(Runtime& runtime, const Config& config, std::string name,
-                 const Key& cluster_key)
-      : runtime_(runtime),
+                 const Key& cluster_key, LunFenceFactory make_fence)
+      : runtime_(runtime), make_fence_(std::move(make_fence)),
         config_(config),
         name_(std::move(name)),
         credentials_(derive_credentials(cluster_key, config.volume_id,
@@ -102,6 +102,12 @@ class BlockServer::Implementation {
       if (!result.has_error(ErrorCode::kAlreadyExists)) co_return result;
       spdlog::error("{}", result.get_error().message);
     }
+    for (const LunConfig& lun : server_config_.standby_luns) {
+      const Result<void> opened =
+          co_await open_lun(lun, server_config_.luns.size(), store_deadline);
+      // The server's own LUNs do not depend on this path.
+      if (opened.has_error()) spdlog::error("{}", opened.get_error().message);
+    }
     leave_out_superseded_luns();
     if (luns_.empty()) co_return result;
     server_.add_service<proto::BlockRequest, proto::BlockResponse>(
@@ -117,7 +123,10 @@ class BlockServer::Implementation {
     status.set_rejected_write_count(rejected_write_count_);
     for (const auto& [lun_id, lun] : luns_) {
       if (lun.is_open()) status.add_open_lun_ids(to_integer(lun_id));
-      *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
+      // Only the preferred server adopts a LUN.
+      if (std::ranges::count(server_config_.standby_luns, lun_id, &LunConfig::id) == 0) {
+        *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
+      }
       proto::BlockServerStatus::LunHealth& health = *status.add_lun_healths();
       health.set_lun_id(to_integer(lun_id));
       health.set_problem(lun.get_health_error());
@@ -141,6 +150,16 @@ class BlockServer::Implementation {
   }
 
  private:
+  Task<Result<void>> register_path(const LunConfig& config, Lun& lun) {
+    if (config.fence == FenceMethod::kNone) co_return {};
+    const bool is_preferred = std::ranges::count(server_config_.standby_luns, config.id, &LunConfig::id) == 0;
+    auto path = std::make_unique<block::LunPath>(
+        runtime_, leader_, server_config_, config, is_preferred, make_fence_(config));
+    CO_RETURN_IF_ERROR(co_await path->register_writer());
+    lun.get_follower().set_path(std::move(path), paths_);
+    co_return {};
+  }
+
   // Requests find the LUN only after its storage is open. kAlreadyExists means
   // that it belongs to another store.
   Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count,
@@ -154,7 +173,8 @@ class BlockServer::Implementation {
     Lun& lun =
         opened_luns.try_emplace(config.id, context, config, max_call_count)
             .first->second;
-    Result<void> result = co_await lun.open_storage();
+    Result<void> result = co_await register_path(config, lun);
+    if (!result.has_error()) result = co_await lun.open_storage();
     if (!result.has_error())
       result = co_await lun.get_follower().check_same_store(store_deadline);
     if (result.has_error()) {
@@ -402,10 +422,12 @@ class BlockServer::Implementation {
   }
 
   Runtime& runtime_;
+  const LunFenceFactory make_fence_;
   const Config config_;
   const std::string name_;
   const Credentials credentials_;
   LeaderChannel leader_;
+  block::PathFollower paths_{runtime_, leader_};
   Condition watermark_written_;
   block::CallTracker disk_calls_;
   std::set<uint64_t> served_uuids_;
@@ -421,9 +443,9 @@ class BlockServer::Implementation {
 };
 
 BlockServer::BlockServer(Runtime& runtime, const Config& config,
-                         std::string name, const Key& cluster_key)
+                         std::string name, const Key& cluster_key, LunFenceFactory make_fence)
     : implementation_(std::make_unique<Implementation>(
-          runtime, config, std::move(name), cluster_key)) {}
+          runtime, config, std::move(name), cluster_key, std::move(make_fence))) {}
 
 BlockServer::~BlockServer() = default;
 

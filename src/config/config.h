@@ -44,6 +44,8 @@ struct BlockServerConfig {
   std::string address;
   std::vector<LunConfig> luns;
   FenceAgentConfig fence_agent;
+  // Paths to the `luns` of other servers. See docs/failover.md.
+  std::vector<LunConfig> standby_luns;
 };
 
 // Members take the two lease durations from the leader's replies.

@@ -20,6 +20,7 @@
 #include "metadata_server/snapshot_adapters.h"
 #include "net/server.h"
 #include "raft/replica.h"
+#include "metadata_server/array/path_requests.h"
 
 namespace arenafs {
 namespace {
@@ -188,6 +189,7 @@ class MetadataServer::Implementation final : public raft::Application {
     runtime_.spawn(metadata_server::run_witness_updates(term_));
     const Credentials credentials = derive_credentials(
         cluster_key_, config_.volume_id, {Role::kMetadataServer, name_});
+    runtime_.spawn(metadata_server::run_lun_moves(term_));
     runtime_.spawn(metadata_server::run_retired_name_updates(
         term_, credentials, AddressOverrides(config_.block_servers)));
     runtime_.spawn(metadata_server::run_isolation_detector(

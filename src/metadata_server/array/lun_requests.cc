@@ -5,6 +5,7 @@
 #include "metadata/recent_extents.h"
 #include "metadata_server/requests/requests.h"
 #include "protocol/limits.h"
+#include "metadata/lun_routes.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -85,8 +86,8 @@ Task<Response> execute_for_incarnation(LeaderTerm& term,
   const auto check_sender = [&]() -> Result<void> {
     // The server from which the LUN has moved reports that it has drained.
     if (command.has_release_lun() &&
-        metadata::has_quarantined_arena(*term.state.get_state(), lun_id,
-                                        incarnation)) {
+        (metadata::has_quarantined_arena(*term.state.get_state(), lun_id,
+                                        incarnation) || metadata::is_unfenced_writer(*term.state.get_state(), lun_id, incarnation))) {
       return {};
     }
     return check_incarnation(term, principal, lun_id, incarnation);

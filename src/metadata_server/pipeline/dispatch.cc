@@ -1,5 +1,6 @@
 #include "base/counter.h"
 #include "metadata_server/requests/requests.h"
+#include "metadata_server/array/path_requests.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -84,6 +85,8 @@ Task<Response> serve_block_server(LeaderTerm& term, const Principal& principal,
       return serve_register_lun(term, principal, request.register_lun());
     case Request::kWatchLun:
       return serve_watch_lun(term, principal, request.watch_lun());
+    case Request::kWatchPaths:
+      return serve_watch_paths(term, principal, request.watch_paths());
     case Request::kReleaseLun:
       return serve_release_lun(term, principal, request.release_lun());
     case Request::kListRecentExtents:
@@ -104,6 +107,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_fence_member(term, request.fence_member());
     case Request::kMaintenance:
       return serve_maintenance(term, request.maintenance());
+    case Request::kChangeLunRoute:
+      return serve_change_lun_route(term, request.change_lun_route());
     case Request::kQuota:
       return serve_quota_request(term, request.quota());
     case Request::kListEvents:
