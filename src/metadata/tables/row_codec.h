@@ -13,7 +13,7 @@
 
 namespace arenafs::metadata {
 
-// A row's get_fields() are followed by those that versions 4 to 6 of the
+// A row's get_fields() are followed by those that versions 4 to 7 of the
 // snapshot have added. A row of an earlier version leaves them at their
 // defaults.
 template <typename Row>
@@ -35,9 +35,9 @@ constexpr auto get_version_5_fields() {
 }
 
 template <typename Row>
-constexpr auto get_version_6_fields() {
-  if constexpr (requires { Row::get_version_6_fields(); }) {
-    return Row::get_version_6_fields();
+constexpr auto get_version_7_fields() {
+  if constexpr (requires { Row::get_version_7_fields(); }) {
+    return Row::get_version_7_fields();
   } else {
     return std::tuple();
   }
@@ -62,7 +62,7 @@ class RowEncoder {
           [&](auto... fields) { (encode_value(value.*fields), ...); },
           std::tuple_cat(Value::get_fields(), get_version_4_fields<Value>(),
                          get_version_5_fields<Value>(),
-                         get_version_6_fields<Value>()));
+                         get_version_7_fields<Value>()));
     }
   }
 
@@ -106,8 +106,8 @@ class RowDecoder {
               std::apply(decode_fields, get_version_4_fields<Value>())) &&
              (chunk_.version() < 5 ||
               std::apply(decode_fields, get_version_5_fields<Value>())) &&
-             (chunk_.version() < 6 ||
-              std::apply(decode_fields, get_version_6_fields<Value>()));
+             (chunk_.version() < 7 ||
+              std::apply(decode_fields, get_version_7_fields<Value>()));
     }
   }
 
