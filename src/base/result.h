@@ -56,6 +56,7 @@ enum class ErrorCode : uint32_t {
   kDeadlock = 61,
   kTooManyOpenFiles = 62,
   kQuotaExceeded = 80,
+  kReadOnly = 81,
 };
 
 struct Error {

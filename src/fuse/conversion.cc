@@ -75,6 +75,8 @@ int convert_to_errno(ErrorCode code) {
       return ENFILE;
     case ErrorCode::kQuotaExceeded:
       return EDQUOT;
+    case ErrorCode::kReadOnly:
+      return EROFS;
     default:
       return EIO;
   }

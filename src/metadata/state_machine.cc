@@ -112,6 +112,7 @@ Result<proto::MetadataResponse> dispatch_command(
             context.log_index;
       }
       break;
+    case proto::Command::kDirectorySnapshot:
     case proto::Command::KIND_NOT_SET:
       return make_error(ErrorCode::kNotSupported, "unknown command");
   }
