@@ -4,8 +4,8 @@ set -euo pipefail
 
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-# shellcheck disable=SC2034  # The sourcing scripts use it.
-readonly BUILD_DIRECTORY=build/release
+# shellcheck disable=SC2034  # The sourcing scripts use them.
+readonly BUILD_DIRECTORY=build/release TEST_GROUPS=(shared cpu_heavy exclusive)
 
 exit_with_error() {
   echo "${0##*/}: $*" >&2
@@ -64,16 +64,18 @@ run_pytest() {
     --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
 }
 
-# run_cluster_tests [PYTEST_ARGUMENT...]: runs the Python tests without the marker `long`. Most only
-# wait, so they share one queue with more workers than cores. Those that saturate CPUs run last.
-run_cluster_tests() {
-  local group exit_code result=0
-  for group in "$(($(get_job_count 2048) * 3 / 2)):not cpu_heavy" 0:cpu_heavy; do
-    exit_code=0
-    run_pytest -m "not long and ${group#*:}" --numprocesses "${group%%:*}" -rfEX --durations=20 "$@" ||
-      exit_code=$?
-    # Exit code 5 means that the arguments select no test of this group.
-    ((exit_code == 0 || (exit_code == 5 && $# > 0))) || result=$exit_code
-  done
-  return "$result"
+# run_test_group GROUP [PYTEST_ARGUMENT...]: runs one of TEST_GROUPS, without the marker `long`.
+run_test_group() {
+  local markers=$1 worker_count=0 exit_code=0
+  case $1 in
+    # These tests mostly wait, so they have more workers than cores.
+    shared) markers='not cpu_heavy and not exclusive' worker_count=$(($(get_job_count 2048) * 3 / 2)) ;;
+    # tests/scheduling.py gives each worker at least 10 CPUs of its own.
+    cpu_heavy) worker_count=$(($(get_job_count 1024) / 10)) ;;
+  esac
+  shift
+  run_pytest -m "not long and $markers" --numprocesses "$worker_count" -rfEXs \
+    --durations=0 --durations-min=15 "$@" || exit_code=$?
+  # Exit code 5 means that the arguments select no test of this group.
+  ((exit_code == 0 || (exit_code == 5 && $# > 0)))
 }

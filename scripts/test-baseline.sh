@@ -14,4 +14,6 @@ export ARENAFS_BASELINE_KERNEL=${ARENAFS_BASELINE_KERNEL:-1}
 for section in build test package; do install_packages "$section"; done
 ARENAFS_SYSTEM_LIBFUSE=1 cmake --preset release -B "$ARENAFS_BUILD_DIRECTORY" --log-level=WARNING
 cmake --build "$ARENAFS_BUILD_DIRECTORY" --parallel "$(get_job_count 1200)"
-run_cluster_tests "$@"
+exit_code=0
+for group in "${TEST_GROUPS[@]}"; do run_test_group "$group" "$@" || exit_code=1; done
+exit "$exit_code"

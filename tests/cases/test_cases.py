@@ -17,7 +17,7 @@ DIRECTORY = Path(__file__).parent
 OPEN_BUGS = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
 NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py"))
 CPU_HEAVY_PREFIXES = ("limits/deep_rename_aborts_replicas", "limits/many_open_files_lapse_lease",
-                      "limits/overwrite_blocks_store", "limits/retry_window_stalls_mount",
+                      "limits/overwrite_blocks_store",
                       "limits/sigterm_with_many_open_files", "limits/local_rename_record_evicted",
                       "core/lock_waiters_exhaust_request_limit",
                       "core/nearly_full_array_drops_shared_appends",
@@ -26,6 +26,7 @@ CPU_HEAVY_PREFIXES = ("limits/deep_rename_aborts_replicas", "limits/many_open_fi
                       "store/copy_burst_lapses_all_leases",
                       "store/lock_waiters_depose_leader",
                       "names/low_priority_process_blocks_directory")
+EXCLUSIVE_NAMES = ("limits/retry_window_stalls_mount",)
 # Its set-up needs dirty pages, which any process on the machine can have written back.
 IDLE_MACHINE_NAMES = ("suspects/restarted_server_flushes_before_fence",)
 IMPORT_DIRECTORIES = ("tests", "tests/cases", "tests/faults", "tests/operations")
@@ -48,6 +49,8 @@ def get_script_path(name):
 
 def create_parameter(name, *values, is_open=False):
     marks = [pytest.mark.cpu_heavy] if name.startswith(CPU_HEAVY_PREFIXES) else []
+    if name in EXCLUSIVE_NAMES:
+        marks.append(pytest.mark.exclusive)
     if name in IDLE_MACHINE_NAMES:
         marks.append(pytest.mark.long)
     if is_open:
