@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "fuse/repeated_call.h"
 #include "fuse/request.h"
 
 namespace arenafs::fuse {
@@ -41,15 +40,9 @@ class AccessCheck {
   // again, if only the kernel knows the caller's credentials.
   template <typename Message, typename Function>
   auto apply_mutation(Message& message, Function apply) -> decltype(apply()) {
-    RepeatedCall call(request_, message);
     for (bool is_first = true;; is_first = false) {
-      auto checked = co_await get_expected_access(is_first);
-      if (checked.has_error(ErrorCode::kStaleInode)) {
-        const bool must_retry = co_await call.wait_for_retry();
-        if (must_retry) continue;
-      }
       CO_ASSIGN_OR_RETURN(std::optional<proto::ExpectedAccess> expected,
-                          std::move(checked));
+                          co_await get_expected_access(is_first));
       message.clear_expected_access();
       if (expected) *message.mutable_expected_access() = std::move(*expected);
       auto result = co_await apply();

@@ -6,6 +6,7 @@
 
 #include "client/session/membership.h"
 #include "fuse/killed_thread.h"
+#include "fuse/mount_privileges.h"
 #include "fuse/transport/connection_watchdog.h"
 #include "fuse/transport/kernel_session.h"
 #include "fuse/transport/request_reader.h"
@@ -173,6 +174,7 @@ class Mount {
 Result<void> run_mount(const Config& config, const Credentials& credentials,
                        const MountOptions& options) {
   // Checked first, because a join fences the previous member of the same name.
+  RETURN_IF_ERROR(check_mount_privileges());
   ASSIGN_OR_RETURN(std::string mount_point,
                    resolve_mount_point(options.mount_point));
   SystemRuntime runtime;

@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 from harness import BUILD_DIRECTORY, SMALL_FARM, TIMEOUT_SECONDS, wait_until
@@ -66,13 +67,12 @@ def check_installation(prefix):
     assert complete_words("status", "--config", "") == []
 
 
-def check_debian_package(directory, cluster):
+def check_debian_package(directory, cluster, cleanups):
     package_path = build_package("DEB", "*.deb", directory)
     assert "libprotobuf" in run_program("dpkg-deb", "--field", package_path, "Depends")
     run_program("dpkg-deb", "--extract", package_path, directory)
-    # The process ID namespace ends every process, and with them the mounts.
     namespace = cluster.start_child(
-        "unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec",
+        "unshare", "--mount", "sh", "-ec",
         f"mount -t overlay -o lowerdir={directory}/usr:/usr overlay /usr; "
         "mount -t tmpfs run /run; echo; exec cat",
         stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -80,10 +80,12 @@ def check_debian_package(directory, cluster):
 
     def run_script(script):
         return subprocess.run(
-            ["nsenter", f"--mount=/proc/{namespace.pid}/ns/mnt",
-             f"--pid=/proc/{namespace.pid}/ns/pid_for_children", "sh", "-ec",
+            ["nsenter", f"--mount=/proc/{namespace.pid}/ns/mnt", "sh", "-ec",
              f"cd {directory}; {script}"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
             text=True, timeout=TIMEOUT_SECONDS)
+
+    # A mount that a failed check leaves would keep its daemon and the namespace alive.
+    cleanups.callback(run_script, "umount --lazy 'a b' other")
 
     def expect_success(script):
         result = run_script(script)
@@ -117,7 +119,6 @@ def check_debian_package(directory, cluster):
     for name in (host_name, "viewer"):
         wait_until(lambda: cluster.get_member(name)["state"] == "left", f"{name} left")
     assert cluster.get_status()["fence_count"] == 0
-    namespace.communicate(timeout=TIMEOUT_SECONDS)
 
 
 # One test, because all three write the same files in the build directory.
@@ -128,4 +129,5 @@ def test_installed_programs_work(scratch_directory, create_cluster, start_cluste
         directory.mkdir()
     check_tarball(directories[0], create_cluster("tarball-cluster"))
     check_installation(directories[1])
-    check_debian_package(directories[2], cluster)
+    with ExitStack() as cleanups:
+        check_debian_package(directories[2], cluster, cleanups)

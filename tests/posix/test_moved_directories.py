@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 
 from fault_cluster import FaultCluster
-from pid_namespace import restart_mounts_in_pid_namespaces
 from system_calls import (RENAME_EXCHANGE, open_descriptor, rename_with_flags, requires_root,
                           run_in_parallel)
 from tcp_proxy import FORWARD, HOLD
@@ -22,12 +21,10 @@ from tcp_proxy import FORWARD, HOLD
 ROUND_COUNT = 30
 
 
-@pytest.fixture(params=["directories", "all", pytest.param("pid_namespace", marks=requires_root)])
+@pytest.fixture(params=["directories", "all"])
 def any_mounts(cluster: FaultCluster, request: pytest.FixtureRequest) -> list[Path]:
     if request.param == "all":
         cluster.add_config_table("mount", kernel_cache="all")
-    elif request.param == "pid_namespace":
-        restart_mounts_in_pid_namespaces(cluster)
     return cluster.get_mount_paths()
 
 

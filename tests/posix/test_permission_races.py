@@ -8,7 +8,6 @@ import sys
 
 import pytest
 
-from pid_namespace import restart_mounts_in_pid_namespaces
 from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, ACL_USER,
                           ACL_USER_OBJ, UNPRIVILEGED_ID, encode_acl, open_descriptor,
                           repeat_in_background, requires_root, switch_user)
@@ -32,13 +31,6 @@ for index in itertools.count():
         if error.errno not in ({errno.EACCES}, {errno.ESTALE}):
             raise
 """
-
-
-@pytest.fixture(params=["default", "pid_namespace"])
-def mounts(cluster, request):
-    if request.param == "pid_namespace":
-        restart_mounts_in_pid_namespaces(cluster)
-    return cluster.get_mount_paths()
 
 
 @pytest.fixture

@@ -6,19 +6,16 @@ import time
 
 import pytest
 
-from pid_namespace import restart_mounts_in_pid_namespaces
 from system_calls import (RENAME_EXCHANGE, RENAME_NOREPLACE, open_descriptor, rename_with_flags,
-                          requires_root, run_in_parallel)
+                          run_in_parallel)
 
 JOB_COUNT = 100
 
 
-@pytest.fixture(params=["default", "all", pytest.param("pid_namespace", marks=requires_root)])
+@pytest.fixture(params=["default", "all"])
 def mounts(cluster, request):
     if request.param == "all":
         cluster.add_config_table("mount", kernel_cache="all")
-    elif request.param == "pid_namespace":
-        restart_mounts_in_pid_namespaces(cluster)
     return cluster.get_mount_paths()
 
 

@@ -1,4 +1,4 @@
-"""The tokens of src/fuse/truncation_proofs.h do not change the result of any call."""
+"""The daemon's handling of security.capability does not change the result of any call."""
 
 import errno
 import os
@@ -8,8 +8,6 @@ from pathlib import Path
 import pytest
 
 from case_calls import try_call
-from fault_cluster import FaultCluster
-from pid_namespace import restart_mounts_in_pid_namespaces
 from system_calls import LIBC, open_descriptor, repeat_in_background, requires_root
 
 pytestmark = [requires_root,
@@ -18,12 +16,6 @@ pytestmark = [requires_root,
 NAME = "security.capability"
 NO_ATTRIBUTE = os.strerror(errno.ENODATA)
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT
-
-
-@pytest.fixture
-def paths(cluster: FaultCluster) -> list[Path]:
-    restart_mounts_in_pid_namespaces(cluster)
-    return [mount_path / "file" for mount_path in cluster.get_mount_paths()]
 
 
 def test_attribute_stays_absent_beside_truncations(paths: list[Path]) -> None:

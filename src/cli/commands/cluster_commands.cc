@@ -12,6 +12,7 @@
 #include "config/config_file.h"
 #include "config/local_file.h"
 #include "config/values.h"
+#include "fuse/mount_privileges.h"
 
 namespace arenafs {
 namespace {
@@ -25,6 +26,7 @@ Result<void> run_cluster_up(const fs::path& directory,
   // Invalid options must not leave a new directory behind.
   const Result<Config> plan = plan_cluster(options);
   if (plan.has_error() && !fs::exists(directory)) return plan.get_error();
+  if (options.mount_count != 0U) RETURN_IF_ERROR(check_mount_privileges());
   RETURN_IF_ERROR(create_local_directory(directory));
   ASSIGN_OR_RETURN(const ClusterLayout layout, lock_cluster(directory));
 

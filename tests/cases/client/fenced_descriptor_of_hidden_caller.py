@@ -1,21 +1,14 @@
-"""A caller outside the daemon's PID namespace changes the mode through a fenced descriptor."""
+"""A caller in a container changes the mode through a fenced descriptor."""
 
 import os
-import sys
-from pathlib import Path
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 from file_agent import FileAgent
-
-sys.path.append(str(Path(__file__).parents[2] / "posix"))
-from pid_namespace import restart_mounts_in_pid_namespaces  # noqa: E402
 
 
 def can_change_mode(has_live_handle: bool) -> bool:
-    """In the control, the daemon shares the caller's namespace."""
-    with start_cluster(mounts=1, size="64M") as cluster:
-        if not IS_CONTROL:
-            restart_mounts_in_pid_namespaces(cluster)
+    with start_cluster_for_container(mounts=1, size="64M") as cluster:
         job = FileAgent(cluster)
         path = cluster.get_mount_path(0) / "frame"
         descriptor = job.create_file(path, "frame", 1)

@@ -6,7 +6,7 @@ import sys
 
 from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_cluster
 
-# Process 1 of a PID namespace, which stands for a node. Prints the holder that a child process
+# Runs with a boot ID of its own, which stands for a node. Prints the holder that a child process
 # finds, after it has tried to take the lock itself.
 NODE_PROGRAM = """
 import contextlib, fcntl, os, struct, subprocess, sys, time
@@ -30,19 +30,24 @@ daemon.wait()
 
 def run_case() -> bool:
     """The control has only the holder's node."""
-    expected_ids = [1] if IS_CONTROL else [1, 0]
+    expected_ids = []
     reported_ids = []
     with start_cluster(mounts=1, size="256M") as cluster, contextlib.ExitStack() as nodes:
         config_path = cluster.directory / "arenafs.toml"
-        for index in range(len(expected_ids)):
+        for index in range(1 if IS_CONTROL else 2):
             name = f"node-{index}"
             (cluster.directory / name).mkdir()
             subprocess.run([ARENAFS, "keygen", "--config", config_path, "--mount", name],
                            check=True, stdout=subprocess.DEVNULL)
+            boot_id_path = cluster.directory / f"{name}.boot_id"
+            boot_id_path.write_text(name)
             node = nodes.enter_context(subprocess.Popen(
-                ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable,
-                 "-c", NODE_PROGRAM, ARENAFS, config_path, name, cluster.directory / name],
+                ["unshare", "--mount", "sh", "-ec",
+                 'mount --bind "$0" /proc/sys/kernel/random/boot_id; exec "$@"', boot_id_path,
+                 sys.executable, "-c", NODE_PROGRAM, ARENAFS, config_path, name,
+                 cluster.directory / name],
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            expected_ids.append(0 if index else node.pid)
             reported_ids.append(int(node.stdout.readline()))
     print(f"l_pid on each node: {reported_ids}, expected {expected_ids}")
     return reported_ids != expected_ids

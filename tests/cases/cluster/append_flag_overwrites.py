@@ -1,18 +1,12 @@
-"""RWF_APPEND on A overwrites B's closed append, through io_uring or from outside the daemon's PID
-namespace.
-
-Needs root and x86-64.
-"""
+"""A container's RWF_APPEND on A overwrites B's closed append. Needs root and x86-64."""
 
 import ctypes
 import mmap
 import os
 import struct
-import subprocess
-import time
 
-from case_faults import restart_mount
-from case_setup import IS_LOCAL, run_and_exit, start_mounts
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 
 ROUND_COUNT = 20
@@ -66,24 +60,13 @@ def count_lost_records(a, b, name, append_record, flags=0):
 
 
 def run_case():
-    with start_mounts("--size", "256M") as (directory, a, b):
+    with start_cluster_for_container(mounts=2, size="256M") as cluster:
+        a, b = cluster.get_mount_paths()
         lost_count = count_lost_records(a, b, "pwritev2", append_with_pwritev2)
         lost_count += count_lost_records(
             a, b, "io_uring_with_O_APPEND", append_with_io_uring, os.O_APPEND
         )
         lost_count += count_lost_records(a, b, "io_uring", append_with_io_uring)
-        if not IS_LOCAL:
-            process = restart_mount(
-                directory, 0, command_prefix=["unshare", "--pid", "--fork", "--kill-child"]
-            )
-        try:
-            lost_count += count_lost_records(a, b, "pwritev2_outside_pid_namespace",
-                                             append_with_pwritev2)
-        finally:
-            if not IS_LOCAL:
-                subprocess.run(["umount", a])
-                time.sleep(1)
-                process.kill()
     print(f"lost records: {lost_count}")
     return lost_count > 0
 

@@ -1,5 +1,5 @@
-"""Without a lease, two calls wait for a minute instead of failing (P3): sendfile from outside the
-daemon's PID namespace, and fsync of more dirty pages than the mount keeps in memory.
+"""Without a lease, two calls wait for a minute instead of failing (P3): sendfile, and fsync of more
+dirty pages than the mount keeps in memory.
 """
 
 import ctypes
@@ -7,7 +7,6 @@ import os
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_faults import restart_mount_with_prefix
 from case_setup import MIB, run_and_exit, start_cluster
 from harness import wait_until
 
@@ -20,7 +19,6 @@ TIMEOUT_SECONDS = 25
 def run_case() -> bool:
     with start_cluster(mounts=2, size="256M") as cluster:
         cluster.add_config_table("mount", memory_limit="64M")
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
         a, b = cluster.get_mount_paths()
         write_file(a / "clip", b"clip")
         write_file(a / "image", bytes(MAPPING_SIZE))

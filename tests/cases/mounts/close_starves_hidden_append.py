@@ -1,5 +1,5 @@
-"""A hidden caller's RWF_APPEND write gives EINTR many times in a row while B appends, if another
-thread on its mount closes a duplicate of the descriptor (D1). The control closes nothing.
+"""A container's RWF_APPEND write gives EINTR many times in a row while B appends, if another thread
+on its mount closes a duplicate of the descriptor (D1). The control closes nothing.
 """
 
 import ctypes
@@ -8,8 +8,8 @@ import os
 import threading
 import time
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 
 # The time for which the write lease waits for the retry after a close.
 RETRY_TIMEOUT_SECONDS = 0.1
@@ -17,8 +17,7 @@ RETRY_TIMEOUT_SECONDS = 0.1
 
 def run_case() -> bool:
     libc = ctypes.CDLL(None, use_errno=True)
-    with start_cluster(mounts=2, size="256M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="256M") as cluster:
         path_a, path_b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(path_a, os.O_WRONLY | os.O_CREAT)
         end_time = time.monotonic() + 4

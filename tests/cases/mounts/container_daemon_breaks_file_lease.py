@@ -1,13 +1,12 @@
-"""As daemon_breaks_file_lease, for a daemon in its own PID namespace."""
+"""As daemon_breaks_file_lease, for a caller in a container."""
 
-from case_faults import restart_mount_with_prefix
-from case_setup import run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 from daemon_breaks_file_lease import is_lease_broken
 
 
 def run_case():
-    with start_cluster(mounts=1, size="256M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=1, size="256M") as cluster:
         return is_lease_broken(cluster.get_mount_path(0))
 
 

@@ -1,7 +1,7 @@
-"""As failed_io_uring_append_truncates, for a daemon in its own PID namespace (P1)."""
+"""As failed_io_uring_append_truncates, after a getxattr of security.capability (P1)."""
 
 from case_setup import run_and_exit
 from failed_io_uring_append_truncates import is_data_lost
 
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(is_hidden=True))
+    run_and_exit(lambda: is_data_lost(reads_capability=True))

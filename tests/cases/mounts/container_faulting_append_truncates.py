@@ -9,21 +9,20 @@ import os
 import struct
 
 from case_calls import read_file, try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 
-def is_data_lost(has_intermediate_size: bool, is_unreachable: bool = False,
+def is_data_lost(has_intermediate_size: bool, is_renamed: bool = False,
                  has_buffered_handle: bool = False, has_capability: bool = False) -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster, contextlib.ExitStack() as handles:
-        prefix = ("setpriv", "--bounding-set=-dac_read_search") if is_unreachable else ()
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
+    with (start_cluster_for_container(mounts=2, size="64M") as cluster,
+          contextlib.ExitStack() as handles):
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
         if has_buffered_handle:
             handles.enter_context(open(a, "r+b"))
-        if is_unreachable:
+        if is_renamed:
             b = b.rename(b.with_suffix(".old"))
             write_file(b, b"record")
         if has_capability:

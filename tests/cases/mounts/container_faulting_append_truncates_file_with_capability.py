@@ -4,5 +4,5 @@ from case_setup import run_and_exit
 from container_faulting_append_truncates import is_data_lost
 
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(has_intermediate_size=False, is_unreachable=True,
+    run_and_exit(lambda: is_data_lost(has_intermediate_size=False, is_renamed=True,
                                       has_capability=True))

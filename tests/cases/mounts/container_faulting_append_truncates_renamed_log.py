@@ -1,10 +1,7 @@
-"""As container_faulting_append_truncates, if no refresh reaches the log (P1).
-
-The daemon lacks CAP_DAC_READ_SEARCH, and the other mount has renamed the log.
-"""
+"""As container_faulting_append_truncates, if the other mount has renamed the log (P1)."""
 
 from case_setup import run_and_exit
 from container_faulting_append_truncates import is_data_lost
 
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(has_intermediate_size=False, is_unreachable=True))
+    run_and_exit(lambda: is_data_lost(has_intermediate_size=False, is_renamed=True))

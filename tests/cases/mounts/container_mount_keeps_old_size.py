@@ -1,7 +1,4 @@
-"""A daemon in its own PID namespace without CAP_DAC_READ_SEARCH never updates the kernel's size.
-
-After B's append, a mapped store under a lock is lost (P1, D6). The control keeps the capability.
-"""
+"""After B's append, a container's mapped store under a lock is lost (P1, D6)."""
 
 import ctypes
 import fcntl
@@ -9,8 +6,8 @@ import os
 import time
 
 from case_calls import libc, map_shared, read_file, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 OLD_RECORD, NEW_RECORD, UPDATE = b"1" * 100, b"2" * 100, b"3" * 100
 MAPPING_SIZE = 4096
@@ -38,12 +35,7 @@ def is_store_kept(a, b):
 
 
 def run_case():
-    # In that mode, a shared mapping needs the capability.
-    os.environ.pop("ARENAFS_BASELINE_KERNEL", None)
-    with start_cluster(mounts=2) as cluster:
-        restriction = [] if IS_CONTROL else ["setpriv", "--bounding-set", "-dac_read_search"]
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
-                                  *restriction)
+    with start_cluster_for_container(mounts=2) as cluster:
         is_kept = is_store_kept(*(path / "table" for path in cluster.get_mount_paths()))
     print(f"B reads the synced store: {is_kept}")
     return not is_kept

@@ -1,15 +1,11 @@
-"""In a container's mount, overwrites of a file that another mount has extended give ESTALE (D1).
-
-The daemon has its own PID namespace and lacks CAP_DAC_READ_SEARCH, as by Docker's default.
-The error persists through fstat(2), locks and a new open. The control keeps the capability.
-"""
+"""A container's overwrites of a file that another mount has extended give ESTALE (D1)."""
 
 import os
 import subprocess
 
 from case_calls import try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 
 def run_sql(mount, statement):
@@ -27,9 +23,7 @@ def overwrite_header(path):
 
 
 def run_case():
-    with start_cluster(mounts=2, size="1G") as cluster:
-        prefix = () if IS_CONTROL else ("setpriv", "--bounding-set", "-dac_read_search")
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
+    with start_cluster_for_container(mounts=2, size="1G") as cluster:
         mount_a, mount_b = cluster.get_mount_paths()
         write_file(f"{mount_a}/file", b"")
         write_file(f"{mount_b}/file", bytes(100))

@@ -9,8 +9,8 @@ import subprocess
 import sys
 
 from case_calls import libc, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, KIB, run_and_exit
 from failed_io_uring_append_truncates import write_with_io_uring
 
 PROGRAM = """
@@ -26,8 +26,7 @@ ROUND_COUNT = 40
 
 def run_case() -> bool:
     loss_count = 0
-    with start_cluster(mounts=2, size="256M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="256M") as cluster:
         a, b = (mount / "logs/render.log" for mount in cluster.get_mount_paths())
         a.parent.mkdir()
         cluster.run_command("quota", "set", a.parent, "--bytes", "32KiB")

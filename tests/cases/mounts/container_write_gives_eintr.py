@@ -1,19 +1,14 @@
-"""With the daemon in its own PID namespace, a write at a file's former end gives EINTR (D1).
-
-The control leaves the daemon in the caller's namespace.
-"""
+"""A container's write at a file's former end gives EINTR (D1)."""
 
 import os
 
 from case_calls import libc, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = cluster.get_mount_paths()
         descriptor = os.open(a / "file", os.O_WRONLY | os.O_CREAT)
         write_file(b / "file", bytes(100))

@@ -1,6 +1,5 @@
-"""Without CAP_DAC_READ_SEARCH, a store under a lock is lost if the last opener has exited (P1).
-
-The control leaves out the other process's read.
+"""A store under a lock is lost if the last opener has exited (P1). The control leaves out the other
+process's read.
 """
 
 import ctypes
@@ -10,7 +9,6 @@ import subprocess
 import time
 
 from case_calls import libc, map_shared, read_file, write_file
-from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 OLD_RECORD, NEW_RECORD, UPDATE = b"1" * 100, b"2" * 100, b"3" * 100
@@ -19,7 +17,6 @@ MAPPING_SIZE = 4096
 
 def run_case():
     with start_cluster(mounts=2) as cluster:
-        restart_mount_with_prefix(cluster, "setpriv", "--bounding-set", "-dac_read_search")
         a, b = (path / "table" for path in cluster.get_mount_paths())
         write_file(b, OLD_RECORD)
         descriptor = os.open(a, os.O_RDWR)

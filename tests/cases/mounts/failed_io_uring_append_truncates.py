@@ -10,8 +10,8 @@ import os
 import struct
 
 from case_calls import libc, read_file, try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, KIB, run_and_exit
 
 IO_URING_SETUP, IO_URING_ENTER, IORING_OP_WRITE, IORING_OFF_SQES = 425, 426, 23, 0x10000000
 CONFIRMED_DATA = b"b" * (1000 * KIB)
@@ -46,16 +46,14 @@ def write_synchronously(descriptor, data):
         return -error.errno
 
 
-def is_data_lost(is_hidden: bool) -> bool:
-    with start_cluster(mounts=2) as cluster:
-        if is_hidden:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+def is_data_lost(reads_capability: bool) -> bool:
+    with start_cluster_for_container(mounts=2) as cluster:
         a, b = (path / "logs" for path in cluster.get_mount_paths())
         a.mkdir()
         cluster.run_command("quota", "set", a, "--bytes", "1MiB")
         descriptor = os.open(a / "render.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         write_file(b / "render.log", CONFIRMED_DATA)
-        if is_hidden:
+        if reads_capability:
             # The daemon cannot tell this request from the start of a truncation.
             try_call(os.getxattr, descriptor, "security.capability")
         result = (write_synchronously if IS_CONTROL else write_with_io_uring)(descriptor, RECORD)
@@ -67,4 +65,4 @@ def is_data_lost(is_hidden: bool) -> bool:
 
 
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(is_hidden=False))
+    run_and_exit(lambda: is_data_lost(reads_capability=False))

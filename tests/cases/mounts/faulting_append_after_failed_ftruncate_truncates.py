@@ -1,8 +1,6 @@
-"""A hidden append that gives EFAULT erases B's closed record after a failed ftruncate (P1).
-
-No refresh reaches the file, which has no security.capability, and no call is killed.
-With --remove, RLIMIT_FSIZE fails the ftruncate, and a removexattr follows it.
-The control leaves the ftruncate out.
+"""A container's append that gives EFAULT erases B's closed record after a failed ftruncate (P1).
+With --remove, RLIMIT_FSIZE fails the ftruncate, and a removexattr follows it. The control leaves
+the ftruncate out.
 """
 
 import errno
@@ -11,15 +9,13 @@ import resource
 import sys
 
 from case_calls import read_file, try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
-                                  "setpriv", "--bounding-set=-dac_read_search")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
         b = b.rename(b.with_suffix(".old"))

@@ -1,7 +1,4 @@
-"""As container_faulting_append_truncates, right after SIGKILL has ended a fallocate (P1).
-
-That call can have sent the REMOVEXATTR of TruncationProofs without its SETATTR.
-"""
+"""As container_faulting_append_truncates, right after SIGKILL has ended a fallocate (P1)."""
 
 import ctypes
 import os
@@ -11,8 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import libc, read_file
-from case_faults import restart_mount_with_prefix
-from case_setup import run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 DURATION_SECONDS = 5
@@ -27,8 +24,8 @@ def start_allocations(descriptor: int) -> int:
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster, ThreadPoolExecutor(1) as executor:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with (start_cluster_for_container(mounts=2, size="64M") as cluster,
+          ThreadPoolExecutor(1) as executor):
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
         deadline = time.monotonic() + DURATION_SECONDS

@@ -1,22 +1,19 @@
-"""A hidden append that gives EFAULT erases B's closed record after a successful ftruncate, if a
-short page read has lowered the kernel's size since (P1).
-
-No refresh reaches the file. In the control, B makes that truncation, and A calls fstat.
+"""A container's append that gives EFAULT erases B's closed record after a successful ftruncate, if
+a short page read has lowered the kernel's size since (P1). In the control, B makes that truncation,
+and A calls fstat.
 """
 
 import mmap
 import os
 
 from case_calls import read_file, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        prefix = ("setpriv", "--bounding-set=-dac_read_search")
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(a, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
         b = b.rename(b.with_suffix(".old"))

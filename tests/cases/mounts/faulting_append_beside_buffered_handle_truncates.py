@@ -1,4 +1,4 @@
-"""As container_faulting_append_truncates, where TruncationProofs issues no token (P1)."""
+"""As container_faulting_append_truncates, beside an O_RDWR handle before Linux 6.6 (P1)."""
 
 import os
 
@@ -7,5 +7,4 @@ from container_faulting_append_truncates import is_data_lost
 
 if __name__ == "__main__":
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
-    run_and_exit(lambda: any(is_data_lost(has_intermediate_size, has_buffered_handle=True)
-                             for has_intermediate_size in (False, True)))
+    run_and_exit(lambda: is_data_lost(has_intermediate_size=False, has_buffered_handle=True))

@@ -1,6 +1,5 @@
-"""A hidden caller's io_uring append that gives EFAULT erases B's closed records, if another thread
-reads security.capability meanwhile (P1). The daemon has every capability. The control leaves the
-getxattr out.
+"""A container's io_uring append that gives EFAULT erases B's closed records, if another thread
+reads security.capability meanwhile (P1). The control leaves the getxattr out.
 """
 
 import errno
@@ -9,16 +8,15 @@ import threading
 import time
 
 from case_calls import read_file, try_call
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 RECORD_COUNT = 50
 
 
 def is_data_lost() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         path_a, path_b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(path_a, os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
 

@@ -1,4 +1,4 @@
-"""With ARENAFS_BASELINE_KERNEL=1, a hidden caller's ftruncate gives EPERM beside an appender and a
+"""With ARENAFS_BASELINE_KERNEL=1, a container's ftruncate gives EPERM beside an appender and a
 reader on the only mount, with no O_RDWR handle (D1). The control has no reader.
 """
 
@@ -9,8 +9,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import read_file, try_call
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 
 DURATION_SECONDS = 5
 
@@ -26,8 +26,8 @@ def repeat_call(delay_seconds: float, function: Callable[..., object],
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=1, size="64M") as cluster, ThreadPoolExecutor(2) as executor:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with (start_cluster_for_container(mounts=1, size="64M") as cluster,
+          ThreadPoolExecutor(2) as executor):
         path = cluster.get_mount_path(0) / "log"
         with open(path, "ab", 0) as rotator, open(path, "ab", 0) as appender:
             executor.submit(repeat_call, 0.002, appender.write, b"record\n")

@@ -1,7 +1,4 @@
-"""A hidden caller changes an open file after B has renamed or removed it and changed its owner.
-
-The daemon has its own PID namespace and lacks CAP_DAC_READ_SEARCH (D11). The control keeps that
-capability.
+"""A container changes an open file after B has renamed or removed it and changed its owner (D11).
 """
 
 import itertools
@@ -9,8 +6,8 @@ import os
 import subprocess
 import sys
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 # Once its input ends, makes each call twice on a descriptor, and prints those that succeed.
 PROGRAM = """
@@ -27,9 +24,7 @@ for function, *arguments in [(os.utime,), (os.fchmod, 0o644), (os.fchown, -1, os
 
 def run_case() -> bool:
     has_changed = False
-    with start_cluster(mounts=2, size="64M") as cluster:
-        prefix = () if IS_CONTROL else ("setpriv", "--bounding-set=-dac_read_search")
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = cluster.get_mount_paths()
         for uid, is_removed in itertools.product((0, 1002), (False, True)):
             with open(b / "frame", "xb") as remote_file:

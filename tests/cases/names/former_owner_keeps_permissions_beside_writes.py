@@ -1,15 +1,13 @@
-"""A hidden former owner sets a file's times if its writes make the kernel discard a lookup (D11).
-
-The daemon has its own PID namespace, and can neither open file handles nor search the directory.
-The control leaves the concurrent writes out.
+"""A former owner in a container sets a file's times if its writes make the kernel discard a lookup
+(D11). The control leaves the concurrent writes out.
 """
 
 import os
 import subprocess
 import sys
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 
 # Exits with 0 if it can set the times after its input has ended.
 PROGRAM = f"""
@@ -33,9 +31,7 @@ os._exit(3)
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
-                                  "setpriv", "--bounding-set=-dac_read_search,-dac_override")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "home" for mount in cluster.get_mount_paths())
         b.mkdir(0o700)
         os.chown(b, 1002, 1002)

@@ -1,19 +1,13 @@
-"""RENAME_NOREPLACE gives a false EEXIST to a caller outside the daemon's PID namespace."""
+"""RENAME_NOREPLACE gives a false EEXIST to a caller in a container."""
 
-import sys
-from pathlib import Path
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 from no_replace_of_directory_gives_false_eexist import run_renames
-
-sys.path.append(str(Path(__file__).parents[2] / "posix"))
-from pid_namespace import restart_mounts_in_pid_namespaces  # noqa: E402
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        if not IS_CONTROL:
-            restart_mounts_in_pid_namespaces(cluster)
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         return run_renames(*cluster.get_mount_paths())
 
 

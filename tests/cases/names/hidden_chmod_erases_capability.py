@@ -1,6 +1,4 @@
-"""Outside the daemon's PID namespace, `chmod u-s` by a user with CAP_FOWNER erases
-security.capability (D1). In the control, the daemon sees the caller.
-"""
+"""In a container, `chmod u-s` by a user with CAP_FOWNER erases security.capability (D1)."""
 
 import os
 import stat
@@ -8,8 +6,8 @@ import struct
 import subprocess
 from pathlib import Path
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 
 def change_privileged_file(path: Path, *command: str) -> list[str]:
@@ -25,15 +23,12 @@ def change_privileged_file(path: Path, *command: str) -> list[str]:
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=1, size="128M") as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=1, size="128M") as cluster:
         mount = cluster.get_mount_path(0)
         chmod_names = change_privileged_file(
             mount / "chmod", "--inh-caps=+fowner", "--ambient-caps=+fowner", "chmod", "u-s")
         fallocate_names = change_privileged_file(
             mount / "fallocate", "fallocate", "--punch-hole", "--length=1")
-        cluster.kill("mount-0")
     print(f"attributes after chmod: {chmod_names}; after fallocate: {fallocate_names}")
     return not chmod_names or bool(fallocate_names)
 

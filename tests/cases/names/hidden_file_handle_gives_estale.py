@@ -1,16 +1,13 @@
-"""As file_handle_of_alias_gives_estale, for a caller outside the daemon's PID namespace.
-
---control omits the unmount.
+"""As file_handle_of_alias_gives_estale, for a caller in a container. --control omits the unmount.
 """
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 from file_handle_of_alias_gives_estale import is_handle_stale
-from hidden_caller_gets_false_eexist import restart_mounts_in_pid_namespaces
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mounts_in_pid_namespaces(cluster)
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = map(str, cluster.get_mount_paths())
         return is_handle_stale(a, b, must_unmount=not IS_CONTROL)
 

@@ -1,14 +1,13 @@
-"""With the daemon in a container, mkdir gives ESTALE while B changes the directory's group (D11).
-
-The caller is a member of every group. The control leaves the daemon in the caller's namespace.
+"""A container's mkdir gives ESTALE while B changes the directory's group (D11). The caller is a
+member of every group.
 """
 
 import os
 import subprocess
 import sys
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 GROUP_IDS = range(4000, 6000)
 PROGRAM = """
@@ -25,9 +24,7 @@ for index in itertools.count():
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "shots" for mount in cluster.get_mount_paths())
         b.mkdir()
         b.chmod(0o775)

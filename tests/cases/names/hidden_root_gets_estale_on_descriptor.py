@@ -1,17 +1,15 @@
-"""With the daemon in a container, root's fchmod fails just after B has given its file away."""
+"""In a container, root's fchmod fails just after B has given its file away."""
 
 import os
 
 from case_calls import try_call
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 
 def run_case():
     outcomes = set()
-    with start_cluster(mounts=2, size="64M") as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         for index in range(10):
             path_a, path_b = (mount / str(index) for mount in cluster.get_mount_paths())
             with open(path_a, "wb") as file:

@@ -1,17 +1,15 @@
-"""With the daemon in a container, uid 0 without capabilities lists `trusted.` attributes."""
+"""In a container, uid 0 without capabilities lists `trusted.` attributes."""
 
 import os
 import subprocess
 import sys
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 
 def run_case():
-    with start_cluster(mounts=1, size="64M") as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=1, size="64M") as cluster:
         path = cluster.get_mount_path(0) / "frame"
         path.touch()
         os.setxattr(path, "trusted.name", b"")

@@ -1,62 +1,19 @@
-"""With the daemon in its own PID namespace, a local rename breaks getcwd, and rmdir marks a live
-directory as removed.
-"""
+"""In a container, a local rename breaks getcwd, and rmdir marks a live directory as removed."""
 
 import contextlib
 import ctypes
 import multiprocessing
 import os
-import signal
-import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 
 ROUND_COUNT = 200
 BACKGROUND_PROCESS_COUNT = 2
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
-
-
-def wait_until(predicate):
-    deadline = time.monotonic() + 30
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise TimeoutError("the mount did not change its state within 30 s")
-        time.sleep(0.1)
-
-
-@contextlib.contextmanager
-def restart_mount(directory, mount):
-    """Replaces the daemon of mount-0 with one in a new PID namespace, or with --control in this
-    one.
-    """
-    with open(directory + "/run/mount-0.pid") as file:
-        os.kill(int(file.read().split()[0]), signal.SIGTERM)
-    wait_until(lambda: mount not in open("/proc/self/mountinfo").read())
-    time.sleep(1)
-    prefix = [] if IS_CONTROL else ["unshare", "--pid", "--fork", "--kill-child"]
-    command = [
-        *prefix,
-        ARENAFS,
-        "mount",
-        "--config",
-        directory + "/arenafs.toml",
-        "--name",
-        "mount-0",
-        mount,
-    ]
-    daemon = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    try:
-        wait_until(lambda: os.path.ismount(mount))
-        yield
-    finally:
-        os.chdir("/")
-        subprocess.run(["umount", "--lazy", mount])
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            daemon.wait(10)
-        daemon.kill()
 
 
 @contextlib.contextmanager
@@ -123,7 +80,8 @@ def count_dead_directories(a, b):
 
 
 def check_renames():
-    with start_mounts("--size", "256M") as (directory, a, b), restart_mount(directory, a):
+    with start_cluster_for_container(mounts=2, size="256M") as cluster:
+        a, b = map(str, cluster.get_mount_paths())
         os.makedirs(a + "/textures/wood")
         with run_in_background(look_up_forever, a, BACKGROUND_PROCESS_COUNT):
             lost_count = count_lost_working_directories(a)

@@ -10,7 +10,6 @@ import sys
 import time
 
 from case_calls import write_file
-from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 
 OUTAGE_SECONDS = 15
@@ -28,7 +27,7 @@ while not select.select([sys.stdin], [], [], 0.1)[0]:
 """
 
 
-def run_case(*mount_prefix: str) -> bool:
+def run_case() -> bool:
     with start_cluster(mounts=1, size="64M") as cluster:
         def start_reader(name: str) -> subprocess.Popen[str]:
             path = cluster.get_mount_path(0) / name
@@ -39,8 +38,6 @@ def run_case(*mount_prefix: str) -> bool:
             return reader
 
         cluster.set_timers(operation_timeout="3s")
-        if mount_prefix:
-            restart_mount_with_prefix(cluster, *mount_prefix)
         path = shutil.copy("/bin/dash", cluster.get_mount_path(0) / "dash")
         process = cluster.start_child(path, "-c", "while :; do sleep 0.1; done")
         killed_reader, *readers = map(start_reader, ("killed", "fault", "call"))

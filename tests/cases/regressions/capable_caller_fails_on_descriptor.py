@@ -1,4 +1,4 @@
-"""With the daemon in a container, a capable caller's first futimens after B's chown fails."""
+"""In a container, a capable caller's first futimens after B's chown fails."""
 
 from capable_caller_gets_eperm import run_case
 from case_setup import run_and_exit

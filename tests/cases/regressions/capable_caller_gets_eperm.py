@@ -1,11 +1,11 @@
-"""With the daemon in a container, a capable caller's first change after B's chown fails."""
+"""In a container, a capable caller's first change after B's chown fails."""
 
 import os
 import subprocess
 
 from case_calls import write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 CAPABILITIES = "+chown,+fowner,+dac_override"
 SERVICE_PREFIX = ("setpriv", "--reuid=1000", "--regid=1000", "--clear-groups",
@@ -17,9 +17,7 @@ COMMANDS = (("chmod", "600"), ("chown", "1002"), ("touch", "-c", "-d", "2020-01-
 
 def run_case(commands=COMMANDS):
     failure_count = 0
-    with start_cluster(mounts=2) as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2) as cluster:
         for index, command in enumerate(commands):
             path_a, path_b = (mount / str(index) for mount in cluster.get_mount_paths())
             write_file(path_a, b"frame")

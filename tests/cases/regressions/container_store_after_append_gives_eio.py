@@ -1,6 +1,5 @@
-"""Without CAP_DAC_READ_SEARCH, a mapped store BELOW the old size is dropped after B's append (D15).
-
-The daemon has its own PID namespace, and both mounts hold a lock. The control has the capability.
+"""A container's mapped store below the old size is dropped after B's append, although both mounts
+hold a lock (D15).
 """
 
 import ctypes
@@ -8,19 +7,14 @@ import fcntl
 import os
 
 from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 MAPPING_SIZE = 4096
 
 
 def run_case():
-    # In that mode, a shared mapping needs the capability.
-    os.environ.pop("ARENAFS_BASELINE_KERNEL", None)
-    with start_cluster(mounts=2) as cluster:
-        restriction = [] if IS_CONTROL else ["setpriv", "--bounding-set", "-dac_read_search"]
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
-                                  *restriction)
+    with start_cluster_for_container(mounts=2) as cluster:
         a, b = (path / "table" for path in cluster.get_mount_paths())
         write_file(b, b"header")
         descriptor = os.open(a, os.O_RDWR)

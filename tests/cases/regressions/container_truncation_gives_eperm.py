@@ -1,7 +1,5 @@
-"""With the daemon in its own PID namespace, a truncation beside a failing write gives EPERM (D1).
-
-One process appends to a log whose quota is exhausted, and another calls ftruncate on it.
-The control leaves the daemon in the callers' namespace.
+"""In a container, a truncation beside a failing write gives EPERM (D1). One thread appends to a log
+whose quota is exhausted, and another calls ftruncate on it.
 """
 
 import collections
@@ -10,8 +8,8 @@ import threading
 import time
 
 from case_calls import libc, try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import KIB, MIB, run_and_exit
 
 
 def append_records(open_log, stop_requested):
@@ -22,12 +20,8 @@ def append_records(open_log, stop_requested):
 
 
 def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = False,
-                          is_unreachable: bool = False) -> bool:
-    with start_cluster(mounts=2 if has_remote_writer else 1) as cluster:
-        if not IS_CONTROL:
-            prefix = ("setpriv", "--bounding-set=-dac_read_search") if is_unreachable else ()
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
-                                      *prefix)
+                          is_renamed: bool = False) -> bool:
+    with start_cluster_for_container(mounts=2 if has_remote_writer else 1) as cluster:
         directory = cluster.get_mount_path(0) / "logs"
         directory.mkdir()
         write_file(directory / "frame", bytes(MIB - 8 * KIB if has_remote_writer else MIB))
@@ -37,7 +31,7 @@ def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = Fal
         flags = os.O_WRONLY | os.O_APPEND
         descriptor = os.open(path, flags if shares_descriptor else os.O_WRONLY)
         remote_path = cluster.get_mount_path(1) / "logs/render.log"
-        if is_unreachable:
+        if is_renamed:
             remote_path = remote_path.rename(remote_path.with_suffix(".old"))
 
         def open_log():

@@ -1,7 +1,4 @@
-"""Outside the daemon's PID namespace, ftruncate gives EPERM beside another mount's resizes (D1).
-
-No write fails, and the daemon has every capability. The control keeps the callers visible.
-"""
+"""In a container, ftruncate gives EPERM beside another mount's resizes (D1)."""
 
 import collections
 import contextlib
@@ -11,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from case_calls import try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 ROUND_COUNT = 150
 RECORD = b"x" * 100
@@ -29,9 +26,7 @@ def truncate_and_append(path: Path) -> list[str]:
 
 
 def run_case(has_buffered_handle: bool = False) -> bool:
-    with start_cluster(mounts=2, size="256M") as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="256M") as cluster:
         paths = [mount / "log" for mount in cluster.get_mount_paths()]
         write_file(paths[0], b"")
         handle = open(paths[0], "r+b") if has_buffered_handle else contextlib.nullcontext()

@@ -4,14 +4,13 @@ import os
 import subprocess
 
 from case_calls import try_call
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 
 
 def run_case():
     outcomes = {}
-    with start_cluster(mounts=2) as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2) as cluster:
         paths = [cluster.get_mount_path(index) / f"frame-{index}" for index in (0, 1)]
         jobs = [cluster.start_child("sh", "-c", f"exec >> {path}; echo >&2; exec sleep 60",
                                     stderr=subprocess.PIPE) for path in paths]

@@ -1,4 +1,4 @@
-"""With the daemon in a container, B's chmod gives ESTALE to a rename that both modes permit."""
+"""B's chmod gives ESTALE to a container's rename that both modes permit."""
 
 import collections
 import itertools
@@ -7,8 +7,8 @@ import os
 import time
 
 from case_calls import try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import run_and_exit
 
 USER_ID = 1000
 GROUP_ID = 500
@@ -28,9 +28,7 @@ def rename_files(mount, results):
 
 
 def run_case():
-    with start_cluster(mounts=2) as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2) as cluster:
         directories = [cluster.get_mount_path(1) / name for name in ("work", "done")]
         for directory in directories:
             directory.mkdir()

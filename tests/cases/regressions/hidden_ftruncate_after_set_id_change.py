@@ -1,17 +1,16 @@
-"""A hidden caller's ftruncate(0) gives EPERM, repeatedly, after another mount has written the file
-and made it set-group-ID (D1). No call overlaps another. The control uses mode 0775.
+"""A container's ftruncate(0) gives EPERM, repeatedly, after another mount has written the file and
+made it set-group-ID (D1). The control uses mode 0775.
 """
 
 import os
 
 from case_calls import read_file, try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         path_a, path_b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(path_a, os.O_WRONLY | os.O_CREAT)
         write_file(path_b, b"record of B")

@@ -1,17 +1,16 @@
-"""After one chmod on B, each hidden ftruncate on A that follows a write of B waits for 100 ms,
-and root's futimens after it gives ESTALE (D1). The control leaves the chmod out.
+"""After a chmod on B, root's futimens in a container gives ESTALE if it follows an ftruncate (D1).
+The control leaves the chmod out.
 """
 
 import os
 
 from case_calls import try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         write_file(b, b"")
         os.chown(b, 5, 5)

@@ -1,18 +1,16 @@
-"""After another mount's chown, a hidden root's chmod and utime by path give ESTALE on every
-retry, if the daemon cannot search the parent directory (D1, D11). The control makes it searchable.
+"""After another mount's chown, root's chmod and utime by path in a container give ESTALE below
+another user's private directory (D1, D11). The control makes it searchable.
 """
 
 import os
 
 from case_calls import try_call, write_file
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_containers import start_cluster_for_container
+from case_setup import IS_CONTROL, run_and_exit
 
 
 def run_case() -> bool:
-    with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
-                                  "setpriv", "--bounding-set=-dac_read_search,-dac_override")
+    with start_cluster_for_container(mounts=2, size="64M") as cluster:
         path_a, path_b = (mount / "home/frame" for mount in cluster.get_mount_paths())
         path_a.parent.mkdir(0o755 if IS_CONTROL else 0o700)
         os.chown(path_a.parent, 1000, 1000)

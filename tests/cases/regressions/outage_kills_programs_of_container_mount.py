@@ -1,21 +1,19 @@
-"""With the daemon in its own PID namespace, an 8 s store outage kills running programs."""
+"""An 8 s store outage kills a program that runs from the volume in a container."""
 
 import shutil
 import subprocess
 import time
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import run_and_exit, start_cluster
 
 OUTAGE_SECONDS = 8
 
 
 def run_case():
     with start_cluster(mounts=1) as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
         path = shutil.copy("/bin/bash", cluster.get_mount_path(0))
-        program = cluster.start_child(path, "-c", "while :; do sleep 0.1; done")
+        program = cluster.start_child("unshare", "--pid", "--kill-child", path, "-c",
+                                      "while :; do sleep 0.1; done")
         time.sleep(1)
         with cluster.pause_processes("metadata-0", "metadata-1"):
             time.sleep(OUTAGE_SECONDS)

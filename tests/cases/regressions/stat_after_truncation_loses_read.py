@@ -1,8 +1,5 @@
 """A stat during a read into a mapping loses the read's bytes if the file was extended earlier (P1).
-
-The daemon has its own PID namespace, so it does not store those bytes itself. The ftruncate
-has returned before the read starts, but its drop of the pages is left to the next stat.
-The control has no stat.
+The ftruncate has returned before the read starts. The control has no stat.
 """
 
 import ctypes
@@ -11,7 +8,6 @@ import threading
 import time
 
 from case_calls import libc, map_shared, read_file, write_file
-from case_faults import restart_mount_with_prefix
 from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
 
 PART_SIZE = 256 * KIB
@@ -32,7 +28,6 @@ def append_part(source, target, offset, run_during_read):
 
 def run_case():
     with start_cluster(mounts=2) as cluster:
-        restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child")
         a, b = cluster.get_mount_paths()
         data = os.urandom(PART_SIZE)
         write_file(b / "source-0", data)

@@ -1,6 +1,4 @@
-"""If the daemon lacks CAP_DAC_READ_SEARCH, a user opens a file in its working directory after
-another mount's chmod 700 of it.
-"""
+"""A user opens a file in its working directory after another mount's chmod 700 of it."""
 
 import contextlib
 import os
@@ -8,8 +6,7 @@ import subprocess
 import sys
 import time
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import run_and_exit, start_cluster
 
 
 USER_ID = 65534
@@ -31,8 +28,6 @@ def can_user_open(path):
 
 def run_case():
     with start_cluster(mounts=2, size="64M") as cluster:
-        if not IS_CONTROL:
-            restart_mount_with_prefix(cluster, "setpriv", "--bounding-set=-dac_read_search")
         a, b = cluster.get_mount_paths()
         (b / "shot").mkdir()
         (b / "shot/secret").write_bytes(b"secret")

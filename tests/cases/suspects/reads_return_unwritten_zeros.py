@@ -1,14 +1,11 @@
-"""If the daemon has its own PID namespace, or with --no-capability lacks CAP_DAC_READ_SEARCH,
-sendfile during remote appends returns zeros (P4).
-"""
+"""sendfile during remote appends returns zeros (P4)."""
 
 import multiprocessing
 import os
 import sys
 import time
 
-from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import run_and_exit, start_cluster
 from fault_cluster import KIB
 
 
@@ -28,16 +25,10 @@ def count_wrong_reads(path, stop_event, wrong_count):
 
 
 def run_case():
+    # --pread tests read(2), which uses the page cache only before Linux 6.6.
+    if "--pread" in sys.argv:
+        os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     with start_cluster(mounts=2, size="256M") as cluster:
-        prefix = ["env"]
-        # --pread tests read(2), which uses the page cache only before Linux 6.6.
-        if "--pread" in sys.argv:
-            prefix += ["ARENAFS_BASELINE_KERNEL=1"]
-        if "--no-capability" in sys.argv:
-            prefix += ["setpriv", "--bounding-set=-dac_read_search"]
-        elif not IS_CONTROL:
-            prefix += ["unshare", "--pid", "--fork", "--kill-child"]
-        restart_mount_with_prefix(cluster, *prefix)
         a, b = cluster.get_mount_paths()
         deadline = time.monotonic() + 40
         wrong_count, append_count = multiprocessing.Value("i", 0), 0

@@ -1,28 +1,21 @@
-"""Callers outside the daemon's PID namespace, whose credentials only the kernel knows."""
+"""Callers in a container have the permissions that they would have on a local file system."""
 
-import ctypes
 import errno
 import os
 import stat
-import struct
 import subprocess
 import sys
 import time
 
 import pytest
 
-from case_calls import try_call
-from case_faults import restart_mount_with_prefix
-from harness import wait_until
-from pid_namespace import restart_mounts_in_pid_namespaces
-from system_calls import (LIBC, UNPRIVILEGED_ID, open_descriptor, repeat_in_background,
-                          requires_root, switch_user)
+from system_calls import UNPRIVILEGED_ID, repeat_in_background, requires_root, switch_user
 
 pytestmark = requires_root
 
 GROUP_ID = 4400
+IN_CONTAINER = ("unshare", "--pid", "--kill-child")
 WITHOUT_CAPABILITIES = ("setpriv", "--bounding-set=-all", "--inh-caps=-all")
-WITHOUT_FILE_HANDLES = ("setpriv", "--bounding-set=-dac_read_search")
 AS_USER = ("setpriv", f"--reuid={UNPRIVILEGED_ID}", f"--regid={UNPRIVILEGED_ID}")
 # Opens a file, and runs a statement once its input ends. Exits with the error number.
 DESCRIPTOR_PROGRAM = """
@@ -40,13 +33,6 @@ parametrize_open_flags = pytest.mark.parametrize("open_flags", [os.O_RDONLY, os.
                                                  ids=["O_RDONLY", "O_WRONLY"])
 
 
-@pytest.fixture
-def paths(cluster):
-    """One absent name on each mount."""
-    restart_mounts_in_pid_namespaces(cluster)
-    return [mount_path / "entry" for mount_path in cluster.get_mount_paths()]
-
-
 def create_sticky_directory(path):
     path.mkdir()
     os.chown(path, 1001, 1001)
@@ -54,8 +40,8 @@ def create_sticky_directory(path):
 
 
 def run_after_change(cluster, prefix, path, statement, change_permissions, open_flags):
-    process = cluster.start_child(*prefix, sys.executable, "-c", DESCRIPTOR_PROGRAM, path,
-                                  statement, str(open_flags), stdin=subprocess.PIPE,
+    process = cluster.start_child(*IN_CONTAINER, *prefix, sys.executable, "-c", DESCRIPTOR_PROGRAM,
+                                  path, statement, str(open_flags), stdin=subprocess.PIPE,
                                   stdout=subprocess.PIPE)
     assert process.stdout.readline()
     change_permissions()
@@ -63,36 +49,23 @@ def run_after_change(cluster, prefix, path, statement, change_permissions, open_
     return process.returncode
 
 
-@pytest.mark.parametrize("prefix", [(), WITHOUT_FILE_HANDLES],
-                         ids=["default", "without_file_handles"])
 @parametrize_open_flags
-def test_descriptor_keeps_no_former_permission(cluster, prefix, open_flags):
-    restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child", *prefix)
-    paths = [mount_path / "entry" for mount_path in cluster.get_mount_paths()]
+def test_descriptor_keeps_no_former_permission(cluster, paths, open_flags):
     paths[1].touch()
     for statement in ("os.fchown(descriptor, 0, -1)", "os.fchmod(descriptor, 0o777)",
                       "os.utime(descriptor)", "os.setxattr(descriptor, 'user.a', b'')"):
         os.chown(paths[1], 0, GROUP_ID)
         assert run_after_change(cluster, WITHOUT_CAPABILITIES, paths[0], statement,
                                 lambda: os.chown(paths[1], 1001, -1), open_flags
-                                ) in (errno.EPERM, errno.EACCES, errno.ESTALE), statement
+                                ) in (errno.EPERM, errno.EACCES), statement
 
 
 @pytest.mark.parametrize("mount_index", [0, 1], ids=["local", "remote"])
-def test_root_keeps_its_capabilities_after_a_rename_without_file_handles(cluster, mount_index):
-    restart_mount_with_prefix(cluster, "unshare", "--pid", "--fork", "--kill-child",
-                              *WITHOUT_FILE_HANDLES)
-    mounts = cluster.get_mount_paths()
+def test_root_keeps_its_capabilities_after_a_rename(mounts, mount_index):
     with open(mounts[0] / "temporary", "wb") as file:
         (mounts[mount_index] / "temporary").rename(mounts[mount_index] / "frame")
         os.chown(mounts[1] / "frame", 1001, 1001)
-
-        def try_change_mode():
-            os.stat(file.fileno() if mount_index == 0 else mounts[0] / "frame")
-            return try_call(os.fchmod, file.fileno(), 0o600) == "ok"
-
-        # The refresh by name has a timeout.
-        wait_until(try_change_mode, "fchmod succeeded")
+        subprocess.run([*IN_CONTAINER, "touch", "-d", "2020-01-01", "-"], stdout=file, check=True)
 
 
 def test_root_without_capabilities_changes_no_protected_directory(cluster, paths):
@@ -105,12 +78,12 @@ for index in itertools.count():
     try:
         os.mkdir(str(index))
     except OSError as error:
-        assert error.errno in ({errno.EACCES}, {errno.ESTALE})
+        assert error.errno == {errno.EACCES}
 """
     paths[1].mkdir()
     os.chown(paths[1], 1001, 1001)
-    process = cluster.start_child(*WITHOUT_CAPABILITIES, sys.executable, "-c", program, paths[0],
-                                  stdin=subprocess.PIPE)
+    process = cluster.start_child(*IN_CONTAINER, *WITHOUT_CAPABILITIES, sys.executable, "-c",
+                                  program, paths[0], stdin=subprocess.PIPE)
     for _ in range(30):
         start_time = paths[1].stat().st_mtime_ns
         paths[1].chmod(0o777)
@@ -131,7 +104,7 @@ def test_root_keeps_its_capabilities_after_a_remote_chown(cluster, paths, open_f
     for command in (("touch",), ("touch", "-d", "2020-01-01"), ("chmod", "644"), ("chown", "0")):
         os.chown(paths[0], 0, 0)
         os.chown(paths[1], 1001, 1001)
-        subprocess.run([*command, paths[0]], check=True)
+        subprocess.run([*IN_CONTAINER, *command, paths[0]], check=True)
     os.chown(paths[1], 1001, 1001)
     assert run_after_change(cluster, (), paths[0], "os.fchmod(descriptor, 0o600)",
                             lambda: os.chown(paths[1], 1002, -1), open_flags) == 0
@@ -156,7 +129,8 @@ for index in range(100):
     os.chown(paths[1], 1001, GROUP_ID)
     change_mode(1)
     with repeat_in_background(change_mode):
-        subprocess.run([*prefix, sys.executable, "-c", program, paths[0]], check=True)
+        subprocess.run([*IN_CONTAINER, *prefix, sys.executable, "-c", program, paths[0]],
+                       check=True)
 
 
 def test_write_clears_set_group_id_of_a_foreign_group(paths):
@@ -169,8 +143,7 @@ def test_write_clears_set_group_id_of_a_foreign_group(paths):
         assert paths[1].stat().st_mode & stat.S_ISGID == expected_bits
 
 
-@pytest.mark.parametrize("is_hidden", [False, True])
-def test_root_without_capabilities_respects_the_sticky_bit(cluster, is_hidden):
+def test_root_without_capabilities_respects_the_sticky_bit(cluster):
     program = f"""
 import os, select, sys
 os.chdir(sys.argv[1])
@@ -181,12 +154,10 @@ while not select.select([0], [], [], 0)[0]:
     except OSError as error:
         assert error.errno in ({errno.ENOENT}, {errno.EPERM}, {errno.ESTALE})
 """
-    if is_hidden:
-        restart_mounts_in_pid_namespaces(cluster)
     local, remote = (mount_path / "shared" for mount_path in cluster.get_mount_paths())
     create_sticky_directory(remote)
-    process = cluster.start_child(*WITHOUT_CAPABILITIES, sys.executable, "-c", program, local,
-                                  stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    process = cluster.start_child(*IN_CONTAINER, *WITHOUT_CAPABILITIES, sys.executable, "-c",
+                                  program, local, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert process.stdout.readline()
     for index in range(60):
         with open(remote / "file", "x") as file:
@@ -218,7 +189,8 @@ os.rmdir("moved")
             (paths[1] / name).mkdir() if name == "directory" else (paths[1] / name).touch()
             (paths[0] / name).stat()
             os.chown(paths[1] / name, uid, uid)
-        subprocess.run([*prefix, sys.executable, "-c", program], cwd=paths[0], check=True)
+        subprocess.run([*IN_CONTAINER, *prefix, sys.executable, "-c", program], cwd=paths[0],
+                       check=True)
     assert os.listdir(paths[1]) == []
 
 
@@ -232,30 +204,3 @@ def test_set_user_id_needs_a_capability(cluster, paths, prefix, is_set_before_op
         assert run_after_change(cluster, prefix, paths[0], statement,
                                 lambda: paths[1].chmod(0o4755), os.O_WRONLY) == 0
         assert paths[1].stat().st_mode & stat.S_ISUID == expected_bits, statement
-
-
-def read_entries(path, offset):
-    """Returns the name and the following offset of a few entries, through a new descriptor."""
-    buffer = ctypes.create_string_buffer(256)
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        os.lseek(descriptor, offset, os.SEEK_SET)
-        length = LIBC.getdents64(descriptor, buffer, len(buffer))
-    assert length >= 0
-    entries, position = [], 0
-    while position < length:
-        _, next_offset, record_length = struct.unpack_from("QqH", buffer, position)
-        entries.append((buffer[position + 19:].split(b"\0")[0].decode(), next_offset))
-        position += record_length
-    return entries
-
-
-def test_offsets_fit_32_bits_and_are_valid_for_every_descriptor(paths):
-    paths[1].mkdir()
-    names = [str(index) for index in range(100)]
-    for name in names:
-        (paths[1] / name).symlink_to("target")
-    entries = read_entries(paths[0], 0)
-    while following_entries := read_entries(paths[0], entries[-1][1]):
-        entries += following_entries
-    assert sorted(name for name, _ in entries) == sorted([".", "..", *names])
-    assert max(offset for _, offset in entries) < 1 << 31
