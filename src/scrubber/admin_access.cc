@@ -10,10 +10,26 @@ AdminAccess::AdminAccess(Runtime& process_runtime, const Config& cluster_config,
     : ClusterAccess(process_runtime, cluster_config, own_credentials),
       leader_(runtime, credentials, config.metadata_servers) {
   for (const BlockServerConfig& server : config.block_servers) {
-    const auto channel =
-        std::make_shared<Channel>(runtime, credentials, server.address);
-    for (const LunConfig& lun : server.luns) lun_channels_[lun.id] = channel;
+    for (const LunConfig& lun : server.luns) {
+      lun_addresses_[lun.id] = server.address;
+    }
   }
+}
+
+Task<Result<void>> AdminAccess::load_routes() {
+  constexpr Duration kRouteLifetime = 1s;
+  proto::MetadataRequest request;
+  request.mutable_get_status();
+  CO_ASSIGN_OR_RETURN(
+      const proto::MetadataResponse response,
+      co_await leader_.call(request, runtime.get_time() + 2 * kMaxServerWait));
+  for (const proto::Lun& lun : response.status().luns()) {
+    if (lun.paths().empty()) continue;
+    lun_addresses_[LunId{lun.lun_id()}] =
+        addresses_.resolve_address(lun.server_name(), lun.server_address());
+  }
+  route_expiry_ = runtime.get_time() + kRouteLifetime;
+  co_return {};
 }
 
 Task<Result<proto::ScrubResponse>> AdminAccess::call_leader(
@@ -28,17 +44,23 @@ Task<Result<proto::ScrubResponse>> AdminAccess::call_leader(
 
 Task<Result<proto::LunScrubResponse>> AdminAccess::call_lun(
     proto::LunScrubRequest request) {
-  const auto channel = lun_channels_.find(LunId{request.lun_id()});
-  if (channel == lun_channels_.end()) {
+  if (runtime.get_time() >= route_expiry_) {
+    CO_RETURN_IF_ERROR(co_await load_routes());
+  }
+  const auto address = lun_addresses_.find(LunId{request.lun_id()});
+  if (address == lun_addresses_.end()) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the configuration has no LUN {}", request.lun_id());
   }
+  Channel& channel =
+      channels_
+          .try_emplace(address->second, runtime, credentials, address->second)
+          .first->second;
   proto::BlockRequest envelope;
   *envelope.mutable_scrub() = std::move(request);
-  CO_ASSIGN_OR_RETURN(
-      auto reply,
-      co_await channel->second->call<proto::BlockResponse>(
-          ServiceId::kBlock, envelope, runtime.get_time() + kLunCallTimeout));
+  CO_ASSIGN_OR_RETURN(auto reply, co_await channel.call<proto::BlockResponse>(
+                                      ServiceId::kBlock, envelope,
+                                      runtime.get_time() + kLunCallTimeout));
   co_return std::move(*reply.message.mutable_scrub());
 }
 

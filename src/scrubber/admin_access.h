@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "config/address_overrides.h"
 #include "net/channel.h"
 #include "net/leader_channel.h"
 #include "scrubber/cluster_access.h"
@@ -23,8 +24,16 @@ class AdminAccess final : public ClusterAccess {
       proto::LunScrubRequest request) override;
 
  private:
+  // Updates `lun_addresses_` with the owners of the LUNs that have standbys.
+  Task<Result<void>> load_routes();
+
   LeaderChannel leader_;
-  std::map<LunId, std::shared_ptr<Channel>> lun_channels_;
+  AddressOverrides addresses_{config.block_servers};
+  std::map<LunId, std::string> lun_addresses_;
+  // When `lun_addresses_` must be loaded again.
+  TimePoint route_expiry_ = TimePoint::min();
+  // By address.
+  std::map<std::string, Channel> channels_;
 };
 
 }  // namespace arenafs::scrubber
