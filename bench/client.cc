@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <climits>
 #include <cmath>
+#include <cstdio>
 #include <filesystem>
 #include <utility>
 
@@ -18,6 +19,8 @@ namespace {
 constexpr size_t kBufferSize = kMebibyte;
 constexpr size_t kBufferAlignment = 4096;
 constexpr uint64_t kMinWriteSize = 16 * kKibibyte;
+constexpr uint64_t kMinScanlineSize = 512;
+constexpr uint64_t kMaxScanlineSize = 64 * kKibibyte;
 constexpr uint64_t kMinTileSize = 8 * kKibibyte;
 constexpr uint64_t kMaxTileSize = 64 * kKibibyte;
 constexpr uint64_t kHeaderSize = 512;
@@ -47,17 +50,25 @@ class Client::File {
         absolute_path_(client.resolve_path(path, mount_index)),
         descriptor_(open(absolute_path_.c_str(), flags | O_CLOEXEC, 0644)) {
     check_result(descriptor_, "open");
+    if (client.options_.is_stdio_used) {
+      stream_ = fdopen(descriptor_, flags == O_RDONLY ? "r" : "w");
+      check_result(stream_ == nullptr ? -1 : 0, "fdopen");
+    }
   }
   File(const File&) = delete;
   File& operator=(const File&) = delete;
   ~File() {
-    if (descriptor_ >= 0) close(descriptor_);
+    if (descriptor_ >= 0) close_descriptor();
   }
 
-  // Returns the result of one pread, in the client's read buffer.
+  // Returns the result of one read, in the client's read buffer.
   std::span<const std::byte> read_range(uint64_t offset, size_t size) {
-    const ssize_t result =
-        pread(descriptor_, client_.read_buffer_.data(), size, offset);
+    std::byte* const data = client_.read_buffer_.data();
+    const ssize_t result = stream_ == nullptr
+                               ? pread(descriptor_, data, size, offset)
+                               : access_stream(offset, [&] {
+                                   return fread(data, 1, size, stream_);
+                                 });
     check_result(result, "read");
     client_.counters_.read_byte_count += result;
     return client_.read_buffer_.first(result);
@@ -73,7 +84,11 @@ class Client::File {
   void write_range(uint64_t offset, std::span<const std::byte> data) {
     while (!data.empty()) {
       const ssize_t result =
-          pwrite(descriptor_, data.data(), data.size(), offset);
+          stream_ == nullptr
+              ? pwrite(descriptor_, data.data(), data.size(), offset)
+              : access_stream(offset, [&] {
+                  return fwrite(data.data(), 1, data.size(), stream_);
+                });
       check_result(result, "write");
       if (result == 0) {
         throw_call_error(EIO, "zero-length write", absolute_path_,
@@ -85,11 +100,16 @@ class Client::File {
     }
   }
 
-  void sync_file() { check_result(fsync(descriptor_), "fsync"); }
-
-  void close_file() {
-    check_result(close(std::exchange(descriptor_, -1)), "close");
+  void flush_stream() {
+    if (stream_ != nullptr) check_result(fflush(stream_), "fflush");
   }
+
+  void sync_file() {
+    flush_stream();
+    check_result(fsync(descriptor_), "fsync");
+  }
+
+  void close_file() { check_result(close_descriptor(), "close"); }
 
   void check_content(uint64_t wrong_byte_count, uint64_t offset) const {
     if (wrong_byte_count == 0) return;
@@ -100,6 +120,21 @@ class Client::File {
   }
 
  private:
+  int close_descriptor() {
+    const int descriptor = std::exchange(descriptor_, -1);
+    return stream_ == nullptr ? close(descriptor) : fclose(stream_);
+  }
+
+  // Returns the byte count of `transfer_data` at `offset`, or -1 with errno.
+  ssize_t access_stream(uint64_t offset, const auto& transfer_data) {
+    if (offset != stream_offset_ && fseeko(stream_, offset, SEEK_SET) < 0) {
+      return -1;
+    }
+    const size_t size = transfer_data();
+    stream_offset_ = offset + size;
+    return ferror(stream_) != 0 ? -1 : static_cast<ssize_t>(size);
+  }
+
   void check_result(int64_t result, std::string_view call_name) const {
     if (result < 0) {
       throw_call_error(errno, call_name, absolute_path_, mount_index_);
@@ -110,6 +145,8 @@ class Client::File {
   size_t mount_index_;
   std::string absolute_path_;
   int descriptor_;
+  FILE* stream_ = nullptr;
+  uint64_t stream_offset_ = 0;
 };
 
 FileDescription describe_file(std::string path, uint64_t size,
@@ -137,6 +174,13 @@ Client::Client(const Options& options, size_t mount_index, std::seed_seq& seed)
   write_buffer_ = {read_buffer_.data() + kBufferSize, kBufferSize};
 }
 
+void TrafficCounters::add_counters(const TrafficCounters& other) {
+  read_byte_count += other.read_byte_count;
+  written_byte_count += other.written_byte_count;
+  metadata_call_count += other.metadata_call_count;
+  stale_result_count += other.stale_result_count;
+}
+
 TrafficCounters Client::take_counters() { return std::exchange(counters_, {}); }
 
 uint64_t Client::draw_uniform(uint64_t minimum, uint64_t maximum) {
@@ -158,8 +202,13 @@ size_t Client::draw_reader_index() {
 
 uint64_t Client::draw_write_size(WritePattern pattern) {
   if (pattern == WritePattern::kLargeWrites) return kBufferSize;
+  if (pattern == WritePattern::kLogLines) return draw_uniform(40, 200);
+  const auto [minimum, maximum] =
+      pattern == WritePattern::kScanlines
+          ? std::pair(kMinScanlineSize, kMaxScanlineSize)
+          : std::pair(kMinWriteSize, kBufferSize);
   return std::llround(std::exp2(absl::Uniform(
-      random_generator_, std::log2(kMinWriteSize), std::log2(kBufferSize))));
+      random_generator_, std::log2(minimum), std::log2(maximum))));
 }
 
 std::span<std::byte> Client::generate_data(ContentId content_id,
@@ -170,7 +219,8 @@ std::span<std::byte> Client::generate_data(ContentId content_id,
 
 void Client::write_file(const FileDescription& file, WritePattern pattern) {
   File output(*this, file.path, mount_index_, O_WRONLY | O_CREAT | O_TRUNC);
-  const bool has_offset_table = pattern == WritePattern::kOpenExr &&
+  const bool has_offset_table = (pattern == WritePattern::kOpenExr ||
+                                 pattern == WritePattern::kScanlines) &&
                                 file.size >= kHeaderSize + kOffsetTableSize;
   uint64_t offset = 0;
   if (has_offset_table) {
@@ -182,6 +232,7 @@ void Client::write_file(const FileDescription& file, WritePattern pattern) {
   while (offset < file.size) {
     const size_t size = std::min(draw_write_size(pattern), file.size - offset);
     output.write_range(offset, generate_data(file.content_id, offset, size));
+    if (pattern == WritePattern::kLogLines) output.flush_stream();
     offset += size;
   }
   if (has_offset_table) {
@@ -205,7 +256,8 @@ void Client::publish_file(const FileDescription& file, WritePattern pattern) {
 void Client::verify_file(const FileDescription& file, size_t mount_index) {
   File input(*this, file.path, mount_index, O_RDONLY);
   // One byte more than a small file holds reveals surplus bytes.
-  const size_t read_size = std::min<uint64_t>(kBufferSize, file.size + 1);
+  const size_t read_size = std::min<uint64_t>(
+      options_.is_stdio_used ? kMaxScanlineSize : kBufferSize, file.size + 1);
   uint64_t offset = 0;
   while (const size_t size =
              input.verify_range(file.content_id, offset, read_size)) {
@@ -260,6 +312,21 @@ void Client::verify_absence(const std::string& path) {
   }
 }
 
+void Client::verify_failed_open(const std::string& path) {
+  const std::string absolute_path = resolve_path(path);
+  const int descriptor = open(absolute_path.c_str(), O_RDONLY | O_CLOEXEC);
+  check_result(descriptor, "open", absolute_path, ENOENT);
+  if (descriptor < 0) return;
+  close(descriptor);
+  throw_call_error(EEXIST, "open", absolute_path, mount_index_);
+}
+
+void Client::verify_presence(const std::string& path) {
+  if (!get_file_size(path)) {
+    throw_call_error(ENOENT, "stat", resolve_path(path), mount_index_);
+  }
+}
+
 std::optional<uint64_t> Client::get_file_size(const std::string& path) {
   const std::string absolute_path = resolve_path(path);
   struct stat attributes {};
@@ -311,6 +378,12 @@ void Client::publish_symlink(const std::string& target,
   check_result(symlink(target.c_str(), absolute_path.c_str()), "symlink",
                absolute_path);
   rename_path(staging_path, path);
+}
+
+void Client::change_owner(const std::string& path, uid_t user_id) {
+  const std::string absolute_path = resolve_path(path);
+  check_result(chown(absolute_path.c_str(), user_id, user_id), "chown",
+               absolute_path);
 }
 
 void Client::rename_path(const std::string& old_path,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -46,6 +48,8 @@ struct OperationError : std::runtime_error {
 };
 
 struct TrafficCounters {
+  void add_counters(const TrafficCounters& other);
+
   uint64_t read_byte_count = 0;
   uint64_t written_byte_count = 0;
   // System calls that take a path.
@@ -58,6 +62,8 @@ enum class WritePattern {
   kLargeWrites,  // 1 MiB each.
   kDpx,          // 16 KiB to 1 MiB each, log-uniformly distributed.
   kOpenExr,      // As kDpx, then a rewrite of the offset table.
+  kScanlines,    // As kOpenExr, with 512 bytes to 64 KiB each.
+  kLogLines,     // 40 to 200 bytes each, with no buffering by stdio.
 };
 
 // The system calls of one thread. Verifies every byte that it reads.
@@ -69,11 +75,15 @@ class Client {
   // `options` must outlive the client.
   Client(const Options& options, size_t mount_index, std::seed_seq& seed);
 
+  const Options& get_options() const { return options_; }
   size_t get_mount_index() const { return mount_index_; }
   std::mt19937_64& get_random_generator() { return random_generator_; }
 
   // Returns the counters and resets them.
   TrafficCounters take_counters();
+  void add_counters(const TrafficCounters& counters) {
+    counters_.add_counters(counters);
+  }
   void record_stale_result() { ++counters_.stale_result_count; }
 
   // Returns a uniformly distributed value in [minimum, maximum].
@@ -101,6 +111,9 @@ class Client {
   void verify_size(const FileDescription& file);
   // Fails with EEXIST if `path` exists.
   void verify_absence(const std::string& path);
+  // As verify_absence, with open in place of stat.
+  void verify_failed_open(const std::string& path);
+  void verify_presence(const std::string& path);
 
   // Returns nullopt for ENOENT.
   std::optional<uint64_t> get_file_size(const std::string& path);
@@ -113,6 +126,7 @@ class Client {
 
   // Creates or atomically replaces the symbolic link `path`.
   void publish_symlink(const std::string& target, const std::string& path);
+  void change_owner(const std::string& path, uid_t user_id);
   void rename_path(const std::string& old_path, const std::string& new_path);
   void remove_file(const std::string& path);
   void remove_file_if_present(const std::string& path);

@@ -16,6 +16,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+from applications import list_applications
 from programs import (Program, WrongResultError, create_inputs, list_programs, list_tree,
                       run_program, sync_tree)
 from systems import (Arenafs, CommandError, System, add_system_arguments,
@@ -35,6 +36,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=1, help="default: %(default)s")
     parser.add_argument("--modules", type=int, default=60,
                         help="each has three source files (default: %(default)s)")
+    parser.add_argument("--applications", type=Path, metavar="PREFIX",
+                        help="also time a studio's programs from this conda environment")
     arguments = parser.parse_args()
     names = [system.name for system in arguments.systems] + [LOCAL_DISK]
     if len(set(names)) < len(names):
@@ -105,6 +108,8 @@ def run_comparison() -> int:
     exit_code = 0
     with create_temporary_directory(arguments.state_dir) as input_directory:
         programs = list_programs(create_inputs(input_directory, arguments.modules))
+        if arguments.applications:
+            programs += list_applications(input_directory, arguments.applications.resolve())
         entry_count = len(list_tree(input_directory / "tree"))
         for system in [None, *arguments.systems] * arguments.repeats:
             name = system.name if system else LOCAL_DISK
@@ -121,4 +126,7 @@ def run_comparison() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(run_comparison())
+    try:
+        sys.exit(run_comparison())
+    except CommandError as setup_error:
+        sys.exit(str(setup_error))

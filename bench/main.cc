@@ -53,6 +53,19 @@ class CommandLine {
     add_size_option(command, "--stream-size", options.stream_size,
                     "Total size of the files of one round");
 
+    command = add_workload(
+        "studio-job-start",
+        "Start processes of several users from republished packages",
+        run_studio_job_start);
+    add_rate_option(command);
+
+    command =
+        add_workload("studio-farm",
+                     "Render each frame's passes in such a process, with stdio",
+                     run_studio_farm);
+    add_rate_option(command);
+    add_frame_options(command);
+
     add_command("verify", "Check a manifest on every mount", verify_manifest)
         ->add_option("--manifest", options.manifest_path, "Manifest to check")
         ->required();
@@ -116,6 +129,9 @@ class CommandLine {
     command->add_option("--seed", options_.seed, "Seed of the access pattern");
     command->add_flag("--no-fsync", options_.is_fsync_omitted,
                       "Close written files without fsync");
+    add_count_option(command, "--busy-threads", options_.busy_thread_count,
+                     4096,
+                     "Threads that only use CPU time, as a renderer's do");
     command->add_flag("--prepare-only", options_.is_prepare_only,
                       "Create the workload's inputs, if it has any, and exit");
     return command;
@@ -146,9 +162,13 @@ class CommandLine {
 
   void add_farm_options(CLI::App* command) {
     add_module_option(command);
+    add_output_options(command, options_.retained_frame_count);
+    add_frame_options(command);
+  }
+
+  void add_frame_options(CLI::App* command) {
     add_size_option(command, "--input-size", options_.input_size,
                     "Total size of the textures and plates");
-    add_output_options(command, options_.retained_frame_count);
     add_size_option(command, "--min-frame-size", options_.min_frame_size,
                     "Smallest rendered frame");
     add_size_option(command, "--max-frame-size", options_.max_frame_size,
@@ -205,6 +225,9 @@ int print_report(const std::string& workload, const Runner& runner) {
 }
 
 int run_command(int argument_count, char** arguments) {
+  if (argument_count == 3 && arguments[1] == kJobArgument) {
+    return serve_job(arguments[2], run_studio_job);
+  }
   CLI::App app("Render farm workloads for any POSIX file system",
                "arenafs-bench");
   Options options;

@@ -22,6 +22,9 @@ struct Options {
   uint64_t seed = 1;
   size_t threads_per_mount = 4;
   bool is_fsync_omitted = false;
+  // Files are read and written with fread and fwrite. Only jobs set it.
+  bool is_stdio_used = false;
+  size_t busy_thread_count = 0;
   bool is_prepare_only = false;
   bool is_json = false;
 

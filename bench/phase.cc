@@ -7,18 +7,11 @@ namespace {
 
 constexpr size_t kMaxErrorMessageCount = 10;
 
-void add_traffic(TrafficCounters& sum, const TrafficCounters& traffic) {
-  sum.read_byte_count += traffic.read_byte_count;
-  sum.written_byte_count += traffic.written_byte_count;
-  sum.metadata_call_count += traffic.metadata_call_count;
-  sum.stale_result_count += traffic.stale_result_count;
-}
-
 }  // namespace
 
 void Totals::add_totals(const Totals& other) {
   latencies.add_samples(other.latencies);
-  add_traffic(traffic, other.traffic);
+  traffic.add_counters(other.traffic);
   dropped_count += other.dropped_count;
   error_count += other.error_count;
   wrong_byte_count += other.wrong_byte_count;
@@ -62,7 +55,7 @@ void Phase::record_completion(size_t mount_index, Clock::time_point start_time,
   const std::lock_guard lock(mutex_);
   Totals& totals = get_totals(mount_index, end_time);
   totals.latencies.add_sample(end_time - start_time);
-  add_traffic(totals.traffic, traffic);
+  totals.traffic.add_counters(traffic);
   activity_.record_progress(end_time);
   mount_activities_[mount_index].record_progress(end_time);
 }
@@ -72,7 +65,7 @@ void Phase::record_drop(size_t mount_index, Clock::time_point end_time,
   const std::lock_guard lock(mutex_);
   Totals& totals = get_totals(mount_index, end_time);
   ++totals.dropped_count;
-  add_traffic(totals.traffic, traffic);
+  totals.traffic.add_counters(traffic);
 }
 
 void Phase::record_error(const OperationError& error,

@@ -49,6 +49,15 @@ class Runner::Execution {
                              index, threads.size());
       }
     }
+    if (!groups_.front().group.operation_count) {
+      for (size_t index = 0; index < runner_.options_.busy_thread_count;
+           ++index) {
+        threads.emplace_back([](const std::stop_token& token) {
+          while (!token.stop_requested()) {
+          }
+        });
+      }
+    }
     wait_for_threads();
   }
 

@@ -163,6 +163,7 @@ def create_temporary_directory(parent: Path) -> Iterator[Path]:
     """Yields a new directory, and removes it without descending into a leftover mount."""
     directory = Path(mkdtemp(prefix="arenafs-compare.", dir=parent)).resolve()
     try:
+        directory.chmod(0o755)  # Jobs run as other users.
         yield directory
     finally:
         run_command(["rm", "-rf", "--one-file-system", directory])

@@ -5,13 +5,16 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
+from tempfile import gettempdir
 
 import pytest
 
 from compare import DEFAULT_BENCH_PATH
+from systems import create_temporary_directory
 
-FARM = ["--input-size", "2MiB", "--modules", "8", "--min-frame-size", "20KB",
-        "--max-frame-size", "200KB"]
+FRAMES = ["--input-size", "2MiB", "--min-frame-size", "20KB", "--max-frame-size", "200KB"]
+FARM = [*FRAMES, "--modules", "8"]
 
 
 class Bench:
@@ -63,12 +66,14 @@ def flip_bit(path, offset):
 
 
 @pytest.fixture
-def bench(tmp_path):
-    instance = Bench(tmp_path)
-    yield instance
-    for process in instance.processes:
-        process.kill()
-        process.communicate()
+def bench():
+    # Unlike tmp_path, other users can enter this directory.
+    with create_temporary_directory(Path(gettempdir())) as directory:
+        instance = Bench(directory)
+        yield instance
+        for process in instance.processes:
+            process.kill()
+            process.communicate()
 
 
 @pytest.mark.parametrize("workload, arguments, directory, phase_names", [
@@ -79,6 +84,8 @@ def bench(tmp_path):
     ("hot-directory", ["--retain", "3"], "hot-directory", ["creates", "listings"]),
     ("stream", ["--stream-size", "9MB"], "streams",
      ["write", "read", "single_write", "single_read"]),
+    ("studio-job-start", ["--busy-threads", "1"], "studio", ["jobs", "publications"]),
+    ("studio-farm", FRAMES, "studio", ["frames", "publications"]),
 ])
 def test_workload_succeeds_and_deletes_its_output(
         bench, workload, arguments, directory, phase_names):
@@ -106,6 +113,24 @@ def test_corrupt_input_fails_the_farm(bench):
     report = bench.run_command("farm", *FARM, "--rate", "20", "--duration", "0.2", exit_code=1)
     assert report["wrong_byte_count"] == 4
     assert report["phases"]["frames"]["operation_count"] == 0
+
+
+def test_job_reports_wrong_bytes_to_the_runner(bench):
+    bench.run_command("studio-farm", "--prepare-only", *FRAMES)
+    for path in bench.root.glob("media-*/plates/*"):
+        flip_bit(path, -1)
+    report = bench.run_command(
+        "studio-farm", *FRAMES, "--rate", "20", "--duration", "0.2", exit_code=1)
+    assert report["wrong_byte_count"] == 4
+    assert report["phases"]["frames"]["operation_count"] == 0
+
+
+def test_job_does_not_own_its_inputs(bench):
+    bench.run_command("studio-farm", "--prepare-only", *FRAMES)
+    next(bench.root.glob("media-*/plates")).chmod(0o700)
+    report = bench.run_command(
+        "studio-farm", *FRAMES, "--rate", "20", "--duration", "0.2", exit_code=1)
+    assert report["errors_by_errno"] == {"EACCES": 4}
 
 
 def test_frame_that_another_mount_cannot_read_does_not_count(bench, tmp_path):
@@ -197,9 +222,9 @@ def test_blocked_system_call_is_reported_after_the_timeout(bench):
     (["verify", "--manifest", "malformed"], "line 1"),
 ])
 def test_bad_argument_is_named_and_changes_nothing(
-        bench, tmp_path, monkeypatch, arguments, expected_message):
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / "malformed").write_text('{"event": "acknowledged"}\n')
+        bench, monkeypatch, arguments, expected_message):
+    monkeypatch.chdir(bench.mounts[0].parent)
+    Path("malformed").write_text('{"event": "acknowledged"}\n')
     process = bench.start_command(*arguments)
     assert expected_message in process.communicate(timeout=60)[1]
     assert process.returncode == 2

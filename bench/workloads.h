@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/job_process.h"
 #include "bench/runner.h"
 
 // The subcommands. docs/benchmark.md specifies their operations, which must not
@@ -15,6 +16,11 @@ void run_job_start(Runner& runner);
 void run_playback(Runner& runner);
 void run_hot_directory(Runner& runner);
 void run_stream(Runner& runner);
+void run_studio_farm(Runner& runner);
+void run_studio_job_start(Runner& runner);
+
+// What each process of the two studio workloads does.
+void run_studio_job(Client& client, const Job& job);
 
 // Checks the manifest on every mount.
 void verify_manifest(Runner& runner);
