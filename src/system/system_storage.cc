@@ -32,8 +32,7 @@ Result<void> check_result(int64_t result, std::string_view operation,
   if (result >= 0) return {};
   ErrorCode code = ErrorCode::kIoError;
   if (result == -ENOENT) code = ErrorCode::kNotFound;
-  if (result == -ENOSPC || result == -EDQUOT || result == -EMFILE ||
-      result == -ENFILE) {
+  if (is_space_error(-result) || result == -EMFILE || result == -ENFILE) {
     code = ErrorCode::kNoSpace;
   }
   return make_error(code, "cannot {} {}: {}", operation, path,
@@ -256,13 +255,14 @@ class SystemFile : public File {
     }
     const int64_t size =
         pwrite(descriptor_.get(), source.data(), source.size(), offset);
-    if (!reserve_ || (size < 0 && errno != ENOSPC)) return size;
+    const int error_number = errno;
+    if (!reserve_ || (size < 0 && !is_space_error(error_number))) return size;
     if (size >= 0) {
       reserve_->refill_blocks();
       return size;
     }
     if (reserve_->write_block(descriptor_, offset, source)) return kBlockSize;
-    errno = ENOSPC;
+    errno = error_number;
     return -1;
   }
 
