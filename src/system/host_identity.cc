@@ -1,6 +1,11 @@
 #include "system/host_identity.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/btrfs.h>
+#include <linux/btrfs_tree.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -79,6 +84,21 @@ bool is_on_local_file_system(const std::string& path) {
          local_types.contains(static_cast<uint32_t>(status.f_type));
 }
 
+// Distinguishes the file system of `path` from all others in this kernel. Btrfs
+// assigns st_dev anew at each mount, but mounts each of its ids only once.
+std::string describe_file_system(const std::string& path,
+                                 const struct stat& status) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  btrfs_ioctl_fs_info_args file_system{};
+  btrfs_ioctl_ino_lookup_args subvolume{.objectid = BTRFS_FIRST_FREE_OBJECTID};
+  if (ioctl(file.get(), BTRFS_IOC_FS_INFO, &file_system) != 0 ||
+      ioctl(file.get(), BTRFS_IOC_INO_LOOKUP, &subvolume) != 0) {
+    return std::to_string(status.st_dev);
+  }
+  return fmt::format("btrfs {:02x} {}", fmt::join(file_system.fsid, ""),
+                     subvolume.treeid);
+}
+
 bool is_loopback_literal(const std::string& address,
                          const std::string& ip_address) {
   return address.starts_with("[::1]:") ||
@@ -111,7 +131,8 @@ Result<HostIdentity> read_host_identity(const std::string& address,
   const std::string locked_object =
       S_ISBLK(status.st_mode)
           ? fmt::format("device {}", status.st_rdev)
-          : fmt::format("file {} {}", status.st_dev, status.st_ino);
+          : fmt::format("file {} {}", describe_file_system(path, status),
+                        status.st_ino);
   // Only a hypervisor gives two machines the same permanent adapter address.
   const bool excludes_other_boots =
       (S_ISREG(status.st_mode) && is_on_local_file_system(path)) ||
