@@ -1,9 +1,11 @@
 #include "system/system_network.h"
 
+#include <absl/strings/match.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 
@@ -26,20 +28,42 @@ Error make_socket_error(std::string_view operation, const std::string& address,
                     address, describe_errno(error_number));
 }
 
-// Debian maps a machine's own name to 127.0.1.1, at which the other machines,
-// to which that name means a real address, would not reach the server.
+// Whether `address` names this machine, with or without its domain.
+bool is_own_host_name(const std::string& address) {
+  const auto get_first_label = [](absl::string_view name) {
+    return name.substr(0, name.find_first_of(".:"));
+  };
+  utsname system{};
+  return uname(&system) == 0 &&
+         !absl::StartsWithIgnoreCase(address, "localhost") &&
+         absl::EqualsIgnoreCase(get_first_label(address),
+                                get_first_label(system.nodename));
+}
+
+// Debian maps a machine's own name to 127.0.1.1, and Red Hat's cloud images to
+// 127.0.0.1 and ::1. The other machines, to which that name means a real
+// address, would not reach the server there.
 Result<SocketAddress> choose_listening_address(const std::string& address) {
   ASSIGN_OR_RETURN(const SocketAddresses addresses, resolve_address(address));
-  if (addresses[0].format_host() != kOwnHostNameAddress ||
-      !parse_numeric_address(address).has_error()) {
+  const std::string ip_address = addresses[0].format_host();
+  const bool is_loopback_alias =
+      ip_address == kOwnHostNameAddress ||
+      ((ip_address == "127.0.0.1" || ip_address == "::1") &&
+       is_own_host_name(address));
+  if (!is_loopback_alias || !parse_numeric_address(address).has_error()) {
     return addresses[0];
   }
-  spdlog::warn(
-      "{} resolves to 127.0.1.1 on this machine, so the server listens on all "
-      "IPv4 addresses",
-      address);
   SocketAddress wildcard = addresses[0];
-  reinterpret_cast<sockaddr_in&>(wildcard.storage).sin_addr = {INADDR_ANY};
+  const bool is_ipv6 = wildcard.storage.ss_family == AF_INET6;
+  spdlog::warn(
+      "{} resolves to {} on this machine, so the server listens on all {} "
+      "addresses",
+      address, ip_address, is_ipv6 ? "IPv4 and IPv6" : "IPv4");
+  if (is_ipv6) {
+    reinterpret_cast<sockaddr_in6&>(wildcard.storage).sin6_addr = in6addr_any;
+  } else {
+    reinterpret_cast<sockaddr_in&>(wildcard.storage).sin_addr = {INADDR_ANY};
+  }
   return wildcard;
 }
 
@@ -141,6 +165,12 @@ class SystemNetwork final : public Network {
         socket(local.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
     avoid_paced_congestion_control(descriptor.get());
     const int enable = 1;
+    const int disable = 0;
+    // [::] then includes IPv4, whatever net.ipv6.bindv6only says.
+    if (local.storage.ss_family == AF_INET6) {
+      setsockopt(descriptor.get(), IPPROTO_IPV6, IPV6_V6ONLY, &disable,
+                 sizeof(disable));
+    }
     if (descriptor.get() < 0 ||
         setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &enable,
                    sizeof(enable)) != 0 ||
