@@ -1,5 +1,7 @@
 # Compiler options and the functions that components use to declare targets.
 
+include(${CMAKE_CURRENT_LIST_DIR}/unity_build.cmake)
+
 set(ARENAFS_SANITIZER "" CACHE STRING "Value of -fsanitize=, or empty")
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
@@ -49,12 +51,24 @@ function(arenafs_add_library name)
   list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
   add_library(arenafs_${name} STATIC ${sources})
   target_link_libraries(arenafs_${name} PUBLIC ${ARGN})
+  arenafs_group_sources(arenafs_${name} ${sources})
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE arenafs_${name} GTest::gmock
                                                GTest::gtest_main)
+    arenafs_group_sources(${name}_test ${test_sources})
     arenafs_add_sharded_test(${name}_test)
   endif()
+endfunction()
+
+# arenafs_separate_protoc(TARGET)
+#
+# Runs protoc in its own target. As a part of TARGET, it would wait for TARGET's libraries.
+function(arenafs_separate_protoc target)
+  get_target_property(sources ${target} SOURCES)
+  list(FILTER sources INCLUDE REGEX "\\.pb\\.(cc|h)$")
+  add_custom_target(${target}_protoc DEPENDS ${sources})
+  add_dependencies(${target} ${target}_protoc)
 endfunction()
 
 # arenafs_add_protobuf(TARGET FILE...)
@@ -77,4 +91,5 @@ function(arenafs_add_protobuf target)
     target_sources(${target} PRIVATE ${outputs})
   endforeach()
   target_link_libraries(${target} PUBLIC protobuf::libprotobuf)
+  arenafs_separate_protoc(${target})
 endfunction()

@@ -2,7 +2,9 @@
 # Usage: scripts/build.sh [TARGET...]
 #
 # Installs missing build dependencies, then builds the targets in build/release
-# (default: arenafs and its benchmarks; `all` adds the unit tests).
+# (default: arenafs and its benchmarks; `all` adds the unit tests). A new
+# build directory gets a unity build. For shorter incremental builds, first run
+# `cmake --preset release -DCMAKE_UNITY_BUILD=OFF`.
 #
 #   ARENAFS_SYSTEM_LIBFUSE=1  links the system's libfuse instead of libfuse 3.18
 #   ARENAFS_JOB_COUNT=N       overrides the number of parallel jobs
@@ -24,5 +26,7 @@ install_libfuse() {
 (($# > 0)) || set -- arenafs arenafs-bench arenafs-relay manual
 install_packages build
 install_libfuse
-cmake --preset release --log-level=WARNING
-cmake --build "$BUILD_DIRECTORY" --parallel "$(get_job_count 1200)" --target "$@"
+options=()
+[[ -e $BUILD_DIRECTORY/CMakeCache.txt ]] || options=(-DCMAKE_UNITY_BUILD=ON)
+cmake --preset release --log-level=WARNING "${options[@]}"
+cmake --build "$BUILD_DIRECTORY" --parallel "$(get_job_count 1800)" --target "$@"

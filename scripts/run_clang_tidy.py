@@ -30,6 +30,18 @@ class Batch:
     defined_names: set[str] = field(default_factory=set)
 
 
+def read_compile_commands(build_directory: Path) -> list[dict[str, str]]:
+    """Returns the compilation database, with a unity file's entry replaced by its sources'."""
+    entries = []
+    for entry in json.loads((build_directory / "compile_commands.json").read_text()):
+        paths = [entry["file"]]
+        if Path(entry["file"]).parent.name == "Unity":
+            paths = re.findall(r'#include "(.*)"', Path(entry["file"]).read_text())
+        entries += [entry | {"file": path, "command": entry["command"].replace(entry["file"], path)}
+                    for path in paths]
+    return entries
+
+
 def read_compile_arguments(build_directory: Path) -> dict[Path, list[str]]:
     """Returns each source's compiler command, without the output and input files."""
     entries = json.loads((build_directory / "compile_commands.json").read_text())
@@ -108,8 +120,11 @@ def main() -> int:
     for path in options.paths:
         if not path.is_file():
             parser.error(f"path={path} is not a file")
-    batches = create_batches([path.resolve() for path in options.paths], options.build_directory)
-    return 0 if check_batches(batches, options.build_directory, options.job_count) else 1
+    with tempfile.TemporaryDirectory(prefix="arenafs-lint.") as directory:
+        Path(directory, "compile_commands.json").write_text(
+            json.dumps(read_compile_commands(options.build_directory)))
+        batches = create_batches([path.resolve() for path in options.paths], Path(directory))
+        return 0 if check_batches(batches, Path(directory), options.job_count) else 1
 
 
 if __name__ == "__main__":

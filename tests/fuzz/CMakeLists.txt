@@ -3,6 +3,7 @@ arenafs_add_library(fuzz arenafs_simulation arenafs_metadata_server
                     arenafs_block_server)
 protobuf_generate(TARGET arenafs_fuzz PROTOS fuzz_inputs.proto
                   IMPORT_DIRS ${PROJECT_SOURCE_DIR}/src)
+arenafs_separate_protoc(arenafs_fuzz)
 target_include_directories(arenafs_fuzz SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
 
 if(ARENAFS_SANITIZER MATCHES "fuzzer")
