@@ -1,6 +1,5 @@
 """Runs arenafs clusters on this machine, through the public commands only."""
 
-import ctypes
 import json
 import os
 import re
@@ -14,6 +13,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from c_library import LIBC
+
 REPOSITORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = Path(
     os.environ.get("ARENAFS_BUILD_DIRECTORY", REPOSITORY / "build/release")).resolve()
@@ -26,8 +27,8 @@ TIMEOUT_SECONDS = 150.0
 SMALL_FARM = ("--threads", "2", "--input-size", "8MiB", "--modules", "64",
               "--min-frame-size", "20KB", "--max-frame-size", "2MB")
 CRASH_PATTERN = re.compile(
-    r"CHECK\(.*\) failed|terminate called|(ERROR|WARNING): \w+Sanitizer|runtime error:")
-LIBC = ctypes.CDLL(None)
+    r"CHECK\(.*\) failed|terminate called|(ERROR|WARNING): \w+Sanitizer|runtime error:"
+    r"|\*\*\* SIG\w+ received")
 
 Argument = str | int | Path
 Value = TypeVar("Value")
@@ -128,8 +129,8 @@ class Cluster:
         """Runs `arenafs ARGUMENTS --config FILE`."""
         return run_arenafs(*arguments, "--config", self.config_path, check=check)
 
-    def run_json_command(self, *arguments: Argument) -> Any:
-        return json.loads(self.run_command(*arguments, "--json").stdout)
+    def run_json_command(self, *arguments: Argument, check: bool = True) -> Any:
+        return json.loads(self.run_command(*arguments, "--json", check=check).stdout)
 
     def load_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())

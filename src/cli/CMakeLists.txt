@@ -7,5 +7,6 @@ include(status_page/assets.cmake)
 target_link_libraries(arenafs_cli PUBLIC arenafs_backup)
 
 add_executable(arenafs main.cc)
-target_link_libraries(arenafs PRIVATE arenafs_cli)
+target_link_libraries(arenafs PRIVATE arenafs_cli absl::failure_signal_handler
+                                      absl::symbolize)
 target_compile_definitions(arenafs PRIVATE ARENAFS_VERSION="${PROJECT_VERSION}")

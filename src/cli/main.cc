@@ -1,3 +1,5 @@
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
 #include <sodium.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
@@ -12,6 +14,19 @@
 
 namespace arenafs {
 namespace {
+
+// Logs the signal and the stack of a crash, and then lets the signal act.
+void install_crash_handler(const char* program_path) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  return;  // The sanitizer has its own handler.
+#endif
+  absl::InitializeSymbolizer(program_path);
+  // Abseil also handles SIGTERM, which is no crash.
+  struct sigaction termination_action {};
+  sigaction(SIGTERM, nullptr, &termination_action);
+  absl::InstallFailureSignalHandler({});
+  sigaction(SIGTERM, &termination_action, nullptr);
+}
 
 void initialize_process() {
   CHECK(sodium_init() >= 0);
@@ -76,6 +91,7 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace arenafs
 
 int main(int argument_count, char** arguments) {
+  arenafs::install_crash_handler(arguments[0]);
   arenafs::initialize_process();
   return arenafs::run_command_line(argument_count, arguments);
 }

@@ -29,7 +29,8 @@ CPU_HEAVY_PREFIXES = ("limits/deep_rename_aborts_replicas", "limits/many_open_fi
 EXCLUSIVE_NAMES = ("limits/retry_window_stalls_mount",)
 # Its set-up needs dirty pages, which any process on the machine can have written back.
 IDLE_MACHINE_NAMES = ("suspects/restarted_server_flushes_before_fence",)
-IMPORT_DIRECTORIES = ("tests", "tests/cases", "tests/faults", "tests/operations")
+IMPORT_DIRECTORIES = ("tests", "tests/cases", "tests/faults", "tests/operations",
+                      "tests/posix")
 SCRIPT_TIMEOUT_SECONDS = 400
 # The namespace's copy of another cluster's mount would keep that daemon alive after its unmount.
 NAMESPACE_PREFIX = ("unshare", "--mount", "--propagation", "private", "sh", "-c",
@@ -129,11 +130,14 @@ def test_open_bugs_have_a_script_and_a_known_issue():
 
 
 @pytest.mark.parametrize(("source", "exit_code"), [
-    ("run_and_exit(lambda: True)", 1),
+    ("run_and_exit(lambda: assert_correct(False))", 1),
     ("import missing_module", 2),
     ("with start_cluster(mounts=1, size='64M') as cluster:\n"
      "    (cluster.directory / 'log/other.log').write_text('CHECK(false) failed')",
-     PROCESS_CRASHED)], ids=["bug", "failed_import", "crash"])
+     PROCESS_CRASHED),
+    ("with start_cluster(mounts=1, size='64M') as cluster:\n"
+     f"    cluster.kill('block-0', signal_number={signal.SIGSEGV})",
+     PROCESS_CRASHED)], ids=["bug", "failed_import", "failed_check", "fatal_signal"])
 def test_exit_code_identifies_failure(run_script, scratch_directory, source, exit_code):
     (scratch_directory / "script.py").write_text(f"from case_setup import *\n{source}\n")
     assert run_script(scratch_directory / "script") == exit_code
