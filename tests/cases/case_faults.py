@@ -16,6 +16,7 @@ import time
 import harness
 import tcp_proxy
 from administration import edit_config
+from c_library import LIBC
 from case_calls import read_file
 from case_setup import ARENAFS, KIB, MIB
 from harness import wait_until
@@ -30,16 +31,15 @@ class FaultyDisk:
 
     def __init__(self, path):
         self.path = path
-        self.libc = ctypes.CDLL(None, use_errno=True)
         self.backing = os.open(path, os.O_RDWR)
         self.device = os.open("/dev/fuse", os.O_RDWR)
         options = f"fd={self.device},rootmode=100600,user_id={os.getuid()},group_id={os.getgid()}"
-        if self.libc.mount(b"faulty-disk", path.encode(), b"fuse", 0, options.encode()) != 0:
+        if LIBC.mount(b"faulty-disk", os.fsencode(path), b"fuse", 0, options.encode()) != 0:
             raise OSError(ctypes.get_errno(), f"cannot mount over {path}")
         threading.Thread(target=self.receive_requests, daemon=True).start()
 
     def unmount(self):
-        self.libc.umount2(self.path.encode(), 3)  # MNT_FORCE | MNT_DETACH
+        LIBC.umount2(os.fsencode(self.path), 3)  # MNT_FORCE | MNT_DETACH
 
     def read_range(self, offset, length):
         return os.pread(self.backing, length, offset)
@@ -180,7 +180,7 @@ def attach_loop_devices(paths):
 
 def enter_mount_namespace():
     """Gives this process and its children a private mount namespace."""
-    assert ctypes.CDLL(None).unshare(0x20000) == 0, "unshare(CLONE_NEWNS) failed"
+    assert LIBC.unshare(0x20000) == 0, "unshare(CLONE_NEWNS) failed"
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 
 

@@ -25,10 +25,23 @@ IS_CONTROL = "--control" in sys.argv
 IS_LOCAL = "--local" in sys.argv
 
 
+class BugReproduced(BaseException):
+    """Is no Exception, so that a script's handlers for failed calls cannot suppress it."""
+
+
+def assert_correct(condition):
+    """Asserts the behaviour under test. A plain `assert` is for the set-up."""
+    if not condition:
+        raise BugReproduced
+
+
 def run_and_exit(function):
-    """Exits with 1 if `function` returns true, and with 2 if its set-up fails."""
+    """Exits with 1 if `function` raises BugReproduced, and with 2 if its set-up fails."""
     try:
         exit_code = int(function() or 0)
+    except BugReproduced:
+        traceback.print_exc()
+        exit_code = 1
     except Exception:
         traceback.print_exc()
         exit_code = 2
@@ -57,6 +70,16 @@ def create_cluster():
 
 
 @contextlib.contextmanager
+def create_cluster_with_cleanups():
+    """Also yields an ExitStack for disk faults, which unwinds after the cluster has stopped."""
+    with create_cluster() as cluster, contextlib.ExitStack() as cleanups:
+        try:
+            yield cluster, cleanups
+        finally:
+            harness.run_arenafs("cluster", "down", cluster.directory, check=False)
+
+
+@contextlib.contextmanager
 def start_cluster(**flags):
     """Yields a running FaultCluster. The keywords are flags of `cluster up`."""
     with create_cluster() as cluster:
@@ -79,49 +102,12 @@ def start_mounts(*flags, mount_count=2, memory_limit=None):
 
 
 def check_shared_directory(find_failure):
-    """Calls `find_failure` with the paths of one directory on three mounts, and prints its text."""
+    """Asserts that `find_failure` returns no text for one directory's paths on three mounts."""
     with start_mounts("--size", "4G", mount_count=3) as (_, *mounts):
         os.mkdir(mounts[0] + "/case", 0o700)
         failure = find_failure([mount + "/case" for mount in mounts])
-    print(f"FAIL: {failure}" if failure else "PASS")
-    return bool(failure)
-
-
-class DiskCluster:
-    """A cluster whose disk faults are removed, through `cleanups`, after it has stopped."""
-
-    def __init__(self, *flags):
-        self.flags = flags
-        self.cleanups = contextlib.ExitStack()
-        self._cluster = self.cleanups.enter_context(create_cluster())
-        self.directory = str(self._cluster.directory)
-        self.get_pid = self._cluster.get_pid
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *exception):
-        with self.cleanups:
-            self.stop()
-
-    def start(self):
-        harness.run_arenafs("cluster", "up", self.directory, *self.flags)
-
-    def stop(self):
-        harness.run_arenafs("cluster", "down", self.directory, check=False)
-
-    def run_command(self, *arguments, timeout=60):
-        return subprocess.run([ARENAFS, *arguments, "--config", self._cluster.config_path],
-                              capture_output=True, text=True, timeout=timeout)
-
-    def run_json_command(self, *arguments):
-        return json.loads(self.run_command(*arguments, "--json").stdout)
-
-    def get_path(self, mount_index, name):
-        return f"{self._cluster.get_mount_path(mount_index)}/{name}"
-
-    def get_lun_path(self, lun_id):
-        return f"{self.directory}/luns/lun-{lun_id}.img"
+    if failure:
+        raise BugReproduced(failure)
 
 
 def run_and_print(cluster, *arguments, check=False, config_path=None):

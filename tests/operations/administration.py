@@ -1,10 +1,11 @@
 """The steps of an administrator that several operations share."""
 
-import json
 import socket
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+
+import tomli_w
 
 from harness import Argument, Cluster, expect_failure
 
@@ -14,23 +15,13 @@ def expect_refusal(cluster: Cluster, *arguments: Argument, message: str) -> None
     expect_failure(*arguments, "--config", cluster.config_path, message=message)
 
 
-def format_toml_value(value: Any) -> str:
-    if isinstance(value, dict):
-        return "{" + ", ".join(f"{json.dumps(key)} = {format_toml_value(element)}"
-                               for key, element in value.items()) + "}"
-    if isinstance(value, list):
-        return "[" + ", ".join(map(format_toml_value, value)) + "]"
-    return json.dumps(value)
-
-
 @contextmanager
 def edit_config(cluster: Cluster) -> Iterator[dict[str, Any]]:
     """Yields the parsed configuration, and then replaces the file with it."""
     config = cluster.load_config()
     yield config
     temporary_path = cluster.config_path.with_suffix(".new")
-    temporary_path.write_text("".join(f"{key} = {format_toml_value(value)}\n"
-                                      for key, value in config.items()))
+    temporary_path.write_text(tomli_w.dumps(config))
     temporary_path.replace(cluster.config_path)
 
 

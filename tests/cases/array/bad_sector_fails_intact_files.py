@@ -9,7 +9,7 @@ import tempfile
 
 from case_calls import read_file, write_file
 from case_faults import FaultyDisk
-from case_setup import DiskCluster, IS_CONTROL, KIB, MIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
 
 
 # Needs a kernel with large folios on ext4 (Linux 6.16). --control keeps the bad sector and sets
@@ -27,20 +27,20 @@ class BadSectorDisk(FaultyDisk):
         return super().read_range(offset, length)
 
 
-def mount_lun_file_system(cluster, directory):
+def mount_lun_file_system(cluster, cleanups, directory):
     """Mounts a new ext4 on a loop device at `directory`. Returns the device's medium."""
     medium_path = directory + ".medium"
     write_file(medium_path, b"")
-    cluster.cleanups.callback(os.unlink, medium_path)
+    cleanups.callback(os.unlink, medium_path)
     os.truncate(medium_path, 512 * MIB)
     subprocess.run(["mkfs.ext4", "-q", "-b", "4096", medium_path], check=True)
     disk = BadSectorDisk(medium_path)
-    cluster.cleanups.callback(disk.unmount)
+    cleanups.callback(disk.unmount)
     command = ["losetup", "--find", "--show", "--direct-io=on", medium_path]
     device_path = subprocess.check_output(command, text=True).strip()
-    cluster.cleanups.callback(subprocess.run, ["losetup", "--detach", device_path])
+    cleanups.callback(subprocess.run, ["losetup", "--detach", device_path])
     subprocess.run(["mount", device_path, directory], check=True)
-    cluster.cleanups.callback(subprocess.run, ["umount", directory])
+    cleanups.callback(subprocess.run, ["umount", directory])
     return disk
 
 
@@ -55,26 +55,25 @@ def list_unreadable_files(cluster, mount_index, names):
     unreadable_names = []
     for name in names:
         try:
-            read_file(cluster.get_path(mount_index, name))
+            read_file(cluster.get_mount_path(mount_index) / name)
         except OSError:
             unreadable_names.append(name)
     return unreadable_names
 
 
 def run_case():
-    with DiskCluster("--mounts", "2", "--size", "8G") as cluster:
+    with create_cluster_with_cleanups() as (cluster, cleanups):
         lun_directory = tempfile.mkdtemp(prefix="arenafs-luns-")
-        cluster.cleanups.callback(os.rmdir, lun_directory)
-        disk = mount_lun_file_system(cluster, lun_directory)
-        cluster.flags += ("--data-dir", lun_directory)
-        cluster.start()
+        cleanups.callback(os.rmdir, lun_directory)
+        disk = mount_lun_file_system(cluster, cleanups, lun_directory)
+        cluster.start(mounts=2, size="8G", data_dir=lun_directory)
         contents = {f"frame-{index:03}": os.urandom(FILE_SIZE) for index in range(FILE_COUNT)}
         names = list(contents)
         for name, data in contents.items():
-            write_file(cluster.get_path(0, name), data)
+            write_file(cluster.get_mount_path(0) / name, data)
         cluster.stop()
         if IS_CONTROL:
-            config_path = cluster.directory + "/arenafs.toml"
+            config_path = cluster.directory / "arenafs.toml"
             write_file(
                 config_path, read_file(config_path).replace(b'B" }', b'B", direct_io = true }')
             )
@@ -86,9 +85,10 @@ def run_case():
         cluster.start()
 
         print("EIO in the first playback:", *list_unreadable_files(cluster, 0, names))
-        cluster.run_command("scrub", "run", "--wait")
+        cluster.run_command("scrub", "run", "--wait", check=False)
         reported_names = [
-            finding["path"][1:] for finding in cluster.run_json_command("scrub", "findings")
+            finding["path"][1:]
+            for finding in cluster.run_json_command("scrub", "findings", check=False)
         ]
         print("findings after a pass:", *reported_names)
         unreadable_names = list_unreadable_files(cluster, 1, names)

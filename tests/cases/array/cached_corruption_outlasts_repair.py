@@ -7,18 +7,18 @@ import subprocess
 import time
 
 from case_calls import get_read_outcome, write_file
-from case_setup import DiskCluster, IS_CONTROL, KIB, MIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
 
 
-def attach_loop_device(cluster, lun_id):
+def attach_loop_device(cluster, cleanups, lun_id):
     """Replaces the LUN file with a block device. Returns the path of the device's medium."""
-    lun_path = cluster.get_lun_path(lun_id)
-    medium_path = lun_path + ".medium"
+    lun_path = cluster.get_lun_paths()[lun_id]
+    medium_path = f"{lun_path}.medium"
     os.rename(lun_path, medium_path)
     device_path = subprocess.check_output(
         ["losetup", "--find", "--show", medium_path], text=True
     ).strip()
-    cluster.cleanups.callback(subprocess.run, ["losetup", "--detach", device_path])
+    cleanups.callback(subprocess.run, ["losetup", "--detach", device_path])
     os.symlink(device_path, lun_path)
     return medium_path
 
@@ -29,37 +29,40 @@ def invert_byte(path, offset):
 
 
 def run_case():
-    with DiskCluster("--mounts", "2", "--size", "256M") as cluster:
-        cluster.start()
+    with create_cluster_with_cleanups() as (cluster, cleanups):
+        cluster.start(mounts=2, size="256M")
         data = os.urandom(MIB)
-        write_file(cluster.get_path(0, "frame"), data)
-        extent = cluster.run_json_command("info", cluster.get_path(0, "frame"))["extents"][0]
+        write_file(cluster.get_mount_path(0) / "frame", data)
+        extent = cluster.run_json_command("info", cluster.get_mount_path(0) / "frame")["extents"][0]
         cluster.stop()
-        medium_path = attach_loop_device(cluster, extent["lun_id"])
+        medium_path = attach_loop_device(cluster, cleanups, extent["lun_id"])
         cluster.start()
 
         # The device returns one wrong byte, is read once (not with --control), and is repaired.
         offset = extent["lun_offset"] + 300 * KIB
         invert_byte(medium_path, offset)
         if not IS_CONTROL:
-            print("read during the fault:", get_read_outcome(cluster.get_path(0, "frame"), data))
+            print(
+                "read during the fault:",
+                get_read_outcome(cluster.get_mount_path(0) / "frame", data),
+            )
         invert_byte(medium_path, offset)
 
         # The runbook's step after a repair of the device.
-        exit_code = cluster.run_command("scrub", "run", "--wait").returncode
+        exit_code = cluster.run_command("scrub", "run", "--wait", check=False).returncode
         print(f"after the repair, `scrub run --wait` exited with {exit_code}")
         outcomes = []
         for _ in range(5):
-            outcomes.append(get_read_outcome(cluster.get_path(1, "frame"), data))
+            outcomes.append(get_read_outcome(cluster.get_mount_path(1) / "frame", data))
             time.sleep(2)
-        findings = cluster.run_command("scrub", "findings").stdout.strip()
+        findings = cluster.run_command("scrub", "findings", check=False).stdout.strip()
         print(f"reads on another mount: {outcomes}\nfindings: {findings}")
-        print(f"`fsck` exited with {cluster.run_command('fsck').returncode}")
+        print(f"`fsck` exited with {cluster.run_command('fsck', check=False).returncode}")
         cluster.stop()
         cluster.start()
         print(
             "read after a restart of the cluster:",
-            get_read_outcome(cluster.get_path(1, "frame"), data),
+            get_read_outcome(cluster.get_mount_path(1) / "frame", data),
         )
     return outcomes[-1] != "ok"
 

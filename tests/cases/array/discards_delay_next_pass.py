@@ -7,7 +7,7 @@ import threading
 import time
 
 from case_calls import write_file
-from case_setup import DiskCluster, IS_CONTROL, KIB, MIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
 
 
 # 768 MiB take 192 s. In general the pass lasts 24 days * deleted bytes / stored bytes.
@@ -23,28 +23,27 @@ def write_continuously(path, is_stopped):
 
 
 def run_case():
-    with DiskCluster("--mounts", "1", "--size", "8G", "--arena-size", "32M") as cluster:
-        cluster.start()
-        write_file(cluster.get_path(0, "frame"), os.urandom(MIB))
-        extent = cluster.run_json_command("info", cluster.get_path(0, "frame"))["extents"][0]
-        write_file(cluster.get_path(0, "finished-show"), bytes(DELETED_SIZE))
-        cluster.run_command("scrub", "run", "--wait")
+    with start_cluster(mounts=1, size="8G", arena_size="32M") as cluster:
+        write_file(cluster.get_mount_path(0) / "frame", os.urandom(MIB))
+        extent = cluster.run_json_command("info", cluster.get_mount_path(0) / "frame")["extents"][0]
+        write_file(cluster.get_mount_path(0) / "finished-show", bytes(DELETED_SIZE))
+        cluster.run_command("scrub", "run", "--wait", check=False)
 
         is_stopped = threading.Event()
         writer = threading.Thread(
-            target=write_continuously, args=[cluster.get_path(0, "log"), is_stopped]
+            target=write_continuously, args=[cluster.get_mount_path(0) / "log", is_stopped]
         )
         writer.start()
         try:
-            os.unlink(cluster.get_path(0, "finished-show"))
+            os.unlink(cluster.get_mount_path(0) / "finished-show")
             time.sleep(3)
-            cluster.run_command("scrub", "set", "--interval", "1")
+            cluster.run_command("scrub", "set", "--interval", "1", check=False)
             time.sleep(5)
-            with open(cluster.get_lun_path(extent["lun_id"]), "r+b") as lun:
+            with open(cluster.get_lun_paths()[extent["lun_id"]], "r+b") as lun:
                 os.pwrite(lun.fileno(), b"damage", extent["lun_offset"])
             start_time = time.monotonic()
             while time.monotonic() < start_time + TIMEOUT_SECONDS:
-                status = cluster.run_json_command("scrub", "status")
+                status = cluster.run_json_command("scrub", "status", check=False)
                 if status["finding_count"]:
                     break
                 time.sleep(0.5)

@@ -8,7 +8,7 @@ import tempfile
 import time
 
 from case_calls import write_file
-from case_setup import DiskCluster, IS_CONTROL, MIB, run_and_exit
+from case_setup import IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
 
 
 HOST_SIZE = 128 * MIB
@@ -27,22 +27,18 @@ def try_call(description, function):
 
 
 def run_case():
-    with DiskCluster("--mounts", "2", "--size", "8G", "--arena-size", "4M") as cluster:
+    with create_cluster_with_cleanups() as (cluster, cleanups):
         lun_directory = tempfile.mkdtemp(prefix="arenafs-luns-")
-        cluster.cleanups.callback(os.rmdir, lun_directory)
+        cleanups.callback(os.rmdir, lun_directory)
         subprocess.run(
             ["mount", "-t", "tmpfs", "-o", f"size={HOST_SIZE}", "tmpfs", lun_directory], check=True
         )
-        cluster.cleanups.callback(subprocess.run, ["umount", lun_directory])
-        cluster.flags += ("--data-dir", lun_directory)
-        cluster.start()
-        cluster.stop()
-        with open(cluster.directory + "/arenafs.toml", "a") as config:
-            config.write('\n[timers]\noperation_timeout = "5s"\n')
-        cluster.start()
+        cleanups.callback(subprocess.run, ["umount", lun_directory])
+        cluster.start(mounts=2, size="8G", arena_size="4M", data_dir=lun_directory)
+        cluster.set_timers(operation_timeout="5s")
 
         def print_usage():
-            status = cluster.run_json_command("status")
+            status = cluster.run_json_command("status", check=False)
             host = os.statvfs(lun_directory)
             print(
                 "  volume:"
@@ -51,7 +47,7 @@ def run_case():
                 f" host: free_mib={host.f_bavail * host.f_frsize // MIB}"
             )
 
-        path = cluster.get_path(0, "runaway")
+        path = cluster.get_mount_path(0) / "runaway"
         try_call("write and close", lambda: write_file(path, bytes(FILE_SIZE)))
         print_usage()
         try_call("truncate to 0", lambda: os.truncate(path, 0))
@@ -60,12 +56,12 @@ def run_case():
             time.sleep(10)
             print(
                 "`scrub run --wait` exited with"
-                f" {cluster.run_command('scrub', 'run', '--wait').returncode}"
+                f" {cluster.run_command('scrub', 'run', '--wait', check=False).returncode}"
             )
             print_usage()
         is_writable = try_call(
             "write 20 MiB on another mount",
-            lambda: write_file(cluster.get_path(1, "frame"), bytes(20 * MIB)),
+            lambda: write_file(cluster.get_mount_path(1) / "frame", bytes(20 * MIB)),
         )
     return not is_writable
 

@@ -9,35 +9,31 @@ import subprocess
 import time
 
 from case_calls import read_file, write_file
-from case_setup import ARENAFS, DiskCluster, IS_CONTROL, MIB, run_and_exit
+from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_cluster
 
 
 def count_readable_files(cluster, contents):
     count = 0
     for name, data in contents.items():
         with contextlib.suppress(OSError):
-            count += read_file(cluster.get_path(1, name)) == data
+            count += read_file(cluster.get_mount_path(1) / name) == data
     return count
 
 
 def run_case():
-    with DiskCluster("--mounts", "2", "--size", "64M", "--block-servers", "1") as cluster:
-        cluster.start()
-        cluster.stop()
-        with open(cluster.directory + "/arenafs.toml", "a") as config:
-            config.write('\n[timers]\noperation_timeout = "2s"\n')
-        cluster.start()
+    with start_cluster(mounts=2, size="64M", block_servers=1) as cluster:
+        cluster.set_timers(operation_timeout="2s")
         contents = {f"frame-{index}": os.urandom(2 * MIB) for index in range(8)}
         for name, data in contents.items():
-            write_file(cluster.get_path(0, name), data)
+            write_file(cluster.get_mount_path(0) / name, data)
 
         if not IS_CONTROL:
             # One bit of the zero padding after the label's message.
-            with open(cluster.get_lun_path(0), "r+b") as lun:
+            with open(cluster.get_lun_paths()[0], "r+b") as lun:
                 os.pwrite(lun.fileno(), b"\x01", 3000)
                 os.fsync(lun.fileno())
         exit_codes = {
-            " ".join(command): cluster.run_command(*command).returncode
+            " ".join(command): cluster.run_command(*command, check=False).returncode
             for command in [
                 ["scrub", "run", "--wait"],
                 ["fsck"],

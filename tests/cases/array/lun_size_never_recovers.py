@@ -6,47 +6,50 @@ import os
 import time
 
 from case_calls import get_read_outcome, read_file, write_file
-from case_setup import DiskCluster, IS_CONTROL, MIB, run_and_exit
+from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
 
 
 def run_case():
-    with DiskCluster("--mounts", "2", "--size", "256M") as cluster:
-        cluster.start()
+    with start_cluster(mounts=2, size="256M") as cluster:
         data = os.urandom(MIB)
-        write_file(cluster.get_path(0, "frame"), data)
-        lun_id = cluster.run_json_command("info", cluster.get_path(0, "frame"))["extents"][0][
-            "lun_id"
-        ]
-        lun_path = cluster.get_lun_path(lun_id)
+        write_file(cluster.get_mount_path(0) / "frame", data)
+        lun_id = cluster.run_json_command("info", cluster.get_mount_path(0) / "frame")["extents"][
+            0
+        ]["lun_id"]
+        lun_path = cluster.get_lun_paths()[lun_id]
         contents = read_file(lun_path)
 
         # Only the reserved area remains. One read meets the fault (not with --control), and the LUN
         # is repaired.
         os.truncate(lun_path, 2 * MIB)
         if not IS_CONTROL:
-            print("read during the fault:", get_read_outcome(cluster.get_path(0, "frame"), data))
+            print(
+                "read during the fault:",
+                get_read_outcome(cluster.get_mount_path(0) / "frame", data),
+            )
         with open(lun_path, "r+b") as lun:
             lun.seek(2 * MIB)
             lun.write(contents[2 * MIB:])
 
         # The documented step after a repair of a `read_error`.
-        exit_code = cluster.run_command("scrub", "run", "--wait").returncode
+        exit_code = cluster.run_command("scrub", "run", "--wait", check=False).returncode
         print(f"after the repair, `scrub run --wait` exited with {exit_code}")
         outcomes = []
         for _ in range(5):
-            outcomes.append(get_read_outcome(cluster.get_path(1, "frame"), data))
+            outcomes.append(get_read_outcome(cluster.get_mount_path(1) / "frame", data))
             time.sleep(2)
-        findings = cluster.run_command("scrub", "findings").stdout.strip()
+        findings = cluster.run_command("scrub", "findings", check=False).stdout.strip()
         print(f"reads on another mount: {outcomes}\nfindings: {findings}")
         print(
-            f"`fsck` exited with {cluster.run_command('fsck').returncode}, `wait-healthy` with"
-            f" {cluster.run_command('wait-healthy', '--timeout', '5s').returncode}"
+            f"`fsck` exited with {cluster.run_command('fsck', check=False).returncode},"
+            " `wait-healthy` with"
+            f" {cluster.run_command('wait-healthy', '--timeout', '5s', check=False).returncode}"
         )
         cluster.stop()
         cluster.start()
         print(
             "read after a restart of the cluster:",
-            get_read_outcome(cluster.get_path(1, "frame"), data),
+            get_read_outcome(cluster.get_mount_path(1) / "frame", data),
         )
     return outcomes[-1] != "ok"
 

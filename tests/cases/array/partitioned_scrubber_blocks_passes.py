@@ -5,62 +5,61 @@ scrubber is healthy (P4).
 import os
 import signal
 import subprocess
-import sys
 import time
 
+import tcp_proxy
 from case_calls import read_file, write_file
-from case_setup import ARENAFS, DiskCluster, IS_CONTROL, MIB, run_and_exit
+from case_setup import ARENAFS, IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
 
 
 TIMEOUT_SECONDS = 75
 
 
-def start_scrubber(cluster, name, config_name):
+def start_scrubber(cluster, cleanups, name, config_name):
     process = subprocess.Popen(
         [ARENAFS, "scrubber", "--config", config_name, "--name", name],
         cwd=cluster.directory,
         stderr=subprocess.DEVNULL,
     )
-    cluster.cleanups.callback(process.wait)
-    cluster.cleanups.callback(process.kill)
-    while name not in cluster.run_json_command("scrub", "status")["scrubbers"]:
+    cleanups.callback(process.wait)
+    cleanups.callback(process.kill)
+    while name not in cluster.run_json_command("scrub", "status", check=False)["scrubbers"]:
         if process.poll() is not None:
             raise RuntimeError(f"{name} exited with {process.returncode}")
         time.sleep(0.1)
 
 
 def run_case():
-    sys.path.insert(0, "tests/faults")
-    import tcp_proxy
-
-    with DiskCluster("--mounts", "1", "--size", "256M") as cluster:
-        cluster.start()
-        write_file(cluster.get_path(0, "frame"), os.urandom(MIB))
-        extent = cluster.run_json_command("info", cluster.get_path(0, "frame"))["extents"][0]
-        cluster.run_command("scrub", "run", "--wait")
+    with create_cluster_with_cleanups() as (cluster, cleanups):
+        cluster.start(mounts=1, size="256M")
+        write_file(cluster.get_mount_path(0) / "frame", os.urandom(MIB))
+        extent = cluster.run_json_command("info", cluster.get_mount_path(0) / "frame")["extents"][0]
+        cluster.run_command("scrub", "run", "--wait", check=False)
 
         # The older of two scrubbers reaches the block servers through proxies.
         proxy_loop = tcp_proxy.ProxyLoop()
         proxies = tcp_proxy.ProxyGroup()
-        config = read_file(cluster.directory + "/arenafs.toml").decode()
-        for server in cluster.run_json_command("status")["block_servers"]:
+        config = read_file(cluster.directory / "arenafs.toml").decode()
+        for server in cluster.run_json_command("status", check=False)["block_servers"]:
             proxies.append(tcp_proxy.Proxy(proxy_loop, server["address"]))
             config = config.replace(server["address"], proxies[-1].address)
-        write_file(cluster.directory + "/proxied.toml", config.encode())
+        write_file(cluster.directory / "proxied.toml", config.encode())
         os.kill(cluster.get_pid("scrubber-0"), signal.SIGTERM)
-        cluster.run_command("keygen", "--scrubber", "scrubber-a", "--scrubber", "scrubber-b")
-        start_scrubber(cluster, "scrubber-a", "proxied.toml")
-        start_scrubber(cluster, "scrubber-b", "arenafs.toml")
-        cluster.run_command("scrub", "set", "--interval", "1")
+        cluster.run_command(
+            "keygen", "--scrubber", "scrubber-a", "--scrubber", "scrubber-b", check=False
+        )
+        start_scrubber(cluster, cleanups, "scrubber-a", "proxied.toml")
+        start_scrubber(cluster, cleanups, "scrubber-b", "arenafs.toml")
+        cluster.run_command("scrub", "set", "--interval", "1", check=False)
         if not IS_CONTROL:
             proxies.set_policy(tcp_proxy.BLACK_HOLE)
         time.sleep(5)
 
-        with open(cluster.get_lun_path(extent["lun_id"]), "r+b") as lun:
+        with open(cluster.get_lun_paths()[extent["lun_id"]], "r+b") as lun:
             os.pwrite(lun.fileno(), b"damage", extent["lun_offset"])
         start_time = time.monotonic()
         while time.monotonic() < start_time + TIMEOUT_SECONDS:
-            status = cluster.run_json_command("scrub", "status")
+            status = cluster.run_json_command("scrub", "status", check=False)
             if status["finding_count"]:
                 break
             time.sleep(0.5)
@@ -69,9 +68,8 @@ def run_case():
             f"{time.monotonic() - start_time:.0f} s after the damage:",
             *(f"{key}={status[key]}" for key in keys),
         )
-        print(
-            f"`fsck`, which needs every LUN, exited with {cluster.run_command('fsck').returncode}"
-        )
+        exit_code = cluster.run_command("fsck", check=False).returncode
+        print(f"`fsck`, which needs every LUN, exited with {exit_code}")
     return status["finding_count"] == 0
 
 

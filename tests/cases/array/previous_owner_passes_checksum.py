@@ -6,7 +6,7 @@ import os
 import time
 
 from case_calls import read_file, write_file
-from case_setup import DiskCluster, IS_CONTROL, KIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
 
 
 PAYLOAD_SIZE = 5000
@@ -30,20 +30,19 @@ def make_record(label):
 
 
 def locate_file(cluster, name):
-    extent = cluster.run_json_command("info", cluster.get_path(0, name))["extents"][0]
+    extent = cluster.run_json_command("info", cluster.get_mount_path(0) / name)["extents"][0]
     return extent["lun_id"], extent["lun_offset"]
 
 
 def run_case():
-    with DiskCluster("--mounts", "2", "--size", "64M", "--block-servers", "1") as cluster:
-        cluster.start()
+    with start_cluster(mounts=2, size="64M", block_servers=1) as cluster:
         old_blocks = {}
         for index in range(16):
-            write_file(cluster.get_path(0, "old"), make_record(b"deleted file "))
+            write_file(cluster.get_mount_path(0) / "old", make_record(b"deleted file "))
             lun_id, offset = locate_file(cluster, "old")
-            with open(cluster.get_lun_path(lun_id), "rb") as lun:
+            with open(cluster.get_lun_paths()[lun_id], "rb") as lun:
                 old_blocks[lun_id, offset] = os.pread(lun.fileno(), 8 * KIB, offset)
-            os.unlink(cluster.get_path(0, "old"))
+            os.unlink(cluster.get_mount_path(0) / "old")
         time.sleep(1)
 
         # A remount releases the grants, so that the space is used again.
@@ -52,21 +51,21 @@ def run_case():
             cluster.stop()
             cluster.start()
             name = f"new-{index}"
-            write_file(cluster.get_path(0, name), data)
+            write_file(cluster.get_mount_path(0) / name, data)
             lun_id, offset = locate_file(cluster, name)
             if (lun_id, offset) in old_blocks:
                 break
         # The array loses the write, so the blocks keep their previous contents.
-        with open(cluster.get_lun_path(lun_id), "r+b") as lun:
+        with open(cluster.get_lun_paths()[lun_id], "r+b") as lun:
             os.pwrite(lun.fileno(), old_blocks[lun_id, offset], offset)
             os.fsync(lun.fileno())
 
         print(
             "`scrub run --wait` exited with"
-            f" {cluster.run_command('scrub', 'run', '--wait').returncode}"
+            f" {cluster.run_command('scrub', 'run', '--wait', check=False).returncode}"
         )
         try:
-            actual = read_file(cluster.get_path(1, name))
+            actual = read_file(cluster.get_mount_path(1) / name)
         except OSError as error:
             print(f"read failed: {error.strerror}")
             return False

@@ -7,7 +7,7 @@ import os
 import time
 
 from case_calls import write_file
-from case_setup import DiskCluster, IS_CONTROL, KIB, MIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
 
 
 RECORD_SIZE = 512 * KIB
@@ -15,13 +15,13 @@ FREE_SIZE = 4 * MIB if IS_CONTROL else 128 * KIB
 
 
 def run_case():
-    with DiskCluster("--mounts", "1", "--size", "16M") as cluster:
-        cluster.start()
-        path = cluster.get_path(0, "scratch")
+    with start_cluster(mounts=1, size="16M") as cluster:
+        path = cluster.get_mount_path(0) / "scratch"
         write_file(path, b"o" * RECORD_SIZE)
         volume = os.statvfs(path)
         write_file(
-            cluster.get_path(0, "filler"), bytes(volume.f_bavail * volume.f_frsize - FREE_SIZE)
+            cluster.get_mount_path(0) / "filler",
+            bytes(volume.f_bavail * volume.f_frsize - FREE_SIZE),
         )
 
         descriptor = os.open(path, os.O_RDWR)

@@ -8,7 +8,7 @@ import time
 
 from case_calls import write_file
 from case_faults import FaultyDisk
-from case_setup import DiskCluster, MIB, run_and_exit
+from case_setup import MIB, create_cluster_with_cleanups, run_and_exit
 from harness import wait_until
 
 BAD_LENGTH = 2 * MIB
@@ -28,24 +28,26 @@ class BadSectorDisk(FaultyDisk):
 
 
 def run_case():
-    with DiskCluster("--mounts", "1", "--size", "1G") as cluster:
-        cluster.start()
-        write_file(cluster.get_path(0, "frame"), os.urandom(8 * MIB))
-        extent = max(cluster.run_json_command("info", cluster.get_path(0, "frame"))["extents"],
-                     key=lambda extent: extent["length"])
+    with create_cluster_with_cleanups() as (cluster, cleanups):
+        cluster.start(mounts=1, size="1G")
+        write_file(cluster.get_mount_path(0) / "frame", os.urandom(8 * MIB))
+        extent = max(
+            cluster.run_json_command("info", cluster.get_mount_path(0) / "frame")["extents"],
+            key=lambda extent: extent["length"],
+        )
         bad_length = min(BAD_LENGTH, extent["length"] // MIB * MIB)
-        cluster.run_command("scrub", "run", "--wait")
+        cluster.run_command("scrub", "run", "--wait", check=False)
         cluster.stop()
-        disk = BadSectorDisk(cluster.get_lun_path(extent["lun_id"]))
-        cluster.cleanups.callback(disk.unmount)
+        disk = BadSectorDisk(cluster.get_lun_paths()[extent["lun_id"]])
+        cleanups.callback(disk.unmount)
         cluster.start()
         disk.bad_range = range(extent["lun_offset"], extent["lun_offset"] + bad_length)
-        cluster.run_command("scrub", "run")
+        cluster.run_command("scrub", "run", check=False)
 
         def count_damaged_bytes():
             time.sleep(0.2)
             return sum(finding["length"]
-                       for finding in cluster.run_json_command("scrub", "findings"))
+                       for finding in cluster.run_json_command("scrub", "findings", check=False))
 
         try:
             wait_until(count_damaged_bytes, "the area had a finding", WAIT_SECONDS)

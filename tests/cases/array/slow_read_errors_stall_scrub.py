@@ -8,7 +8,7 @@ import time
 
 from case_calls import read_file, write_file
 from case_faults import FaultyDisk
-from case_setup import DiskCluster, IS_CONTROL, MIB, run_and_exit
+from case_setup import IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
 
 
 # A disk with error recovery control gives up on a sector after 7 s.
@@ -30,22 +30,24 @@ class BadSectorDisk(FaultyDisk):
 
 
 def run_case():
-    with DiskCluster("--mounts", "1", "--size", "1G") as cluster:
-        cluster.start()
-        write_file(cluster.get_path(0, "frame"), os.urandom(4 * MIB))
-        extent = cluster.run_json_command("info", cluster.get_path(0, "frame"))["extents"][0]
-        cluster.run_command("scrub", "run", "--wait")
+    with create_cluster_with_cleanups() as (cluster, cleanups):
+        cluster.start(mounts=1, size="1G")
+        write_file(cluster.get_mount_path(0) / "frame", os.urandom(4 * MIB))
+        extent = cluster.run_json_command("info", cluster.get_mount_path(0) / "frame")["extents"][0]
+        cluster.run_command("scrub", "run", "--wait", check=False)
         cluster.stop()
-        disk = BadSectorDisk(cluster.get_lun_path(extent["lun_id"]))
-        cluster.cleanups.callback(disk.unmount)
+        disk = BadSectorDisk(cluster.get_lun_paths()[extent["lun_id"]])
+        cleanups.callback(disk.unmount)
         cluster.start()
         disk.bad_range = range(extent["lun_offset"], extent["lun_offset"] + BAD_LENGTH)
-        pass_count = cluster.run_json_command("scrub", "status")["completed_pass_count"]
-        cluster.run_command("scrub", "run")
+        pass_count = cluster.run_json_command("scrub", "status", check=False)[
+            "completed_pass_count"
+        ]
+        cluster.run_command("scrub", "run", check=False)
         end_time = time.monotonic() + WAIT_SECONDS
         while time.monotonic() < end_time:
-            status = cluster.run_json_command("scrub", "status")
-            log = read_file(cluster.directory + "/log/scrubber-0.log").decode()
+            status = cluster.run_json_command("scrub", "status", check=False)
+            log = read_file(cluster.directory / "log/scrubber-0.log").decode()
             if status["completed_pass_count"] > pass_count:
                 break
             time.sleep(1)

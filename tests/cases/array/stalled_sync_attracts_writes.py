@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from case_calls import read_file
-from case_setup import ARENAFS, DiskCluster, IS_CONTROL, MIB, run_and_exit
+from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_cluster
 
 
 FILE_SIZE = 1024 * MIB
@@ -44,12 +44,11 @@ def restart_with_stalled_sync(cluster, name):
 
 def run_case():
     # Small arenas let a file of 1 GiB take as many grants as one of 64 GiB does by default.
-    with DiskCluster("--mounts", "1", "--size", "64G", "--arena-size", "16M") as cluster:
-        cluster.start()
+    with start_cluster(mounts=1, size="64G", arena_size="16M") as cluster:
         server = restart_with_stalled_sync(cluster, "block-0")
         data = os.urandom(MIB)
         stalls = []
-        descriptor = os.open(cluster.get_path(0, "cache"), os.O_WRONLY | os.O_CREAT)
+        descriptor = os.open(cluster.get_mount_path(0) / "cache", os.O_WRONLY | os.O_CREAT)
         try:
             for _ in range(FILE_SIZE // MIB):
                 start_time = time.monotonic()
@@ -69,7 +68,7 @@ def run_case():
             f"{len(stalls)} writes of 1 MiB; seconds of those over 1 s:",
             *(f"{stall:.1f}" for stall in stalls if stall > 1),
         )
-        log = read_file(cluster.directory + "/log/mount-0.log").decode()
+        log = read_file(cluster.directory / "log/mount-0.log").decode()
         print(*[line for line in log.splitlines() if "lun_id=0 takes" in line][:4], sep="\n")
     return sum(stall for stall in stalls if stall > 1) > MAX_STALL_SECONDS
 

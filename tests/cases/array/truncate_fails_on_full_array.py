@@ -6,14 +6,13 @@ import contextlib
 import os
 
 from case_calls import write_file
-from case_setup import DiskCluster, IS_CONTROL, KIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
 
 
 def run_case():
-    with DiskCluster("--mounts", "1", "--size", "16M") as cluster:
-        cluster.start()
-        path = cluster.get_path(0, "log")
-        volume = os.statvfs(cluster.get_path(0, ""))
+    with start_cluster(mounts=1, size="16M") as cluster:
+        path = cluster.get_mount_path(0) / "log"
+        volume = os.statvfs(cluster.get_mount_path(0))
         write_file(path, bytes(volume.f_bavail * volume.f_frsize - 128 * KIB))
         descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
         try:

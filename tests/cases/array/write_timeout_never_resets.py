@@ -7,7 +7,7 @@ import signal
 import sys
 import time
 
-from case_setup import DiskCluster, IS_CONTROL, MIB, run_and_exit
+from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
 
 
 # With --long, the sixth pause makes write fail, after about 3 minutes. --control reopens the file
@@ -27,9 +27,8 @@ def write_data(descriptor):
 
 
 def run_case():
-    with DiskCluster("--mounts", "1", "--size", "64G") as cluster:
-        cluster.start()
-        path = cluster.get_path(0, "recording")
+    with start_cluster(mounts=1, size="64G") as cluster:
+        path = cluster.get_mount_path(0) / "recording"
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
         stalls = []
         try:

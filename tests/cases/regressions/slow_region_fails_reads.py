@@ -10,7 +10,7 @@ import time
 
 from administration import edit_config
 from case_faults import FaultyDisk
-from case_setup import DiskCluster, IS_CONTROL, KIB, MIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
 
 DELAY_SECONDS = 0.35 if IS_CONTROL else 3
 SLOW_READER_COUNT = 3
@@ -44,14 +44,16 @@ def read_chunks(path, offsets, end_time, results):
 
 
 def run_case():
-    with DiskCluster("--mounts", "1", "--size", "1G", "--block-servers", "1") as cluster:
-        cluster.start()
+    with create_cluster_with_cleanups() as (cluster, cleanups):
+        cluster.start(mounts=1, size="1G", block_servers=1)
         extents = {}
         for name in ("slow", "intact"):
-            with open(cluster.get_path(0, name), "wb") as file:
+            with open(cluster.get_mount_path(0) / name, "wb") as file:
                 file.write(os.urandom(96 * MIB))
-            extents[name] = cluster.run_json_command("info", cluster.get_path(0, name))["extents"]
-        cluster.run_command("scrub", "pause")
+            extents[name] = cluster.run_json_command("info", cluster.get_mount_path(0) / name)[
+                "extents"
+            ]
+        cluster.run_command("scrub", "pause", check=False)
         lun_id = max(range(4), key=lambda lun_id: min(
             sum(extent["lun_id"] == lun_id for extent in value) for value in extents.values()))
         offsets = {}
@@ -60,24 +62,24 @@ def run_case():
             offsets[name] = [extent["offset"] + offset for extent in extents[name]
                              for offset in range(0, extent["length"], 128 * KIB)][::-1]
         cluster.stop()
-        with edit_config(cluster._cluster) as config:
+        with edit_config(cluster) as config:
             config["timers"] = {"operation_timeout": OPERATION_TIMEOUT}
             for lun in config["block_servers"][0]["luns"]:
                 lun["direct_io"] = True
-        disk = SlowRegionDisk(cluster.get_lun_path(lun_id))
-        cluster.cleanups.callback(disk.unmount)
+        disk = SlowRegionDisk(cluster.get_lun_paths()[lun_id])
+        cleanups.callback(disk.unmount)
         cluster.start()
         disk.slow_ranges = [range(extent["lun_offset"], extent["lun_offset"] + extent["length"])
                             for extent in extents["slow"]]
         end_time = time.monotonic() + LOAD_SECONDS
         slow_results, results = [], []
         threads = [threading.Thread(target=read_chunks, args=[
-            cluster.get_path(0, "slow"), offsets["slow"][index::SLOW_READER_COUNT], end_time,
+            cluster.get_mount_path(0) / "slow", offsets["slow"][index::SLOW_READER_COUNT], end_time,
             slow_results]) for index in range(SLOW_READER_COUNT)]
         for thread in threads:
             thread.start()
         time.sleep(DELAY_SECONDS + 1)
-        read_chunks(cluster.get_path(0, "intact"), offsets["intact"], end_time, results)
+        read_chunks(cluster.get_mount_path(0) / "intact", offsets["intact"], end_time, results)
         for thread in threads:
             thread.join()
         disk.slow_ranges = ()

@@ -9,7 +9,7 @@ import time
 from administration import edit_config
 from case_calls import MutationProbe
 from case_faults import FaultyDisk
-from case_setup import DiskCluster, IS_CONTROL, KIB, MIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
 
 READER_COUNT = 48
 # The device needs this long for each read of data, and serves all LUNs from one queue.
@@ -55,19 +55,18 @@ def read_file_in_chunks(path, stop_event):
 
 
 def run_case():
-    with DiskCluster("--mounts", "5", "--size", "1G", "--block-servers", "1") as disk_cluster:
-        disk_cluster.start()
-        cluster = disk_cluster._cluster
-        cluster.run_command("scrub", "pause")
+    with create_cluster_with_cleanups() as (cluster, cleanups):
+        cluster.start(mounts=5, size="1G", block_servers=1)
+        cluster.run_command("scrub", "pause", check=False)
         for index in range(READER_COUNT):
             (cluster.get_mount_path(index % 4) / f"frame-{index}").write_bytes(os.urandom(MIB))
-        disk_cluster.stop()
+        cluster.stop()
         with edit_config(cluster) as config:
             for lun in config["block_servers"][0]["luns"]:
                 lun["direct_io"] = True
         for path in cluster.get_lun_paths():
-            disk_cluster.cleanups.callback(QueuedDisk(str(path)).unmount)
-        disk_cluster.start()
+            cleanups.callback(QueuedDisk(str(path)).unmount)
+        cluster.start()
         leader = cluster.get_leader()
 
         QueuedDisk.queue.is_slow = True
