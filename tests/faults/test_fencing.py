@@ -1,4 +1,4 @@
-"""F2 and P3: a fenced generation writes nothing, and its mount rejoins."""
+"""P3: a fenced generation writes nothing, and its mount rejoins."""
 
 import contextlib
 import errno

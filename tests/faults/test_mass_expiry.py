@@ -1,4 +1,4 @@
-"""F1: a slow store or network fences no live member, and a mass death harms no survivor."""
+"""A slow store or network fences no live member, and a mass death harms no survivor."""
 
 import errno
 import os

@@ -1,4 +1,4 @@
-"""F3 and P5: repair reclaims real orphans, and nothing else."""
+"""P5: repair reclaims real orphans, and nothing else."""
 
 import os
 import random

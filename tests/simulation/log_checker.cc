@@ -102,7 +102,7 @@ void LogChecker::apply_command(const proto::Command& command,
 void LogChecker::check_scrub_report(const proto::ScrubMutation& mutation) {
   for (const proto::Damage& damage : mutation.record_verification().damages()) {
     if (damage.kind() != proto::READ_ERROR && !array_.is_damaged()) {
-      violations_.report("F3: a false finding was recorded at log_index={}",
+      violations_.report("a false finding was recorded at log_index={}",
                          log_index_);
     }
   }
@@ -112,7 +112,7 @@ void LogChecker::check_scrub_report(const proto::ScrubMutation& mutation) {
         std::string::npos) {
       continue;
     }
-    violations_.report("F3: the metadata check found that {}", message);
+    violations_.report("the metadata check found that {}", message);
   }
 }
 

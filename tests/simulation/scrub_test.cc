@@ -1,4 +1,4 @@
-// F3 and P5. The array checker reports a grant or a discard of space that is
+// P5. The array checker reports a grant or a discard of space that is
 // referenced or granted, and the log checker reports a false finding.
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 """While page faults of many files wait, a fenced mount keeps serving another file's old pages.
 
-That breaks P3 and D9. The control has fewer waiting faults than the daemon has invalidations.
+That breaks P3. The control has fewer waiting faults than the daemon has invalidations.
 """
 
 import ctypes
