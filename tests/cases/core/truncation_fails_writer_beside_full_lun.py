@@ -15,7 +15,7 @@ def move_lun_to_tmpfs(cluster, cleanups, size):
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", directory], check=True)
     cleanups.callback(subprocess.run, ["umount", directory])
     subprocess.run(["mv", cluster.get_lun_paths()[0], directory], check=True)
-    os.symlink(directory + "/lun-0.img", cluster.get_lun_paths()[0])
+    os.symlink(directory / "lun-0.img", cluster.get_lun_paths()[0])
 
 
 def run_case():
