@@ -87,7 +87,10 @@ Result<void> ProcessFencer::end_writer(
   if (has_process_ended(own, target)) return {};
   if (own.boot_id() != target.boot_id()) {
     if (is_local_file(*file_)) return {};
-    return make_refusal("it is on another machine");
+    return make_refusal(own.machine_id() == target.machine_id()
+                            ? "it ran in another boot, which can be a paused "
+                              "clone of this virtual machine"
+                            : "it is on another machine");
   }
   const bool is_visible = is_process_visible(own, target);
   if (is_visible && target.process_id() == own.process_id()) return {};

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "lun_fence/system_calls.h"
+#include "system/host_identity.h"
 
 namespace arenafs::fence {
 namespace {
@@ -90,7 +91,7 @@ Result<Descriptor> open_process(const proto::WriterIdentity& target) {
 bool has_process_ended(const proto::WriterIdentity& own,
                        const proto::WriterIdentity& target) {
   if (own.boot_id() != target.boot_id()) {
-    return own.machine_id() == target.machine_id();
+    return own.machine_id() == target.machine_id() && !can_machine_be_cloned();
   }
   return is_process_visible(own, target) &&
          open_process(target).has_error(ErrorCode::kNotFound);

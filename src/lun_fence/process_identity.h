@@ -17,8 +17,8 @@ bool is_process_visible(const proto::WriterIdentity& own,
 // kNotFound if it has exited. Requires is_process_visible().
 Result<Descriptor> open_process(const proto::WriterIdentity& target);
 
-// Whether `target` is a visible process that has exited, or ran on this machine
-// before its last boot.
+// Whether `target` is a visible process that has exited, or ran in an earlier
+// boot of this machine, which cannot have a clone.
 bool has_process_ended(const proto::WriterIdentity& own,
                        const proto::WriterIdentity& target);
 

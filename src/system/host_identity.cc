@@ -108,6 +108,11 @@ bool is_loopback_literal(const std::string& address,
 
 }  // namespace
 
+// Only a hypervisor gives two machines the same permanent adapter address.
+bool can_machine_be_cloned() {
+  return !is_physical_machine() || read_adapter_address().empty();
+}
+
 Result<HostIdentity> read_host_identity(const std::string& address,
                                         const std::string& path) {
   ASSIGN_OR_RETURN(const std::string ip_address, resolve_ip_address(address));
@@ -133,10 +138,9 @@ Result<HostIdentity> read_host_identity(const std::string& address,
           ? fmt::format("device {}", status.st_rdev)
           : fmt::format("file {} {}", describe_file_system(path, status),
                         status.st_ino);
-  // Only a hypervisor gives two machines the same permanent adapter address.
   const bool excludes_other_boots =
       (S_ISREG(status.st_mode) && is_on_local_file_system(path)) ||
-      (is_physical_machine() && !read_adapter_address().empty());
+      !can_machine_be_cloned();
   return HostIdentity{compute_id(describe_machine(ip_address)),
                       compute_id(boot_id), compute_id(locked_object),
                       excludes_other_boots, storage_id};

@@ -7,6 +7,9 @@
 
 namespace arenafs {
 
+// Whether a paused copy of this machine can look like one of its earlier boots.
+bool can_machine_be_cloned();
+
 // Implements Runtime::identify_host(). Can block.
 Result<HostIdentity> read_host_identity(const std::string& address,
                                         const std::string& path);

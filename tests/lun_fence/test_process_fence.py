@@ -93,6 +93,18 @@ def test_writer_of_earlier_boot_counts_as_fenced(start_writer, lun_path, new_own
     assert writer.run_command("write 0") == "ok"
 
 
+def test_earlier_boot_of_virtual_machine_is_not_fenced_on_shared_storage(start_writer, lun_path):
+    """ramfs stands for a file system that several machines can mount."""
+    directory = lun_path.parent / "shared"
+    script = ('mount --mkdir -t ramfs ramfs "$0"; truncate --size 16K "$0/lun"; '
+              'echo "flags : hypervisor" >"$0/cpuinfo"; mount --bind "$0/cpuinfo" /proc/cpuinfo; '
+              'exec "$@"')
+    writer = start_writer("a", directory / "lun",
+                          prefix=("unshare", "--mount", "sh", "-ec", script, str(directory)))
+    identity = change_fields(writer.register_identity(), "boot_id")
+    assert "can be a paused clone" in writer.fence_identity(identity)
+
+
 def test_earlier_identity_of_running_writer_is_fenced_without_signal(
         start_writer, lun_path, new_owner):
     writer = start_writer("a", lun_path)
