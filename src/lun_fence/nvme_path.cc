@@ -15,9 +15,7 @@ namespace {
 // Uses passthrough commands, because IOC_PR_* cannot list the keys.
 class NvmePath final : public ReservationPath {
  public:
-  NvmePath(std::string device_path, Descriptor descriptor)
-      : device_path_(std::move(device_path)),
-        descriptor_(std::move(descriptor)) {}
+  using ReservationPath::ReservationPath;
 
   Result<ReservationState> read_state() override {
     Result<ReservationState> state = read_report(/*is_extended=*/true);
@@ -36,17 +34,14 @@ class NvmePath final : public ReservationPath {
     return send_keys(kAcquire, kReservationType << 8, key, 0);
   }
 
-  Result<void> preempt_key(uint64_t key, uint64_t target_key,
-                           bool should_abort) override {
-    constexpr uint32_t kPreempt = 1;
+  Result<void> preempt_key(uint64_t key, uint64_t target_key) override {
     constexpr uint32_t kPreemptAndAbort = 2;
-    const uint32_t action = should_abort ? kPreemptAndAbort : kPreempt;
-    return send_keys(kAcquire, (kReservationType << 8) | action, key,
+    return send_keys(kAcquire, (kReservationType << 8) | kPreemptAndAbort, key,
                      target_key);
   }
 
   // A registration covers every controller of the host.
-  Result<void> check_write_access() override { return {}; }
+  Result<void> check_key(uint64_t /*key*/) override { return {}; }
 
   Result<void> abort_all_commands() override {
     return make_error(ErrorCode::kNotSupported,
@@ -146,9 +141,6 @@ class NvmePath final : public ReservationPath {
         return ErrorCode::kIoError;
     }
   }
-
-  const std::string device_path_;
-  const Descriptor descriptor_;
 };
 
 }  // namespace

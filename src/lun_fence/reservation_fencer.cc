@@ -1,6 +1,7 @@
 #include "lun_fence/reservation_fencer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/checksum.h"
 #include "base/counter.h"
@@ -76,6 +77,7 @@ Result<void> ReservationFencer::register_writer(proto::WriterIdentity& own,
                                                 uint64_t random_value) {
   ASSIGN_OR_RETURN(const ReservationPaths paths, open_paths_(device_path_));
   RETURN_IF_ERROR(lock_device());
+  verified_paths_.clear();
   const uint64_t key = make_key(own, random_value);
   // One path suffices. check_registration() reports the others on their return.
   Result<void> result = paths.front()->register_key(key);
@@ -86,11 +88,12 @@ Result<void> ReservationFencer::register_writer(proto::WriterIdentity& own,
   ASSIGN_OR_RETURN(const Reservation reservation,
                    ensure_reservation(paths, key));
   // A disconnected path keeps its earlier key, with which this process could
-  // write after a fence of `key`.
-  for (const uint64_t other_key : reservation.keys) {
+  // write after a fence of `key`. So do the connections of a crashed boot,
+  // whose writes can be pending.
+  for (const uint64_t other_key :
+       std::set(reservation.keys.begin(), reservation.keys.end())) {
     if (other_key == key || !is_same_server(other_key, key)) continue;
-    RETURN_IF_ERROR(
-        reservation.path->preempt_key(key, other_key, /*should_abort=*/false));
+    RETURN_IF_ERROR(reservation.path->preempt_key(key, other_key));
   }
   own.set_reservation_key(key);
   return {};
@@ -112,8 +115,7 @@ Result<void> ReservationFencer::fence_writer(
                    ensure_reservation(paths, key));
   const auto is_successor = std::bind_front(is_same_server, target_key);
   if (reservation.keys.contains(target_key)) {
-    RETURN_IF_ERROR(
-        reservation.path->preempt_key(key, target_key, /*should_abort=*/true));
+    RETURN_IF_ERROR(reservation.path->preempt_key(key, target_key));
     COUNT_EVENT("lun_fence.key_preempted");
   } else if (!fenced_keys_.contains(target_key) &&
              std::ranges::none_of(reservation.keys, is_successor)) {
@@ -128,11 +130,19 @@ Result<void> ReservationFencer::fence_writer(
 Result<void> ReservationFencer::check_registration(
     const proto::WriterIdentity& own) {
   ASSIGN_OR_RETURN(const ReservationPaths paths, open_paths_(device_path_));
-  RETURN_IF_ERROR(ensure_reservation(paths, own.reservation_key()));
+  const uint64_t key = own.reservation_key();
+  std::set<std::string> earlier_paths = std::exchange(verified_paths_, {});
+  ASSIGN_OR_RETURN(const Reservation reservation,
+                   ensure_reservation(paths, key));
+  if (reservation.keys.count(key) < paths.size()) earlier_paths.clear();
   for (const auto& path : paths) {
-    Result<void> result = path->check_write_access();
-    // dm-multipath avoids a path with any other error.
-    if (result.has_error(ErrorCode::kFenced)) return result;
+    if (!earlier_paths.contains(path->get_device_path())) {
+      Result<void> result = path->check_key(key);
+      if (result.has_error(ErrorCode::kFenced)) return result;
+      // dm-multipath avoids a path with any other error.
+      if (result.has_error()) continue;
+    }
+    verified_paths_.insert(path->get_device_path());
   }
   return {};
 }

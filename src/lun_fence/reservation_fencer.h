@@ -11,8 +11,9 @@ namespace arenafs::fence {
 // under which only registered hosts can write.
 //
 // The upper half of a key identifies the server and its machine, and the lower
-// half is random. A server registers only after its earlier writes have
-// returned, so a new key proves that of every earlier key with that upper half.
+// half is random. A server's registration completes only after its earlier
+// writes have ended, so a new key proves that of every earlier key with that
+// upper half.
 class ReservationFencer final : public Fencer {
  public:
   using PathOpener =
@@ -32,7 +33,7 @@ class ReservationFencer final : public Fencer {
   struct Reservation {
     // The path that has reported `keys`.
     ReservationPath* path;
-    std::set<uint64_t> keys;
+    std::multiset<uint64_t> keys;
   };
 
   Result<void> lock_device();
@@ -44,6 +45,8 @@ class ReservationFencer final : public Fencer {
   const PathOpener open_paths_;
   std::optional<Descriptor> locked_device_;
   std::set<uint64_t> fenced_keys_;
+  // The devices of the paths that had the key at the last check.
+  std::set<std::string> verified_paths_;
 };
 
 }  // namespace arenafs::fence

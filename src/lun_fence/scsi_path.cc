@@ -4,7 +4,6 @@
 #include <scsi/sg_cmds_basic.h>
 #include <scsi/sg_cmds_extra.h>
 #include <scsi/sg_lib.h>
-#include <scsi/sg_pt.h>
 #include <scsi/sg_unaligned.h>
 #include <sys/ioctl.h>
 
@@ -18,9 +17,7 @@ namespace {
 // Uses SG_IO, because dm-multipath drops the abort of IOC_PR_PREEMPT_ABORT.
 class ScsiPath final : public ReservationPath {
  public:
-  ScsiPath(std::string device_path, Descriptor descriptor)
-      : device_path_(std::move(device_path)),
-        descriptor_(std::move(descriptor)) {}
+  using ReservationPath::ReservationPath;
 
   Result<ReservationState> read_state() override {
     constexpr size_t kTypeOffset = 13;
@@ -40,43 +37,35 @@ class ScsiPath final : public ReservationPath {
   }
 
   Result<void> register_key(uint64_t key) override {
-    constexpr const char* kName = "REGISTER AND IGNORE EXISTING KEY";
-    constexpr uint8_t kPersistThroughPowerLoss = 1;
-    Result<void> result = send_action(kName, kRegisterAndIgnore, 0, key,
-                                      kPersistThroughPowerLoss);
-    if (!result.has_error(ErrorCode::kNotSupported)) return result;
-    return send_action(kName, kRegisterAndIgnore, 0, key);
+    // A missing capability must not stay unnoticed until the first fence.
+    int scope = SG_SCSI_RESET_NOTHING;
+    if (ioctl(descriptor_.get(), SG_SCSI_RESET, &scope) != 0 &&
+        errno == EACCES) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "a fence on {} requires CAP_SYS_ADMIN and CAP_SYS_RAWIO",
+          device_path_);
+    }
+    return send_registration("REGISTER AND IGNORE EXISTING KEY",
+                             kRegisterAndIgnore, 0, key);
   }
 
   Result<void> reserve_lun(uint64_t key) override {
     return send_action("RESERVE", kReserve, key, 0);
   }
 
-  Result<void> preempt_key(uint64_t key, uint64_t target_key,
-                           bool should_abort) override {
-    return should_abort ? send_action("PREEMPT AND ABORT", kPreemptAndAbort,
-                                      key, target_key)
-                        : send_action("PREEMPT", kPreempt, key, target_key);
+  // Linux's target aborts nothing unless `target_key` holds the reservation,
+  // and cannot be recognized reliably. A reset waits on every target.
+  Result<void> preempt_key(uint64_t key, uint64_t target_key) override {
+    RETURN_IF_ERROR(
+        send_action("PREEMPT AND ABORT", kPreemptAndAbort, key, target_key));
+    return abort_all_commands();
   }
 
-  // Writes zero blocks.
-  Result<void> check_write_access() override {
-    return run_command("WRITE(10)", [&] {
-      constexpr int kTimeoutSeconds = 30;
-      constexpr std::array<uint8_t, 10> kCommand{0x2a};
-      std::array<uint8_t, 64> sense{};
-      const std::unique_ptr<sg_pt_base, void (*)(sg_pt_base*)> request(
-          construct_scsi_pt_obj(), destruct_scsi_pt_obj);
-      if (!request) return sg_convert_errno(ENOMEM);
-      set_scsi_pt_cdb(request.get(), kCommand.data(), kCommand.size());
-      set_scsi_pt_sense(request.get(), sense.data(), sense.size());
-      const int result = do_scsi_pt(request.get(), descriptor_.get(),
-                                    kTimeoutSeconds, /*verbose=*/0);
-      int category = SG_LIB_CAT_OTHER;
-      const int size = sg_cmds_process_resp(request.get(), "WRITE(10)", result,
-                                            /*noisy=*/false, 0, &category);
-      return size >= 0 ? 0 : category;
-    });
+  // Replaces `key` with itself. Linux's target accepts a write of zero blocks
+  // from any path.
+  Result<void> check_key(uint64_t key) override {
+    return send_registration("REGISTER", kRegister, key, key);
   }
 
   Result<void> abort_all_commands() override {
@@ -92,8 +81,8 @@ class ScsiPath final : public ReservationPath {
   // Service actions of PERSISTENT RESERVE IN and PERSISTENT RESERVE OUT.
   enum InAction { kReadKeys = 0, kReadReservation = 1 };
   enum OutAction {
+    kRegister = 0,
     kReserve = 1,
-    kPreempt = 4,
     kPreemptAndAbort = 5,
     kRegisterAndIgnore = 6
   };
@@ -117,6 +106,15 @@ class ScsiPath final : public ReservationPath {
                         device_path_, name, size, reply.size());
     }
     return std::vector(reply.begin() + kHeaderSize, reply.begin() + size);
+  }
+
+  Result<void> send_registration(const char* name, OutAction action,
+                                 uint64_t key, uint64_t new_key) {
+    constexpr uint8_t kPersistThroughPowerLoss = 1;
+    Result<void> result =
+        send_action(name, action, key, new_key, kPersistThroughPowerLoss);
+    if (!result.has_error(ErrorCode::kNotSupported)) return result;
+    return send_action(name, action, key, new_key);
   }
 
   Result<void> send_action(const char* name, OutAction action, uint64_t key,
@@ -156,9 +154,6 @@ class ScsiPath final : public ReservationPath {
                       sg_get_category_sense_str(category, text.size(),
                                                 text.data(), /*verbose=*/0));
   }
-
-  const std::string device_path_;
-  const Descriptor descriptor_;
 };
 
 }  // namespace
