@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from case_setup import MIB, create_cluster
+from case_setup import MIB, BugReproduced, create_cluster
 from fault_cluster import FaultCluster
 
 
@@ -55,7 +55,7 @@ def fill_file_system(directory: Path) -> None:
                     os.posix_fallocate(log.fileno(), log.seek(0, os.SEEK_END), 4096)
 
 
-def has_failure_on_full_host(cluster: FaultCluster, lun_directory: Path) -> bool:
+def verify_start_on_full_host(cluster: FaultCluster, lun_directory: Path) -> None:
     """Starts `cluster` while a log takes every free block."""
     with ExitStack() as cleanups:
         fill_file_system(lun_directory)
@@ -64,15 +64,13 @@ def has_failure_on_full_host(cluster: FaultCluster, lun_directory: Path) -> bool
              lun_directory / "log"], stderr=subprocess.DEVNULL)
         cleanups.callback(log_writer.wait)
         cleanups.callback(log_writer.terminate)
-        return has_start_failure(cluster)
+        verify_start(cluster)
 
 
-def has_start_failure(cluster: FaultCluster) -> bool:
-    """Returns whether `cluster up` or a following mutation fails."""
+def verify_start(cluster: FaultCluster) -> None:
+    """Asserts that `cluster up` and a following mutation succeed."""
     try:
         cluster.start()
         (cluster.get_mount_path(0) / "shot").mkdir()
     except (AssertionError, OSError) as error:
-        print(f"FAIL: {error}")
-        return True
-    return False
+        raise BugReproduced from error

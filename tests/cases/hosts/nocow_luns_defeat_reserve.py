@@ -4,12 +4,12 @@ shares the LUN's blocks makes an overwrite need that reserve.
 
 import subprocess
 
-from case_hosts import (create_stopped_cluster, has_failure_on_full_host, mount_host_file_system,
-                        run_program)
-from case_setup import run_and_exit
+from case_hosts import (create_stopped_cluster, mount_host_file_system, run_program,
+                        verify_start_on_full_host)
+from case_setup import assert_correct, run_and_exit
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with mount_host_file_system("btrfs") as host:
         run_program("chattr", "+C", host)
         with create_stopped_cluster(host) as cluster:
@@ -25,7 +25,8 @@ def run_case() -> bool:
             # The copies inherit the flag from their directory, as the LUN files did.
             result = subprocess.run(
                 ["cp", "--reflink=always", next(host.rglob(".*.reserve-0")), host / "backup"])
-            return result.returncode != 0 or has_failure_on_full_host(cluster, host)
+            assert_correct(result.returncode == 0)
+            verify_start_on_full_host(cluster, host)
 
 
 if __name__ == "__main__":

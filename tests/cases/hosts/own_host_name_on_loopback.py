@@ -2,13 +2,13 @@
 on one of them. The name localhost must not open a server to other machines.
 """
 
-import ctypes
 import signal
 import socket
 
+from c_library import LIBC
 from case_faults import enter_mount_namespace
 from case_hosts import run_program
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 CLONE_NEWUTS = 0x04000000
@@ -34,12 +34,11 @@ def is_listening(host: str, port: int) -> bool:
     return True
 
 
-def run_case() -> bool:
+def run_case() -> None:
     enter_mount_namespace()
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNET | CLONE_NEWUTS) == 0, "unshare() failed"
+    assert LIBC.unshare(CLONE_NEWNET | CLONE_NEWUTS) == 0, "unshare() failed"
     run_program("ip", "link", "set", "lo", "up")
     run_program("ip", "address", "add", IPV6_ADDRESS, "dev", "lo", "nodad")
-    has_failure = False
     with start_cluster(mounts=0, metadata_servers=1, block_servers=1, size="64M") as cluster:
         for name, text in {"hosts": "", "nsswitch.conf": "hosts: files\n",
                            "host.conf": "multi on\n"}.items():
@@ -56,8 +55,7 @@ def run_case() -> bool:
             wait_until(lambda: is_listening(server_name, port), "block-0 listened")
             addresses = {host for host in (IPV4_ADDRESS, IPV6_ADDRESS) if is_listening(host, port)}
             print(f"{server_name} on {machine_name}: {addresses}, expected {expected_addresses}")
-            has_failure |= addresses != expected_addresses
-    return has_failure
+            assert_correct(addresses == expected_addresses)
 
 
 if __name__ == "__main__":

@@ -2,12 +2,12 @@
 changes st_dev, so each server counts as another host and keeps its LUNs closed.
 """
 
-from case_hosts import (create_stopped_cluster, has_start_failure, mount_host_file_system,
-                        run_program)
+from case_hosts import (create_stopped_cluster, mount_host_file_system, run_program,
+                        verify_start)
 from case_setup import run_and_exit
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with mount_host_file_system("btrfs") as host, create_stopped_cluster(host) as cluster:
         # A server with a literal loopback address has no host identity.
         head, separator, servers = cluster.config_path.read_text().partition("[[block_servers]]")
@@ -21,7 +21,7 @@ def run_case() -> bool:
             run_program("mount", "--mkdir", "-t", "tmpfs", "tmpfs", host.parent / "other")
             run_program("mount", "-o", "loop", host.parent / "image", host)
         try:
-            return has_start_failure(cluster)
+            verify_start(cluster)
         finally:
             while (host.parent / "other").is_mount():
                 run_program("umount", host.parent / "other")
