@@ -152,6 +152,8 @@ Json describe_store(const proto::ClusterStatus& status) {
                {"capacity_bytes", status.usage().capacity_bytes()},
                {"free_bytes", status.usage().free_bytes()},
                {"withheld_bytes", status.usage().withheld_bytes()},
+               {"snapshot_bytes", status.usage().snapshot_bytes()},
+               {"snapshot_count", status.usage().snapshot_count()},
                {"inode_count", status.usage().inode_count()},
                {"fence_count", status.fence_count()},
                {"failed_close_count", status.failed_close_count()},

@@ -132,9 +132,15 @@ CLI::Validator make_seconds_transformer(double min_seconds,
                                         double max_seconds) {
   return make_validator([=](std::string& text) -> Result<void> {
     absl::Duration duration;
-    const bool is_parsed = absl::ParseDuration(text, &duration) ||
-                           absl::ParseDuration(text + "s", &duration);
-    const double seconds = absl::ToDoubleSeconds(duration);
+    const bool is_days =
+        text.ends_with('d') &&
+        text.find_first_not_of("0123456789.") == text.size() - 1;
+    const bool is_parsed =
+        is_days ? absl::ParseDuration(text.substr(0, text.size() - 1) + "h",
+                                      &duration)
+                : absl::ParseDuration(text, &duration) ||
+                      absl::ParseDuration(text + "s", &duration);
+    const double seconds = absl::ToDoubleSeconds(duration) * (is_days ? 24 : 1);
     if (!is_parsed || seconds < min_seconds || seconds > max_seconds) {
       return make_error(ErrorCode::kInvalidArgument,
                         "'{}' is not between {} and {} seconds: expected a "

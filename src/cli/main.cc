@@ -69,6 +69,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_member_commands(app);
   add_wait_healthy_command(app);
   add_quota_commands(app);
+  add_snapshot_commands(app);
   require_one_subcommand(app);
   require_strict_values(app);
 

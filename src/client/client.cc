@@ -288,8 +288,12 @@ Task<Result<DirectoryPage>> Client::list_directory(InodeId inode_id,
   proto::Query query;
   query.mutable_list_directory()->set_inode_id(to_integer(inode_id));
   query.mutable_list_directory()->set_after_cookie(after_cookie);
-  CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
+  CO_ASSIGN_OR_RETURN(SharedQueryResult result,
                       co_await read_metadata(*components_, query));
+  while (result->entries().empty() && result->resume_cookie() != 0) {
+    query.mutable_list_directory()->set_after_cookie(result->resume_cookie());
+    CO_ASSIGN_OR_RETURN(result, co_await read_metadata(*components_, query));
+  }
   components_->session.record_listing(query.list_directory(), *result);
   DirectoryPage page;
   page.parent_id = InodeId{result->parent_id()};
@@ -336,6 +340,7 @@ Task<Result<proto::Attributes>> Client::set_attributes(
   ClientComponents& client = *components_;
   const InodeId inode_id{request.inode_id()};
   const bool is_resize = request.has_size();
+  CO_RETURN_IF_ERROR(check_not_in_snapshot(inode_id));
   const bool is_handle_write =
       is_resize && handle != nullptr && handle->is_writable;
   request.set_acquire_write_lease(is_handle_write);

@@ -81,6 +81,9 @@ Result<void> Client::check_open_file_limit() const {
 }
 
 Task<Result<OpenedFile>> Client::open_file(InodeId inode_id, OpenMode mode) {
+  if (mode.is_writable || mode.truncate) {
+    CO_RETURN_IF_ERROR(check_not_in_snapshot(inode_id));
+  }
   ClientComponents& client = *components_;
   CO_ASSIGN_OR_RETURN(const Operation operation,
                       client.membership.begin_operation());

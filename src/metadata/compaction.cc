@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "metadata/commit_steps.h"
+#include "metadata/directory_snapshots/catalog.h"
 #include "metadata/extent_map.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
@@ -54,6 +55,23 @@ bool is_shared(const State& state, const FileSlice& slice) {
   return extent.referenced_length > extent.data_length ||
          owners.begin()->first.slice.inode_id !=
              std::prev(owners.end())->first.slice.inode_id;
+}
+
+// Returns the newest snapshot that can contain the file, or zero.
+SnapshotId find_covering_snapshot(const State& state, InodeId inode_id) {
+  SnapshotId newest_id{};
+  for (const CoveringSnapshot& snapshot :
+       list_covering_snapshots(state, inode_id)) {
+    newest_id = std::max(newest_id, snapshot.snapshot_id);
+  }
+  return newest_id;
+}
+
+// Whether the snapshot would keep the extent, so that a rewrite frees nothing.
+bool precedes_snapshot(const State& state, uint64_t address,
+                       SnapshotId snapshot_id) {
+  const ExtentRow* extent = state.extents.find_row(address);
+  return extent != nullptr && extent->commit_index < to_integer(snapshot_id);
 }
 
 // Returns the number of leading `slices` that form a run of adjacent short
@@ -158,7 +176,10 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
   if (slices.size() == kMaxExaminedSliceCount) {
     plan.set_end_offset(slices.back().get_end());
   }
+  const SnapshotId snapshot_id = find_covering_snapshot(state, inode_id);
   std::erase_if(slices, [&](const FileSlice& slice) {
+    if (precedes_snapshot(state, slice.row.extent_address, snapshot_id))
+      return true;
     return slice.row.length > limit || is_shared(state, slice);
   });
   slices = select_slices(state, slices);
@@ -193,6 +214,7 @@ Result<proto::Commit> resolve_compaction(const State& state,
   const InodeId inode_id{request.inode_id()};
   const bool is_movable = !is_unchanged_since_backup(state, inode_id) &&
                           get_partial_commit_length(state, inode_id) == 0;
+  const SnapshotId snapshot_id = find_covering_snapshot(state, inode_id);
   proto::Commit commit;
   commit.set_inode_id(request.inode_id());
   for (int index = 0; index < request.slices_size(); ++index) {
@@ -205,7 +227,9 @@ Result<proto::Commit> resolve_compaction(const State& state,
                         "slice file_offset={} length={} replaces no slice",
                         slice.file_offset(), slice.length());
     }
-    if (is_movable && is_mapped(state, inode_id, replaced)) {
+    if (is_movable &&
+        !precedes_snapshot(state, replaced.extent().address(), snapshot_id) &&
+        is_mapped(state, inode_id, replaced)) {
       append_slice(slice, commit);
     } else {
       result.add_skipped_slice_indexes(index);

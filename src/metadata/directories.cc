@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "metadata/directory_snapshots/catalog.h"
 #include "metadata/directory_totals.h"
 #include "metadata/inodes.h"
 #include "metadata/state_machine.h"
@@ -113,6 +114,9 @@ Result<EntrySlot> read_entry(Context& context, InodeId parent_id,
   ASSIGN_OR_RETURN(const EntrySlot slot,
                    search_directory(context.state, parent_id, name));
   context.effects.read_keys.push_back({parent_id, std::string(name)});
+  if (is_snapshot_list(context.state, parent_id, name)) {
+    return make_entry_error(ErrorCode::kReadOnly, slot, "lists snapshots");
+  }
   return slot;
 }
 
@@ -155,6 +159,9 @@ Result<void> check_deletable(Context& context, const EntrySlot& slot,
     return make_entry_error(ErrorCode::kIsDirectory, slot, "is a directory");
   }
   context.effects.read_keys.push_back({slot.inode_id});
+  if (!get_snapshots(context.state, slot.inode_id).empty()) {
+    return make_entry_error(ErrorCode::kNotEmpty, slot, "has snapshots");
+  }
   const auto children = context.state.entries.get_range(
       {slot.inode_id, 0}, {slot.inode_id, kMaxUint64});
   if (children.empty()) return {};

@@ -84,6 +84,15 @@ get_extent_owners(const State& state, uint64_t extent_address) {
       {extent_address, {InodeId{kMaxUint64}, kMaxUint64}});
 }
 
+bool has_extent_owner(const State& state, uint64_t address, uint64_t length) {
+  const auto has_owner = [&](const auto& table) {
+    const auto owner = table.get_rows().lower_bound({address, {}});
+    return owner != table.get_rows().end() &&
+           owner->first.extent_address < address + length;
+  };
+  return has_owner(state.extent_owners) || has_owner(state.saved_extent_owners);
+}
+
 bool is_same_extent(const proto::Extent& left, const proto::Extent& right) {
   return left.address() == right.address() &&
          left.data_length() == right.data_length() &&

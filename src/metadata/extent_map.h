@@ -42,6 +42,10 @@ uint64_t find_erase_start(const State& state, InodeId inode_id, uint64_t start,
 IteratorRange<Table<ExtentOwner, EmptyRow>::Map::const_iterator>
 get_extent_owners(const State& state, uint64_t extent_address);
 
+// Whether a live or a saved slice references an extent that starts in
+// [address, address + length).
+bool has_extent_owner(const State& state, uint64_t address, uint64_t length);
+
 bool is_same_extent(const proto::Extent& left, const proto::Extent& right);
 
 // Whether more than half of the extent's data, and at least 256 KiB, is unused.

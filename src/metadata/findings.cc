@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/directories.h"
+#include "metadata/directory_snapshots/view.h"
 #include "metadata/inodes.h"
 
 namespace arenafs::metadata {
@@ -18,7 +19,8 @@ constexpr uint64_t kMaxExactCount = 4096;
 struct FileDamage {
   FindingKey key;
   const FindingRow& finding;
-  SliceKey slice;
+  // Has no snapshot for a live slice.
+  SavedKey slice;
   uint64_t file_offset = 0;
   uint64_t extent_offset = 0;
   uint64_t length = 0;
@@ -28,36 +30,31 @@ struct FileDamage {
 void visit_file_damages(const State& state, const proto::FindingCursor& cursor,
                         absl::FunctionRef<bool(const FileDamage&)> visit) {
   const FindingKey first_key{cursor.extent_address(), cursor.extent_offset()};
-  const SliceKey first_slice{InodeId{cursor.inode_id()}, cursor.file_offset()};
-  for (const auto& [key, finding] :
+  for (const auto& finding :
        state.findings.get_range(first_key, {kMaxUint64, UINT32_MAX})) {
-    for (const auto& [owner, empty] : state.extent_owners.get_range(
-             {key.extent_address, key == first_key ? first_slice : SliceKey{}},
-             {key.extent_address, {InodeId{kMaxUint64}, kMaxUint64}})) {
-      const SliceRow& slice = state.slices.get_row(owner.slice);
+    const FindingKey& key = finding.first;
+    SavedKey first_slice;
+    if (key == first_key)
+      first_slice = {InodeId{cursor.root_id()}, InodeId{cursor.inode_id()},
+                     cursor.file_offset(), SnapshotId{cursor.snapshot_id()}};
+    const auto visit_slice = [&](const SavedKey& owner, const SliceRow& slice) {
       const uint32_t start = std::max(key.extent_offset, slice.extent_offset);
-      const uint32_t end = std::min(key.extent_offset + finding.length,
+      const uint32_t end = std::min(key.extent_offset + finding.second.length,
                                     slice.extent_offset + slice.length);
-      if (start >= end ||
-          state.indexes.unlinked_inode_ids.contains(owner.slice.inode_id)) {
-        continue;
-      }
-      const uint64_t file_offset =
-          owner.slice.file_offset + start - slice.extent_offset;
-      if (!visit(
-              {key, finding, owner.slice, file_offset, start, end - start})) {
-        return;
-      }
-    }
+      return start >= end ||
+             visit({key, finding.second, owner,
+                    owner.position + start - slice.extent_offset, start,
+                    end - start});
+    };
+    if (!visit_extent_slices(state, key.extent_address, first_slice,
+                             visit_slice))
+      return;
   }
 }
 
 proto::Finding describe_finding(const State& state, const FileDamage& damage) {
-  const InodeId inode_id = damage.slice.inode_id;
   proto::Finding finding;
-  finding.set_path(
-      truncate_path(find_path(state, inode_id)
-                        .value_or(fmt::format("(inode {})", inode_id))));
+  finding.set_path(truncate_path(describe_slice_path(state, damage.slice)));
   finding.set_offset(damage.file_offset);
   finding.set_length(damage.length);
   finding.set_kind(static_cast<proto::DamageKind>(damage.finding.kind));
@@ -74,6 +71,40 @@ uint64_t count_findings_up_to(const State& state, uint64_t max_count) {
 }
 
 }  // namespace
+
+bool visit_extent_slices(const State& state, uint64_t address,
+                         const SavedKey& first_slice, SliceVisitor visit) {
+  constexpr InodeId kMaxInodeId{kMaxUint64};
+  if (first_slice.snapshot_id == SnapshotId{}) {
+    for (const auto& [owner, empty] : state.extent_owners.get_range(
+             {address, {first_slice.inode_id, first_slice.position}},
+             {address, {kMaxInodeId, kMaxUint64}})) {
+      const auto& [inode_id, file_offset] = owner.slice;
+      if (!state.indexes.unlinked_inode_ids.contains(inode_id) &&
+          !visit({.inode_id = inode_id, .position = file_offset},
+                 state.slices.get_row(owner.slice))) {
+        return false;
+      }
+    }
+  }
+  const SavedExtentOwner first_owner{address, first_slice};
+  const SavedExtentOwner last_owner{address, {kMaxInodeId}};
+  if (last_owner < first_owner) return true;
+  const auto owners =
+      state.saved_extent_owners.get_range(first_owner, last_owner);
+  return std::all_of(owners.begin(), owners.end(), [&](const auto& row) {
+    const SavedKey& key = row.first.slice;
+    return !find_saved_slice_path(state, key) ||
+           visit(key, state.saved_slices.get_row(key));
+  });
+}
+
+std::string describe_slice_path(const State& state, const SavedKey& slice) {
+  return (slice.snapshot_id == SnapshotId{}
+              ? find_path(state, slice.inode_id)
+              : find_saved_slice_path(state, slice))
+      .value_or(fmt::format("(inode {})", slice.inode_id));
+}
 
 const ExtentRow* find_referenced_extent(const State& state,
                                         const proto::Extent& extent) {
@@ -93,7 +124,9 @@ proto::FindingPage list_findings(const State& state,
       next.set_extent_address(damage.key.extent_address);
       next.set_extent_offset(damage.key.extent_offset);
       next.set_inode_id(to_integer(damage.slice.inode_id));
-      next.set_file_offset(damage.slice.file_offset);
+      next.set_file_offset(damage.slice.position);
+      next.set_snapshot_id(to_integer(damage.slice.snapshot_id));
+      next.set_root_id(to_integer(damage.slice.root_id));
       return false;
     }
     size +=

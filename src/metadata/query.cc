@@ -1,4 +1,6 @@
 // The answers to proto::Query.
+#include "metadata/directory_snapshots/query.h"
+
 #include <sys/stat.h>
 
 #include <vector>
@@ -136,6 +138,8 @@ Result<proto::QueryResult> query_lock(const State& state, Generation generation,
 Result<proto::QueryResult> dispatch_query(const State& state,
                                           const proto::Query& query,
                                           CacheKeyList& read_keys) {
+  if (is_snapshot_query(state, query))
+    return run_snapshot_query(state, query, read_keys);
   proto::QueryResult result;
   switch (query.kind_case()) {
     case proto::Query::kLookup:

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "metadata/directory_snapshots/catalog.h"
 #include "metadata/inodes.h"
 #include "metadata/state_machine.h"
 #include "protocol/quota.h"
@@ -189,6 +190,12 @@ Result<proto::DirectoryUsage> get_directory_usage(const State& state,
     usage.set_used_bytes(row->totals.used_bytes);
     usage.set_file_count(row->totals.file_count);
     usage.set_directory_count(row->totals.directory_count);
+  }
+  for (const auto& [root_id, snapshot_id] : get_snapshots(state, inode_id)) {
+    usage.set_snapshot_count(usage.snapshot_count() + 1);
+    usage.set_snapshot_bytes(
+        usage.snapshot_bytes() +
+        state.directory_snapshots.get_row(snapshot_id).replaced_bytes);
   }
   if (const QuotaRow* quota = state.quotas.find_row(inode_id)) {
     if (quota->byte_limit != kNoQuotaLimit) {

@@ -265,6 +265,8 @@ proto::Usage get_usage(const State& state) {
   usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes -
                        usage.withheld_bytes());
   usage.set_inode_count(state.inodes.get_rows().size());
+  usage.set_snapshot_bytes(state.indexes.snapshot_bytes);
+  usage.set_snapshot_count(state.indexes.root_snapshots.size());
   return usage;
 }
 

@@ -1,8 +1,13 @@
 #include "metadata/state.h"
 
+#include "metadata/directory_snapshots/saved_rows.h"
+#include "metadata/extent_map.h"
 #include "metadata/quota_links.h"
+#include "protocol/extent_format.h"
 
 namespace arenafs::metadata {
+
+State::State() { observe_live_tables(*this); }
 
 void index_row(const State& /*state*/, Indexes& indexes, InodeId inode_id,
                const InodeRow& inode) {
@@ -59,6 +64,26 @@ void index_row(const State& /*state*/, Indexes& indexes, InodeId inode_id,
 void index_row(const State& /*state*/, Indexes& indexes, const LockKey& key,
                const LockRow& /*lock*/) {
   indexes.locked_inodes.emplace(key.generation, key.inode_id);
+}
+
+void index_row(const State& /*state*/, Indexes& indexes, SnapshotId snapshot_id,
+               const DirectorySnapshotRow& snapshot) {
+  if (snapshot.is_deleted) {
+    indexes.deleted_snapshot_ids.insert(snapshot_id);
+  } else {
+    indexes.root_snapshots.emplace(snapshot.root_id, snapshot_id);
+  }
+}
+
+void index_row(const State& state, Indexes& indexes,
+               const SavedExtentOwner& owner, const EmptyRow& /*row*/) {
+  const uint64_t address = owner.extent_address;
+  const ExtentRow* extent = state.extents.find_row(address);
+  if (extent != nullptr && get_extent_owners(state, address).empty() &&
+      state.saved_extent_owners.get_rows().lower_bound({address})->first ==
+          owner) {
+    indexes.snapshot_bytes += get_footprint(extent->data_length);
+  }
 }
 
 Indexes build_indexes(const State& state) {

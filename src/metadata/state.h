@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/identifiers.h"
+#include "metadata/directory_snapshots/rows.h"
 #include "metadata/rows.h"
 #include "metadata/tables/table.h"
 
@@ -73,10 +74,19 @@ struct Indexes {
   absl::btree_set<std::pair<Generation, InodeId>> leased_inodes;
   absl::btree_set<std::pair<Generation, InodeId>> locked_inodes;
 
+  // The directory snapshots that are not deleted, by root, and the others.
+  absl::btree_set<std::pair<InodeId, SnapshotId>> root_snapshots;
+  absl::btree_set<SnapshotId> deleted_snapshot_ids;
+  // The footprints of the extents that have saved slices and no live one.
+  uint64_t snapshot_bytes = 0;
+
   bool operator==(const Indexes&) const = default;
 };
 
 struct State {
+  // Sets the observers of the tables. See directory_snapshots/saved_rows.h.
+  State();
+
   Globals globals;
 
   Table<InodeId, InodeRow> inodes;
@@ -123,6 +133,20 @@ struct State {
   // The messages of the latest metadata check, by index.
   Table<uint64_t, std::string> scrub_violations;
 
+  Table<SnapshotId, DirectorySnapshotRow> directory_snapshots;
+  Table<ScheduleKey, ScheduleRow> snapshot_schedules;
+  Table<SavedKey, SavedInodeRow> saved_inodes;
+  // Serialized proto::SavedInodeDetails, unless empty.
+  Table<SavedKey, std::string> saved_inode_details;
+  Table<SavedKey, EntryRow> saved_entries;
+  Table<SavedKey, SliceRow> saved_slices;
+  Table<SavedExtentOwner, EmptyRow> saved_extent_owners;
+  // The newest snapshot of the root that enclosed a link which the inode has
+  // lost since. It also covers what a directory contains.
+  Table<FormerRootKey, SnapshotId> former_roots;
+  // One per saved inode, entry and slice and per former root, by snapshot.
+  Table<ChangeKey, EmptyRow> snapshot_changes;
+
   Indexes indexes;
 
   // For the replay of commands with rules_version 1, whose grants depended on
@@ -165,6 +189,16 @@ void for_each_table(StateType& state, Visitor visit) {
   // Since version 5.
   visit(state.pending_holes);
   visit(state.open_writers);
+  // Since version 7.
+  visit(state.directory_snapshots);
+  visit(state.snapshot_schedules);
+  visit(state.saved_inodes);
+  visit(state.saved_inode_details);
+  visit(state.saved_entries);
+  visit(state.saved_slices);
+  visit(state.saved_extent_owners);
+  visit(state.former_roots);
+  visit(state.snapshot_changes);
 }
 
 // Adds one row to the indexes. It reads only tables that precede the row's own
@@ -183,6 +217,10 @@ void index_row(const State& state, Indexes& indexes, InodeId inode_id,
                const WriteLeaseRow& lease);
 void index_row(const State& state, Indexes& indexes, const LockKey& key,
                const LockRow& lock);
+void index_row(const State& state, Indexes& indexes, SnapshotId snapshot_id,
+               const DirectorySnapshotRow& snapshot);
+void index_row(const State& state, Indexes& indexes,
+               const SavedExtentOwner& owner, const EmptyRow& row);
 template <typename Key, typename Row>
 void index_row(const State& /*state*/, Indexes& /*indexes*/, const Key& /*key*/,
                const Row& /*row*/) {}

@@ -112,7 +112,12 @@ Result<proto::MetadataResponse> dispatch_command(
             context.log_index;
       }
       break;
-    case proto::Command::kDirectorySnapshot:
+    case proto::Command::kDirectorySnapshot: {
+      ASSIGN_OR_RETURN(
+          *response.mutable_directory_snapshot(),
+          apply_directory_snapshot(context, command.directory_snapshot()));
+      break;
+    }
     case proto::Command::KIND_NOT_SET:
       return make_error(ErrorCode::kNotSupported, "unknown command");
   }

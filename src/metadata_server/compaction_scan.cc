@@ -22,6 +22,8 @@ std::optional<proto::Notice::FileRange> find_range(const metadata::State& state,
                                                    uint64_t address,
                                                    uint64_t max_data_version) {
   const auto owners = metadata::get_extent_owners(state, address);
+  // Only snapshots refer to it.
+  if (owners.empty()) return std::nullopt;
   const metadata::SliceKey first = owners.begin()->first.slice;
   const metadata::SliceKey last = std::prev(owners.end())->first.slice;
   const metadata::InodeRow& inode = state.inodes.get_row(first.inode_id);

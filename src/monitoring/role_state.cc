@@ -60,6 +60,11 @@ void add_volume_metrics(const proto::ClusterStatus& cluster,
   metrics.add_gauge("arenafs_withheld_bytes",
                     "Unused space that an earlier block server can write.",
                     cluster.usage().withheld_bytes());
+  metrics.add_gauge("arenafs_snapshots", "Directory snapshots.",
+                    cluster.usage().snapshot_count());
+  metrics.add_gauge("arenafs_snapshot_bytes",
+                    "Space that only directory snapshots hold.",
+                    cluster.usage().snapshot_bytes());
   metrics.add_gauge("arenafs_inodes", "Files and directories.",
                     cluster.usage().inode_count());
   metrics.add_counter("arenafs_fences_total",

@@ -93,22 +93,19 @@ Task<Result<void>> verify_hole(ClusterAccess& access,
   *request.mutable_find_extent() = extent;
   CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                       co_await access.call_leader(request));
-  const auto owners = metadata::get_extent_owners(state, extent.address());
+  if (response.batch().entries().empty()) co_return {};
   // As for findings, a deleted file does not count. A restore revives those
   // that awaited their reclaim, whose space can have been discarded since.
-  const auto owner =
-      std::find_if(owners.begin(), owners.end(), [&](const auto& row) {
-        return !state.indexes.unlinked_inode_ids.contains(
-            row.first.slice.inode_id);
+  metadata::visit_extent_slices(
+      state, extent.address(), {},
+      [&](const metadata::SavedKey& slice, const metadata::SliceRow&) {
+        report.violations.push_back(fmt::format(
+            "LUN {} has lost data of the extent at address={:#x}, which {} "
+            "references from offset={}",
+            get_lun_id(extent.address()), extent.address(),
+            metadata::describe_slice_path(state, slice), slice.position));
+        return false;
       });
-  if (response.batch().entries().empty() || owner == owners.end()) co_return {};
-  const metadata::SliceKey slice = owner->first.slice;
-  report.violations.push_back(fmt::format(
-      "LUN {} has lost data of the extent at address={:#x}, which {} "
-      "references from offset={}",
-      get_lun_id(extent.address()), extent.address(),
-      metadata::find_path(state, slice.inode_id).value_or("a deleted file"),
-      slice.file_offset));
   co_return {};
 }
 

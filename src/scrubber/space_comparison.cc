@@ -33,7 +33,7 @@ RangeSet find_unreferenced_ranges(const metadata::State& state,
   ranges.insert(arena.address, arena.size);
   for (const auto& [address, extent] :
        state.extents.get_range(arena.address, arena.get_last_address())) {
-    if (!metadata::get_extent_owners(state, address).empty()) {
+    if (metadata::has_extent_owner(state, address, /*length=*/1)) {
       ranges.erase(address, get_footprint(extent.data_length));
     }
   }

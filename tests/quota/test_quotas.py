@@ -183,7 +183,7 @@ def test_commands_and_bad_input(cluster):
     run_quota(cluster, "set", "/latest", "--bytes", "2TB")
     expected = {"path": "/sh\ufffdow\n", "path_base64": "L3No/293Cg==", "used_bytes": 5,
                 "byte_limit": 2 * 10**12, "inode_count": 1, "inode_limit": 10, "file_count": 1,
-                "directory_count": 0}
+                "directory_count": 0, "snapshot_count": 0, "snapshot_bytes": 0}
     assert run_quota(cluster, "set", local, "--inodes", "010") == [expected]
     for arguments, message in (
             (("set", local), "required"), (("set", local, "--inodes", "-1"), "integer"),

@@ -39,7 +39,9 @@ Json describe_usage(const proto::DirectoryUsage& usage) {
                {"inode_limit",
                 usage.has_inode_limit() ? Json(usage.inode_limit()) : Json()},
                {"file_count", usage.file_count()},
-               {"directory_count", usage.directory_count()}});
+               {"directory_count", usage.directory_count()},
+               {"snapshot_count", usage.snapshot_count()},
+               {"snapshot_bytes", usage.snapshot_bytes()}});
   return json;
 }
 
@@ -50,15 +52,17 @@ void print_usage(const UsageList& usages, bool is_json) {
     if (is_json) continue;
     row["path"] = format_json(usage.path());
     row["used"] = format_byte_count(usage.used_bytes());
+    row["in_snapshots"] = format_byte_count(usage.snapshot_bytes());
     if (usage.has_byte_limit()) {
       row["byte_limit"] = format_byte_count(usage.byte_limit());
     }
   }
   if (is_json) return fmt::print("{}\n", format_json(rows));
-  fmt::print("{}", format_table(rows,
-                                {"path", "used", "byte_limit", "inode_count",
-                                 "inode_limit"},
-                                /*first_numeric_index=*/1));
+  std::vector<std::string> keys = {"path", "used", "byte_limit", "inode_count",
+                                   "inode_limit"};
+  if (std::ranges::any_of(usages, &proto::DirectoryUsage::snapshot_count))
+    keys.emplace_back("in_snapshots");
+  fmt::print("{}", format_table(rows, keys, /*first_numeric_index=*/1));
 }
 
 Result<UsageList> call_store(AdminClient& client, proto::QuotaRequest request) {

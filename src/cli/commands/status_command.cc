@@ -17,6 +17,11 @@ void print_report(const Json& report) {
         "Withheld:         {:.2f} GiB, see `arenafs lun move --reuse-space`\n",
         get_gibibytes("withheld_bytes"));
   }
+  if (report.at("snapshot_count") != 0) {
+    fmt::print("Snapshots:        {}, which alone hold {:.2f} GiB\n",
+               report.at("snapshot_count").dump(),
+               get_gibibytes("snapshot_bytes"));
+  }
   fmt::print("Inodes:           {}\n", report.at("inode_count").dump());
   fmt::print("Fences:           {}\n", report.at("fence_count").dump());
   fmt::print("Failed closes:    {}\n", report.at("failed_close_count").dump());

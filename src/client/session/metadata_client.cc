@@ -9,6 +9,7 @@ namespace arenafs {
 
 Task<Result<proto::MetadataResponse>> MetadataClient::call(
     Operation operation, proto::MetadataRequest& request) {
+  CO_RETURN_IF_ERROR(snapshot_inodes_.translate_request(request));
   while (true) {
     CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
     if (request.has_mutation()) {
@@ -17,7 +18,11 @@ Task<Result<proto::MetadataResponse>> MetadataClient::call(
     }
     Result<proto::MetadataResponse> response = co_await leader_.call_once(
         request, membership_.get_request_deadline(operation));
-    if (!response.has_error()) co_return std::move(response);
+    if (!response.has_error()) {
+      CO_RETURN_IF_ERROR(
+          snapshot_inodes_.translate_response(request, response.get_value()));
+      co_return std::move(response);
+    }
     const Error& error = response.get_error();
     membership_.observe_error(operation.generation, error);
     if (error.code == ErrorCode::kSuspended ||

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "client/session/membership.h"
+#include "client/session/snapshot_inodes.h"
 
 namespace arenafs {
 
@@ -27,6 +28,7 @@ class MetadataClient {
       : runtime_(runtime), leader_(leader), membership_(membership) {}
 
   void set_cache_observer(CacheObserver& observer) { observer_ = &observer; }
+  SnapshotInodeTable& get_snapshot_inodes() { return snapshot_inodes_; }
 
   // For idempotent requests. Each attempt of a mutation carries the current
   // `first_pending_sequence`, which frees the store's retry records.
@@ -67,6 +69,8 @@ class MetadataClient {
   LeaderChannel& leader_;
   Membership& membership_;
   CacheObserver* observer_ = nullptr;
+  SnapshotInodeTable snapshot_inodes_{
+      static_cast<uint64_t>(runtime_.get_wall_time_ns())};
 
   uint64_t next_sequence_ = 1;
   absl::btree_set<uint64_t> pending_sequences_;

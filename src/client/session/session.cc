@@ -1,6 +1,7 @@
 #include "client/session/session.h"
 
 #include "base/counter.h"
+#include "protocol/directory_snapshot.h"
 #include "protocol/key_query.h"
 #include "protocol/limits.h"
 
@@ -19,10 +20,14 @@ void Session::start(Delegate& delegate) {
   runtime_.spawn(run_closed_reporter());
 }
 
-void Session::reset() {
+void Session::drop_all_keys() {
   cache_.clear();
   if (external_cache_ != nullptr) external_cache_->recall_all();
   if (observer_ != nullptr) observer_->end_all_leases();
+}
+
+void Session::reset() {
+  drop_all_keys();
   id_ = 0;
   processed_sequence_ = 0;
   last_recall_sequence_ = 0;
@@ -176,6 +181,12 @@ void Session::store_prefetched_keys(
 }
 
 void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
+  if (key.name() == kSnapshotKeyName) {
+    // Only a deletion recalls it, and only from the members that have read it.
+    drop_all_keys();
+    metadata_.get_snapshot_inodes().remove_snapshot(key.inode_id());
+    return;
+  }
   cache_.erase(key);
   if (observer_ != nullptr && !key.name().empty()) {
     observer_->end_lease(InodeId{key.inode_id()}, key.name(), is_recall);

@@ -100,6 +100,7 @@ class Session : public Membership::Observer,
       google::protobuf::RepeatedPtrField<proto::PrefetchedKey> keys,
       RequestStart start);
   void drop_key(const proto::CacheKey& key, bool is_recall);
+  void drop_all_keys();
   Task<void> run();
   Task<void> run_closed_reporter();
   Task<Result<void>> open_session(Operation operation);

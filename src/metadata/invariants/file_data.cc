@@ -2,6 +2,7 @@
 
 #include <iterator>
 
+#include "metadata/directory_snapshots/saved_rows.h"
 #include "metadata/extent_map.h"
 #include "metadata/invariants/invariants.h"
 #include "metadata/truncation.h"
@@ -62,7 +63,10 @@ void check_file_data(const State& state, Violations& violations) {
 
   for (const auto& [address, extent] : state.extents.get_rows()) {
     const auto owners = get_extent_owners(state, address);
-    const uint64_t slice_count = std::distance(owners.begin(), owners.end());
+    const auto saved_owners = get_saved_extent_owners(state, address);
+    const uint64_t slice_count =
+        std::distance(owners.begin(), owners.end()) +
+        std::distance(saved_owners.begin(), saved_owners.end());
     if (violations.expect_true(
             extent.reference_count >= slice_count,
             "extent at address={} has reference_count={} for {} slices",

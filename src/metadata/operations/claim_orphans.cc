@@ -3,6 +3,7 @@
 
 #include "base/counter.h"
 #include "base/range_set.h"
+#include "metadata/extent_map.h"
 #include "metadata/operations/operations.h"
 #include "metadata/space.h"
 #include "protocol/extent_format.h"
@@ -47,11 +48,7 @@ Result<ArenaBounds> check_ranges(const Context& context,
 // Whether a slice references an extent that starts in the range, or an extent
 // contains `address` without starting there.
 bool is_referenced(const State& state, uint64_t address, uint64_t length) {
-  const auto owner = state.extent_owners.get_rows().lower_bound({address, {}});
-  if (owner != state.extent_owners.get_rows().end() &&
-      owner->first.extent_address < address + length) {
-    return true;
-  }
+  if (has_extent_owner(state, address, length)) return true;
   const auto next = state.extents.get_rows().lower_bound(address);
   if (next == state.extents.get_rows().begin()) return false;
   const auto& [start, extent] = *std::prev(next);

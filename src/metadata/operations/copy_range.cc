@@ -2,6 +2,8 @@
 #include <vector>
 
 #include "metadata/data_loss.h"
+#include "metadata/directory_snapshots/catalog.h"
+#include "metadata/directory_snapshots/view.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
@@ -53,6 +55,48 @@ Result<void> check_slice_density(const State& state, InodeId target_id,
       length, offset, slice_count);
 }
 
+Result<const InodeRow*> read_source(Context& context,
+                                    const proto::CopyRange& request) {
+  const InodeId source_id{request.source_id()};
+  const SnapshotId snapshot_id{request.source_snapshot_id()};
+  if (snapshot_id == SnapshotId{}) return read_regular_file(context, source_id);
+  context.effects.read_keys.push_back(make_snapshot_key(snapshot_id));
+  ASSIGN_OR_RETURN(const SnapshotView view,
+                   SnapshotView::open_view(context.state, snapshot_id));
+  ASSIGN_OR_RETURN(const InodeRow* source, view.find_inode(source_id));
+  if (S_ISREG(source->mode)) return source;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "inode_id={} is not a regular file", source_id);
+}
+
+// Returns the slices of a prefix of the source range that one command can copy.
+SlicePage list_source_slices(const State& state,
+                             const proto::CopyRange& request, uint64_t length) {
+  constexpr size_t kMaxSnapshotSliceCount = 1024;
+  const InodeId source_id{request.source_id()};
+  const uint64_t end = request.source_offset() + length;
+  if (request.source_snapshot_id() != 0) {
+    SlicePage page =
+        SnapshotView::open_view(state, SnapshotId{request.source_snapshot_id()})
+            .get_value()
+            .list_slices(source_id, request.source_offset(),
+                         kMaxSnapshotSliceCount);
+    std::erase_if(page.slices, [&](const FileSlice& slice) {
+      return slice.file_offset >= end;
+    });
+    page.end_offset = std::min(page.end_offset, end);
+    return page;
+  }
+  SlicePage page{list_visible_slices(state, source_id, request.source_offset(),
+                                     end, kMaxCommitSliceCount + 1),
+                 end};
+  if (page.slices.size() > kMaxCommitSliceCount) {
+    page.end_offset = page.slices.back().file_offset;
+    page.slices.pop_back();
+  }
+  return page;
+}
+
 // Requires length > 0. Returns the length that was copied.
 Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
                               uint64_t length) {
@@ -64,13 +108,9 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
   if (old_slices.size() > kMaxErasedSliceCount) {
     length = old_slices.back().file_offset - target_offset;
   }
-  std::vector<FileSlice> slices = list_visible_slices(
-      context.state, InodeId{request.source_id()}, source_offset,
-      source_offset + length, kMaxCommitSliceCount + 1);
-  if (slices.size() > kMaxCommitSliceCount) {
-    length = slices.back().file_offset - source_offset;
-    slices.pop_back();
-  }
+  const SlicePage page = list_source_slices(context.state, request, length);
+  const std::vector<FileSlice>& slices = page.slices;
+  length = page.end_offset - source_offset;
   if (context.rules_version >= 1) {
     RETURN_IF_ERROR(check_slice_density(context.state,
                                         InodeId{request.target_id()},
@@ -89,15 +129,17 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
                       length, *remaining_bytes);
   }
 
+  // A source in a snapshot can be the range that the target loses.
+  for (const FileSlice& slice : slices)
+    ++context.state.extents.edit_row(slice.row.extent_address).reference_count;
   finish_pending_hole(context, InodeId{request.target_id()});
-  // The source range is disjoint from the target range, so it keeps its extents
-  // referenced.
   FileEditor editor(context, InodeId{request.target_id()});
   editor.erase_range(target_offset, target_offset + length);
   for (const FileSlice& slice : slices) {
     FileSlice copy = slice.clip_to(source_offset, source_offset + length);
     copy.file_offset = copy.file_offset - source_offset + target_offset;
     editor.insert_slice(copy);
+    release_extent(context, slice.row.extent_address);
   }
   InodeRow& target = editor.get_inode();
   target.size = std::max(target.size, target_offset + length);
@@ -117,8 +159,7 @@ MutationOutcome apply_copy_range(Context& context,
                                  const proto::CopyRange& request) {
   const InodeId source_id{request.source_id()};
   const InodeId target_id{request.target_id()};
-  ASSIGN_OR_RETURN(const InodeRow* source,
-                   read_regular_file(context, source_id));
+  ASSIGN_OR_RETURN(const InodeRow* source, read_source(context, request));
   RETURN_IF_ERROR(read_regular_file(context, target_id));
   RETURN_IF_ERROR(
       check_lease_held(context, target_id, LeaseEpoch{request.lease_epoch()}));
@@ -127,7 +168,8 @@ MutationOutcome apply_copy_range(Context& context,
   const uint64_t length = std::min(
       request.length(), source->size - std::min(source->size, source_offset));
   RETURN_IF_ERROR(check_file_range(target_offset, length));
-  if (source_id == target_id && source_offset < target_offset + length &&
+  if (source_id == target_id && request.source_snapshot_id() == 0 &&
+      source_offset < target_offset + length &&
       target_offset < source_offset + length) {
     return make_error(ErrorCode::kInvalidArgument,
                       "source_offset={} and target_offset={} overlap with "

@@ -83,6 +83,8 @@ Result<void> apply_move_lun(Context& context, const proto::MoveLun& request);
 void apply_control_scrub(Context& context, const proto::ControlScrub& request);
 Result<proto::QuotaList> apply_set_quota(Context& context,
                                          const proto::SetQuota& request);
+Result<proto::DirectorySnapshotResponse> apply_directory_snapshot(
+    Context& context, const proto::DirectorySnapshotCommand& request);
 
 // Applied by a restore.
 Result<void> apply_begin_store_epoch(Context& context);

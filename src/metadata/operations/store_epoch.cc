@@ -35,9 +35,12 @@ Result<void> apply_begin_store_epoch(Context& context) {
   // The restored backup still names the blocks of every file.
   state.globals.event_summary.last_backup_index = context.log_index + 1;
   // A running mount can cache the pages of a later version, which is lost.
+  // Saving each inode for its snapshots would double the state.
+  auto observer = state.inodes.set_observer(nullptr);
   for (const InodeId inode_id : list_keys(state.inodes)) {
     state.inodes.edit_row(inode_id).data_version = context.log_index;
   }
+  state.inodes.set_observer(std::move(observer));
   for (const LunId lun_id : list_keys(state.luns)) {
     LunRow& lun = state.luns.edit_row(lun_id);
     lun.incarnation = 0;

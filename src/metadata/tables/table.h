@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <iterator>
 #include <optional>
 #include <string>
@@ -54,6 +55,8 @@ concept HasHeapSize = std::is_same_v<Value, std::string> ||
     requires(const Value& value) {
   value.name;
 };
+
+enum class RowChange { kUpdate, kErasure };
 
 // An ordered map with copy-on-write snapshots. An insertion or erasure
 // invalidates every pointer and iterator into the table. A mutable pointer must
@@ -141,6 +144,14 @@ class Table {
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
 
+  // Is called before each edit_row(), put_row() and erase_row(). It may read
+  // this table, and change others.
+  using Observer = std::function<void(const Key&, RowChange)>;
+  // Returns the previous one. Either can be null.
+  Observer set_observer(Observer observer) {
+    return std::exchange(observer_, std::move(observer));
+  }
+
   const Map& get_rows() const { return rows_; }
   // An estimate that depends only on the rows, with pages that are 2/3 full.
   uint64_t get_memory_size() const {
@@ -160,6 +171,7 @@ class Table {
     return *row;
   }
   Row& edit_row(const Key& key) {
+    if (observer_) observer_(key, RowChange::kUpdate);
     save_row(key);
     Row* row = rows_.find_row(key);
     CHECK(row != nullptr);
@@ -168,6 +180,7 @@ class Table {
 
   // Inserts or replaces.
   Row& put_row(Key key, Row row) {
+    if (observer_) observer_(key, RowChange::kUpdate);
     save_row(key);
     subtract_heap_size(key);
     add_heap_size(key, row);
@@ -200,6 +213,7 @@ class Table {
 
   // Returns whether `key` was present.
   bool erase_row(Key key) {
+    if (observer_) observer_(key, RowChange::kErasure);
     save_row(key);
     for (Cursor* cursor : cursors_) cursor->drop_key_if_new(key);
     subtract_heap_size(key);
@@ -238,6 +252,7 @@ class Table {
 
   Map rows_;
   uint64_t heap_size_ = 0;
+  Observer observer_;
   mutable std::vector<Cursor*> cursors_;
 };
 

@@ -106,6 +106,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_maintenance(term, request.maintenance());
     case Request::kQuota:
       return serve_quota_request(term, request.quota());
+    case Request::kDirectorySnapshot:
+      return serve_directory_snapshot(term, request.directory_snapshot());
     case Request::kListEvents:
       return serve_list_events(term, request.list_events());
     case Request::kRecordBackup:

@@ -93,6 +93,10 @@ Task<void> run_witness_updates(std::shared_ptr<LeaderTerm> term);
 Task<Response> serve_quota_request(LeaderTerm& term,
                                    const proto::QuotaRequest& request);
 
+// Administrators: snapshot_requests.cc.
+Task<Response> serve_directory_snapshot(
+    LeaderTerm& term, const proto::DirectorySnapshotRequest& request);
+
 // Administrators and scrubbers: scrub_requests.cc.
 
 Task<Response> serve_scrub_request(LeaderTerm& term,

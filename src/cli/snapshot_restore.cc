@@ -1,0 +1,229 @@
+#include "cli/snapshot_restore.h"
+
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "cli/cluster_report.h"
+#include "cli/key_file.h"
+#include "cli/volume_path.h"
+#include "client/tree_restore.h"
+#include "protocol/directory_snapshot.h"
+
+namespace arenafs {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kProgressInterval = 1s;
+
+using MemberTask = std::function<Task<Result<void>>(Runtime&, Client&)>;
+
+// A join fences a live member of the same name.
+Result<std::string> choose_member_name(AdminClient& client) {
+  ASSIGN_OR_RETURN(const proto::ClusterStatus status,
+                   fetch_cluster_status(client));
+  for (int index = 0;; ++index) {
+    std::string name = fmt::format("restore-{}", index);
+    const auto member =
+        std::ranges::find(status.members(), name, &proto::MemberStatus::name);
+    if (member == status.members().end() ||
+        member->state() == proto::MemberStatus::LEFT ||
+        member->state() == proto::MemberStatus::FENCED)
+      return name;
+  }
+}
+
+Task<Result<void>> run_membership(Runtime& runtime, Client& member,
+                                  const MemberTask& task) {
+  CO_RETURN_IF_ERROR(
+      co_await member.wait_until_live(member.get_operation_deadline()));
+  const Result<void> result = co_await task(runtime, member);
+  const Result<void> left = co_await member.leave();
+  co_return result.has_error() ? result : left;
+}
+
+Result<void> run_as_member(AdminClient& client, const MemberTask& task) {
+  const Config& config = client.get_config();
+  ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
+  ASSIGN_OR_RETURN(const std::string name, choose_member_name(client));
+  spdlog::set_level(std::max(spdlog::get_level(), spdlog::level::warn));
+  SystemRuntime runtime;
+  Client member(
+      runtime, config,
+      derive_credentials(cluster_key, config.volume_id, {Role::kMount, name}));
+  return runtime.run(run_membership(runtime, member, task));
+}
+
+Task<Result<void>> restore_with_progress(Runtime& runtime, Client& member,
+                                         TreeRestoreRequest request) {
+  request.report_progress =
+      [&runtime, path_count = request.paths.size(),
+       report_time = runtime.get_time()](uint64_t finished_count) mutable {
+        if (runtime.get_time() < report_time + kProgressInterval) return;
+        report_time = runtime.get_time();
+        fmt::print(stderr, "{} of {} paths\n", finished_count, path_count);
+      };
+  return restore_tree(runtime, member, std::move(request));
+}
+
+Result<std::string> normalize_subpath(const std::string& subpath) {
+  std::string normal =
+      (fs::path(subpath) / "").lexically_normal().parent_path();
+  if (normal.starts_with('/') || normal == ".." || normal.starts_with("../") ||
+      fs::path(subpath).lexically_normal() == "..") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--only {} must be relative to PATH, and inside it",
+                      format_json(subpath));
+  }
+  return normal == "." ? "" : normal;
+}
+
+// Returns a directory of the snapshot.
+Task<Result<InodeId>> find_source(Client& member,
+                                  const proto::DirectorySnapshot& snapshot,
+                                  std::string subpath) {
+  fs::path path = fs::path(kSnapshotListName) / snapshot.name();
+  if (!subpath.empty()) path /= subpath;
+  CO_ASSIGN_OR_RETURN(
+      const InodeId inode_id,
+      co_await resolve_tree_path(member, InodeId{snapshot.root_id()}, path));
+  if (inode_id != InodeId{}) {
+    CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                        co_await member.get_attributes(inode_id));
+    if (S_ISDIR(attributes.mode()) && attributes.snapshot_id() == snapshot.id())
+      co_return inode_id;
+  }
+  co_return make_error(ErrorCode::kNotFound, "{} has no directory {}",
+                       format_json(snapshot.path()),
+                       format_json(path.string()));
+}
+
+// Returns the changes at and below `subpath`, and its missing ancestors.
+Result<std::vector<std::string>> select_paths(
+    const metadata::PathChanges& changes, const std::string& subpath) {
+  if (changes.contains(subpath) && !changes.at(subpath).has_new_attributes()) {
+    return make_error(ErrorCode::kNotFound, "the snapshot has no {}",
+                      format_json(subpath));
+  }
+  std::vector<std::string> paths;
+  for (const auto& [path, change] : changes) {
+    if (subpath.empty() || path == subpath || path.starts_with(subpath + "/") ||
+        (changes.contains(subpath) && subpath.starts_with(path + "/") &&
+         !S_ISDIR(change.old_attributes().mode()))) {
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
+Task<Result<void>> run_restore(const proto::DirectorySnapshot& snapshot,
+                               std::vector<std::string> paths, Runtime& runtime,
+                               Client& member) {
+  TreeRestoreRequest request{.target_id = InodeId{snapshot.root_id()},
+                             .paths = std::move(paths)};
+  CO_ASSIGN_OR_RETURN(request.source_id,
+                      co_await find_source(member, snapshot, ""));
+  co_return co_await restore_with_progress(runtime, member, std::move(request));
+}
+
+// `rename` names the target. Its source is the directory in which the clone
+// grows.
+Task<Result<void>> run_clone(const proto::DirectorySnapshot& snapshot,
+                             const std::string& subpath,
+                             const proto::Rename& rename,
+                             RestoreSummary& summary, Runtime& runtime,
+                             Client& member) {
+  CO_ASSIGN_OR_RETURN(
+      const InodeId existing_id,
+      co_await member.resolve_name(InodeId{rename.target_parent_id()},
+                                   rename.target_name()));
+  if (existing_id != InodeId{})
+    co_return make_error(ErrorCode::kAlreadyExists, "the target {} exists",
+                         format_json(rename.target_name()));
+  TreeRestoreRequest request{.is_target_visible = false};
+  CO_ASSIGN_OR_RETURN(request.source_id,
+                      co_await find_source(member, snapshot, subpath));
+  CO_ASSIGN_OR_RETURN(request.paths,
+                      co_await list_tree(member, request.source_id));
+  summary.path_count = request.paths.size();
+  proto::Create create;
+  create.set_parent_id(rename.source_parent_id());
+  create.set_name(rename.source_name());
+  create.set_mode(S_IFDIR | S_IRWXU);
+  CO_ASSIGN_OR_RETURN(const proto::Attributes target,
+                      co_await member.create_node(create));
+  request.target_id = InodeId{target.inode_id()};
+  Result<void> result =
+      co_await restore_with_progress(runtime, member, std::move(request));
+  if (!result.has_error()) result = co_await member.rename_entry(rename);
+  if (!result.has_error()) co_return {};
+  co_return make_error(result.get_error().code,
+                       "{}. Delete the incomplete clone {} beside the target",
+                       result.get_error().message, rename.source_name());
+}
+
+}  // namespace
+
+Result<RestoreSummary> restore_snapshot(AdminClient& client,
+                                        const SnapshotDirectory& directory,
+                                        const std::string& name,
+                                        const std::string& subpath) {
+  ASSIGN_OR_RETURN(const proto::DirectorySnapshot snapshot,
+                   directory.find_snapshot(name));
+  ASSIGN_OR_RETURN(const std::string selected_path, normalize_subpath(subpath));
+  ASSIGN_OR_RETURN(
+      const proto::DirectorySnapshot undo,
+      create_snapshot(client, directory,
+                      absl::FormatTime("before-restore-%Y%m%dT%H%M%E3SZ",
+                                       absl::Now(), absl::UTCTimeZone())));
+  const Result<metadata::PathChanges> changes =
+      fetch_changes(client, undo.id(), snapshot.id());
+  const Result<std::vector<std::string>> paths =
+      changes.has_error() ? changes.get_error()
+                          : select_paths(changes.get_value(), selected_path);
+  if (paths.has_error() || paths.get_value().empty()) {
+    RETURN_IF_ERROR(delete_snapshot(client, undo.id()));
+    RETURN_IF_ERROR(paths);
+    return RestoreSummary();
+  }
+  const Result<void> result = run_as_member(
+      client, std::bind_front(run_restore, snapshot, paths.get_value()));
+  if (!result.has_error())
+    return RestoreSummary{paths.get_value().size(), undo.name()};
+  return make_error(result.get_error().code,
+                    "the restore is incomplete, and can be repeated: {}. The "
+                    "snapshot {} has the earlier contents",
+                    result.get_error().message, undo.name());
+}
+
+Result<RestoreSummary> clone_snapshot(AdminClient& client,
+                                      const SnapshotDirectory& directory,
+                                      const std::string& name,
+                                      const std::string& subpath,
+                                      const std::string& target_path) {
+  ASSIGN_OR_RETURN(const proto::DirectorySnapshot snapshot,
+                   directory.find_snapshot(name));
+  ASSIGN_OR_RETURN(const std::string selected_path, normalize_subpath(subpath));
+  const fs::path target = (fs::path(target_path) / "").parent_path();
+  ASSIGN_OR_RETURN(
+      const proto::InodeInfo parent,
+      inspect_path(
+          client, target.has_parent_path() ? target.parent_path() / "" : "./"));
+  proto::Rename rename;
+  rename.set_source_parent_id(parent.attributes().inode_id());
+  rename.set_source_name(
+      fmt::format(".arenafs-clone-{:016x}", client.get_runtime().get_random()));
+  rename.set_target_parent_id(parent.attributes().inode_id());
+  rename.set_target_name(target.filename());
+  rename.set_no_replace(true);
+  RestoreSummary summary;
+  RETURN_IF_ERROR(
+      run_as_member(client, std::bind_front(run_clone, snapshot, selected_path,
+                                            rename, std::ref(summary))));
+  return summary;
+}
+
+}  // namespace arenafs

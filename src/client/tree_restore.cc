@@ -1,0 +1,400 @@
+#include "client/tree_restore.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+
+#include "base/units.h"
+#include "runtime/synchronization.h"
+
+namespace arenafs {
+namespace {
+
+constexpr size_t kWorkerCount = 64;
+
+// Errors that the next path would get too.
+bool is_fatal(const Error& error) {
+  return error.code == ErrorCode::kTimeout ||
+         error.code == ErrorCode::kFenced ||
+         error.code == ErrorCode::kSuspended;
+}
+
+// Returns attributes without an inode for an absent name.
+Task<Result<proto::Attributes>> find_attributes(Client& client,
+                                                InodeId parent_id,
+                                                std::string name) {
+  if (parent_id == InodeId{}) co_return proto::Attributes();
+  Result<proto::Attributes> found =
+      co_await client.look_up(parent_id, std::move(name));
+  if (found.has_error(ErrorCode::kNotFound) ||
+      found.has_error(ErrorCode::kNotDirectory))
+    co_return proto::Attributes();
+  co_return std::move(found);
+}
+
+Task<Result<void>> copy_data(Client& client, FileHandle* source,
+                             FileHandle* target, uint64_t size) {
+  for (uint64_t offset = 0; offset < size;) {
+    const Result<uint64_t> shared = co_await client.copy_range(
+        source, offset, target, offset, size - offset);
+    if (!shared.has_error(ErrorCode::kNotSupported)) {
+      if (shared.has_error()) co_return shared.get_error();
+      offset += shared.get_value();
+      continue;
+    }
+    // The store refuses to share very short slices.
+    CO_ASSIGN_OR_RETURN(const BufferList buffers,
+                        co_await client.read(source, offset, kMiB));
+    for (const Buffer& buffer : buffers) {
+      CO_RETURN_IF_ERROR(co_await client.write(target, offset, buffer));
+      offset += buffer.size();
+    }
+  }
+  co_return {};
+}
+
+// Also removes the ACLs that the target has inherited.
+Task<Result<void>> copy_extended_attributes(Client& client, InodeId source_id,
+                                            const proto::Attributes& target) {
+  std::map<std::string, proto::SetExtendedAttribute> updates;
+  if (target.has_extended_attributes()) {
+    CO_ASSIGN_OR_RETURN(
+        const auto existing,
+        co_await client.get_extended_attributes(InodeId{target.inode_id()}));
+    for (const proto::ExtendedAttribute& attribute : existing)
+      updates.try_emplace(attribute.name());
+  }
+  CO_ASSIGN_OR_RETURN(const auto expected,
+                      co_await client.get_extended_attributes(source_id));
+  for (const proto::ExtendedAttribute& attribute : expected)
+    updates[attribute.name()].set_value(attribute.value());
+  for (auto& [name, update] : updates) {
+    update.set_inode_id(target.inode_id());
+    update.set_name(name);
+    CO_RETURN_IF_ERROR(co_await client.set_extended_attribute(update));
+  }
+  co_return {};
+}
+
+Task<Result<void>> copy_attributes(Client& client,
+                                   const proto::Attributes& source,
+                                   const proto::Attributes& target) {
+  proto::SetAttributes update;
+  update.set_inode_id(target.inode_id());
+  // First, because a new owner removes the file's capabilities.
+  if (source.uid() != target.uid() || source.gid() != target.gid()) {
+    proto::SetAttributes owner = update;
+    owner.set_uid(source.uid());
+    owner.set_gid(source.gid());
+    CO_RETURN_IF_ERROR(co_await client.set_attributes(owner, nullptr));
+  }
+  CO_RETURN_IF_ERROR(co_await copy_extended_attributes(
+      client, InodeId{source.inode_id()}, target));
+  if (!S_ISLNK(source.mode())) update.set_mode(source.mode() & ALLPERMS);
+  *update.mutable_access_time()->mutable_value() = source.access_time();
+  *update.mutable_modification_time()->mutable_value() =
+      source.modification_time();
+  CO_RETURN_IF_ERROR(co_await client.set_attributes(update, nullptr));
+  co_return {};
+}
+
+// Only the owner has access until copy_attributes(). A directory stays empty.
+Task<Result<proto::Attributes>> create_copy(Client& client,
+                                            const proto::Attributes& source,
+                                            InodeId parent_id,
+                                            std::string name) {
+  const InodeId source_id{source.inode_id()};
+  proto::Create create;
+  create.set_parent_id(to_integer(parent_id));
+  create.set_name(std::move(name));
+  create.set_mode(source.mode() & (S_IFMT | S_IRWXU));
+  create.set_uid(source.uid());
+  create.set_gid(source.gid());
+  create.set_device_number(source.device_number());
+  if (S_ISLNK(source.mode())) {
+    CO_ASSIGN_OR_RETURN(*create.mutable_symlink_target(),
+                        co_await client.read_symlink(source_id));
+  }
+  if (!S_ISREG(source.mode()) || source.size() == 0)
+    co_return co_await client.create_node(create);
+  CO_ASSIGN_OR_RETURN(const OpenedFile input,
+                      co_await client.open_file(source_id, {}));
+  const Result<OpenedFile> output =
+      co_await client.create_file(create, {.is_writable = true});
+  Result<void> copied;
+  if (!output.has_error()) {
+    copied = co_await copy_data(client, input.handle, output.get_value().handle,
+                                source.size());
+    const Result<void> closed =
+        co_await client.close_file(output.get_value().handle);
+    if (!copied.has_error()) copied = closed;
+  }
+  CO_RETURN_IF_ERROR(co_await client.close_file(input.handle));
+  if (output.has_error()) co_return output.get_error();
+  CO_RETURN_IF_ERROR(copied);
+  co_return output.get_value().attributes;
+}
+
+// One path in both trees.
+struct Location {
+  InodeId target_parent_id{};
+  std::string name;
+  // Without an inode if the path is absent.
+  proto::Attributes source;
+  proto::Attributes target;
+};
+
+class TreeRestorer {
+ public:
+  TreeRestorer(Runtime& runtime, Client& client, TreeRestoreRequest request)
+      : runtime_(runtime),
+        client_(client),
+        request_(std::move(request)),
+        worker_finished_(runtime) {}
+
+  // The paths of one depth are independent of each other.
+  Task<Result<void>> restore_paths() {
+    std::map<size_t, std::vector<std::string>> levels;
+    for (std::string& path : request_.paths) {
+      levels[path.empty() ? 0 : 1 + std::ranges::count(path, '/')].push_back(
+          std::move(path));
+    }
+    for (auto level = levels.rbegin();
+         request_.is_target_visible && level != levels.rend(); ++level) {
+      co_await run_step(&TreeRestorer::remove_path, level->second);
+    }
+    for (const auto& [depth, paths] : levels)
+      co_await run_step(&TreeRestorer::create_path, paths);
+    co_await run_step(&TreeRestorer::link_path, further_link_paths_);
+    co_await run_step(&TreeRestorer::finish_directory, directory_paths_);
+    if (!error_) co_return {};
+    co_return make_error(error_->code, "{} ({} failed in all)", error_->message,
+                         error_count_);
+  }
+
+ private:
+  using Step = Task<Result<void>> (TreeRestorer::*)(const std::string&,
+                                                    const Location&);
+
+  Task<void> run_step(Step step, const std::vector<std::string>& paths) {
+    next_index_ = 0;
+    worker_count_ = std::min(kWorkerCount, paths.size());
+    for (size_t count = worker_count_; count > 0; --count)
+      runtime_.spawn(run_worker(step, paths));
+    while (worker_count_ > 0) co_await worker_finished_.wait();
+  }
+
+  Task<void> run_worker(Step step, const std::vector<std::string>& paths) {
+    while (next_index_ < paths.size() && !is_aborted_) {
+      const std::string& path = paths[next_index_++];
+      const Result<Location> location = co_await locate_path(path);
+      Result<void> result;
+      if (location.has_error()) {
+        result = location.get_error();
+      } else {
+        result = co_await (this->*step)(path, location.get_value());
+      }
+      if (step == &TreeRestorer::create_path && request_.report_progress)
+        request_.report_progress(++finished_count_);
+      if (!result.has_error()) continue;
+      ++error_count_;
+      is_aborted_ |= is_fatal(result.get_error());
+      if (!error_)
+        error_ = make_error(result.get_error().code, "./{}: {}", path,
+                            result.get_error().message);
+    }
+    --worker_count_;
+    worker_finished_.notify_all();
+  }
+
+  Task<Result<Location>> locate_path(const std::string& path) {
+    Location location;
+    if (path.empty()) {
+      CO_ASSIGN_OR_RETURN(location.source,
+                          co_await client_.get_attributes(request_.source_id));
+      CO_ASSIGN_OR_RETURN(location.target,
+                          co_await client_.get_attributes(request_.target_id));
+      co_return location;
+    }
+    const std::string parent_path = std::filesystem::path(path).parent_path();
+    location.name = std::filesystem::path(path).filename();
+    CO_ASSIGN_OR_RETURN(
+        const InodeId source_parent_id,
+        co_await resolve_tree_path(client_, request_.source_id, parent_path));
+    CO_ASSIGN_OR_RETURN(
+        location.target_parent_id,
+        co_await resolve_tree_path(client_, request_.target_id, parent_path));
+    CO_ASSIGN_OR_RETURN(
+        location.source,
+        co_await find_attributes(client_, source_parent_id, location.name));
+    CO_ASSIGN_OR_RETURN(location.target,
+                        co_await find_attributes(
+                            client_, location.target_parent_id, location.name));
+    co_return location;
+  }
+
+  Task<Result<void>> remove_name(InodeId parent_id, std::string name,
+                                 bool is_directory) {
+    proto::Remove request;
+    request.set_parent_id(to_integer(parent_id));
+    request.set_name(std::move(name));
+    request.set_is_directory(is_directory);
+    return client_.remove_entry(std::move(request));
+  }
+
+  // Leaves what a rename can replace, and a directory that stays one.
+  Task<Result<void>> remove_path(const std::string& /*path*/,
+                                 const Location& location) {
+    const bool is_directory = S_ISDIR(location.target.mode());
+    if (location.target.inode_id() == 0 ||
+        (location.source.inode_id() != 0 &&
+         S_ISDIR(location.source.mode()) == is_directory))
+      co_return {};
+    co_return co_await remove_name(location.target_parent_id, location.name,
+                                   is_directory);
+  }
+
+  std::string choose_first_name(const Location& location) {
+    return request_.is_target_visible
+               ? fmt::format(".arenafs-restore-{:016x}", runtime_.get_random())
+               : location.name;
+  }
+
+  // Renames `first_name` into place, or removes it if `result` is an error.
+  Task<Result<void>> publish_name(const Location& location,
+                                  std::string first_name, Result<void> result) {
+    if (first_name == location.name) co_return result;
+    if (!result.has_error()) {
+      proto::Rename rename;
+      rename.set_source_parent_id(to_integer(location.target_parent_id));
+      rename.set_target_parent_id(to_integer(location.target_parent_id));
+      rename.set_source_name(first_name);
+      rename.set_target_name(location.name);
+      result = co_await client_.rename_entry(rename);
+    }
+    if (result.has_error())
+      std::ignore = co_await remove_name(location.target_parent_id, first_name,
+                                         /*is_directory=*/false);
+    co_return result;
+  }
+
+  Task<Result<void>> create_file(const Location& location, std::string name) {
+    CO_ASSIGN_OR_RETURN(
+        const proto::Attributes copy,
+        co_await create_copy(client_, location.source,
+                             location.target_parent_id, std::move(name)));
+    CO_RETURN_IF_ERROR(
+        co_await copy_attributes(client_, location.source, copy));
+    if (location.source.link_count() > 1)
+      copy_ids_[location.source.inode_id()] = copy.inode_id();
+    co_return {};
+  }
+
+  Task<Result<void>> create_path(const std::string& path,
+                                 const Location& location) {
+    const proto::Attributes& source = location.source;
+    if (source.inode_id() == 0) co_return {};
+    if (S_ISDIR(source.mode())) {
+      if (!S_ISDIR(location.target.mode())) {
+        CO_RETURN_IF_ERROR(co_await create_copy(
+            client_, source, location.target_parent_id, location.name));
+      }
+      directory_paths_.push_back(path);
+      co_return {};
+    }
+    if (source.link_count() > 1 &&
+        !copy_ids_.try_emplace(source.inode_id()).second) {
+      further_link_paths_.push_back(path);
+      co_return {};
+    }
+    const std::string first_name = choose_first_name(location);
+    const Result<void> created = co_await create_file(location, first_name);
+    co_return co_await publish_name(location, first_name, created);
+  }
+
+  Task<Result<void>> link_path(const std::string& /*path*/,
+                               const Location& location) {
+    proto::Link link;
+    link.set_inode_id(copy_ids_.at(location.source.inode_id()));
+    link.set_parent_id(to_integer(location.target_parent_id));
+    link.set_name(choose_first_name(location));
+    CO_RETURN_IF_ERROR(co_await client_.create_link(link));
+    co_return co_await publish_name(location, link.name(), {});
+  }
+
+  // Last, because each new entry changes the times of its directory.
+  Task<Result<void>> finish_directory(const std::string& /*path*/,
+                                      const Location& location) {
+    if (!S_ISDIR(location.target.mode()))
+      co_return make_error(ErrorCode::kNotDirectory,
+                           "it was replaced during the restore");
+    co_return co_await copy_attributes(client_, location.source,
+                                       location.target);
+  }
+
+  Runtime& runtime_;
+  Client& client_;
+  TreeRestoreRequest request_;
+  std::vector<std::string> directory_paths_;
+  std::vector<std::string> further_link_paths_;
+  // For each source with several links. Zero until its copy is complete.
+  absl::flat_hash_map<uint64_t, uint64_t> copy_ids_;
+  size_t next_index_ = 0;
+  size_t worker_count_ = 0;
+  Condition worker_finished_;
+  uint64_t finished_count_ = 0;
+  uint64_t error_count_ = 0;
+  std::optional<Error> error_;
+  bool is_aborted_ = false;
+};
+
+}  // namespace
+
+Task<Result<std::vector<std::string>>> list_tree(Client& client,
+                                                 InodeId directory_id) {
+  std::vector<std::string> paths{""};
+  std::vector<std::pair<std::filesystem::path, InodeId>> pending{
+      {"", directory_id}};
+  while (!pending.empty()) {
+    const auto directory = std::move(pending.back());
+    pending.pop_back();
+    for (uint64_t cookie = 0;;) {
+      CO_ASSIGN_OR_RETURN(
+          const DirectoryPage page,
+          co_await client.list_directory(directory.second, cookie));
+      if (page.entries.empty()) break;
+      cookie = page.entries.back().cookie();
+      for (const proto::DirectoryEntry& entry : page.entries) {
+        paths.push_back(directory.first / entry.name());
+        if (S_ISDIR(entry.mode()))
+          pending.emplace_back(paths.back(), InodeId{entry.inode_id()});
+      }
+    }
+  }
+  co_return std::move(paths);
+}
+
+Task<Result<InodeId>> resolve_tree_path(Client& client, InodeId directory_id,
+                                        std::string path) {
+  const std::filesystem::path names(path);
+  for (const std::filesystem::path& name : names) {
+    const Result<InodeId> child_id =
+        co_await client.resolve_name(directory_id, name);
+    if (child_id.has_error(ErrorCode::kNotDirectory)) co_return InodeId{};
+    if (child_id.has_error() || child_id.get_value() == InodeId{})
+      co_return child_id;
+    directory_id = child_id.get_value();
+  }
+  co_return directory_id;
+}
+
+Task<Result<void>> restore_tree(Runtime& runtime, Client& client,
+                                TreeRestoreRequest request) {
+  TreeRestorer restorer(runtime, client, std::move(request));
+  co_return co_await restorer.restore_paths();
+}
+
+}  // namespace arenafs

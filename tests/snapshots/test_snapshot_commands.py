@@ -1,0 +1,98 @@
+"""Diffs, restores, clones and schedules."""
+
+import os
+import subprocess
+
+from harness import expect_failure, wait_until
+from shot_trees import change_show, copy_tree, create_show
+
+
+def prepare_snapshots(cluster):
+    """Returns the changed show, which has the snapshots "old" and "new"."""
+    show = cluster.get_mount_path(0) / "show"
+    create_show(show)
+    cluster.run_command("snapshot", "create", show, "old")
+    change_show(show)
+    cluster.run_command("snapshot", "create", show, "new")
+    return show
+
+
+def test_diff_lists_changes_for_people_and_for_rsync(cluster, scratch_directory):
+    show = prepare_snapshots(cluster)
+    old, new = (copy_tree(show / ".snapshots" / name) for name in ("old", "new"))
+    changes = cluster.run_json_command("snapshot", "diff", show, "old", "new")
+    assert {change["path"]: change["change"] for change in changes} == {
+        path: "added" if path not in old else "modified" if path in new else "removed"
+        for path in old | new if old.get(path) != new.get(path)}
+    assert 'added     "shot4/empty/"' in cluster.run_command(
+        "snapshot", "diff", show, "old", "new").stdout.splitlines()
+
+    mirror = scratch_directory / "mirror"
+    paths = cluster.run_command("snapshot", "diff", show, "old", "new", "--files-from").stdout
+    subprocess.run(["rsync", "-aAX", "--from0", "--files-from=-", show / ".snapshots/new", mirror],
+                   input=paths, text=True, check=True)
+    assert copy_tree(mirror).keys() == new.keys()
+    assert (mirror / "shot2/scene").read_bytes() == (show / "shot2/scene").read_bytes()
+
+
+def test_restore_copies_no_data_and_can_be_undone(cluster):
+    show = prepare_snapshots(cluster)
+    other_show = cluster.get_mount_path(1) / "show"
+    old, new = copy_tree(show / ".snapshots/old"), copy_tree(other_show)
+    free_bytes = cluster.get_status()["free_bytes"]
+    report = cluster.run_json_command("snapshot", "restore", show, "old")
+    assert copy_tree(other_show) == old
+    assert cluster.get_status()["free_bytes"] == free_bytes
+    cluster.run_command("snapshot", "restore", show, report["undo_snapshot"])
+    assert copy_tree(other_show) == new
+    cluster.assert_clean_fsck()
+
+
+def test_restore_of_one_shot_keeps_the_others(cluster):
+    show = prepare_snapshots(cluster)
+    other_shot = copy_tree(show / "shot2")
+    cluster.run_command("snapshot", "restore", show, "old", "--only", "shot1/render/2.exr")
+    assert os.listdir(show / "shot1/render") == ["2.exr"]
+    cluster.run_command("snapshot", "restore", show, "old", "--only", "./shot1/")
+    assert copy_tree(show / "shot1") == copy_tree(show / ".snapshots/old/shot1")
+    assert copy_tree(show / "shot2") == other_shot
+    for subpath, message in (("shot4", 'the snapshot has no "shot4"'), ("a/../..", "inside it")):
+        expect_failure("snapshot", "restore", show, "old", "--only", subpath, "--config",
+                       cluster.config_path, message=message)
+    assert len(os.listdir(show / ".snapshots")) == 4
+
+
+def test_clone_is_writable_and_obeys_quotas(cluster):
+    show = prepare_snapshots(cluster)
+    expected = copy_tree(show / ".snapshots/old")
+    free_bytes = cluster.get_status()["free_bytes"]
+    cluster.run_command("snapshot", "clone", show, "old", "/clone")
+    cluster.run_command("snapshot", "clone", show, "old", show / "shot1", "--only", "shot1")
+    assert cluster.get_status()["free_bytes"] == free_bytes
+    assert copy_tree(show.parent / "clone") == expected
+    assert copy_tree(show / "shot1") == copy_tree(show / ".snapshots/old/shot1")
+    change_show(show.parent / "clone")
+    assert copy_tree(show / ".snapshots/old") == expected
+
+    cluster.run_command("quota", "set", "/clone", "--bytes", "2MB")
+    for target, message in (("/clone", "exists"), ("/clone/second", "quota")):
+        expect_failure("snapshot", "clone", show, "old", target, "--config", cluster.config_path,
+                       message=message)
+    assert not (show.parent / "clone/second").exists()
+
+
+def test_schedule_continues_under_a_new_leader(cluster):
+    def list_names():
+        report = cluster.run_json_command("snapshot", "list", "/")
+        assert len(report["snapshots"]) <= 2
+        return {snapshot["name"] for snapshot in report["snapshots"]}
+
+    report = cluster.run_json_command("snapshot", "schedule", "/", "--every", "1s", "--keep", 2)
+    assert report["schedules"] == [{"path": "/", "period_seconds": 1, "keep_count": 2}]
+    wait_until(lambda: len(list_names()) == 2, "two snapshots exist")
+    cluster.kill(cluster.get_leader())
+    cluster.get_leader()
+    earlier_names = list_names()
+    wait_until(lambda: not list_names() & earlier_names, "both snapshots were replaced")
+    report = cluster.run_json_command("snapshot", "schedule", "/", "--every", "1s", "--keep", 0)
+    assert not report["schedules"] and len(report["snapshots"]) == 2

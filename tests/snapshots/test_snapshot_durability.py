@@ -1,0 +1,76 @@
+"""Snapshots under crashes, restores of the store, repair and damage."""
+
+import errno
+import shutil
+
+import pytest
+from harness import wait_until
+from shot_trees import MIB, change_show, copy_tree, create_show
+from stored_files import StoredFiles
+
+
+def prepare_snapshot(cluster):
+    """Returns the copy of /show/.snapshots/a, whose data mostly lacks other references."""
+    show = cluster.get_mount_path(0) / "show"
+    create_show(show)
+    expected = copy_tree(show)
+    cluster.run_command("snapshot", "create", show, "a")
+    change_show(show)
+    wait_until(lambda: cluster.get_status()["snapshot_bytes"] > 3 * MIB, "the files were reclaimed")
+    return expected
+
+
+def copy_snapshot(cluster):
+    return copy_tree(cluster.get_mount_path(1) / "show/.snapshots/a")
+
+
+def test_repair_and_reuse_keep_blocks_of_snapshot(cluster):
+    expected = prepare_snapshot(cluster)
+    # The repair skips arenas that have a grant.
+    cluster.stop()
+    cluster.start()
+    assert cluster.run_pass() == []
+    assert cluster.get_scrub_status()["reclaimed_bytes"] < MIB
+    with pytest.raises(OSError) as error, open(cluster.get_mount_path(0) / "filler", "wb") as file:
+        while True:
+            file.write(b"x" * MIB)
+    assert error.value.errno == errno.ENOSPC
+    assert copy_snapshot(cluster) == expected
+    cluster.assert_clean_fsck()
+
+
+def test_snapshot_survives_crash_of_everything(cluster):
+    expected = prepare_snapshot(cluster)
+    cluster.kill(*filter(cluster.is_running, cluster.get_names()))
+    cluster.start()
+    assert copy_snapshot(cluster) == expected
+
+
+def test_snapshot_survives_restore_and_catch_up(cluster):
+    expected = prepare_snapshot(cluster)
+    path = cluster.create_backup()
+    cluster.destroy_store()
+    cluster.restore_backup(path, name="metadata-1")
+    cluster.adopt_and_start()
+    assert copy_snapshot(cluster) == expected
+
+    # The other replicas have only what they have received as a checkpoint.
+    cluster.run_command("wait-healthy")
+    cluster.kill("metadata-1")
+    shutil.rmtree(cluster.directory / "metadata-1")
+    cluster.get_leader()
+    assert copy_snapshot(cluster) == expected
+    cluster.assert_clean_fsck()
+
+
+def test_scrubber_names_damaged_file_in_snapshot(cluster):
+    files = StoredFiles(cluster, {"/shot/frame": MIB})
+    cluster.run_command("snapshot", "create", "/shot", "a")
+    files.get_local_path("/shot/frame").unlink()
+    wait_until(lambda: cluster.get_status()["snapshot_bytes"] >= MIB, "the file was reclaimed")
+    extent = files.extents[0]
+    files.flip_bit(extent.lun_index, extent.lun_offset)
+    assert [(finding["path"], finding["offset"]) for finding in cluster.run_pass()] == [
+        ("/shot/.snapshots/a/frame", 0)]
+    cluster.run_command("snapshot", "delete", "/shot", "a")
+    assert cluster.get_findings() == []
