@@ -161,7 +161,9 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
   Progress& progress = *progress_;
   proto::StateChunk parsed;
   if (chunk.size() > std::numeric_limits<int>::max() ||
-      !parsed.ParseFromArray(chunk.data(), static_cast<int>(chunk.size()))) {
+      !parsed.ParseFromArray(chunk.data(), static_cast<int>(chunk.size())) ||
+      // No release wrote this version, so the chunk is damaged.
+      parsed.version() == 0) {
     return make_failing_installer(make_error(
         ErrorCode::kChecksumMismatch,
         "snapshot chunk of length={} cannot be parsed", chunk.size()));
