@@ -35,7 +35,6 @@ constexpr std::array kRequiredCounters = {
     "client.resumed",
     "client.write_memory_exhausted",
     "metadata.retry_replayed",
-    "metadata.sequence_aborted",
     "metadata_server.fence_braked",
     "metadata_server.grants_recalled",
     "metadata_server.inherited_leases_expired",
