@@ -87,11 +87,15 @@ class System(ABC):
         run_command([self.executable, *arguments], self.environment)
 
 
+@dataclass(frozen=True)
 class Arenafs(System):
+    # Further flags of `cluster up`.
+    cluster_flags: Sequence[str] = ()
+
     def start_cluster(self, layout: Layout) -> None:
         self.run_executable(
             "cluster", "up", layout.state_directory, "--mounts", str(layout.mount_count),
-            "--size", layout.volume_size, "--data-dir", layout.data_directory)
+            "--size", layout.volume_size, "--data-dir", layout.data_directory, *self.cluster_flags)
 
     def stop_cluster(self, layout: Layout) -> None:
         if (layout.state_directory / "arenafs.toml").exists():

@@ -253,6 +253,12 @@ Task<Result<uint64_t>> adopt_lun(AdminContext context,
     CO_RETURN_IF_ERROR(co_await call_block_server(context, server, request));
   }
   request.set_adopt_lun_id(to_integer(lun_id));
+  // A standby can have owned the LUN under the lost store.
+  for (const BlockServerConfig& standby : context.config.block_servers) {
+    if (std::ranges::count(standby.standby_luns, lun_id, &LunConfig::id) == 0)
+      continue;
+    CO_RETURN_IF_ERROR(co_await call_block_server(context, standby, request));
+  }
   CO_ASSIGN_OR_RETURN(const proto::BlockResponse response,
                       co_await call_block_server(context, server, request));
   co_return response.store_epoch();

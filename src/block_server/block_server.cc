@@ -28,6 +28,7 @@ constexpr uint64_t kMaxDiskCallCount = 32;
 constexpr uint64_t kMinDiskCallCountPerLun = 2;
 // An election can need this server, so it does not wait long for a leader.
 constexpr Duration kMaxStoreWaitAtStart = 300ms;
+constexpr Duration kStandbyRetryInterval = 2s;
 
 bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
   switch (kind) {
@@ -78,8 +79,9 @@ Result<BlockServerConfig> find_block_server_config(const Config& config,
 class BlockServer::Implementation {
  public:
   Implementation(Runtime& runtime, const Config& config, std::string name,
-                 const Key& cluster_key)
+                 const Key& cluster_key, LunFenceFactory make_fence)
       : runtime_(runtime),
+        make_fence_(std::move(make_fence)),
         config_(config),
         name_(std::move(name)),
         credentials_(derive_credentials(cluster_key, config.volume_id,
@@ -96,8 +98,8 @@ class BlockServer::Implementation {
     const TimePoint store_deadline = runtime_.get_time() + kMaxStoreWaitAtStart;
     Result<void> result;
     for (const LunConfig& lun : server_config_.luns) {
-      result =
-          co_await open_lun(lun, server_config_.luns.size(), store_deadline);
+      result = co_await open_lun(lun, /*is_preferred=*/true,
+                                 server_config_.luns.size(), store_deadline);
       if (!result.has_error()) continue;
       if (!result.has_error(ErrorCode::kAlreadyExists)) co_return result;
       spdlog::error("{}", result.get_error().message);
@@ -109,6 +111,9 @@ class BlockServer::Implementation {
         std::bind_front(&Implementation::handle_request, this));
     CO_RETURN_IF_ERROR(server_.listen(server_config_.address));
     for (auto& [lun_id, lun] : luns_) lun.spawn_tasks();
+    for (const LunConfig& lun : server_config_.standby_luns) {
+      runtime_.spawn(attach_standby_lun(lun));
+    }
     co_return {};
   }
 
@@ -117,7 +122,10 @@ class BlockServer::Implementation {
     status.set_rejected_write_count(rejected_write_count_);
     for (const auto& [lun_id, lun] : luns_) {
       if (lun.is_open()) status.add_open_lun_ids(to_integer(lun_id));
-      *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
+      // Only the preferred server adopts a LUN.
+      if (lun.get_follower().is_preferred_path()) {
+        *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
+      }
       proto::BlockServerStatus::LunHealth& health = *status.add_lun_healths();
       health.set_lun_id(to_integer(lun_id));
       health.set_problem(lun.get_health_error());
@@ -141,10 +149,21 @@ class BlockServer::Implementation {
   }
 
  private:
+  Task<Result<void>> register_path(const LunConfig& config, bool is_preferred,
+                                   Lun& lun) {
+    if (config.fence == FenceMethod::kNone) co_return {};
+    auto path = std::make_unique<block::LunPath>(
+        runtime_, leader_, server_config_, config, is_preferred,
+        make_fence_(config));
+    CO_RETURN_IF_ERROR(co_await path->register_writer());
+    lun.get_follower().set_path(std::move(path), paths_);
+    co_return {};
+  }
+
   // Requests find the LUN only after its storage is open. kAlreadyExists means
   // that it belongs to another store.
-  Task<Result<void>> open_lun(LunConfig config, uint64_t lun_count,
-                              TimePoint store_deadline) {
+  Task<Result<void>> open_lun(LunConfig config, bool is_preferred,
+                              uint64_t lun_count, TimePoint store_deadline) {
     const Lun::Context context{
         runtime_,           config_,     server_config_, leader_,
         watermark_written_, disk_calls_, served_uuids_};
@@ -154,7 +173,8 @@ class BlockServer::Implementation {
     Lun& lun =
         opened_luns.try_emplace(config.id, context, config, max_call_count)
             .first->second;
-    Result<void> result = co_await lun.open_storage();
+    Result<void> result = co_await register_path(config, is_preferred, lun);
+    if (!result.has_error()) result = co_await lun.open_storage();
     if (!result.has_error())
       result = co_await lun.get_follower().check_same_store(store_deadline);
     if (result.has_error()) {
@@ -185,6 +205,28 @@ class BlockServer::Implementation {
     });
   }
 
+  // The server's own LUNs do not wait for this path.
+  Task<void> attach_standby_lun(LunConfig config) {
+    std::string last_message;
+    while (true) {
+      Result<void> result;
+      {
+        const Semaphore::Permit permit = co_await attachment_mutex_.acquire();
+        if (luns_.contains(config.id)) co_return;
+        result = co_await open_lun(config, /*is_preferred=*/false,
+                                   server_config_.luns.size(),
+                                   runtime_.get_time() + kMaxStoreWaitAtStart);
+      }
+      if (!result.has_error()) break;
+      if (std::exchange(last_message, result.get_error().message) !=
+          result.get_error().message) {
+        spdlog::error("{}", last_message);
+      }
+      co_await runtime_.sleep_for(kStandbyRetryInterval);
+    }
+    luns_.at(config.id).spawn_tasks();
+  }
+
   // Only the server's own file can assign a LUN, so a restart serves it too.
   Task<Result<void>> attach_lun(LunId lun_id) {
     const Semaphore::Permit permit = co_await attachment_mutex_.acquire();
@@ -201,7 +243,8 @@ class BlockServer::Implementation {
           "{} on the machine of {} does not assign LUN {} to it", config_.path,
           name_, lun_id);
     }
-    CO_RETURN_IF_ERROR(co_await open_lun(*lun, server.luns.size(),
+    CO_RETURN_IF_ERROR(co_await open_lun(*lun, /*is_preferred=*/true,
+                                         server.luns.size(),
                                          runtime_.get_time() + kMaxServerWait));
     spdlog::info("attached LUN {} ({})", lun_id, lun->path);
     luns_.at(lun_id).spawn_tasks();
@@ -357,9 +400,10 @@ class BlockServer::Implementation {
     const auto& assigned_ids = request.assigned_lun_ids();
     std::vector<Task<Result<void>>> acquisitions;
     for (auto& [lun_id, lun] : luns_) {
-      if (!assigned_ids.empty() &&
-          std::count(assigned_ids.begin(), assigned_ids.end(),
-                     to_integer(lun_id)) == 0) {
+      if (assigned_ids.empty()
+              ? !lun.get_follower().is_preferred_path()
+              : std::count(assigned_ids.begin(), assigned_ids.end(),
+                           to_integer(lun_id)) == 0) {
         continue;
       }
       acquisitions.push_back(lun.get_reserved_area().acquire_ownership());
@@ -402,10 +446,12 @@ class BlockServer::Implementation {
   }
 
   Runtime& runtime_;
+  const LunFenceFactory make_fence_;
   const Config config_;
   const std::string name_;
   const Credentials credentials_;
   LeaderChannel leader_;
+  block::PathFollower paths_{runtime_, leader_};
   Condition watermark_written_;
   block::CallTracker disk_calls_;
   std::set<uint64_t> served_uuids_;
@@ -421,9 +467,11 @@ class BlockServer::Implementation {
 };
 
 BlockServer::BlockServer(Runtime& runtime, const Config& config,
-                         std::string name, const Key& cluster_key)
+                         std::string name, const Key& cluster_key,
+                         LunFenceFactory make_fence)
     : implementation_(std::make_unique<Implementation>(
-          runtime, config, std::move(name), cluster_key)) {}
+          runtime, config, std::move(name), cluster_key,
+          std::move(make_fence))) {}
 
 BlockServer::~BlockServer() = default;
 

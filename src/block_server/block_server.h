@@ -5,6 +5,7 @@
 #include <string>
 
 #include "config/config.h"
+#include "lun_fence/lun_fence.h"
 #include "net/credentials.h"
 #include "protocol/block.pb.h"
 #include "protocol/limits.h"
@@ -53,8 +54,9 @@ Result<BlockServerConfig> find_block_server_config(const Config& config,
 // protocol/block.proto describes. Must outlive the tasks of `runtime`.
 class BlockServer {
  public:
+  // A LUN with a fence method requires `make_fence`.
   BlockServer(Runtime& runtime, const Config& config, std::string name,
-              const Key& cluster_key);
+              const Key& cluster_key, LunFenceFactory make_fence = nullptr);
   ~BlockServer();
 
   // Locks each LUN, checks its label and listens. Does not need the

@@ -4,7 +4,7 @@ arenafs_add_library(
   nlohmann_json::nlohmann_json PkgConfig::mount PkgConfig::sodium)
 include(status_page/assets.cmake)
 
-target_link_libraries(arenafs_cli PUBLIC arenafs_backup)
+target_link_libraries(arenafs_cli PUBLIC arenafs_backup arenafs_lun_fence)
 
 add_executable(arenafs main.cc)
 target_link_libraries(arenafs PRIVATE arenafs_cli absl::failure_signal_handler

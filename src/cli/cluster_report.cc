@@ -48,11 +48,21 @@ Json describe_block_server(const BlockServerConfig& server,
   const std::set<uint32_t> open_lun_ids(status.open_lun_ids().begin(),
                                         status.open_lun_ids().end());
   std::vector<uint32_t> closed_lun_ids;
-  for (const LunConfig& lun : server.luns) {
-    if (!open_lun_ids.contains(to_integer(lun.id))) {
-      closed_lun_ids.push_back(to_integer(lun.id));
+  std::set<uint32_t> standby_lun_ids;
+  for (const auto& health : status.lun_healths()) {
+    if (health.problem().empty() && !open_lun_ids.contains(health.lun_id())) {
+      standby_lun_ids.insert(health.lun_id());
     }
   }
+  for (const auto* luns : {&server.luns, &server.standby_luns}) {
+    for (const LunConfig& lun : *luns) {
+      if (!open_lun_ids.contains(to_integer(lun.id)) &&
+          !standby_lun_ids.contains(to_integer(lun.id))) {
+        closed_lun_ids.push_back(to_integer(lun.id));
+      }
+    }
+  }
+  json["standby_lun_ids"] = standby_lun_ids;
   json["state"] = closed_lun_ids.empty() ? "open" : "closed";
   json["problem"] =
       closed_lun_ids.empty()
@@ -163,7 +173,13 @@ Json describe_store(const proto::ClusterStatus& status) {
     json["members"].push_back(describe_member(status, member));
   }
   for (const proto::Lun& lun : status.luns()) {
+    std::set<std::string> unfenced_names;
+    for (const proto::UnfencedWriter& writer : lun.unfenced_writers()) {
+      const std::string& name = writer.path().server_name();
+      unfenced_names.insert(name.empty() ? "earlier servers" : name);
+    }
     json["luns"].push_back({{"id", lun.lun_id()},
+                            {"unfenced_servers", unfenced_names},
                             {"server", lun.server_name()},
                             {"arena_size", lun.arena_size()},
                             {"arena_count", lun.arena_count()},

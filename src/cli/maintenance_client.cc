@@ -148,17 +148,6 @@ Result<proto::LunAttachment> MaintenanceClient::inspect_lun(
   return response.attachment();
 }
 
-bool MaintenanceClient::is_server_stalled(const std::string& address) {
-  SystemRuntime& runtime = client_.get_runtime();
-  // The kernel accepts a connection for a stopped process.
-  const auto stream = runtime.run(runtime.get_network().connect(
-      address, runtime.get_time() + kProbeTimeout));
-  if (stream.has_error()) return false;
-  const TimePoint deadline = runtime.get_time() + kProbeTimeout;
-  return probe_block_server(address, address).has_error() &&
-         runtime.get_time() >= deadline;
-}
-
 void set_maintenance_action(
     CLI::App& command, std::function<Result<void>(MaintenanceClient&)> action) {
   const auto timeout = std::make_shared<std::string>("10m");

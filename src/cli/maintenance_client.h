@@ -45,10 +45,6 @@ class MaintenanceClient {
                                            const std::string& address,
                                            const proto::InspectLun& inspection);
 
-  // Whether a process has its socket open at `address`, but does not answer
-  // within 3 s.
-  bool is_server_stalled(const std::string& address);
-
  private:
   AdminClient& client_;
   Duration timeout_;

@@ -44,6 +44,8 @@ struct BlockServerConfig {
   std::string address;
   std::vector<LunConfig> luns;
   FenceAgentConfig fence_agent;
+  // Paths to the `luns` of other servers. See docs/failover.md.
+  std::vector<LunConfig> standby_luns;
 };
 
 // Members take the two lease durations from the leader's replies.
@@ -57,6 +59,8 @@ struct TimerConfig {
   Duration operation_timeout = 60s;
   // The longest time for which an open file's writes stay uncommitted.
   Duration commit_interval = 1s;
+  // A preferred block server takes a LUN back after being usable for this long.
+  Duration failback_delay = 60s;
 };
 
 // What the kernel may cache. See journal/kernel-cache.md.

@@ -40,7 +40,39 @@ class ServerReader {
     }
   }
 
+  // Requires that every block server has been read.
+  void read_standby_luns(TableReader& reader, BlockServerConfig& server) {
+    if (!reader.has_key("standby_luns")) return;
+    for (TableReader& lun_reader :
+         reader.read_tables("standby_luns", {"id", "path"})) {
+      lun_reader.require_keys({"id"});
+      uint64_t id = 0;
+      lun_reader.read_integer("id", kMaxLunCount - 1, id);
+      require_unique(lun_reader, "id",
+                     fmt::format("standby LUN id {} of {}", id, server.name));
+      const LunConfig* lun = find_other_lun(server, static_cast<LunId>(id));
+      if (lun == nullptr || lun->fence == FenceMethod::kNone) {
+        lun_reader.report_error(
+            "id", fmt::format("LUN {} must be in the luns of another block "
+                              "server, with a fence method",
+                              id));
+        continue;
+      }
+      lun_reader.read_path("path", server.standby_luns.emplace_back(*lun).path);
+    }
+  }
+
  private:
+  const LunConfig* find_other_lun(const BlockServerConfig& standby,
+                                  LunId lun_id) const {
+    for (const BlockServerConfig& server : config_.block_servers) {
+      for (const LunConfig& lun : server.luns) {
+        if (lun.id == lun_id && &server != &standby) return &lun;
+      }
+    }
+    return nullptr;
+  }
+
   // Returns the host of the server.
   std::string read_identity(TableReader& reader, std::string& name,
                             std::string& address) {
@@ -107,9 +139,13 @@ void read_servers(TableReader& root, Config& config) {
   }
   root.check_result("metadata_servers",
                     validate_replica_count(config.metadata_servers.size()));
-  for (TableReader& reader : root.read_tables(
-           "block_servers", {"name", "address", "luns", "fence_agent"})) {
-    server_reader.read_block_server(reader);
+  auto readers = root.read_tables(
+      "block_servers",
+      {"name", "address", "luns", "standby_luns", "fence_agent"});
+  for (TableReader& reader : readers) server_reader.read_block_server(reader);
+  for (size_t index = 0; index < readers.size(); ++index) {
+    server_reader.read_standby_luns(readers[index],
+                                    config.block_servers[index]);
   }
 }
 
@@ -119,12 +155,14 @@ std::string format_duration(Duration duration) {
 
 void read_timers(TableReader& root, TimerConfig& timers) {
   TableReader reader = root.read_table(
-      "timers", {"membership_renewal", "membership_lease", "cache_lease",
-                 "brake_hold", "operation_timeout", "commit_interval"});
+      "timers",
+      {"membership_renewal", "membership_lease", "cache_lease", "brake_hold",
+       "operation_timeout", "commit_interval", "failback_delay"});
   reader.read_duration("membership_renewal", timers.membership_renewal);
   reader.read_duration("membership_lease", timers.membership_lease);
   reader.read_duration("cache_lease", timers.cache_lease);
   reader.read_duration("brake_hold", timers.mass_expiry_delay);
+  reader.read_duration("failback_delay", timers.failback_delay);
   reader.read_duration("operation_timeout", timers.operation_timeout);
   reader.read_duration("commit_interval", timers.commit_interval);
 
@@ -205,6 +243,18 @@ std::string format_lun_entry(const LunConfig& lun) {
   return fmt::format("  {{ {} }},\n", text);
 }
 
+// An empty path stands for that of the LUN's preferred server.
+std::string format_standby_luns(const BlockServerConfig& server) {
+  if (server.standby_luns.empty()) return "";
+  std::string text = "standby_luns = [\n";
+  for (const LunConfig& lun : server.standby_luns) {
+    text += fmt::format(
+        "  {{ id = {}{} }},\n", lun.id,
+        lun.path.empty() ? "" : ", path = " + quote_string(lun.path));
+  }
+  return text + "]\n";
+}
+
 std::string format_fence_agent(const FenceAgentConfig& agent) {
   if (agent.program.empty()) return "";
   return fmt::format(
@@ -275,7 +325,7 @@ std::string format_config(const Config& config) {
                     quote_string(server.name), quote_string(server.address));
     text += format_fence_agent(server.fence_agent) + "luns = [\n";
     for (const LunConfig& lun : server.luns) text += format_lun_entry(lun);
-    text += "]\n";
+    text += "]\n" + format_standby_luns(server);
   }
   const MonitoringConfig& ports = config.monitoring;
   return text + fmt::format(

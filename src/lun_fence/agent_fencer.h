@@ -16,7 +16,13 @@ class AgentFencer final : public ProcessFencer {
 
   Result<void> fence_writer(const proto::WriterIdentity& own,
                             const proto::WriterIdentity& target) override {
-    if (target.boot_id() == own.boot_id() ||
+    // The agent's plug defines a server's machine, and this one has restarted.
+    if (target.boot_id() != own.boot_id() &&
+        target.machine_id() == own.machine_id() &&
+        target.server_name() == own.server_name()) {
+      return {};
+    }
+    if (target.boot_id() == own.boot_id() || target.server_name().empty() ||
         target.server_name() == own.server_name() ||
         target.machine_id() == own.machine_id()) {
       return ProcessFencer::fence_writer(own, target);

@@ -36,7 +36,8 @@ class SystemLunFence final : public LunFence {
 
   Task<Result<void>> fence_writer(std::string identity) override {
     proto::WriterIdentity target;
-    if (!target.ParseFromString(identity) || target.process_id() <= 0) {
+    if (!target.ParseFromString(identity) ||
+        (target.process_id() <= 0 && !identity.empty())) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "the writer identity of {} bytes is malformed",
                            identity.size());

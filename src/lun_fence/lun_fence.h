@@ -28,6 +28,7 @@ class LunFence {
   // It can end that process or power off its host. Requires register_writer().
   // Idempotent, and succeeds without effect for an earlier identity of this
   // object. Retry after an error. kFenced is as for check_registration().
+  // An empty `identity` stands for all servers that had no fence method.
   virtual Task<Result<void>> fence_writer(std::string identity) = 0;
 
   // Call it every few seconds and after a failed write. kFenced means that the

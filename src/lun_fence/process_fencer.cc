@@ -51,8 +51,27 @@ Result<void> kill_process(const proto::WriterIdentity& target) {
 
 }  // namespace
 
+// The servers of a LUN share its lock, which therefore does not exclude a
+// second process with the same name.
+Result<void> ProcessFencer::lock_name(const std::string& server_name) {
+  if (name_lock_.has_value()) return {};
+  ASSIGN_OR_RETURN(Descriptor file, open_descriptor(path_, O_RDWR));
+  // The offsets of identities are odd.
+  struct flock lock =
+      make_byte_lock((compute_checksum(to_bytes(server_name)) >> 3) << 1);
+  if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0) {
+    if (errno != EAGAIN) return make_system_error("lock a byte of", path_);
+    return make_error(ErrorCode::kBusy,
+                      "{} is locked by another process named {}", path_,
+                      server_name);
+  }
+  name_lock_.emplace(std::move(file));
+  return {};
+}
+
 Result<void> ProcessFencer::register_writer(proto::WriterIdentity& own,
                                             uint64_t random_value) {
+  RETURN_IF_ERROR(lock_name(own.server_name()));
   ASSIGN_OR_RETURN(Descriptor file, open_descriptor(path_, O_RDWR));
   struct stat status {};
   if (fstat(file.get(), &status) != 0) return make_system_error("stat", path_);
@@ -90,7 +109,7 @@ Result<void> ProcessFencer::end_writer(
     return make_refusal(own.machine_id() == target.machine_id()
                             ? "it ran in another boot, which can be a paused "
                               "clone of this virtual machine"
-                            : "it is on another machine");
+                            : "it is or can be on another machine");
   }
   const bool is_visible = is_process_visible(own, target);
   if (is_visible && target.process_id() == own.process_id()) return {};

@@ -22,12 +22,14 @@ class ProcessFencer : public Fencer {
                             const proto::WriterIdentity& target) override;
 
  private:
+  Result<void> lock_name(const std::string& server_name);
   Result<void> end_writer(const proto::WriterIdentity& own,
                           const proto::WriterIdentity& target) const;
 
   const std::string path_;
   // Holds the lock.
   std::optional<Descriptor> file_;
+  std::optional<Descriptor> name_lock_;
 };
 
 }  // namespace arenafs::fence

@@ -5,7 +5,6 @@
 
 #include "base/checksum.h"
 #include "base/counter.h"
-#include "lun_fence/process_identity.h"
 #include "lun_fence/system_calls.h"
 
 namespace arenafs::fence {
@@ -103,16 +102,12 @@ Result<void> ReservationFencer::fence_writer(
     const proto::WriterIdentity& own, const proto::WriterIdentity& target) {
   const uint64_t key = own.reservation_key();
   const uint64_t target_key = target.reservation_key();
-  if (target_key == 0) {
-    if (has_process_ended(own, target)) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} has opened {} without a reservation key",
-                      target.server_name(), device_path_);
-  }
   if (is_same_server(key, target_key)) return {};
   ASSIGN_OR_RETURN(const ReservationPaths paths, open_paths_(device_path_));
   ASSIGN_OR_RETURN(const Reservation reservation,
                    ensure_reservation(paths, key));
+  // The reservation refuses the new writes of a server that never registered.
+  if (target_key == 0) return reservation.path->abort_all_commands();
   const auto is_successor = std::bind_front(is_same_server, target_key);
   if (reservation.keys.contains(target_key)) {
     RETURN_IF_ERROR(reservation.path->preempt_key(key, target_key));

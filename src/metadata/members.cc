@@ -7,6 +7,7 @@
 
 #include "metadata/events.h"
 #include "metadata/locks.h"
+#include "metadata/lun_routes.h"
 #include "metadata/space.h"
 #include "metadata/write_leases.h"
 
@@ -177,7 +178,7 @@ void confirm_fences(Context& context) {
   if (fences.empty()) return;
   uint64_t confirmed_index = kMaxUint64;
   for (const auto& [lun_id, lun] : state.luns.get_rows()) {
-    confirmed_index = std::min(confirmed_index, lun.confirmed_index);
+    confirmed_index = std::min(confirmed_index, get_enforced_index(lun));
   }
   while (!fences.empty() && fences.begin()->first <= confirmed_index) {
     const Generation generation = fences.begin()->second;

@@ -26,6 +26,7 @@ void quarantine_granted_arenas(Context& context, LunId lun_id,
   for (const auto& [address, grant] : state.grants.get_rows()) {
     if (get_lun_id(address) != lun_id) continue;
     uint64_t& undrained = state.arenas.edit_row(address).undrained_incarnation;
+    if (undrained == kUnfencedWriters && incarnation == undrained) continue;
     undrained = undrained == 0 ? incarnation : kMaxUint64;
     // After a restore, `incarnation` is zero until a server has registered.
     if (undrained != 0)
@@ -41,7 +42,7 @@ void quarantine_granted_arenas(Context& context, LunId lun_id,
 
 bool has_quarantined_arena(const State& state, LunId lun_id,
                            uint64_t incarnation) {
-  return incarnation != kMaxUint64 &&
+  return incarnation < kUnfencedWriters &&
          !list_quarantined_arenas(state, lun_id, incarnation).empty();
 }
 

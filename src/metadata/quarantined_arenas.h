@@ -10,6 +10,9 @@
 
 namespace arenafs::metadata {
 
+// In place of an incarnation: all of the LUN's `unfenced_writers`.
+inline constexpr uint64_t kUnfencedWriters = kMaxUint64 - 1;
+
 // Withholds each arena of the LUN that has a grant, open or revoked.
 void quarantine_granted_arenas(Context& context, LunId lun_id,
                                uint64_t incarnation);

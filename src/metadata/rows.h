@@ -339,6 +339,8 @@ struct LunRow {
   uint64_t lock_id = 0;
   // Lun.former_addresses, each followed by a newline.
   std::string former_addresses;
+  // See lun_routes.h.
+  std::string route;
 
   static constexpr auto get_fields() {
     return std::tuple(&LunRow::uuid, &LunRow::first_arena_offset,
@@ -352,6 +354,9 @@ struct LunRow {
   static constexpr auto get_version_4_fields() {
     return std::tuple(&LunRow::machine_id, &LunRow::boot_id, &LunRow::lock_id,
                       &LunRow::former_addresses);
+  }
+  static constexpr auto get_version_7_fields() {
+    return std::tuple(&LunRow::route);
   }
 };
 

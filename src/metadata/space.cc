@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "metadata/lun_routes.h"
 #include "metadata/quarantined_arenas.h"
 #include "protocol/limits.h"
 
@@ -236,7 +237,7 @@ void free_range(Context& context, uint64_t address, uint64_t length) {
 }
 
 proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
-  proto::Lun description;
+  proto::Lun description = load_route(lun);
   description.set_lun_id(to_integer(lun_id));
   description.set_uuid(lun.uuid);
   description.set_first_arena_offset(lun.first_arena_offset);

@@ -76,6 +76,10 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kMoveLun:
       RETURN_IF_ERROR(apply_move_lun(context, command.move_lun()));
       break;
+    case proto::Command::kChangeLunRoute:
+      RETURN_IF_ERROR(
+          apply_change_lun_route(context, command.change_lun_route()));
+      break;
     case proto::Command::kRetireMember:
       RETURN_IF_ERROR(apply_retire_member(context, command.retire_member()));
       break;

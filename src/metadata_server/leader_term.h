@@ -9,6 +9,7 @@
 #include "metadata_server/array/fence_controller.h"
 #include "metadata_server/array/grant_scheduler.h"
 #include "metadata_server/array/lun_feed.h"
+#include "metadata_server/array/move_controller.h"
 #include "metadata_server/array/watermark_waits.h"
 #include "metadata_server/coherence/cache_coherence.h"
 #include "metadata_server/lock_wait_graph.h"
@@ -66,6 +67,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   DirectMutations direct_mutations{*this};
   LeaderHealth health;
   FenceController fences;
+  MoveController moves{health, timers.failback_delay, runtime.get_time()};
   SessionTable sessions;
   CacheCoherence coherence;
   WriteLeaseQueue lease_queue;

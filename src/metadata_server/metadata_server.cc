@@ -13,6 +13,7 @@
 #include "metadata/scrub_queries.h"
 #include "metadata_server/array/array_watermark_store.h"
 #include "metadata_server/array/isolation_detector.h"
+#include "metadata_server/array/path_requests.h"
 #include "metadata_server/array/retired_name_updates.h"
 #include "metadata_server/checkpoint_table.h"
 #include "metadata_server/pipeline/query_batcher.h"
@@ -188,6 +189,7 @@ class MetadataServer::Implementation final : public raft::Application {
     runtime_.spawn(metadata_server::run_witness_updates(term_));
     const Credentials credentials = derive_credentials(
         cluster_key_, config_.volume_id, {Role::kMetadataServer, name_});
+    runtime_.spawn(metadata_server::run_lun_moves(term_));
     runtime_.spawn(metadata_server::run_retired_name_updates(
         term_, credentials, AddressOverrides(config_.block_servers)));
     runtime_.spawn(metadata_server::run_isolation_detector(

@@ -59,6 +59,8 @@ struct OpenOptions {
   bool read_only = false;
   // Holds an exclusive lock until the file is destroyed. kBusy if it is taken.
   bool lock = false;
+  // The same for a lock that conflicts only with an exclusive one.
+  bool shared_lock = false;
   // Bypasses the page cache: offsets, lengths and buffers must be aligned to
   // kBlockSize.
   bool direct = false;

@@ -83,6 +83,23 @@ bool SimulatedDisk::has_call_of_crashed_process() const {
   });
 }
 
+void SimulatedDisk::share_file(const std::string& path, SimulatedDisk& other) {
+  const std::shared_ptr<SimulatedFile> file = current_names_.at(path);
+  for (SimulatedDisk* disk : {this, &other}) {
+    disk->current_names_[path] = disk->durable_names_[path] = file;
+    disk->shared_paths_.insert(path);
+  }
+}
+
+void SimulatedDisk::set_write_protected(const std::string& path,
+                                        bool is_protected) {
+  if (is_protected) {
+    protected_paths_.insert(path);
+  } else {
+    protected_paths_.erase(path);
+  }
+}
+
 std::string SimulatedDisk::normalize_path(const std::string& path) {
   std::string result =
       (std::filesystem::path("/") / path).lexically_normal().string();
@@ -188,7 +205,9 @@ void SimulatedDisk::lose_power() {
   // A directory sorts before its entries.
   for (const auto& [path, file] : durable_names_) {
     if (check_directory(get_parent_path(path)).has_error()) continue;
-    if (file != nullptr) file->lose_power(random_, keep_probability);
+    if (file != nullptr && !shared_paths_.contains(path)) {
+      file->lose_power(random_, keep_probability);
+    }
     current_names_[path] = file;
   }
   durable_names_ = current_names_;

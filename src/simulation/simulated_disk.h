@@ -57,6 +57,14 @@ class SimulatedDisk {
   void resume();
   uint64_t get_pending_call_count() const { return pending_calls_.size(); }
 
+  bool has_call_of_crashed_process() const;
+
+  // Makes the file `path` a LUN that `other` reaches too. It has no page cache,
+  // so the power loss or the failed sync of one machine loses no write to it.
+  void share_file(const std::string& path, SimulatedDisk& other);
+  // Writes, discards and syncs of `path` fail meanwhile, the pending ones too.
+  void set_write_protected(const std::string& path, bool is_protected);
+
   // Returns null if `path` is not a file.
   SimulatedFile* find_file(const std::string& path);
   // Returns the paths of all files, sorted.
@@ -99,7 +107,7 @@ class SimulatedDisk {
   void complete_call(const std::shared_ptr<Call>& call);
   void schedule_call(const std::shared_ptr<Call>& call, Duration delay);
   void cancel_calls();
-  bool has_call_of_crashed_process() const;
+
   void change_name(NameChange change);
   Result<void> create_file(const std::string& path);
   Result<void> create_directory(const std::string& path);
@@ -119,6 +127,8 @@ class SimulatedDisk {
   Image durable_names_;
   std::vector<NameChange> unsynced_name_changes_;
   std::set<const SimulatedFile*> locked_files_;
+  std::set<std::string> shared_paths_;
+  std::set<std::string> protected_paths_;
   bool is_stalled_ = false;
   std::vector<std::shared_ptr<Call>> stalled_calls_;
   std::vector<std::shared_ptr<Call>> pending_calls_;

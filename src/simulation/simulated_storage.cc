@@ -82,11 +82,13 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   Task<Result<void>> discard(uint64_t offset, uint64_t length) override {
-    return disk_.run_call(process_, [state = state_, offset, length] {
-      state->report_write(offset, length, {});
-      state->file->discard(offset, length);
-      return Result<void>();
-    });
+    return disk_.run_call(process_,
+                          [state = state_, offset, length]() -> Result<void> {
+                            RETURN_IF_ERROR(state->check_writable());
+                            state->report_write(offset, length, {});
+                            state->file->discard(offset, length);
+                            return Result<void>();
+                          });
   }
 
   Task<Result<RangeSet>> list_written_ranges(uint64_t offset,
@@ -108,7 +110,14 @@ class SimulatedDisk::OpenFile final : public File {
       }
     }
 
+    Result<void> check_writable() const {
+      if (!disk.protected_paths_.contains(path)) return {};
+      COUNT_EVENT("simulation.reservation_conflict");
+      return make_io_error("reservation conflict");
+    }
+
     Result<void> write(uint64_t offset, Buffer data) const {
+      RETURN_IF_ERROR(check_writable());
       const bool has_failed =
           disk.random_.get_bool(disk.options_.write_error_probability);
       if (has_failed) {
@@ -124,11 +133,12 @@ class SimulatedDisk::OpenFile final : public File {
     }
 
     Result<void> sync(uint64_t change_count) {
+      RETURN_IF_ERROR(check_writable());
       if (has_sync_failed) return make_io_error("an earlier sync failed");
       if (disk.random_.get_bool(disk.options_.sync_error_probability)) {
         COUNT_EVENT("simulation.sync_error");
         has_sync_failed = true;
-        file->fail_sync();
+        if (!disk.shared_paths_.contains(path)) file->fail_sync();
         return make_io_error("injected sync error");
       }
       file->sync(change_count);

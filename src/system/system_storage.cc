@@ -358,9 +358,10 @@ class SystemStorage final : public Storage {
                       (options.synchronous ? O_DSYNC : 0);
     CO_ASSIGN_OR_RETURN(Descriptor descriptor,
                         co_await open_descriptor(path, flags));
-    if (options.lock) {
+    if (options.lock || options.shared_lock) {
+      const int mode = options.lock ? LOCK_EX : LOCK_SH;
       const auto call_flock = [&] {
-        return flock(descriptor.get(), LOCK_EX | LOCK_NB);
+        return flock(descriptor.get(), mode | LOCK_NB);
       };
       const int64_t result = co_await executor_.run_call(call_flock);
       if (result == -EWOULDBLOCK) {

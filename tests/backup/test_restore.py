@@ -221,3 +221,21 @@ def test_restore_on_a_new_replica_after_luns_were_added_and_moved(cluster):
     assert {f"/{name}": (root / name).read_bytes() for name in os.listdir(root)} == files.contents
     (root / "new").write_bytes(bytes(capacity - 8 * MIB))
     cluster.assert_clean_fsck()
+
+
+def test_restore_after_a_failover_keeps_every_file(cluster):
+    contents = {f"frame-{index}": os.urandom(MIB) for index in range(16)}
+    for name, data in contents.items():
+        (cluster.get_mount_path(0) / name).write_bytes(data)
+    path = cluster.create_backup()
+    cluster.kill("block-0")
+    wait_until(lambda: {lun["server"] for lun in cluster.get_status()["luns"]} == {"block-1"},
+               "block-1 owns every LUN")
+    cluster.start()
+    cluster.destroy_store()
+    cluster.restore_backup(path)
+    cluster.adopt_and_start()
+    assert cluster.get_status()["lun_ids_without_standby"] == []
+    for name, data in contents.items():
+        assert (cluster.get_mount_path(1) / name).read_bytes() == data
+    cluster.run_command("fsck")

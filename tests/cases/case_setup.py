@@ -48,10 +48,17 @@ def run_and_exit(function):
     sys.exit(exit_code)
 
 
+class CaseCluster(FaultCluster):
+    """Has no standby by default, so that no failover hides a fault of a block server."""
+
+    def start(self, **flags):
+        super().start(**({} if self.config_path.exists() else {"paths": 1}) | flags)
+
+
 @contextlib.contextmanager
 def create_cluster():
     """Yields a FaultCluster that is not started, and removes it afterwards."""
-    cluster = FaultCluster(Path(tempfile.mkdtemp(prefix="arenafs-case-")).resolve())
+    cluster = CaseCluster(Path(tempfile.mkdtemp(prefix="arenafs-case-")).resolve())
     try:
         cluster.directory.chmod(0o755)
         yield cluster

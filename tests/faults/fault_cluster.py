@@ -80,6 +80,17 @@ class FaultCluster(Cluster):
             f"proxies-{mount_indexes[0]}.toml", replacements))
         return paths
 
+    def insert_store_proxies(self, name):
+        """Restarts the block server `name` behind one new proxy for each replica."""
+        addresses = [server["address"] for server in self.load_config()["metadata_servers"]]
+        proxies = ProxyGroup(Proxy(self._proxy_loop, address) for address in addresses)
+        config_path = self.write_config_variant(f"proxies-{name}.toml", {
+            f'"{address}"': f'"{proxy.address}"' for address, proxy in zip(addresses, proxies)})
+        self.kill(name, signal_number=signal.SIGTERM)
+        self.start_process(name, config_path)
+        self.start()
+        return proxies
+
     def enable_disk_stalls(self, *names):
         """Restarts the servers with the library that stall_disks() requires."""
         self._stall_directory.mkdir(exist_ok=True)

@@ -114,7 +114,7 @@ def test_earlier_identity_of_running_writer_is_fenced_without_signal(
     assert writer.fence_identity(identity) == "ok"
 
 
-@pytest.mark.parametrize("identity", ["", "ff", "28ffffffffffffffffff01"])
+@pytest.mark.parametrize("identity", ["ff", "28ffffffffffffffffff01"])
 def test_malformed_identity_is_refused(new_owner, identity):
     assert "is malformed" in new_owner.fence_identity(identity)
 

@@ -118,5 +118,7 @@ def test_reboot_without_release_withholds_granted_arenas(exit_stack, start_clust
     is_quarantined = is_virtual and not is_released
     assert (cluster.get_status()["free_bytes"] != free_bytes) == is_quarantined
     assert ("Withheld:" in cluster.run_command("status").stdout) == is_quarantined
-    cluster.run_command("lun", "move", *lun_ids, "--reuse-space")
-    assert cluster.get_status()["free_bytes"] == free_bytes
+    if is_quarantined:
+        expect_refusal(cluster, "lun", "move", *lun_ids, "--reuse-space",
+                       message="has no fence method")
+        assert cluster.get_status()["free_bytes"] != free_bytes

@@ -14,6 +14,12 @@ MIB = 1 << 20
 
 
 @pytest.fixture
+def cluster(start_cluster):
+    """Has no fence method. test_fenced_moves.py covers the moves with one."""
+    return start_cluster(paths=1)
+
+
+@pytest.fixture
 def attach_loop_device():
     """Returns a function that gives a LUN file a second path, whose lock is independent.
 
@@ -83,7 +89,7 @@ def restart_replicas_without_one(cluster):
 
 
 def test_add_lun_and_block_server(start_cluster, start_load):
-    cluster = start_cluster(size="512M", arena_size="4M")
+    cluster = start_cluster(size="512M", arena_size="4M", paths=1)
     load = start_load(cluster)
     capacity = cluster.get_status()["capacity_bytes"]
     pids = {name: cluster.get_pid(name) for name in cluster.get_names()}
@@ -137,7 +143,7 @@ def test_format_refuses_a_device_that_the_kernel_has_claimed(attach_loop_device,
 
 
 def test_new_host_does_not_serve_its_stale_page_cache(attach_loop_device, start_cluster):
-    cluster = start_cluster(size="64M")
+    cluster = start_cluster(size="64M", paths=1)
     lun_ids = reassign_luns(cluster, attach_loop_device, "block-2")
     start_block_server(cluster, "block-2")
     for lun in cluster.load_config()["block_servers"][-1]["luns"]:

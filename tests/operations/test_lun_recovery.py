@@ -121,14 +121,14 @@ def test_restart_on_an_outdated_copy_keeps_the_lun_closed(start_cluster, accepts
 
 def test_space_of_a_paused_server_is_not_reused(start_cluster):
     cluster = start_cluster(size="64M", block_servers=1)
+    (cluster.get_mount_path(0) / "frame").write_bytes(b"data")
     cluster.pause("block-0")
     # The paused server keeps the locks of the originals.
     shutil.copytree(cluster.directory / "luns", cluster.directory / "copies")
     arguments = ("lun", "move", *replace_block_server(cluster, "copies"), "--attest-off", "block-0")
     cluster.run_command(*arguments)
-    expect_refusal(cluster, *arguments, "--reuse-space", message="only paused")
+    expect_refusal(cluster, *arguments, "--reuse-space", message="has no fence method")
     cluster.kill("block-0")
-    cluster.run_command(*arguments, "--reuse-space")
 
 
 def test_space_of_a_dead_server_returns_on_request(start_cluster):
@@ -142,5 +142,12 @@ def test_space_of_a_dead_server_returns_on_request(start_cluster):
     cluster.run_command("fence", "mount-0")
     assert cluster.get_status()["free_bytes"] < free_bytes
     cluster.run_command("fsck")
+    with edit_config(cluster) as config:
+        for lun in config["block_servers"][0]["luns"]:
+            lun["fence"] = "process"
+    cluster.kill("block-1", signal_number=signal.SIGTERM)
+    cluster.start_process("block-1")
+    cluster.run_command("wait-healthy")
+    assert cluster.get_status()["free_bytes"] < free_bytes
     cluster.run_command("lun", "move", *lun_ids, "--reuse-space")
     assert cluster.get_status()["free_bytes"] == free_bytes

@@ -92,12 +92,14 @@ void ArrayChecker::observe_write(uint64_t address, uint64_t length,
   lun.intended_contents.sync(lun.intended_contents.get_change_count());
 }
 
-void ArrayChecker::open_grant(const proto::Grant& grant) {
+void ArrayChecker::open_grant(const proto::Grant& grant, bool is_for_discards) {
   Grant record{.generation = Generation{grant.generation()}};
   for (const proto::Range& range : grant.ranges()) {
     bool is_in_use =
         overlaps_referenced_extent(range.address(), range.length());
     for (const auto& [epoch, other] : grants_by_epoch_) {
+      // A late write of an unfenced server only leaves another orphan there.
+      if (is_for_discards && other.is_confirmed) continue;
       for (const auto& [start, end] : other.ranges.get_ranges()) {
         is_in_use |=
             start < range.address() + range.length() && range.address() < end;
@@ -125,11 +127,43 @@ void ArrayChecker::revoke_grants(uint64_t log_index, Generation generation,
   }
 }
 
+void ArrayChecker::remove_ended_grants() {
+  std::erase_if(grants_by_epoch_, [](const auto& entry) {
+    return entry.second.is_confirmed &&
+           entry.second.unfenced_incarnations.empty();
+  });
+}
+
 void ArrayChecker::confirm_lun(LunId lun_id, uint64_t log_index) {
+  for (auto& [epoch, grant] : grants_by_epoch_) {
+    grant.is_confirmed |= grant.revocation_index != 0 &&
+                          grant.revocation_index <= log_index &&
+                          grant.get_lun() == lun_id;
+  }
+  remove_ended_grants();
+}
+
+void ArrayChecker::set_unfenced_writers(
+    LunId lun_id, const std::set<uint64_t>& incarnations) {
+  const std::set<uint64_t> previous =
+      std::exchange(luns_[lun_id].unfenced_incarnations, incarnations);
+  for (auto& [epoch, grant] : grants_by_epoch_) {
+    if (grant.get_lun() != lun_id) continue;
+    std::erase_if(grant.unfenced_incarnations, [&](uint64_t incarnation) {
+      return !incarnations.contains(incarnation);
+    });
+    for (const uint64_t incarnation : incarnations) {
+      if (!grant.is_confirmed && !previous.contains(incarnation)) {
+        grant.unfenced_incarnations.insert(incarnation);
+      }
+    }
+  }
+  remove_ended_grants();
+}
+
+void ArrayChecker::confirm_fence(Generation generation) {
   std::erase_if(grants_by_epoch_, [&](const auto& entry) {
-    const Grant& grant = entry.second;
-    return grant.revocation_index != 0 && grant.revocation_index <= log_index &&
-           get_lun_id(grant.ranges.get_ranges().begin()->first) == lun_id;
+    return entry.second.generation == generation;
   });
 }
 

@@ -30,10 +30,16 @@ class ArrayChecker {
 
   // The effects of applied commands.
   void register_lun(const proto::Lun& lun);
-  void open_grant(const proto::Grant& grant);
+  void open_grant(const proto::Grant& grant, bool is_for_discards = false);
   // Revokes one grant of `generation`, or all of them if `epoch` is zero.
   void revoke_grants(uint64_t log_index, Generation generation, uint64_t epoch);
   void confirm_lun(LunId lun_id, uint64_t log_index);
+  // `incarnations` are the unfenced writers of the LUN. A new one can write
+  // under the unconfirmed grants until it is absent.
+  void set_unfenced_writers(LunId lun_id,
+                            const std::set<uint64_t>& incarnations);
+  // No server may write under the grants of `generation` any more.
+  void confirm_fence(Generation generation);
   // Checks a new extent, and returns its data.
   Content commit_extent(Generation generation, const proto::Extent& extent);
   // Replaces the set of extents that a file references.
@@ -45,20 +51,29 @@ class ArrayChecker {
  private:
   // A grant whose revocation is not yet confirmed.
   struct Grant {
+    LunId get_lun() const {
+      return get_lun_id(ranges.get_ranges().begin()->first);
+    }
+
     Generation generation{};
     RangeSet ranges;
     RangeSet uncommitted_ranges;
     // Zero while the grant is open.
     uint64_t revocation_index = 0;
+    bool is_confirmed = false;
+    // The earlier owners of the LUN that know the grant, and are not fenced.
+    std::set<uint64_t> unfenced_incarnations;
     // The checksum of each block that was written, by address.
     std::map<uint64_t, uint64_t> block_checksums;
   };
   struct Lun {
     uint64_t first_arena_offset = UINT64_MAX;
+    std::set<uint64_t> unfenced_incarnations;
     // Every write that the LUN received, without any later loss or damage.
     SimulatedFile intended_contents;
   };
 
+  void remove_ended_grants();
   Grant* find_grant(uint64_t address, uint64_t length);
   bool overlaps_referenced_extent(uint64_t address, uint64_t length) const;
   Buffer read_intended_contents(uint64_t address, uint64_t length);

@@ -48,6 +48,12 @@ Task<void> run_stop(Task<void> stop, std::function<void()> on_completion) {
 Cluster::Cluster(ClusterOptions options)
     : options_(std::move(options)),
       checkers_([this](LunId lun_id) { return find_lun_file(lun_id); }),
+      fences_(simulation_,
+              [this](const std::string& name) {
+                simulation_.schedule_after(kRestartDelay, [this, name] {
+                  start_node(get_node(name));
+                });
+              }),
       simulation_(options_.simulation) {
   simulation_.get_random().fill_bytes(
       std::as_writable_bytes(std::span(cluster_key_)));
@@ -68,6 +74,7 @@ Cluster::Cluster(ClusterOptions options)
       };
   create_config();
   format_volume();
+  if (options_.fence != FenceMethod::kNone) add_standbys();
   for (Node& node : nodes_) start_node(node);
 }
 
@@ -90,7 +97,7 @@ void Cluster::create_config() {
     BlockServerConfig server{name, name + ":7100"};
     while (server.luns.size() < options_.luns_per_block_server) {
       server.luns.push_back({LunId{lun_count}, fmt::format("/lun{}", lun_count),
-                             lun_size, options_.direct_io});
+                             lun_size, options_.direct_io, options_.fence});
       ++lun_count;
     }
     config_.block_servers.push_back(server);
@@ -124,12 +131,29 @@ void Cluster::format_volume() {
   }
 }
 
+void Cluster::add_standbys() {
+  for (const BlockServerConfig& server : config_.block_servers) {
+    for (BlockServerConfig& standby : config_.block_servers) {
+      if (&standby == &server) continue;
+      for (const LunConfig& lun : server.luns) {
+        standby.standby_luns.push_back(lun);
+        simulation_.get_disk(server.name)
+            .share_file(lun.path, simulation_.get_disk(standby.name));
+      }
+    }
+  }
+}
+
 void Cluster::observe_luns(const BlockServerConfig& server) {
   simulation_.get_disk(server.name).get_observer().on_write =
       [this, &server](const std::string& path, uint64_t offset, uint64_t length,
                       ByteSpan data) {
-        const auto lun = std::ranges::find(server.luns, path, &LunConfig::path);
-        CHECK(lun != server.luns.end(), "path={} is not a LUN", path);
+        const auto& luns =
+            std::ranges::count(server.luns, path, &LunConfig::path) > 0
+                ? server.luns
+                : server.standby_luns;
+        const auto lun = std::ranges::find(luns, path, &LunConfig::path);
+        CHECK(lun != luns.end(), "path={} is not a LUN", path);
         if (on_activity_ && offset >= block::kReservedAreaSize) {
           on_activity_(get_node(server.name), nullptr);
         }
@@ -188,7 +212,8 @@ void Cluster::start_node(Node& node) {
     supervise_start(node, node.replica->start());
   } else if (node.role == Role::kBlockServer) {
     node.block_server = &process.create_object<BlockServer>(
-        process, config_, node.name, cluster_key_);
+        process, config_, node.name, cluster_key_,
+        fences_.make_factory(process));
     supervise_start(node, node.block_server->start());
   } else if (node.role == Role::kScrubber) {
     process.create_object<Scrubber>(process, config_,

@@ -7,6 +7,7 @@
 #include "metadata_server/metadata_server.h"
 #include "simulation/simulation.h"
 #include "tests/simulation/checkers.h"
+#include "tests/simulation/simulated_fences.h"
 
 namespace arenafs {
 
@@ -22,6 +23,8 @@ struct ClusterOptions {
   uint64_t arena_size = kMiB;
   uint64_t arenas_per_lun = 8;
   bool direct_io = false;
+  // With a method, every block server reaches every LUN.
+  FenceMethod fence = FenceMethod::kNone;
   TimerConfig timers;
   MountConfig mount;
   MetadataServerOptions metadata_server;
@@ -54,11 +57,13 @@ class Cluster {
 
   Simulation& get_simulation() { return simulation_; }
   Checkers& get_checkers() { return checkers_; }
+  SimulatedFences& get_fences() { return fences_; }
   const Config& get_config() const { return config_; }
   std::vector<Node*> get_nodes(std::optional<Role> role = std::nullopt);
   // Returns the running replica that leads in the highest term, or null.
   Node* find_leader();
   SimulatedFile* find_lun_file(LunId lun_id);
+  Credentials get_credentials(Role role, const std::string& name) const;
 
   // Does nothing if the node is running. Like a service manager, it starts a
   // server again if start() fails.
@@ -110,10 +115,10 @@ class Cluster {
  private:
   Node& get_node(const std::string& name);
   void create_config();
+  void add_standbys();
   void format_volume();
   void observe_luns(const BlockServerConfig& server);
   void supervise_start(Node& node, Task<Result<void>> start);
-  Credentials get_credentials(Role role, const std::string& name) const;
 
   ClusterOptions options_;
   Config config_;
@@ -122,6 +127,7 @@ class Cluster {
   std::deque<Node> nodes_;
   std::function<void(Node&)> on_client_started_;
   std::function<void(Node&, const proto::Command*)> on_activity_;
+  SimulatedFences fences_;
   // Last, because its processes refer to the other members.
   Simulation simulation_;
 };

@@ -29,6 +29,10 @@ const std::vector<FaultInjector::FaultKind> FaultInjector::kKinds = {
     {"fence_client", &FaultInjector::fence_client},
     {"fence_behind_partition", &FaultInjector::fence_behind_partition}};
 
+const std::vector<FaultInjector::FaultKind> FaultInjector::kFailoverKinds = {
+    {"fail_block_server", &FaultInjector::fail_block_server},
+    {"drop_registration", &FaultInjector::drop_registration}};
+
 FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
     : cluster_(cluster),
       simulation_(cluster.get_simulation()),
@@ -48,6 +52,10 @@ FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
     if (random_.get_bool(options_.kind_probability)) {
       enabled_kinds_.push_back(&kind);
     }
+  }
+  if (!cluster_.get_config().block_servers[0].standby_luns.empty()) {
+    for (const FaultKind& kind : kFailoverKinds)
+      enabled_kinds_.push_back(&kind);
   }
   if (!enabled_kinds_.empty()) schedule_fault();
 }
@@ -321,6 +329,34 @@ Repair FaultInjector::corrupt_extent(Node& /*target*/) {
   cluster_.find_lun_file(get_lun_id(address))
       ->flip_bit(get_lun_offset(address) +
                  random_.get_below(data_length + sizeof(uint64_t)));
+  return nullptr;
+}
+
+// Outlasts the timeout of a move, and often holds a write meanwhile.
+Repair FaultInjector::fail_block_server(Node& target) {
+  Node& server = target.role == Role::kBlockServer
+                     ? target
+                     : pick_node(Role::kBlockServer);
+  const std::array faults = {&FaultInjector::pause_process,
+                             &FaultInjector::isolate_machine,
+                             &FaultInjector::crash_process};
+  std::vector<Repair> repairs = {(this->*random_.pick_element(faults))(server)};
+  if (random_.get_bool()) repairs.push_back(stall_disk(server));
+  for (Repair& repair : repairs) {
+    const uint64_t fault_id = ++fault_count_;
+    repairs_[fault_id] = std::move(repair);
+    simulation_.schedule_after(random_.get_between(1500ms, 8000ms),
+                               [=, this] { end_fault(fault_id); });
+  }
+  return nullptr;
+}
+
+Repair FaultInjector::drop_registration(Node& /*target*/) {
+  const BlockServerConfig& server =
+      random_.pick_element(cluster_.get_config().block_servers);
+  cluster_.get_fences().drop_registration(
+      pick_node(Role::kBlockServer).name,
+      random_.pick_element(server.luns).path);
   return nullptr;
 }
 

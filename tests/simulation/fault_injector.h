@@ -33,6 +33,8 @@ class FaultInjector {
     Repair (FaultInjector::*inject)(Node& target);
   };
   static const std::vector<FaultKind> kKinds;
+  // Enabled in every run with shared LUNs.
+  static const std::vector<FaultKind> kFailoverKinds;
 
   enum class Trigger { kCall, kLunWrite, kMutation, kControlCommand, kNone };
 
@@ -67,6 +69,8 @@ class FaultInjector {
   Repair roll_back_replica(Node& target);
   Repair corrupt_replica(Node& target);
   Repair corrupt_extent(Node& target);
+  Repair fail_block_server(Node& target);
+  Repair drop_registration(Node& target);
   Repair fence_client(Node& target);
   Repair fence_behind_partition(Node& target);
 

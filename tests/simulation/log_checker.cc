@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/counter.h"
+#include "metadata/lun_routes.h"
 #include "metadata/tables/snapshot.h"
 
 namespace arenafs {
@@ -35,10 +36,12 @@ void LogChecker::observe_command(Duration time, uint64_t log_index,
                   result.has_error() ? result.get_error().message : "success");
     time_ = time;
     log_index_ = log_index;
-    reference_.apply_command(log_index, command);
+    const metadata::CommandOutcome outcome =
+        reference_.apply_command(log_index, command);
     entries_[log_index] = {checksum,
                            is_sampled ? compute_digest(reference_) : 0};
     apply_command(command, result);
+    observe_fences(outcome.effects);
     if (is_sampled) {
       for (const std::string& message : state.check_invariants()) {
         violations_.report("I6: at log_index={}: {}", log_index, message);
@@ -60,6 +63,21 @@ std::optional<Duration> LogChecker::find_fence_time(
   const auto iterator = fence_times_.find(generation);
   if (iterator == fence_times_.end()) return std::nullopt;
   return iterator->second;
+}
+
+void LogChecker::observe_fences(const metadata::Effects& effects) {
+  for (const auto& [lun_id, row] : reference_.get_state()->luns.get_rows()) {
+    if (row.route.empty()) continue;
+    const proto::Lun route = metadata::load_route(row);
+    std::set<uint64_t> incarnations;
+    for (const proto::UnfencedWriter& writer : route.unfenced_writers()) {
+      incarnations.insert(writer.incarnation());
+    }
+    array_.set_unfenced_writers(lun_id, incarnations);
+  }
+  for (const Generation generation : effects.confirmed_generations) {
+    array_.confirm_fence(generation);
+  }
 }
 
 void LogChecker::end_generation(Generation generation) {
@@ -143,7 +161,7 @@ void LogChecker::apply_mutation(const proto::Mutation& mutation,
   const proto::MutationResult& value = result.get_value().mutation_result();
   check_scrub_report(mutation.scrub());
   if (value.has_grant()) {
-    array_.open_grant(value.grant());
+    array_.open_grant(value.grant(), mutation.scrub().has_claim_orphans());
   } else if (mutation.has_release_grant()) {
     array_.revoke_grants(log_index_, generation,
                          mutation.release_grant().epoch());

@@ -45,6 +45,7 @@ class LogChecker {
   void apply_mutation(const proto::Mutation& mutation,
                       const Result<proto::MetadataResponse>& result);
   void check_scrub_report(const proto::ScrubMutation& mutation);
+  void observe_fences(const metadata::Effects& effects);
   void end_generation(Generation generation);
 
   ViolationLog& violations_;

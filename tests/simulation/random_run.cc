@@ -84,6 +84,15 @@ void use_large_files(ClusterOptions& cluster, WorkloadOptions& workload) {
   workload.max_sleep_duration = 3s;
 }
 
+void use_shared_luns(Random& random, ClusterOptions& cluster) {
+  cluster.block_server_count = random.get_between(2, 3);
+  cluster.direct_io = true;
+  cluster.fence = pick_value(
+      random, {FenceMethod::kScsi, FenceMethod::kScsi, FenceMethod::kAgent});
+  cluster.timers.failback_delay =
+      pick_value<Duration>(random, {200ms, 2s, 60s});
+}
+
 void run_workload(Cluster& cluster, const WorkloadOptions& options,
                   bool with_maintenance, Random& random) {
   ViolationLog& violations = cluster.get_checkers().violations;
@@ -116,13 +125,14 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
 }  // namespace
 
 RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
-                             bool with_maintenance) {
+                             bool with_maintenance, bool with_failover) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random, seed);
   WorkloadOptions workload_options = draw_workload_options(random);
   if (random.get_bool(0.15)) use_large_files(cluster_options, workload_options);
   cluster_options.scrubber_count = scrubber_count;
   if (with_maintenance) cluster_options.replica_count = 5;
+  if (with_failover) use_shared_luns(random, cluster_options);
   Cluster cluster(cluster_options);
   run_workload(cluster, workload_options, with_maintenance, random);
   return {cluster.get_checkers().violations.get_first_message(),

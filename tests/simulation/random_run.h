@@ -14,6 +14,7 @@ struct RunResult {
 // Derives a cluster, a workload and a fault schedule from `seed`, runs them and
 // applies the final checks. `with_maintenance` adds a MaintenanceDriver.
 RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count = 0,
-                             bool with_maintenance = false);
+                             bool with_maintenance = false,
+                             bool with_failover = false);
 
 }  // namespace arenafs

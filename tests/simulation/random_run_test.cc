@@ -77,6 +77,26 @@ TEST(RandomRunTest, NoSeedViolatesAPromise) {
   }
 }
 
+TEST(RandomRunTest, NoSeedViolatesAPromiseWithSharedLuns) {
+  constexpr uint64_t kSeedCount = 60;
+  const std::vector<uint64_t> seeds = get_test_seeds(kSeedCount);
+  for (const uint64_t seed : seeds) {
+    EXPECT_EQ(run_random_cluster(seed, /*scrubber_count=*/seed % 2,
+                                 /*with_maintenance=*/seed % 5 == 0,
+                                 /*with_failover=*/true)
+                  .violation,
+              "")
+        << "seed=" << seed;
+  }
+  if (seeds.size() < kSeedCount) return;
+  for (const char* name :
+       {"block.standby_request_checked", "metadata_server.lun_moved",
+        "simulation.registration_lost", "simulation.reservation_conflict",
+        "simulation.writer_fenced"}) {
+    EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
+  }
+}
+
 TEST(RandomRunTest, NoSeedViolatesAPromiseDuringMaintenance) {
   constexpr uint64_t kSeedCount = 20;
   const std::vector<uint64_t> seeds = get_test_seeds(kSeedCount);

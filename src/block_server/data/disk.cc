@@ -25,7 +25,10 @@ Disk::Disk(Runtime& runtime, CallTracker& calls, LunConfig config,
       settlement_mutex_(runtime, 1) {}
 
 Task<Result<void>> Disk::open() {
-  const OpenOptions options{.direct = config_.direct_io, .bulk_writes = true};
+  const OpenOptions options{
+      .shared_lock = config_.fence == FenceMethod::kProcess,
+      .direct = config_.direct_io,
+      .bulk_writes = true};
   CO_ASSIGN_OR_RETURN(
       file_, co_await open_locked_file(runtime_, config_.path, options));
   CO_ASSIGN_OR_RETURN(size_, co_await file_->get_size());

@@ -71,6 +71,12 @@ class Disk {
   // As flush(), but also succeeds for writes that a failed sync has lost, once
   // a later one shows that none of them is left to reach the medium.
   Task<Result<void>> settle_writes(TimePoint deadline);
+  // Accepts writes again after a failed sync. Requires a new incarnation, so
+  // that no member can flush the writes that were lost.
+  void clear_sync_error() {
+    file_->forget_sync_error();
+    sync_error_.reset();
+  }
 
  private:
   bool is_within_bounds(uint64_t offset, uint64_t length) const;

@@ -39,6 +39,7 @@ class Lun {
   ReservedArea& get_reserved_area() { return reserved_area_; }
   const ReservedArea& get_reserved_area() const { return reserved_area_; }
   StoreFollower& get_follower() { return follower_; }
+  const StoreFollower& get_follower() const { return follower_; }
 
   // Returns the incarnation under which the write was admitted.
   Task<Result<uint64_t>> write_blocks(std::string_view member_name,

@@ -34,6 +34,7 @@ class CopyVerifier {
     accepts_missing_extents_ = true;
     finding_.reset();
   }
+  void forget_finding() { finding_.reset(); }
   bool accepts_missing_extents() const { return accepts_missing_extents_; }
 
  private:

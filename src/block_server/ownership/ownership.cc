@@ -29,6 +29,7 @@ Task<void> Ownership::open(uint64_t uuid, HostIdentity host) {
   own_record_.mutable_host()->set_lock_id(host.lock_id);
   excludes_other_boots_ = host.excludes_other_boots;
   co_await read_record();
+  is_opened_ = true;
   monitor_time_ = runtime_.get_time();
 }
 
@@ -57,6 +58,8 @@ void Ownership::compare_record(const proto::LunOwner& owner) {
       owner.server_name() == own_record_.server_name() &&
       owner.server_address() == own_record_.server_address() &&
       (owner.is_released() || !has_other_host_);
+  // A standby that starts can have been the last owner.
+  if (has_fence_ && !is_opened_) is_owned_elsewhere_ = !is_predecessor;
   // Only acquire() makes a foreign LUN this server's.
   is_owned_elsewhere_ |= !is_recorded_ && (was_recorded || !is_predecessor);
   // A copy of this machine that still runs looks like an earlier boot.
@@ -80,9 +83,16 @@ Task<void> Ownership::read_record() {
       needs_takeover_delay_ = true;
     }
   }
+  has_read_error_ = read.has_error(ErrorCode::kIoError);
   read_time_ = start_time;
   is_reading_ = false;
   changed_.notify_all();
+}
+
+bool Ownership::is_storage_readable() const {
+  constexpr Duration kMaxReadAge = 10s;
+  return abandonment_reason_.empty() && !has_read_error_ &&
+         runtime_.get_time() - read_time_ < kMaxReadAge;
 }
 
 bool Ownership::has_unchecked_pause() const {
@@ -165,6 +175,7 @@ Task<Result<void>> Ownership::record_release() {
 Task<Result<void>> Ownership::acquire() {
   if (!abandonment_reason_.empty())
     co_return Error{ErrorCode::kUnavailable, abandonment_reason_};
+  const bool skips_delay = std::exchange(skips_takeover_delay_, false);
   if (is_recorded_ && !is_owned_elsewhere_) co_return {};
   const TimePoint start_time = runtime_.get_time();
   CO_RETURN_IF_ERROR(co_await write_record());
@@ -172,7 +183,7 @@ Task<Result<void>> Ownership::acquire() {
   confirmation_time_ = std::max(confirmation_time_, start_time);
   if (is_owned_elsewhere_ || needs_takeover_delay_) {
     COUNT_EVENT("block.lun_taken_over");
-    co_await runtime_.sleep_for(kTakeoverDelay);
+    if (!skips_delay) co_await runtime_.sleep_for(kTakeoverDelay);
     needs_takeover_delay_ = false;
     is_owned_elsewhere_ = !is_recorded_;
   }

@@ -23,6 +23,14 @@ class Ownership {
 
   // Reads the record. `uuid` is that of the LUN's label.
   Task<void> open(uint64_t uuid, HostIdentity host);
+  // For a LUN with a fence method. Call it before open(). The record then only
+  // selects the writer of the other records, and the store that of the data.
+  void use_fence(bool is_preferred) {
+    has_fence_ = true;
+    is_owned_elsewhere_ = !is_preferred;
+  }
+  // Whether a recent read of the record has reached the storage.
+  bool is_storage_readable() const;
   // Reads the record again twice a second.
   Task<void> run_monitor();
 
@@ -57,6 +65,7 @@ class Ownership {
   std::optional<Duration> take_read_latency() {
     return std::exchange(read_latency_, std::nullopt);
   }
+  bool is_writing() const { return running_write_count_ > 0; }
   bool is_record_invalid() const { return is_record_invalid_; }
   // States that the store assigned the LUN to this process at some time after
   // `start_time`, and writes the record again.
@@ -65,6 +74,9 @@ class Ownership {
   // Records this server as the owner. If another one can have been, waits until
   // that one must have noticed it.
   Task<Result<void>> acquire();
+  // The next acquire() does not wait, because the store has quarantined every
+  // range that an earlier owner can write.
+  void skip_takeover_delay() { skips_takeover_delay_ = true; }
   // Call it after abandon(), once the LUN is drained and flushed.
   Task<Result<void>> record_release();
   // Ends the ownership for good. check_held() then fails with `reason`.
@@ -84,6 +96,10 @@ class Ownership {
   proto::LunOwner own_record_;
   RecordFile& file_;
   Condition changed_;
+  bool is_opened_ = false;
+  bool has_fence_ = false;
+  bool skips_takeover_delay_ = false;
+  bool has_read_error_ = false;
   bool is_recorded_ = false;
   bool is_owned_elsewhere_ = false;
   bool has_other_host_ = false;

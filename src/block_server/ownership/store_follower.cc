@@ -29,7 +29,26 @@ StoreFollower::StoreFollower(Runtime& runtime, LeaderChannel& leader,
       confirmation_possible_(runtime),
       table_(confirmation_possible_) {}
 
+void StoreFollower::set_path(std::unique_ptr<LunPath> path,
+                             PathFollower& paths) {
+  path_ = std::move(path);
+  paths_ = &paths;
+  reserved_area_.get_ownership().use_fence(is_preferred_path());
+}
+
+bool StoreFollower::has_usable_path() const {
+  return path_ && path_->is_committed() && !is_refused_ &&
+         reserved_area_.get_ownership().get_abandonment_reason().empty();
+}
+
 void StoreFollower::spawn_tasks() {
+  if (path_) {
+    paths_->add_path(
+        LunId{reserved_area_.get_label().lun_id()}, *path_, [this] {
+          return !is_refused_ && !path_->is_registration_lost() &&
+                 reserved_area_.get_ownership().is_storage_readable();
+        });
+  }
   runtime_.spawn(run_watcher());
   runtime_.spawn(run_confirmer());
   runtime_.spawn(run_owner_checker());
@@ -46,6 +65,11 @@ bool StoreFollower::is_open() const {
 std::string StoreFollower::describe_closure() const {
   if (reserved_area_.get_highest_seen_index() < get_base_index()) {
     return "closed: the store was restored, see `arenafs backup adopt`";
+  }
+  if (has_usable_path() && path_->is_standby()) {
+    return reserved_area_.get_ownership().is_storage_readable()
+               ? ""
+               : "the standby cannot read the storage";
   }
   return "closed: " + (last_error_message_.empty()
                            ? "waiting for the metadata store"
@@ -73,11 +97,19 @@ Task<Result<void>> StoreFollower::adopt_reserved_epoch() {
                            reserved_area_.get_label().lun_id());
     }
   }
+  if (!is_preferred_path()) co_return {};
   co_return co_await reserved_area_.store_seen_index(base_index, deadline);
+}
+
+bool StoreFollower::serves_as_standby(const Claim& claim) const {
+  return !claim.write && !is_open() && has_usable_path();
 }
 
 Result<AdmissionTable::Admission> StoreFollower::admit_request(
     const Claim& claim) {
+  if (serves_as_standby(claim)) {
+    return paths_->get_standby_admission().admit_read(claim, get_base_index());
+  }
   RETURN_IF_ERROR(reserved_area_.get_ownership().check_confirmed());
   if (is_open()) return table_.admit_request(claim);
   return make_error(ErrorCode::kUnavailable, "LUN {} is closed",
@@ -86,7 +118,7 @@ Result<AdmissionTable::Admission> StoreFollower::admit_request(
 
 Task<Result<void>> StoreFollower::check_claim(const Claim& claim) {
   Ownership& ownership = reserved_area_.get_ownership();
-  if (ownership.check_confirmed().has_error()) {
+  if (!serves_as_standby(claim) && ownership.check_confirmed().has_error()) {
     CO_RETURN_IF_ERROR(co_await ownership.wait_until_confirmed());
   }
   const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
@@ -96,6 +128,10 @@ Task<Result<void>> StoreFollower::check_claim(const Claim& claim) {
     if (is_notified) continue;
     is_lagging_ = true;
     break;
+  }
+  if (serves_as_standby(claim)) {
+    CO_RETURN_IF_ERROR(
+        co_await paths_->get_standby_admission().refresh_members());
   }
   CO_RETURN_IF_ERROR(admit_request(claim));
   co_return {};
@@ -169,12 +205,8 @@ Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
 
 Task<Result<void>> StoreFollower::send_release(uint64_t incarnation,
                                                TimePoint deadline) {
-  proto::MetadataRequest request;
-  request.mutable_release_lun()->set_lun_id(
-      reserved_area_.get_label().lun_id());
-  request.mutable_release_lun()->set_incarnation(incarnation);
-  CO_RETURN_IF_ERROR(co_await leader_.call(request, deadline));
-  co_return {};
+  return send_lun_release(leader_, LunId{reserved_area_.get_label().lun_id()},
+                          incarnation, deadline);
 }
 
 Task<Result<void>> StoreFollower::drain_lun(TimePoint deadline) {
@@ -206,11 +238,15 @@ Task<void> StoreFollower::report_drain(uint64_t incarnation) {
 // Dirty pages must not reach the medium after a successor has opened the LUN.
 Task<void> StoreFollower::close_lun_for_owner() {
   const bool was_open = is_open_;
+  if (path_ && is_registered_ && !was_open)
+    path_->end_incarnation(incarnation_);
   close_lun();
   if (!was_open) co_return;
   const uint64_t incarnation = incarnation_;
   const Result<void> drained = co_await drain_lun(kNoDeadline);
-  if (!drained.has_error()) runtime_.spawn(report_drain(incarnation));
+  if (drained.has_error()) co_return;
+  if (path_) path_->end_incarnation(incarnation);
+  runtime_.spawn(report_drain(incarnation));
 }
 
 void StoreFollower::close_lun() {
@@ -222,12 +258,37 @@ void StoreFollower::close_lun() {
 
 Task<void> StoreFollower::run_watcher() {
   while (!is_stopping_) {
-    if (reserved_area_.get_ownership().is_owned_elsewhere())
+    if (reserved_area_.get_ownership().is_owned_elsewhere() ||
+        (path_ && path_->is_registration_lost())) {
       co_await close_lun_for_owner();
-    Task<Result<void>> step = is_registered_ ? watch_changes() : register_lun();
+    }
+    Task<Result<void>> step = is_registered_ ? watch_changes() : follow_route();
     const Result<void> result = co_await step;
     if (result.has_error()) co_await back_off(result.get_error());
   }
+}
+
+Task<Result<void>> StoreFollower::follow_route() {
+  if (!path_) co_return co_await register_lun();
+  if (path_->is_registration_lost()) {
+    // The flush fails without a registration, and the next incarnation makes
+    // the members send those writes again.
+    if (incarnation_ != 0) std::ignore = co_await drain_lun(kNoDeadline);
+    incarnation_ = 0;
+    co_await reserved_area_.wait_for_writes();
+    CO_RETURN_IF_ERROR(co_await path_->register_writer());
+    disk_.clear_sync_error();
+  }
+  if (is_refused_) {
+    // The owner can have reused an extent's space during its verification.
+    co_await runtime_.sleep_for(kCallTimeout);
+    copy_verifier_.forget_finding();
+  } else if (!path_->needs_registration()) {
+    co_await path_->wait_for_route();
+    co_return {};
+  }
+  if (!path_->needs_registration() && !path_->is_committed()) co_return {};
+  co_return co_await register_lun();
 }
 
 proto::RegisterLun StoreFollower::make_registration() const {
@@ -236,7 +297,8 @@ proto::RegisterLun StoreFollower::make_registration() const {
   registration.set_highest_seen_index(reserved_area_.get_highest_seen_index());
   // A delayed registration from this address can supersede the incarnation, and
   // must not close the LUN for good. Another server's registration must.
-  registration.set_require_same_address(incarnation_ != 0);
+  registration.set_require_same_address(path_ ? path_->was_committed()
+                                              : incarnation_ != 0);
   proto::Lun& lun = *registration.mutable_lun();
   lun.set_lun_id(label.lun_id());
   lun.set_uuid(label.uuid());
@@ -247,6 +309,7 @@ proto::RegisterLun StoreFollower::make_registration() const {
   lun.set_server_address(server_.address);
   *lun.mutable_host() = reserved_area_.get_ownership().get_host();
   lun.set_is_released(reserved_area_.get_ownership().is_earlier_boot_drained());
+  if (path_) *lun.add_paths() = path_->get_description();
   return registration;
 }
 
@@ -267,8 +330,8 @@ Task<Result<void>> StoreFollower::check_same_store(TimePoint deadline) {
 
 Task<Result<void>> StoreFollower::register_lun() {
   // A restored store accepts the first server that registers an adopted LUN.
-  if (reserved_area_.get_ownership().is_owned_elsewhere() && !is_move_target_ &&
-      get_base_index() > 0 &&
+  if (!path_ && reserved_area_.get_ownership().is_owned_elsewhere() &&
+      !is_move_target_ && get_base_index() > 0 &&
       reserved_area_.get_highest_seen_index() == get_base_index()) {
     co_return Error{ErrorCode::kFailedPrecondition,
                     "another block server has adopted it"};
@@ -287,14 +350,25 @@ Task<Result<void>> StoreFollower::register_lun() {
       response.has_error() && !is_transport_error(response.get_error());
   if (response.has_error()) co_return response.get_error();
   last_error_message_.clear();
+  if (path_) {
+    proto::LunRoute route;
+    *route.mutable_lun() = response.get_value().lun();
+    path_->apply_route(route);
+    if (path_->is_standby()) co_return {};
+    reserved_area_.get_ownership().skip_takeover_delay();
+  }
   incarnation_ = response.get_value().lun().incarnation();
-  CO_RETURN_IF_ERROR(co_await reserved_area_.acquire_ownership());
+  const Result<void> acquired = co_await reserved_area_.acquire_ownership();
+  // Another path may be able to write.
+  is_refused_ = path_ && acquired.has_error();
+  CO_RETURN_IF_ERROR(acquired);
   if (copy_verifier_.accepts_missing_extents()) {
     // The next start then verifies no earlier extent. After an error the LUN is
     // still readable, and that start only needs another acceptance.
     std::ignore = co_await reserved_area_.store_seen_index(
         incarnation_, runtime_.get_time() + kCallTimeout);
   }
+  if (path_) path_->begin_incarnation(incarnation_);
   is_registered_ = true;
   is_move_target_ = false;
   co_return {};

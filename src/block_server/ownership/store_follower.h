@@ -3,6 +3,7 @@
 #include "block_server/data/admission_table.h"
 #include "block_server/data/disk.h"
 #include "block_server/ownership/copy_verifier.h"
+#include "block_server/ownership/path_follower.h"
 #include "block_server/records/reserved_area.h"
 #include "net/leader_channel.h"
 
@@ -16,6 +17,13 @@ class StoreFollower {
                 const BlockServerConfig& server, ReservedArea& reserved_area,
                 Disk& disk);
 
+  // For a LUN with a fence method. Call it before the reserved area opens.
+  void set_path(std::unique_ptr<LunPath> path, PathFollower& paths);
+  // False for one of the server's `standby_luns`.
+  bool is_preferred_path() const {
+    return !path_ || path_->get_description().is_preferred();
+  }
+
   // Returns kAlreadyExists if a leader says before `deadline` that the LUN
   // belongs to another store, whose watermark must not be served.
   Task<Result<void>> check_same_store(TimePoint deadline);
@@ -26,6 +34,7 @@ class StoreFollower {
   // that incarnation is superseded or its store epoch ends, whether or not the
   // store has a leader.
   bool is_open() const;
+  // Empty for a standby.
   std::string describe_closure() const;
   uint64_t get_incarnation() const { return incarnation_; }
   proto::LunAttachment describe_attachment() const;
@@ -42,12 +51,14 @@ class StoreFollower {
   // attestation.
   Task<Result<void>> release_lun(TimePoint deadline);
 
-  // As AdmissionTable::admit_request(), and kUnavailable while closed.
+  // As AdmissionTable::admit_request(), and kUnavailable while closed. A
+  // standby admits reads.
   Result<AdmissionTable::Admission> admit_request(const Claim& claim);
   // Waits up to kMaxServerWait for an outcome of admit_request() other than
   // kUnavailable, and returns it. The request is not admitted.
   Task<Result<void>> check_claim(const Claim& claim);
 
+  // A standby only waits.
   // Moves the LUN into its reserved store epoch, once no request of an earlier
   // one is in flight. kUnavailable if that takes longer than kMaxServerWait.
   Task<Result<void>> adopt_reserved_epoch();
@@ -55,6 +66,11 @@ class StoreFollower {
  private:
   // Returns the first log index of the reserved store epoch.
   uint64_t get_base_index() const;
+  // Whether the store has accepted this path.
+  bool has_usable_path() const;
+  bool serves_as_standby(const Claim& claim) const;
+  // Registers the LUN once the route calls for it.
+  Task<Result<void>> follow_route();
   void close_lun();
   // Waits for the admitted requests of a closed LUN, and flushes.
   Task<Result<void>> drain_lun(TimePoint deadline);
@@ -81,6 +97,9 @@ class StoreFollower {
   ReservedArea& reserved_area_;
   Disk& disk_;
   CopyVerifier copy_verifier_;
+  // Both are null without a fence method.
+  std::unique_ptr<LunPath> path_;
+  PathFollower* paths_ = nullptr;
 
   Condition table_changed_;
   Condition confirmation_possible_;

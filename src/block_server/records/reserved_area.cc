@@ -65,6 +65,12 @@ Task<Result<void>> ReservedArea::acquire_ownership() {
   co_return {};
 }
 
+Task<void> ReservedArea::wait_for_writes() {
+  while (write_stall_time_ != kNoDeadline || ownership_.is_writing()) {
+    co_await runtime_.sleep_for(kOwnershipRetryInterval);
+  }
+}
+
 Task<void> ReservedArea::run_foreign_reader() {
   while (true) {
     co_await ownership_.wait_for_read();

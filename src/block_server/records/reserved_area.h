@@ -44,6 +44,9 @@ class ReservedArea {
   // As Ownership::acquire(). Also reads what the previous owner has written.
   Task<Result<void>> acquire_ownership();
 
+  // Returns once no write of the progress or the owner is running.
+  Task<void> wait_for_writes();
+
   // Starts a write at once, if either field of `watermark` is the highest.
   void raise_watermark(const Watermark& watermark);
   Watermark get_durable_watermark() const;

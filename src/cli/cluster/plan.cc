@@ -43,6 +43,34 @@ void add_luns(uint64_t arena_count, const fs::path& directory, Config& config) {
   }
 }
 
+// The standbys of one server's LUNs differ, so that they share its load.
+void add_standbys(uint64_t path_count, Config& config) {
+  auto& servers = config.block_servers;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    uint64_t standby_count = 0;
+    for (LunConfig& lun : servers[index].luns) {
+      for (size_t path = 1; path < std::min(path_count, servers.size());
+           ++path) {
+        lun.fence = FenceMethod::kProcess;
+        const size_t distance = 1 + standby_count++ % (servers.size() - 1);
+        servers[(index + distance) % servers.size()].standby_luns.push_back(
+            {.id = lun.id});
+      }
+    }
+  }
+}
+
+// Returns the number of paths of the first LUN.
+size_t count_paths(const Config& config) {
+  size_t path_count = 1;
+  for (const BlockServerConfig& server : config.block_servers) {
+    path_count += std::ranges::count(
+        server.standby_luns, config.block_servers.front().luns.front().id,
+        &LunConfig::id);
+  }
+  return path_count;
+}
+
 uint64_t compute_capacity(const Config& config) {
   uint64_t capacity = 0;
   for (const BlockServerConfig& server : config.block_servers) {
@@ -110,6 +138,8 @@ Result<Config> plan_cluster(const ClusterOptions& options) {
   add_luns(arena_count,
            options.data_directory.value_or(ClusterLayout::kLunDirectoryName),
            config);
+  add_standbys(options.path_count.value_or(ClusterOptions::kDefaultPathCount),
+               config);
   return config;
 }
 
@@ -137,6 +167,12 @@ Result<void> check_options_match(const ClusterOptions& options,
   if (options.block_server_count.value_or(server_count) != server_count) {
     return make_mismatch_error("--block-servers", *options.block_server_count,
                                server_count);
+  }
+  if (options.path_count &&
+      std::min<size_t>(*options.path_count, server_count) !=
+          count_paths(config)) {
+    return make_mismatch_error("--paths", *options.path_count,
+                               count_paths(config));
   }
   const fs::path data_directory =
       fs::path(config.block_servers.front().luns.front().path).parent_path();

@@ -14,11 +14,13 @@ struct ClusterOptions {
   static constexpr uint32_t kDefaultMountCount = 4;
   static constexpr uint32_t kDefaultMetadataServerCount = 3;
   static constexpr uint32_t kDefaultBlockServerCount = 2;
+  static constexpr uint32_t kDefaultPathCount = 2;
   static constexpr uint64_t kDefaultSize = 8 * kGiB;
 
   std::optional<uint32_t> mount_count;
   std::optional<uint32_t> metadata_server_count;
   std::optional<uint32_t> block_server_count;
+  std::optional<uint32_t> path_count;
   std::optional<uint64_t> size;
   std::optional<uint64_t> arena_size;
   // Absolute.

@@ -84,7 +84,7 @@ bool is_file_locked(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
   if (descriptor < 0) return false;
   const absl::Cleanup close_file = [descriptor] { close(descriptor); };
-  return flock(descriptor, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  return flock(descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 bool is_unused_lun_of_volume(const std::filesystem::path& path,

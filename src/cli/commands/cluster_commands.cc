@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kMaxBlockServerCount = 256;
+constexpr uint32_t kMaxPathCount = 16;
 
 Result<void> run_cluster_up(const fs::path& directory,
                             const ClusterOptions& options) {
@@ -111,6 +112,11 @@ void add_up_command(CLI::App& group) {
                   "Number of block servers")
       ->check(CLI::Range(1U, kMaxBlockServerCount))
       ->default_str(std::to_string(ClusterOptions::kDefaultBlockServerCount));
+  command
+      .add_option("--paths", options.path_count,
+                  "Block servers that reach each LUN. 1 disables failover")
+      ->check(CLI::Range(1U, kMaxPathCount))
+      ->default_str(std::to_string(ClusterOptions::kDefaultPathCount));
   command.add_option("--size", options.size, "Capacity, in sparse files")
       ->type_name("SIZE")
       ->transform(make_size_transformer())

@@ -77,23 +77,27 @@ Result<proto::LunAttachment> attach_lun(MaintenanceClient& client,
   return attachment;
 }
 
-Result<void> check_open(MaintenanceClient& client, const Target& target) {
+Result<void> check_usable(MaintenanceClient& client, const Target& target,
+                          bool accepts_standby) {
   ASSIGN_OR_RETURN(
       const proto::LunAttachment attachment,
       client.inspect_lun(target.server->name, target.server->address,
                          target.lun_id, /*attach=*/true));
-  if (attachment.is_open()) return {};
+  // A standby has no problem.
+  const bool is_standby = !attachment.is_open() && attachment.problem().empty();
+  if (attachment.is_open() || (is_standby && accepts_standby)) return {};
   return make_error(
       attachment.is_refused() ? ErrorCode::kWouldBlock : ErrorCode::kBusy,
       "LUN {} on {} is {}", target.lun_id, target.server->name,
-      attachment.problem());
+      is_standby ? "a standby" : attachment.problem());
 }
 
 Result<void> wait_until_served(MaintenanceClient& client,
                                const std::vector<Target>& targets) {
   for (const Target& target : targets) {
-    RETURN_IF_ERROR(
-        client.repeat_step([&] { return check_open(client, target); }));
+    RETURN_IF_ERROR(client.repeat_step([&] {
+      return check_usable(client, target, /*accepts_standby=*/false);
+    }));
     fmt::print("LUN {} is open on {}\n", target.lun_id, target.server->name);
   }
   RETURN_IF_ERROR(
@@ -169,36 +173,6 @@ Result<void> check_attestation(MaintenanceClient& client, const Target& target,
   return {};
 }
 
-// An earlier server that still runs disproves the statement of --reuse-space.
-Result<void> check_former_servers(MaintenanceClient& client,
-                                  const proto::Lun& lun,
-                                  const proto::MoveLun& move,
-                                  std::set<std::string>& absent_addresses) {
-  std::set<std::string> addresses(lun.former_addresses().begin(),
-                                  lun.former_addresses().end());
-  addresses.insert(lun.server_address());
-  for (const std::string& address : addresses) {
-    if (address == move.server_address() || absent_addresses.contains(address))
-      continue;
-    const Result<proto::LunAttachment> attachment =
-        client.inspect_lun(address, address, lun.lun_id());
-    const bool is_running = attachment.has_error()
-                                ? client.is_server_stalled(address)
-                                : attachment.get_value().is_attached() &&
-                                      attachment.get_value().server_address() !=
-                                          move.server_address();
-    if (is_running) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the former server of LUN {} at {} still runs or is "
-                        "only paused, and can have a pending write. Power its "
-                        "host off before --reuse-space, or let it drain",
-                        lun.lun_id(), address);
-    }
-    if (attachment.has_error()) absent_addresses.insert(address);
-  }
-  return {};
-}
-
 Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
                                                const Target& target,
                                                const LunArguments& arguments) {
@@ -210,7 +184,7 @@ Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
   move.set_uuid(attachment.uuid());
   move.set_server_name(target.server->name);
   move.set_server_address(attachment.server_address());
-  move.set_reuses_withheld_space(arguments.reuses_space);
+
   *move.mutable_host() = attachment.host();
   const proto::Lun& lun = *target.registration;
   if (lun.is_released() || is_same_server(lun, move)) return request;
@@ -242,6 +216,71 @@ Result<void> check_witness_remains(MaintenanceClient& client) {
       config.path);
 }
 
+// Whether both the LUN's owner and its new server have a fence method.
+bool has_fence(const Target& target) {
+  return !target.registration->paths().empty() &&
+         std::ranges::find(target.server->luns, LunId{target.lun_id},
+                           &LunConfig::id)
+                 ->fence != FenceMethod::kNone;
+}
+
+proto::MaintenanceRequest make_route_request(const Target& target) {
+  proto::MaintenanceRequest request;
+  request.mutable_change_lun_route()->set_lun_id(target.lun_id);
+  return request;
+}
+
+// Waits until the store has accepted the new server's path.
+Result<proto::MaintenanceRequest> prepare_fenced_move(
+    MaintenanceClient& client, const Target& target,
+    const LunArguments& arguments) {
+  RETURN_IF_ERROR(attach_lun(client, target, arguments));
+  RETURN_IF_ERROR(client.repeat_step(
+      [&] { return check_usable(client, target, /*accepts_standby=*/true); }));
+  proto::MaintenanceRequest request = make_route_request(target);
+  request.mutable_change_lun_route()->set_new_preferred_owner(
+      target.server->name);
+  return request;
+}
+
+Result<void> check_writers_fenced(const proto::Topology& topology,
+                                  uint32_t lun_id,
+                                  const LunArguments& arguments) {
+  const auto lun =
+      std::ranges::find(topology.luns(), lun_id, &proto::Lun::lun_id);
+  for (const proto::UnfencedWriter& writer : lun->unfenced_writers()) {
+    if (writer.is_attested_off() && !arguments.reuses_space) continue;
+    const std::string& name = writer.path().server_name();
+    return make_error(
+        ErrorCode::kBusy,
+        "LUN {} is served by {}, which has not fenced {} yet: see its log{}",
+        lun_id, lun->server_name(), name.empty() ? "the earlier servers" : name,
+        writer.is_attested_off()
+            ? ""
+            : ", or power that host off and pass --attest-off " + name);
+  }
+  return {};
+}
+
+Result<void> fence_earlier_servers(MaintenanceClient& client,
+                                   const Target& target,
+                                   const LunArguments& arguments) {
+  proto::MaintenanceRequest request = make_route_request(target);
+  for (const std::string& name : arguments.attested_names) {
+    request.mutable_change_lun_route()->set_attested_off(name);
+    RETURN_IF_ERROR(client.repeat_request(request));
+  }
+  if (arguments.reuses_space) {
+    request.mutable_change_lun_route()->set_fences_unregistered_writers(true);
+    RETURN_IF_ERROR(client.repeat_request(request));
+  }
+  RETURN_IF_ERROR(client.repeat_request(
+      make_topology_request(), [&](const proto::Topology& topology) {
+        return check_writers_fenced(topology, target.lun_id, arguments);
+      }));
+  return {};
+}
+
 Result<void> move_luns(MaintenanceClient& client,
                        const LunArguments& arguments) {
   ASSIGN_OR_RETURN(const std::vector<Target> targets,
@@ -250,31 +289,31 @@ Result<void> move_luns(MaintenanceClient& client,
   RETURN_IF_ERROR(check_witness_remains(client));
   std::set<std::string> silent_addresses;
   for (const Target& target : targets) {
+    if (has_fence(target)) continue;
     RETURN_IF_ERROR(
         check_attestation(client, target, arguments, silent_addresses));
   }
-  std::set<std::string> absent_addresses;
   std::vector<proto::MaintenanceRequest> requests;
   for (const Target& target : targets) {
+    const auto prepare = has_fence(target) ? prepare_fenced_move : prepare_move;
     ASSIGN_OR_RETURN(proto::MaintenanceRequest request,
-                     prepare_move(client, target, arguments));
-    if (arguments.reuses_space) {
-      RETURN_IF_ERROR(check_former_servers(
-          client, *target.registration, request.move_lun(), absent_addresses));
-    }
+                     prepare(client, target, arguments));
     requests.push_back(std::move(request));
   }
   for (const proto::MaintenanceRequest& request : requests)
     RETURN_IF_ERROR(client.repeat_request(request));
   RETURN_IF_ERROR(wait_until_served(client, targets));
+  for (const Target& target : targets) {
+    RETURN_IF_ERROR(fence_earlier_servers(client, target, arguments));
+  }
   if (!arguments.reuses_space &&
       std::ranges::any_of(requests, [](const auto& request) {
         return request.move_lun().attested_incarnation() != 0;
       })) {
     fmt::print(
         "The arenas that were being written get no new data until the old "
-        "server has drained. "
-        "If it cannot resume, repeat this command with --reuse-space\n");
+        "server has drained. If it cannot resume, give the LUNs a fence "
+        "method and repeat this command with --reuse-space\n");
   }
   return {};
 }
@@ -324,8 +363,8 @@ void add_lun_commands(CLI::App& app) {
   move.add_flag("--accept-data-loss", arguments->accepts_data_loss,
                 "Serve an outdated copy. Files that it lacks give EIO");
   move.add_flag("--reuse-space", arguments->reuses_space,
-                "States that no write of an old server is pending. A false "
-                "statement can destroy data");
+                "Fence every earlier server at the storage, and end the "
+                "quarantine of their arenas");
   move.add_option("--attest-off", arguments->attested_names,
                   "States that the host of this block server is powered off or "
                   "cut off from the array")

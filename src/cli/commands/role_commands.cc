@@ -10,6 +10,7 @@
 #include "cli/name_lock.h"
 #include "config/config_file.h"
 #include "fuse/mount.h"
+#include "lun_fence/factory.h"
 #include "metadata_server/memory_limit.h"
 #include "metadata_server/metadata_server.h"
 #include "monitoring/monitor.h"
@@ -28,12 +29,12 @@ constexpr Duration kReleaseTimeoutAfterMove = 10s;
 
 // Runs the task that `serve` returns for the runtime and the server. All
 // sockets and files of the server are closed on return.
-template <typename RoleServer, typename... Options>
+template <typename RoleServer, typename OptionsFactory>
 Result<void> run_server(const Config& config, const std::string& name,
-                        const auto& serve, Options... options) {
+                        const auto& serve, OptionsFactory make_options) {
   ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
   SystemRuntime runtime;
-  RoleServer server(runtime, config, name, cluster_key, std::move(options)...);
+  RoleServer server(runtime, config, name, cluster_key, make_options(runtime));
   ASSIGN_OR_RETURN(const auto monitor,
                    start_monitor(runtime, config, name, server));
   return runtime.run(serve(runtime, server, name));
@@ -53,9 +54,10 @@ Task<Result<void>> serve_until_stop_signal(SystemRuntime& runtime,
 Result<void> run_metadata_server(const Config& config,
                                  const std::string& name) {
   return run_server<MetadataServer>(
-      config, name, serve_until_stop_signal,
-      MetadataServerOptions{.state_size_limit =
-                                metadata_server::find_state_size_limit()});
+      config, name, serve_until_stop_signal, [](SystemRuntime& /*runtime*/) {
+        return MetadataServerOptions{
+            .state_size_limit = metadata_server::find_state_size_limit()};
+      });
 }
 
 Task<void> notify_on_completion(Task<void> task,
@@ -106,7 +108,10 @@ Result<void> run_block_server(const Config& initial_config,
     ASSIGN_OR_RETURN(const std::string ip_address,
                      resolve_ip_address(server.address));
     RETURN_IF_ERROR(run_server<BlockServer>(
-        config, name, std::bind_front(serve_luns, server.address, ip_address)));
+        config, name, std::bind_front(serve_luns, server.address, ip_address),
+        [&](SystemRuntime& runtime) {
+          return make_lun_fence_factory(runtime, config, name);
+        }));
     if (SystemRuntime::has_stop_signal()) return {};
 
     SystemRuntime runtime;

@@ -1,9 +1,24 @@
+#include <fmt/format.h>
+
 #include "cli/cluster_report.h"
 #include "cli/commands.h"
 #include "cli/text_output.h"
 
 namespace arenafs {
 namespace {
+
+std::set<uint32_t> list_luns_without_standby(const Json& report) {
+  std::set<uint32_t> lun_ids;
+  for (const Json& lun : report.value("luns", Json::array())) {
+    lun_ids.insert(lun.at("id").get<uint32_t>());
+  }
+  for (const Json& server : report.at("block_servers")) {
+    for (const Json& lun_id : server.value("standby_lun_ids", Json::array())) {
+      lun_ids.erase(lun_id.get<uint32_t>());
+    }
+  }
+  return lun_ids;
+}
 
 void print_report(const Json& report) {
   const auto get_gibibytes = [&](const char* key) {
@@ -21,6 +36,16 @@ void print_report(const Json& report) {
     fmt::print("Snapshots:        {}, which alone hold {:.2f} GiB\n",
                report.at("snapshot_count").dump(),
                get_gibibytes("snapshot_bytes"));
+  }
+  for (const Json& lun : report.at("luns")) {
+    for (const Json& name : lun.at("unfenced_servers")) {
+      fmt::print("Not fenced yet:   {} on LUN {}\n", name.get<std::string>(),
+                 lun.at("id").dump());
+    }
+  }
+  const std::set<uint32_t> unprotected_ids = list_luns_without_standby(report);
+  if (!unprotected_ids.empty()) {
+    fmt::print("No standby:       LUN {}\n", fmt::join(unprotected_ids, ", "));
   }
   fmt::print("Inodes:           {}\n", report.at("inode_count").dump());
   fmt::print("Fences:           {}\n", report.at("fence_count").dump());
@@ -52,6 +77,7 @@ Result<void> run_status(AdminClient& client, bool is_json) {
                                    : describe_store(status.get_value());
   report.update(describe_servers(client));
   if (is_json) {
+    report["lun_ids_without_standby"] = list_luns_without_standby(report);
     fmt::print("{}\n", format_json(report));
   } else {
     print_report(report);

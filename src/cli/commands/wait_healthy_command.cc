@@ -84,23 +84,37 @@ void add_lun_problems(MaintenanceClient& client,
                       const proto::Topology& topology, Problems& problems) {
   AddressOverrides overrides(client.get_config().block_servers);
   std::set<std::string> reported_names;
-  std::set<LunId> registered_ids;
-  for (const proto::Lun& lun : topology.luns()) {
-    const std::string& name = lun.server_name();
-    registered_ids.insert(LunId{lun.lun_id()});
-    if (reported_names.contains(name)) continue;
-    const Result<proto::BlockServerStatus> status = client.probe_block_server(
-        name, overrides.resolve_address(name, lun.server_address()));
+  const auto check_lun = [&](uint32_t lun_id, const std::string& name,
+                             const std::string& address) {
+    if (reported_names.contains(name)) return;
+    const Result<proto::BlockServerStatus> status =
+        client.probe_block_server(name, address);
     if (status.has_error()) {
       problems.push_back(status.get_error().message);
     } else {
-      const std::string problem =
-          get_lun_problem(status.get_value(), lun.lun_id());
-      if (problem.empty()) continue;
+      const std::string problem = get_lun_problem(status.get_value(), lun_id);
+      if (problem.empty()) return;
       problems.push_back(
-          fmt::format("LUN {} on {}: {}", lun.lun_id(), name, problem));
+          fmt::format("LUN {} on {}: {}", lun_id, name, problem));
     }
     reported_names.insert(name);
+  };
+  std::set<LunId> registered_ids;
+  for (const proto::Lun& lun : topology.luns()) {
+    registered_ids.insert(LunId{lun.lun_id()});
+    check_lun(
+        lun.lun_id(), lun.server_name(),
+        overrides.resolve_address(lun.server_name(), lun.server_address()));
+  }
+  // The next restart needs the standbys, which can be preferred servers.
+  for (const BlockServerConfig& server : client.get_config().block_servers) {
+    for (const auto* luns : {&server.luns, &server.standby_luns}) {
+      for (const LunConfig& lun : *luns) {
+        if (lun.fence == FenceMethod::kNone || !registered_ids.contains(lun.id))
+          continue;
+        check_lun(to_integer(lun.id), server.name, server.address);
+      }
+    }
   }
   for (const BlockServerConfig& server : client.get_config().block_servers) {
     for (const LunConfig& lun : server.luns) {

@@ -3,11 +3,13 @@
 
 #include "base/store_epoch.h"
 #include "base/units.h"
+#include "metadata/lun_routes.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quarantined_arenas.h"
 #include "metadata/space.h"
 #include "protocol/limits.h"
+#include "protocol/lun_paths.h"
 #include "protocol/server_host.h"
 
 namespace arenafs::metadata {
@@ -37,8 +39,30 @@ Result<void> check_description(const proto::Lun& lun) {
   return {};
 }
 
+// A registration names at most its sender's own path.
+Result<void> check_own_path(const proto::Lun& lun) {
+  constexpr size_t kMaxIdentityLength = 256;
+  if (lun.paths().empty()) return {};
+  const proto::LunPath& path = lun.paths(0);
+  if (lun.paths_size() == 1 && path.server_name() == lun.server_name() &&
+      path.server_address() == lun.server_address() &&
+      !path.identity().empty() &&
+      path.identity().size() <= kMaxIdentityLength) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the paths of lun_id={} must be that of {} alone, with an "
+                    "identity of 1 to {} bytes",
+                    lun.lun_id(), lun.server_name(), kMaxIdentityLength);
+}
+
 std::string_view get_host(std::string_view address) {
   return address.substr(0, address.rfind(':'));
+}
+
+// If both servers have a fence method, their hosts do not matter.
+bool can_fence_owner(const LunRow& known, const proto::Lun& lun) {
+  return !lun.paths().empty() && !load_route(known).paths().empty();
 }
 
 // The LUN's lock excludes an earlier server only on the same host. A host name
@@ -47,6 +71,7 @@ Result<void> check_same_host(const LunRow& known,
                              const proto::RegisterLun& request) {
   if (known.awaits_adoption) return {};
   const proto::Lun& lun = request.lun();
+  if (can_fence_owner(known, lun)) return {};
   const Succession succession = get_succession(
       describe_lun(LunId{lun.lun_id()}, known).host(), lun.host());
   const bool has_same_address =
@@ -119,7 +144,8 @@ Result<void> check_same_lun(const LunRow& known,
       known.first_arena_offset == lun.first_arena_offset() &&
       known.arena_size == lun.arena_size() &&
       known.arena_count == lun.arena_count() &&
-      (has_same_server || known.awaits_adoption)) {
+      (has_same_server || known.awaits_adoption ||
+       can_fence_owner(known, lun))) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
@@ -165,6 +191,32 @@ Result<void> change_server(Context& context, const proto::Lun& lun,
   LunRow& row = context.state.luns.edit_row(lun_id);
   assign_server(context, lun, row);
   row.has_moved = true;
+  // The paths register again, once the new server has a fence method.
+  proto::Lun route = load_route(row);
+  route.clear_paths();
+  store_route(context.state, lun_id, route);
+  return {};
+}
+
+Result<void> move_to_path(Context& context, LunId lun_id,
+                          const std::string& server_name) {
+  const LunRow& known = context.state.luns.get_row(lun_id);
+  const proto::Lun route = load_route(known);
+  const proto::LunPath* path = find_lun_path(route, server_name);
+  if (path == nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has registered no path to LUN {}", server_name,
+                      lun_id);
+  }
+  if (known.server_name == server_name) return {};
+  supersede_writer(context, lun_id);
+  LunRow& row = context.state.luns.edit_row(lun_id);
+  row.server_name = server_name;
+  row.server_address = path->server_address();
+  row.machine_id = row.boot_id = row.lock_id = 0;
+  row.incarnation = context.log_index;
+  // Nothing is written under this incarnation: the owner registers first.
+  row.is_released = true;
   return {};
 }
 
@@ -175,6 +227,7 @@ Result<void> check_registration(const State& state, uint64_t log_index,
   const proto::Lun& lun = request.lun();
   const LunId lun_id{lun.lun_id()};
   RETURN_IF_ERROR(check_description(lun));
+  RETURN_IF_ERROR(check_own_path(lun));
   if (request.highest_seen_index() >= log_index) {
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -207,11 +260,22 @@ Result<proto::Lun> apply_register_lun(Context& context,
     state.globals.capacity_bytes += lun.arena_size() * lun.arena_count();
   }
   const LunRow& known = state.luns.get_row(lun_id);
-  if (context.rules_version >= 2 && is_undrained_reboot(known, lun)) {
+  bool is_standby = false;
+  if (can_fence_owner(known, lun)) {
+    is_standby = known.server_name != lun.server_name();
+    if (!is_standby) supersede_writer(context, lun_id);
+  } else if (context.rules_version >= 2 && is_undrained_reboot(known, lun)) {
     quarantine_granted_arenas(context, lun_id, known.incarnation);
   }
+  proto::Lun route = load_route(state.luns.get_row(lun_id));
+  if (lun.paths().empty()) {
+    route.clear_paths();
+  } else {
+    put_path(route, lun.paths(0));
+  }
+  store_route(state, lun_id, route);
   LunRow& row = state.luns.edit_row(lun_id);
-  assign_server(context, lun, row);
+  if (!is_standby) assign_server(context, lun, row);
   row.awaits_adoption = false;
   return describe_lun(lun_id, row);
 }
@@ -243,6 +307,10 @@ Result<void> apply_confirm_lun(Context& context,
 Result<void> apply_release_lun(Context& context,
                                const proto::ReleaseLun& request) {
   const LunId lun_id{request.lun_id()};
+  if (is_unfenced_writer(context.state, lun_id, request.incarnation())) {
+    remove_unfenced_writer(context, lun_id, request.incarnation());
+    return {};
+  }
   if (has_quarantined_arena(context.state, lun_id, request.incarnation())) {
     reuse_quarantined_arenas(context, lun_id, request.incarnation());
     return {};
@@ -275,9 +343,46 @@ Result<void> apply_move_lun(Context& context, const proto::MoveLun& request) {
     RETURN_IF_ERROR(
         change_server(context, lun, request.attested_incarnation()));
   }
-  if (request.reuses_withheld_space()) {
+  if (request.reuses_withheld_space() && context.rules_version < 4) {
     reuse_quarantined_arenas(context, lun_id, std::nullopt);
   }
+  return {};
+}
+
+Result<void> apply_change_lun_route(Context& context,
+                                    const proto::ChangeLunRoute& request) {
+  State& state = context.state;
+  const LunId lun_id{request.lun_id()};
+  if (state.luns.find_row(lun_id) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "the volume has no LUN {}", lun_id);
+  }
+  if (request.incarnation() != 0) {
+    RETURN_IF_ERROR(check_incarnation(state, lun_id, request.incarnation()));
+  }
+  if (request.fences_unregistered_writers()) {
+    return add_unregistered_writer(context, lun_id);
+  }
+  if (request.has_new_owner()) {
+    return move_to_path(context, lun_id, request.new_owner());
+  }
+  if (request.has_new_preferred_owner()) {
+    RETURN_IF_ERROR(
+        move_to_path(context, lun_id, request.new_preferred_owner()));
+  }
+  const LunRow& row = state.luns.get_row(lun_id);
+  proto::Lun route = load_route(row);
+  if (request.has_new_preferred_owner()) prefer_path(route, row.server_name);
+  if (request.removed_standby() != row.server_name) {
+    erase_path(route, request.removed_standby());
+  }
+  for (proto::UnfencedWriter& writer : *route.mutable_unfenced_writers()) {
+    if (request.has_new_preferred_owner()) writer.set_is_fence_requested(true);
+    if (writer.path().server_name() == request.attested_off()) {
+      writer.set_is_attested_off(true);
+    }
+  }
+  store_route(state, lun_id, route);
+  confirm_fences(context);
   return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "metadata/lun_routes.h"
 #include "metadata/members.h"
 #include "metadata/open_writers.h"
 #include "metadata/operations/operations.h"
@@ -45,6 +46,9 @@ Result<void> apply_begin_store_epoch(Context& context) {
     LunRow& lun = state.luns.edit_row(lun_id);
     lun.incarnation = 0;
     lun.awaits_adoption = true;
+    proto::Lun route = load_route(lun);
+    route.clear_paths();
+    store_route(state, lun_id, route);
   }
   report_open_writers(context, "it was open for writing during the backup");
   for (const Generation generation : list_keys(state.members)) {

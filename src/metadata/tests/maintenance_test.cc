@@ -92,6 +92,8 @@ TEST_F(MaintenanceTest, MoveNeedsAnAttestationOfTheLatestIncarnation) {
 }
 
 TEST_F(MaintenanceTest, GrantedArenaIsWithheldUntilTheOldServerHasDrained) {
+  // The last one in which a statement ends the quarantine.
+  rules_version = 3;
   for (const bool has_drained : {true, false}) {
     ASSERT_EQ(release_lun(get_incarnation()), kSuccess);
     ASSERT_EQ(

@@ -1,8 +1,10 @@
 #include "base/counter.h"
 #include "base/store_epoch.h"
+#include "metadata/lun_routes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quarantined_arenas.h"
 #include "metadata/recent_extents.h"
+#include "metadata_server/array/path_requests.h"
 #include "metadata_server/requests/requests.h"
 #include "protocol/limits.h"
 
@@ -52,6 +54,10 @@ Result<void> check_same_store(const LeaderTerm& term,
 Result<void> check_next_registration(const LeaderTerm& term,
                                      const proto::RegisterLun& request) {
   RETURN_IF_ERROR(check_same_store(term, request));
+  if (const auto lun = term.state.find_lun(LunId{request.lun().lun_id()})) {
+    RETURN_IF_ERROR(
+        term.moves.check_name_unused(*lun, request, term.runtime.get_time()));
+  }
   return metadata::check_registration(
       *term.state.get_state(), term.state.get_applied_index() + 1, request);
 }
@@ -85,8 +91,10 @@ Task<Response> execute_for_incarnation(LeaderTerm& term,
   const auto check_sender = [&]() -> Result<void> {
     // The server from which the LUN has moved reports that it has drained.
     if (command.has_release_lun() &&
-        metadata::has_quarantined_arena(*term.state.get_state(), lun_id,
-                                        incarnation)) {
+        (metadata::has_quarantined_arena(*term.state.get_state(), lun_id,
+                                         incarnation) ||
+         metadata::is_unfenced_writer(*term.state.get_state(), lun_id,
+                                      incarnation))) {
       return {};
     }
     return check_incarnation(term, principal, lun_id, incarnation);
@@ -119,6 +127,10 @@ Task<Response> serve_register_lun(LeaderTerm& term, const Principal& principal,
       AppliedCommand applied,
       co_await term.proposer.execute_command(std::move(command)));
   term.lun_feed.wake_watchers(LunId{request.lun().lun_id()});
+  term.lun_feed.wake_watchers(kRouteFeedId);
+  if (!applied.result.has_error()) {
+    term.moves.record_registration(request.lun(), term.runtime.get_time());
+  }
   co_return std::move(applied.result);
 }
 

@@ -4,6 +4,7 @@
 
 #include "metadata/members.h"
 #include "metadata/space.h"
+#include "metadata_server/array/path_requests.h"
 #include "metadata_server/requests/requests.h"
 #include "raft/core/membership_change.h"
 
@@ -155,6 +156,8 @@ Task<Result<void>> perform_request(LeaderTerm& term,
       }
       co_return co_await perform_step(
           term, raft::plan_replica_removal(group, request.remove_replica()));
+    case Request::kChangeLunRoute:
+      co_return co_await change_lun_route(term, request.change_lun_route());
     case Request::kMoveLun: {
       *command.mutable_move_lun() = request.move_lun();
       Result<void> result = co_await execute_command(term, std::move(command));

@@ -1,4 +1,5 @@
 #include "base/counter.h"
+#include "metadata_server/array/path_requests.h"
 #include "metadata_server/requests/requests.h"
 
 namespace arenafs::metadata_server {
@@ -84,6 +85,10 @@ Task<Response> serve_block_server(LeaderTerm& term, const Principal& principal,
       return serve_register_lun(term, principal, request.register_lun());
     case Request::kWatchLun:
       return serve_watch_lun(term, principal, request.watch_lun());
+    case Request::kReadMembers:
+      return serve_read_members(term, request.read_members());
+    case Request::kWatchPaths:
+      return serve_watch_paths(term, principal, request.watch_paths());
     case Request::kReleaseLun:
       return serve_release_lun(term, principal, request.release_lun());
     case Request::kListRecentExtents:
@@ -104,6 +109,7 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
       return serve_fence_member(term, request.fence_member());
     case Request::kMaintenance:
       return serve_maintenance(term, request.maintenance());
+
     case Request::kQuota:
       return serve_quota_request(term, request.quota());
     case Request::kDirectorySnapshot:

@@ -1,5 +1,5 @@
-"""After a false `lun move --reuse-space`, the admitted write of a paused host, which no probe
-reaches, destroys a file that was closed later (P3). The control leaves the flag out.
+"""`lun move --reuse-space` must not let the admitted write of a paused host, which no probe
+reaches, destroy a file that was closed later (P3). The control leaves the flag out.
 """
 
 import os
@@ -35,8 +35,10 @@ def run_case():
                 for lun in config["block_servers"][0]["luns"]:
                     lun.update(path=devices[lun["id"]], direct_io=True)
             cluster.start_process("block-0")
-            cluster.run_command("lun", "move", *range(len(devices)), "--attest-off", "block-0",
-                                *([] if IS_CONTROL else ["--reuse-space"]))
+            cluster.run_command("lun", "move", *range(len(devices)), "--attest-off", "block-0")
+            if not IS_CONTROL:
+                cluster.run_command("lun", "move", *range(len(devices)), "--reuse-space",
+                                    check=False)
             assert writer.wait(60) == 0
             scratch_path.unlink()
             cluster.run_command("fence", "mount-0")

@@ -1,0 +1,39 @@
+#include "metadata/tests/fixture.h"
+
+namespace arenafs::metadata {
+namespace {
+
+using LunRoutesTest = StateTest;
+
+TEST_F(LunRoutesTest, OldOwnerHoldsArenasAndFencesUntilItIsFenced) {
+  const auto register_path = [&](const std::string& name) {
+    proto::Command command;
+    proto::Lun& lun = *command.mutable_register_lun()->mutable_lun();
+    lun = *machine.find_lun(LunId{0});
+    lun.set_server_name(name);
+    lun.clear_paths();
+    lun.add_paths()->set_server_name(name);
+    lun.mutable_paths(0)->set_identity(name);
+    return apply_command(command);
+  };
+  ASSERT_EQ(register_path("array"), kSuccess);
+  const uint64_t incarnation = get_index();
+  ASSERT_EQ(register_path("standby"), kSuccess);
+  acquire_grant();
+  ASSERT_EQ(
+      run_command("change_lun_route {incarnation: $ new_owner: 'standby'}",
+                  incarnation),
+      kSuccess);
+  ASSERT_EQ(register_path("standby"), kSuccess);
+  fence_member(first_member);
+  ASSERT_EQ(confirm_lun(0), kSuccess);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), kArenaSize);
+  EXPECT_EQ(machine.get_status().fence_count(), 0);
+
+  ASSERT_EQ(run_command("release_lun {incarnation: $}", incarnation), kSuccess);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), 0);
+  EXPECT_EQ(machine.get_status().fence_count(), 1);
+}
+
+}  // namespace
+}  // namespace arenafs::metadata

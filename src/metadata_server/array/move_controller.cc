@@ -1,0 +1,181 @@
+#include "metadata_server/array/move_controller.h"
+
+#include <set>
+
+#include "protocol/lun_paths.h"
+
+namespace arenafs::metadata_server {
+
+void MoveController::record_heartbeat(const proto::Lun& lun,
+                                      const std::string& server_name,
+                                      const proto::WatchPaths::Path& path,
+                                      TimePoint now) {
+  const proto::LunPath* known = find_lun_path(lun, server_name);
+  if (known == nullptr || known->identity() != path.identity()) return;
+  PathTimes& times = path_times_
+                         .try_emplace({path.lun_id(), server_name},
+                                      PathTimes{.usable_time = start_time_})
+                         .first->second;
+  if (!path.is_usable() || times.identity != path.identity() ||
+      now - times.usable_time >= kMoveTimeout) {
+    times.usable_since.reset();
+  }
+  times.identity = path.identity();
+  times.heartbeat_time = now;
+  if (!path.is_usable()) return;
+  times.usable_time = now;
+  if (!times.usable_since) times.usable_since = now;
+}
+
+void MoveController::record_registration(const proto::Lun& registration,
+                                         TimePoint now) {
+  for (const proto::LunPath& path : registration.paths()) {
+    const auto times =
+        path_times_.find({registration.lun_id(), path.server_name()});
+    // An owner that cannot open the LUN repeats its registration.
+    if (times != path_times_.end() && times->second.identity == path.identity())
+      continue;
+    proto::WatchPaths::Path heartbeat;
+    heartbeat.set_lun_id(registration.lun_id());
+    heartbeat.set_identity(path.identity());
+    heartbeat.set_is_usable(true);
+    record_heartbeat(registration, path.server_name(), heartbeat, now);
+  }
+}
+
+Result<void> MoveController::check_name_unused(
+    const proto::Lun& lun, const proto::RegisterLun& request,
+    TimePoint now) const {
+  const proto::LunPath* known = find_lun_path(lun, request.lun().server_name());
+  if (known == nullptr || request.lun().paths().empty()) return {};
+  const proto::LunPath& path = request.lun().paths(0);
+  const bool is_restart = path.server_address() == known->server_address() &&
+                          !request.require_same_address();
+  if (is_restart || path.identity() == known->identity() ||
+      has_elapsed(get_times(lun, *known).heartbeat_time, kMoveTimeout, now)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "another process serves lun_id={} as block server {}, at {}",
+      lun.lun_id(), known->server_name(), known->server_address());
+}
+
+MoveController::PathTimes MoveController::get_times(
+    const proto::Lun& lun, const proto::LunPath& path) const {
+  const auto times = path_times_.find({lun.lun_id(), path.server_name()});
+  if (times != path_times_.end()) return times->second;
+  return {.heartbeat_time = start_time_, .usable_time = start_time_};
+}
+
+bool MoveController::is_usable(const proto::Lun& lun,
+                               const proto::LunPath& path,
+                               TimePoint now) const {
+  const PathTimes times = get_times(lun, path);
+  return times.usable_since && times.identity == path.identity() &&
+         now - times.usable_time < kMoveTimeout / 2;
+}
+
+bool MoveController::has_elapsed(TimePoint start_time, Duration duration,
+                                 TimePoint now) const {
+  return health_.get_healthy_duration(start_time, now) >= duration;
+}
+
+// The cause is then more likely at the leader. A server that has already lost
+// its LUNs does not count.
+bool MoveController::are_most_servers_unresponsive(
+    const std::vector<proto::Lun>& luns, TimePoint now) const {
+  std::set<std::string> responsive_names;
+  std::set<std::string> unresponsive_names;
+  for (const proto::Lun& lun : luns) {
+    for (const proto::LunPath& path : lun.paths()) {
+      if (!has_elapsed(get_times(lun, path).heartbeat_time, kMoveTimeout / 2,
+                       now)) {
+        responsive_names.insert(path.server_name());
+      } else if (path.server_name() == lun.server_name()) {
+        unresponsive_names.insert(path.server_name());
+      }
+    }
+  }
+  return unresponsive_names.size() > responsive_names.size();
+}
+
+const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
+                                                       LunCounts& lun_counts,
+                                                       TimePoint now) const {
+  const proto::LunPath* owner = find_lun_path(lun, lun.server_name());
+  if (owner == nullptr) return nullptr;
+  const bool has_owner_failed =
+      has_elapsed(get_times(lun, *owner).usable_time, kMoveTimeout, now);
+  const proto::LunPath* best = nullptr;
+  for (const proto::LunPath& path : lun.paths()) {
+    if (&path == owner || !is_usable(lun, path, now)) continue;
+    const TimePoint usable_since =
+        get_times(lun, path).usable_since.value_or(now);
+    if (path.is_preferred() &&
+        (has_owner_failed || now - usable_since >= failback_delay_)) {
+      return &path;
+    }
+    if (best == nullptr ||
+        lun_counts[path.server_name()] < lun_counts[best->server_name()]) {
+      best = &path;
+    }
+  }
+  return has_owner_failed ? best : nullptr;
+}
+
+std::vector<proto::ChangeLunRoute> MoveController::plan_changes(
+    const std::vector<proto::Lun>& luns, TimePoint now) const {
+  std::vector<proto::ChangeLunRoute> changes;
+  if (are_most_servers_unresponsive(luns, now)) return changes;
+  LunCounts lun_counts;
+  for (const proto::Lun& lun : luns) ++lun_counts[lun.server_name()];
+  for (const proto::Lun& lun : luns) {
+    proto::ChangeLunRoute change;
+    change.set_lun_id(lun.lun_id());
+    change.set_incarnation(lun.incarnation());
+    for (const proto::LunPath& path : lun.paths()) {
+      if (path.server_name() != lun.server_name() &&
+          has_elapsed(get_times(lun, path).heartbeat_time, kStandbyTimeout,
+                      now)) {
+        change.set_removed_standby(path.server_name());
+      }
+    }
+    if (const proto::LunPath* owner = select_new_owner(lun, lun_counts, now)) {
+      change.set_new_owner(owner->server_name());
+      ++lun_counts[owner->server_name()];
+    }
+    if (change.kind_case() != proto::ChangeLunRoute::KIND_NOT_SET) {
+      changes.push_back(std::move(change));
+    }
+  }
+  return changes;
+}
+
+uint64_t MoveController::select_writer_to_fence(const proto::Lun& lun,
+                                                const std::string& server_name,
+                                                bool is_urgent,
+                                                TimePoint now) const {
+  for (const proto::UnfencedWriter& writer : lun.unfenced_writers()) {
+    const proto::LunPath& path = writer.path();
+    const PathTimes times = get_times(lun, path);
+    std::string fencer_name = lun.server_name();
+    if (path.identity().empty()) {
+      return fencer_name == server_name ? writer.incarnation() : 0;
+    }
+    if (!has_elapsed(times.heartbeat_time, kMoveTimeout, now)) {
+      // A responsive writer drains. Its successor can fence it without ending
+      // a running server.
+      if (times.identity.empty() || times.identity == path.identity()) continue;
+      fencer_name = path.server_name();
+    } else if (path.is_fence_destructive() && !is_urgent &&
+               !writer.is_fence_requested() &&
+               !has_elapsed(times.heartbeat_time, kDrainTimeout, now)) {
+      continue;
+    }
+    return fencer_name == server_name ? writer.incarnation() : 0;
+  }
+  return 0;
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "metadata_server/leader_health.h"
+#include "protocol/metadata.pb.h"
+
+namespace arenafs::metadata_server {
+
+// Decides from the heartbeats of block servers which path owns each LUN, and
+// when an earlier owner is fenced. A wrong decision costs only time.
+class MoveController {
+ public:
+  static constexpr Duration kMoveTimeout = 2s;
+  // A paused server gets this long to drain before its process or host is
+  // ended, unless a member waits for its fence.
+  static constexpr Duration kDrainTimeout = 30s;
+  // An unresponsive standby is forgotten after this long.
+  static constexpr Duration kStandbyTimeout = 60s;
+
+  // `health` must outlive the controller.
+  MoveController(const LeaderHealth& health, Duration failback_delay,
+                 TimePoint now)
+      : health_(health), failback_delay_(failback_delay), start_time_(now) {}
+
+  // Has no effect unless `lun` has the path with that identity.
+  void record_heartbeat(const proto::Lun& lun, const std::string& server_name,
+                        const proto::WatchPaths::Path& path, TimePoint now);
+  // A committed RegisterLun counts as a heartbeat.
+  void record_registration(const proto::Lun& registration, TimePoint now);
+  // Refuses a second process with the name of a responsive one. Otherwise each
+  // would replace the other's path for ever.
+  Result<void> check_name_unused(const proto::Lun& lun,
+                                 const proto::RegisterLun& request,
+                                 TimePoint now) const;
+
+  // Returns at most one change for each LUN.
+  std::vector<proto::ChangeLunRoute> plan_changes(
+      const std::vector<proto::Lun>& luns, TimePoint now) const;
+
+  // Returns LunRoute.incarnation_to_fence for `server_name`. Only one server
+  // gets one at a time, because overlapping aborts can hang a SCSI target.
+  uint64_t select_writer_to_fence(const proto::Lun& lun,
+                                  const std::string& server_name,
+                                  bool is_urgent, TimePoint now) const;
+
+ private:
+  struct PathTimes {
+    std::string identity;
+    TimePoint heartbeat_time;
+    TimePoint usable_time;
+    // The start of the uninterrupted series of usable heartbeats.
+    std::optional<TimePoint> usable_since;
+  };
+  using LunCounts = std::map<std::string, int>;
+
+  PathTimes get_times(const proto::Lun& lun, const proto::LunPath& path) const;
+  bool is_usable(const proto::Lun& lun, const proto::LunPath& path,
+                 TimePoint now) const;
+  bool has_elapsed(TimePoint start_time, Duration duration,
+                   TimePoint now) const;
+  bool are_most_servers_unresponsive(const std::vector<proto::Lun>& luns,
+                                     TimePoint now) const;
+  const proto::LunPath* select_new_owner(const proto::Lun& lun,
+                                         LunCounts& lun_counts,
+                                         TimePoint now) const;
+
+  const LeaderHealth& health_;
+  const Duration failback_delay_;
+  const TimePoint start_time_;
+  // By LUN id and server name.
+  std::map<std::pair<uint32_t, std::string>, PathTimes> path_times_;
+};
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,170 @@
+#include "metadata_server/array/move_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace arenafs::metadata_server {
+namespace {
+
+constexpr Duration kFailbackDelay = 10s;
+
+class MoveControllerTest : public testing::Test {
+ protected:
+  // The first server is the owner and the preferred one.
+  void add_lun(const std::vector<std::string>& server_names) {
+    proto::Lun& lun = luns_.emplace_back();
+    lun.set_lun_id(luns_.size() - 1);
+    lun.set_server_name(server_names[0]);
+    for (const std::string& name : server_names) {
+      proto::LunPath& path = *lun.add_paths();
+      path.set_server_name(name);
+      path.set_server_address(name);
+      path.set_identity(name);
+      path.set_is_preferred(name == server_names[0]);
+    }
+  }
+  void add_unfenced_writer(bool is_fence_destructive) {
+    proto::UnfencedWriter& writer = *luns_[0].add_unfenced_writers();
+    writer.set_incarnation(7);
+    *writer.mutable_path() = luns_[0].paths(0);
+    writer.mutable_path()->set_is_fence_destructive(is_fence_destructive);
+    luns_[0].set_server_name("b");
+  }
+  // The servers `names` send heartbeats meanwhile.
+  void advance_time(Duration duration, const std::set<std::string>& names) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += 250ms;
+      health_.record_confirmation(now_);
+      for (const proto::Lun& lun : luns_) {
+        for (const proto::LunPath& path : lun.paths()) {
+          if (!names.contains(path.server_name())) continue;
+          proto::WatchPaths::Path heartbeat;
+          heartbeat.set_lun_id(lun.lun_id());
+          heartbeat.set_identity(path.identity());
+          heartbeat.set_is_usable(path.server_name() != unusable_name_);
+          controller_.record_heartbeat(lun, path.server_name(), heartbeat,
+                                       now_);
+        }
+      }
+    }
+  }
+  // Concatenates the new owners of the planned changes.
+  std::string plan_owners() const {
+    std::string names;
+    for (const auto& change : controller_.plan_changes(luns_, now_))
+      names += change.new_owner();
+    return names;
+  }
+  uint64_t select_writer(const std::string& name,
+                         bool is_urgent = false) const {
+    return controller_.select_writer_to_fence(luns_[0], name, is_urgent, now_);
+  }
+
+  TimePoint now_{};
+  LeaderHealth health_{1s, now_};
+  MoveController controller_{health_, kFailbackDelay, now_};
+  std::vector<proto::Lun> luns_;
+  std::string unusable_name_;
+};
+
+TEST_F(MoveControllerTest, LunsOfAnUnresponsiveOwnerAreSpreadAfterTheTimeout) {
+  add_lun({"a", "b", "c"});
+  add_lun({"a", "b", "c"});
+  advance_time(1s, {"a", "b", "c"});
+  advance_time(1750ms, {"b", "c"});
+  EXPECT_EQ(plan_owners(), "");
+  advance_time(250ms, {"b", "c"});
+  EXPECT_EQ(plan_owners(), "bc");
+}
+
+TEST_F(MoveControllerTest, LunLeavesAndAvoidsAPathWithoutStorage) {
+  add_lun({"a", "b"});
+  unusable_name_ = "b";
+  advance_time(3s, {"b"});
+  EXPECT_EQ(plan_owners(), "");
+  unusable_name_ = "a";
+  advance_time(3s, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "b");
+}
+
+TEST_F(MoveControllerTest, NothingMovesWhileMostOwnersAreUnresponsive) {
+  add_lun({"a", "c"});
+  add_lun({"b", "c"});
+  advance_time(5s, {"c"});
+  EXPECT_EQ(plan_owners(), "");
+  advance_time(1s, {"b", "c"});
+  EXPECT_EQ(plan_owners(), "c");
+}
+
+TEST_F(MoveControllerTest, PauseOfTheLeaderMovesNothing) {
+  add_lun({"a", "b"});
+  advance_time(1s, {"a", "b"});
+  now_ += 10s;
+  advance_time(500ms, {"b"});
+  EXPECT_EQ(plan_owners(), "");
+}
+
+TEST_F(MoveControllerTest, InterruptionRestartsTheFailbackDelay) {
+  add_lun({"a", "b"});
+  luns_[0].set_server_name("b");
+  advance_time(kFailbackDelay - 1s, {"a", "b"});
+  advance_time(2s, {"b"});
+  advance_time(kFailbackDelay, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "");
+  advance_time(250ms, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "a");
+}
+
+TEST_F(MoveControllerTest, OnlyTheOwnerFencesAnUnresponsiveWriter) {
+  add_lun({"a", "b", "c"});
+  add_unfenced_writer(/*is_fence_destructive=*/false);
+  advance_time(5s, {"a", "b", "c"});
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 0);
+  advance_time(2s, {"b", "c"});
+  EXPECT_EQ(select_writer("b"), 7);
+  EXPECT_EQ(select_writer("c"), 0);
+}
+
+TEST_F(MoveControllerTest, DestructiveFenceWaitsUnlessItIsUrgent) {
+  add_lun({"a", "b"});
+  add_unfenced_writer(/*is_fence_destructive=*/true);
+  advance_time(MoveController::kDrainTimeout - 1s, {"b"});
+  EXPECT_EQ(select_writer("b"), 0);
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 7);
+  advance_time(1s, {"b"});
+  EXPECT_EQ(select_writer("b"), 7);
+}
+
+TEST_F(MoveControllerTest, RestartedServerFencesItsPredecessor) {
+  add_lun({"a", "b"});
+  add_unfenced_writer(/*is_fence_destructive=*/true);
+  luns_[0].mutable_paths(0)->set_identity("successor");
+  advance_time(1s, {"a", "b"});
+  EXPECT_EQ(select_writer("a"), 7);
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 0);
+}
+
+TEST_F(MoveControllerTest, SecondProcessCannotReplaceAResponsivePath) {
+  add_lun({"a", "b"});
+  proto::RegisterLun request;
+  request.mutable_lun()->set_server_name("a");
+  proto::LunPath& path = *request.mutable_lun()->add_paths();
+  path = luns_[0].paths(0);
+  path.set_identity("other");
+  const auto is_refused = [&] {
+    return controller_.check_name_unused(luns_[0], request, now_).has_error();
+  };
+  advance_time(1s, {"a", "b"});
+  EXPECT_FALSE(is_refused());
+  request.set_require_same_address(true);
+  EXPECT_TRUE(is_refused());
+  request.set_require_same_address(false);
+  path.set_server_address("elsewhere");
+  EXPECT_TRUE(is_refused());
+  advance_time(2s, {"b"});
+  EXPECT_FALSE(is_refused());
+}
+
+}  // namespace
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,169 @@
+// Scripted failures of block servers that share their LUNs.
+#include <gtest/gtest.h>
+
+#include "base/counter.h"
+#include "net/channel.h"
+#include "tests/simulation/scenario.h"
+
+namespace arenafs {
+namespace {
+
+class FailoverTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  Scenario& start_cluster(FenceMethod fence) {
+    Scenario& started =
+        scenario_.emplace(ClusterOptions{.simulation = {.seed = GetParam()},
+                                         .arenas_per_lun = 4,
+                                         .direct_io = true,
+                                         .fence = fence,
+                                         .timers = {.failback_delay = 5s}});
+    started.simulation.advance_clock(2s);
+    started.checkers.are_faults_expected = true;
+    return started;
+  }
+  proto::Lun get_lun(LunId lun_id) const {
+    return scenario_->checkers.log.get_reference_state()
+        .find_lun(lun_id)
+        .value_or(proto::Lun());
+  }
+  // Stalls the disk of block0 with a write of client0, and pauses block0.
+  void hold_write() {
+    Node& server = *scenario_->block_servers[0];
+    Node& client = *scenario_->clients[0];
+
+    scenario_->simulation.get_disk(server.name).stall();
+    const auto published = scenario_->simulation.start_task(
+        *client.process, publish_file(*client.client, "held", 2 * kMiB));
+    scenario_->simulation.advance_clock(200ms);
+    server.process->pause();
+    ASSERT_TRUE(
+        scenario_->cluster.poll_until([&] { return published->has_value(); }));
+    ASSERT_FALSE((*published)->has_error());
+    ASSERT_EQ(get_lun(LunId{0}).server_name(), "block1");
+  }
+  void release_write() {
+    scenario_->simulation.get_disk("block0").resume();
+    scenario_->block_servers[0]->process->resume();
+    scenario_->simulation.advance_clock(1s);
+  }
+  void fill_volume() {
+    Result<void> filled;
+    for (int index = 0; !filled.has_error(); ++index) {
+      filled = scenario_->publish(*scenario_->clients[1],
+                                  fmt::format("filler{}", index));
+    }
+    ASSERT_TRUE(filled.has_error(ErrorCode::kNoSpace))
+        << filled.get_error().message;
+  }
+
+  std::optional<Scenario> scenario_;
+};
+
+TEST_P(FailoverTest, FramesTakeAtMostThreeSecondsAndTheLunReturns) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_FALSE(
+        scenario.publish(*scenario.clients[0], fmt::format("old{}", index))
+            .has_error());
+  }
+  scenario.simulation.get_network().isolate_machine("block0");
+  for (int index = 0; index < 4; ++index) {
+    const Duration start_time = scenario.simulation.get_time();
+    EXPECT_FALSE(
+        scenario.publish(*scenario.clients[0], fmt::format("new{}", index))
+            .has_error());
+    EXPECT_FALSE(
+        scenario.read(*scenario.clients[1], fmt::format("old{}", index))
+            .has_error());
+    EXPECT_LE(scenario.simulation.get_time() - start_time, 3s);
+  }
+  scenario.simulation.advance_clock(3s);
+  EXPECT_EQ(get_lun(LunId{0}).server_name(), "block1");
+  EXPECT_EQ(get_lun(LunId{0}).unfenced_writers_size(), 0);
+  scenario.simulation.get_network().heal();
+  EXPECT_TRUE(scenario.cluster.poll_until(
+      [&] { return get_lun(LunId{0}).server_name() == "block0"; }));
+  // The server accepts writes again, although its flush has failed.
+  scenario.simulation.advance_clock(2s);
+  const proto::BlockServerStatus status =
+      scenario.block_servers[0]->block_server->get_status();
+  for (const auto& health : status.lun_healths())
+    EXPECT_EQ(health.problem(), "");
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(FailoverTest, HeldWriteDoesNotLandInReusedSpace) {
+  for (const FenceMethod fence : {FenceMethod::kScsi, FenceMethod::kAgent}) {
+    Scenario& scenario = start_cluster(fence);
+    hold_write();
+    ASSERT_FALSE(scenario.cluster
+                     .run_task(*scenario.clients[0],
+                               scenario.clients[0]->client->remove_entry(
+                                   {.name = "held"}, /*is_directory=*/false))
+                     .has_error());
+    fill_volume();
+    release_write();
+    EXPECT_EQ(scenario.finish_run(), "");
+  }
+}
+
+TEST_P(FailoverTest, HeldWriteDoesNotLandAfterTheFenceOfItsMember) {
+  Scenario& scenario = start_cluster(FenceMethod::kAgent);
+  hold_write();
+  scenario.cluster.request_fence("client0");
+  ASSERT_TRUE(scenario.cluster.wait_until(
+      [&] { return scenario.get_confirmed_fence_count() > 0; }, 5s));
+  release_write();
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(FailoverTest, ShortPauseEndsNoServer) {
+  Scenario& scenario = start_cluster(FenceMethod::kAgent);
+  const SimulatedProcess& process = *scenario.block_servers[0]->process;
+  hold_write();
+  scenario.simulation.advance_clock(20s);
+  EXPECT_EQ(get_lun(LunId{0}).unfenced_writers_size(), 1);
+  release_write();
+  scenario.simulation.advance_clock(1s);
+  EXPECT_EQ(get_lun(LunId{0}).unfenced_writers_size(), 0);
+  EXPECT_TRUE(process.is_alive());
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(FailoverTest, CutOffStandbyRefusesAFencedMember) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  Node& client = *scenario.clients[0];
+  proto::BlockRequest request;
+  request.mutable_read()->set_generation(
+      to_integer(client.client->get_client().get_generation()));
+  proto::Range& range = *request.mutable_read()->add_ranges();
+  range.set_address(
+      make_address(LunId{0}, get_lun(LunId{0}).first_arena_offset()));
+  range.set_length(kBlockSize);
+  auto& channel = client.process->create_object<Channel>(
+      *client.process,
+      scenario.cluster.get_credentials(client.role, client.name),
+      scenario.cluster.get_config().block_servers[1].address);
+  const auto read_block = [&] {
+    return scenario.cluster.run_task(
+        client,
+        channel.call<proto::BlockResponse>(ServiceId::kBlock, request,
+                                           client.process->get_time() + 5s));
+  };
+  ASSERT_FALSE(read_block().has_error());
+  scenario.block_links(*scenario.block_servers[1], scenario.replicas);
+  scenario.cluster.request_fence(client.name);
+  ASSERT_TRUE(scenario.cluster.poll_until(
+      [&] { return scenario.get_confirmed_fence_count() > 0; }));
+  EXPECT_TRUE(read_block().has_error(ErrorCode::kUnavailable));
+  scenario.simulation.get_network().heal();
+  scenario.simulation.advance_clock(3s);
+  EXPECT_TRUE(read_block().has_error(ErrorCode::kFenced));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest,
+                         testing::ValuesIn(get_test_seeds(3)));
+
+}  // namespace
+}  // namespace arenafs
