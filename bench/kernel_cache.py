@@ -16,7 +16,7 @@ from pathlib import Path
 
 from systems import BUILD_DIRECTORY, Arenafs, Layout, create_temporary_directory, run_new_cluster
 
-MODES = ("none", "directories", "all")
+MODES = ("none", "directories")
 LOCAL_DISK = "local disk"
 # Six directories are searched, as in `job-start`.
 DIRECTORY = "show/sequence/shot/python/package"

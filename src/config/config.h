@@ -68,11 +68,6 @@ enum class KernelCacheMode {
   kNone,
   // Directories and absent names. Safe through any pause.
   kDirectories,
-  // Also the other entries and the other attributes, so that a repeated stat
-  // sends no request. Off by default: after a suspend or a pause of the whole
-  // machine, calls can return stale results for up to 250 ms. Turn it on for
-  // machines that are never suspended, migrated or starved of CPU time.
-  kAll,
 };
 
 struct MountConfig {

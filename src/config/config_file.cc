@@ -184,11 +184,10 @@ void read_timers(TableReader& root, TimerConfig& timers) {
 void read_kernel_cache_mode(TableReader& reader, KernelCacheMode& mode) {
   std::string name = "directories";
   reader.read_string("kernel_cache", name);
+  // "all" is a former mode, which now means the default.
   if (name == "none") {
     mode = KernelCacheMode::kNone;
-  } else if (name == "all") {
-    mode = KernelCacheMode::kAll;
-  } else if (name != "directories") {
+  } else if (name != "directories" && name != "all") {
     reader.report_error("kernel_cache",
                         R"(expected "none", "directories" or "all")");
   }

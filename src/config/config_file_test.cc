@@ -52,7 +52,7 @@ TEST(ConfigFileTest, ParsesWithByteOrderMarkAndCarriageReturns) {
     EXPECT_EQ(config.timers.cache_lease, 500ms);
     EXPECT_EQ(config.timers.membership_lease, 6s);
     EXPECT_EQ(config.mount.memory_limit, kGiB);
-    EXPECT_EQ(config.mount.kernel_cache, KernelCacheMode::kAll);
+    EXPECT_EQ(config.mount.kernel_cache, KernelCacheMode::kDirectories);
   }
 }
 

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kFirstRetryDelay = 50us;
 constexpr Duration kMaxRetryDelay = 100ms;
 
-// Reading another user's stack also needs CAP_SYS_PTRACE.
+// A security module can refuse it.
 bool is_stack_refused(pid_t thread_id) {
   const std::string path = fmt::format("/proc/{0}/task/{0}/stack", thread_id);
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));

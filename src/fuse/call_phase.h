@@ -26,7 +26,7 @@ struct CallPhase {
 CallPhase parse_call_phase(const std::string& stack);
 
 // Requires that `thread_id` has an unanswered request, and that
-// TimeoutTracker::can_track() accepts it.
+// TimeoutTracker::can_sample() is true.
 Task<CallPhase> read_call_phase(SystemRuntime& runtime, pid_t thread_id);
 
 }  // namespace arenafs::fuse

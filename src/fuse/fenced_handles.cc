@@ -120,13 +120,8 @@ Task<Result<void>> reject_fenced_descriptor(
       has_live_handle = true;
     }
   }
-  // Callers outside the daemon's PID namespace all have the ID 0.
   const pid_t caller_id = request.get_context().pid;
   if (!fenced.has_error() || is_own_thread(caller_id)) co_return {};
-  if (caller_id == 0) {
-    if (has_live_handle) co_return {};
-    co_return require_path_retry(request, inode_id, update);
-  }
 
   const SystemCall call = co_await file_system.inspector.try_wait_for_call(
       caller_id, kInspectionTimeout);

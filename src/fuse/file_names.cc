@@ -37,16 +37,11 @@ void FileNames::remove_inode(InodeId inode_id) {
   }
 }
 
-void FileNames::remove_names(fuse_ino_t parent,
-                             absl::FunctionRef<bool(const Location&)> is_kept) {
+void FileNames::remove_names(fuse_ino_t parent) {
   auto position = inode_ids_.lower_bound({{parent, ""}, InodeId{}});
   while (position != inode_ids_.end() && position->first.first == parent) {
-    if (is_kept(position->first)) {
-      ++position;
-    } else {
-      sequences_.erase({position->second, position->first});
-      position = inode_ids_.erase(position);
-    }
+    sequences_.erase({position->second, position->first});
+    position = inode_ids_.erase(position);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/functional/function_ref.h>
 
 #include <vector>
 
@@ -30,9 +29,7 @@ class FileNames {
   // Does nothing if the name was added again after list_names().
   void remove_name(InodeId inode_id, const Name& name);
   void remove_inode(InodeId inode_id);
-  // Removes the names in `parent` for which `is_kept` returns false.
-  void remove_names(fuse_ino_t parent,
-                    absl::FunctionRef<bool(const Location&)> is_kept);
+  void remove_names(fuse_ino_t parent);
 
  private:
   absl::btree_map<std::pair<InodeId, Location>, uint64_t> sequences_;

@@ -15,8 +15,6 @@ namespace {
 
 // Bounds the wait for a thread that runs only in the kernel.
 constexpr Duration kWakeUpTimeout = 5s;
-// Bounds a refresh by path, which can need a lock that the caller holds.
-constexpr Duration kPathRefreshTimeout = 2s;
 
 // The caller of the current request can hold the inode's lock.
 constexpr Duration kLockTimeout = 100ms;
@@ -101,7 +99,6 @@ void KernelInodes::forget_lookups(fuse_ino_t node, uint64_t lookup_count) {
 Task<Result<void>> KernelInodes::update_inode(
     fuse_ino_t node, const proto::Attributes& attributes, Usage usage,
     pid_t caller_id) {
-  has_hidden_callers_ |= caller_id == 0;
   if (!has_node(node)) co_return {};
   observe_attributes(node, attributes);
   co_return co_await wait_for_refresh(node, usage, caller_id);
@@ -127,7 +124,7 @@ Task<Result<void>> KernelInodes::wait_for_refresh(fuse_ino_t node, Usage usage,
   const bool needs_size = usage != Usage::kPermissions || record.needs_size;
   if (needs_size && record.extender_id && !is_own_thread(caller_id)) {
     // Until that thread has applied its reply, the kernel can hide the size.
-    if (record.extender_id != caller_id || caller_id == 0) ++record.version;
+    if (record.extender_id != caller_id) ++record.version;
     record.extender_id.reset();
   }
   const uint64_t version =
@@ -135,12 +132,8 @@ Task<Result<void>> KernelInodes::wait_for_refresh(fuse_ino_t node, Usage usage,
   for (; !is_stopped_ && position != inodes_.end();
        position = inodes_.find(node)) {
     const Inode& inode = position->second;
-    // A file can have become reachable under a new name.
-    const bool can_retry =
-        (inode.is_unverified && usage == Usage::kDescriptor) ||
-        (caller_id == 0 && are_permissions_unverified(node) &&
-         !S_ISDIR(inode.permissions.mode) &&
-         list_cached_states(node).size() > 1);
+    // After a lazy unmount, only a caller's descriptor reaches the file.
+    const bool can_retry = inode.is_unverified && usage == Usage::kDescriptor;
     if (inode.refreshed_version >= version && !can_retry) break;
     if (is_own_thread(caller_id)) break;
     if (!is_refreshing(node)) co_return co_await run_refresh(node, caller_id);
@@ -256,7 +249,7 @@ void KernelInodes::confirm_permissions(fuse_ino_t node) {
 
 Task<bool> KernelInodes::pass_lock(fuse_ino_t node) {
   const LockBarrier::Outcome outcome =
-      co_await barrier_.run_by_path(node, pass_inode_lock, kLockTimeout);
+      co_await barrier_.run_in_directory(node, pass_inode_lock, kLockTimeout);
   co_return outcome == LockBarrier::Outcome::kPassed;
 }
 
@@ -304,30 +297,12 @@ Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {
     outcome = refresh_inode(mount_, node, caller_id, *min_size);
   };
   co_await runtime_.run_blocking(refresh);
-  const bool is_directory = S_ISDIR(inodes_.at(node).permissions.mode);
-  if (outcome == RefreshOutcome::kUnverified) {
-    const auto verify = [min_size](int descriptor) {
-      return verify_inode(descriptor, *min_size) == RefreshOutcome::kVerified;
-    };
-    const LockBarrier::Outcome path_outcome = co_await barrier_.run_by_path(
-        node, verify, is_directory ? kPathRefreshTimeout : kLockTimeout);
-    if (path_outcome == LockBarrier::Outcome::kPassed) {
-      outcome = RefreshOutcome::kVerified;
-    }
-  }
   inodes_.at(node).min_refresh_size.reset();
   if (outcome != RefreshOutcome::kFailed) {
     Inode& inode = inodes_.at(node);
     inode.refreshed_version = version;
     inode.is_unverified = outcome == RefreshOutcome::kUnverified;
     if (!inode.is_unverified) inode.verified_version = version;
-  }
-  // Only the kernel can check a caller outside the daemon's PID namespace. Once
-  // the lock is free, no mutation remains that was checked by the old owner.
-  if (has_hidden_callers_ && outcome == RefreshOutcome::kVerified &&
-      !(is_directory ? is_owner_certain(node) : is_access_certain(node))) {
-    const bool has_passed = co_await pass_lock(node);
-    if (has_passed) confirm_permissions(node);
   }
   forget_lookups(node, 1);
   refreshing_nodes_.erase(node);

@@ -11,13 +11,9 @@ constexpr int kMaxAttemptCount = 100;
 // The caller holds the inode's lock, which the refresh of a buffered file can
 // need.
 constexpr Duration kRefreshTimeout = 1s;
-// The lookup of a name that another mount has changed needs the caller's lock.
-constexpr Duration kPathRefreshTimeout = 250ms;
 constexpr Duration kPollInterval = 200us;
 // Bounds the wait for a thread that runs only in the kernel.
 constexpr Duration kWakeUpTimeout = 5s;
-// Precedes the check of a thread outside the daemon's PID namespace.
-constexpr Duration kHiddenWakeUpDelay = 250ms;
 
 // Returns whether the cached count will be zero after a decrement exactly if
 // the file has no name.
@@ -34,7 +30,7 @@ bool verify_link_count(int descriptor) {
   return false;
 }
 
-// For a daemon that cannot open `node` by its file handle.
+// After a lazy unmount, the daemon cannot open `node` by its file handle.
 Task<void> refresh_through_openers(FileSystem& file_system, fuse_ino_t node) {
   if (!file_system.is_open(get_inode_id(node))) co_return;
   std::set<pid_t> opener_ids;
@@ -62,7 +58,6 @@ void record_named_node(FileSystem& file_system,
                        const NodeTable::Location& location, fuse_ino_t node) {
   file_system.removal_tracker.named_nodes.insert(absl::HashOf(location), node,
                                                  /*heap_size=*/0);
-  if (node != 0) file_system.barrier.record_file_name(node, location);
 }
 
 bool observe_link_count(const Request& request,
@@ -76,7 +71,7 @@ bool observe_link_count(const Request& request,
   const auto position = tracker.removals.find(node);
   if (position == tracker.removals.end()) return false;
   const pid_t thread_id = request.get_context().pid;
-  if (thread_id != 0 && thread_id == position->second->thread_id) {
+  if (thread_id == position->second->thread_id) {
     // The thread's removal has returned.
     tracker.removals.erase(position);
     return false;
@@ -121,12 +116,10 @@ LinkRemoval::LinkRemoval(const Request& request,
                          const NodeTable::Location& location)
     : file_system_(request.get_file_system()),
       tracker_(file_system_.removal_tracker),
-      removal_{.thread_id = request.get_context().pid,
-               .parent = location.first} {
+      removal_{.thread_id = request.get_context().pid} {
   const fuse_ino_t* node = tracker_.named_nodes.find(absl::HashOf(location));
   if (node == nullptr || *node == 0) return;
   node_ = *node;
-  file_system_.barrier.record_file_name(node_, location);
   // The caller holds the inode's lock, so the previous removal is counted.
   tracker_.removals[node_] = &removal_;
 }
@@ -138,16 +131,6 @@ LinkRemoval::~LinkRemoval() {
 bool LinkRemoval::is_pending() const {
   const auto position = tracker_.removals.find(node_);
   return position != tracker_.removals.end() && position->second == &removal_;
-}
-
-Task<void> LinkRemoval::prepare_removal() {
-  if (!file_system_.barrier.needs_paths() ||
-      tracker_.linked_nodes.find(node_) == nullptr)
-    co_return;
-  removal_.is_refreshing = true;
-  co_await file_system_.barrier.run_by_path(node_, verify_link_count,
-                                            kPathRefreshTimeout);
-  removal_.is_refreshing = false;
 }
 
 Task<void> LinkRemoval::refresh_link_count() {
@@ -179,12 +162,6 @@ Task<void> LinkRemoval::refresh_link_count() {
 Task<void> LinkRemoval::wait_for_decrement() {
   if (tracker_.linked_nodes.find(node_) == nullptr) co_return;
   SystemRuntime& runtime = file_system_.runtime;
-  if (removal_.thread_id == 0) {
-    co_await runtime.sleep_for(kHiddenWakeUpDelay);
-    if (!is_pending()) co_return;
-    co_await file_system_.barrier.pass_lock(
-        removal_.parent, LockBarrier::Mode::kShared, kWakeUpTimeout);
-  }
   CallerSet callers(runtime);
   callers.add_thread(removal_.thread_id);
   const TimePoint deadline = runtime.get_time() + kWakeUpTimeout;

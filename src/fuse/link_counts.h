@@ -40,8 +40,6 @@ class LinkRemoval {
   LinkRemoval& operator=(const LinkRemoval&) = delete;
   ~LinkRemoval();
 
-  // Call it before the mutation, while the name still leads to the file.
-  Task<void> prepare_removal();
   // Call it after the mutation, and before the reply.
   Task<void> refresh_link_count();
   // Call it after the reply.

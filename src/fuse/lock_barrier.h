@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 
-#include "base/lru_cache.h"
 #include "base/units.h"
 #include "fuse/node_table.h"
 #include "fuse/own_mount.h"
@@ -31,7 +30,7 @@ class LockBarrier {
     kUnavailable,
   };
 
-  LockBarrier(SystemRuntime& runtime, const NodeTable& nodes);
+  explicit LockBarrier(SystemRuntime& runtime) : runtime_(runtime) {}
 
   void set_mount(MountLocation mount) { mount_ = std::move(mount); }
   const MountLocation& get_mount() const { return mount_; }
@@ -44,16 +43,9 @@ class LockBarrier {
   Task<Outcome> run_in_directory(fuse_ino_t directory,
                                  std::function<bool(int)> function,
                                  Duration timeout);
-  // The same, but without CAP_DAC_READ_SEARCH it also reaches a file, through
-  // its last recorded name. That waits for a lookup of the name, and for its
-  // directory's lock if the kernel no longer has it.
-  Task<Outcome> run_by_path(fuse_ino_t node, std::function<bool(int)> function,
-                            Duration timeout);
   // Calls `function`, which uses the mount, on another thread. stop() waits for
   // it. Does nothing after stop(), when no request may be served any more.
   Task<void> run_system_calls(absl::FunctionRef<void()> function);
-  void record_file_name(fuse_ino_t node, const NodeTable::Location& location);
-  bool needs_paths() const { return needs_paths_; }
 
  private:
   static constexpr uint64_t kMaxThreadCount = 32;
@@ -62,18 +54,12 @@ class LockBarrier {
     Outcome outcome = Outcome::kTimedOut;
     TimePoint deadline;
     std::function<bool(int)> function;
-    std::optional<std::string> file_path;
   };
 
-  Task<Outcome> run_function(fuse_ino_t node, Attempt initial_attempt);
-  std::optional<std::string> find_file_path(fuse_ino_t node);
   Task<void> run_attempt(fuse_ino_t directory,
                          std::shared_ptr<Attempt> attempt);
 
   SystemRuntime& runtime_;
-  const NodeTable& nodes_;
-  const bool needs_paths_;
-  LruCache<fuse_ino_t, NodeTable::Location> file_names_{4 * kMiB};
   MountLocation mount_;
   Semaphore thread_permits_{runtime_, kMaxThreadCount};
   Condition attempt_ended_{runtime_};

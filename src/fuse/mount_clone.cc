@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <filesystem>
 #include <future>
 #include <thread>
 
@@ -84,12 +83,8 @@ std::string clone_mount(const MountLocation& mount,
 }
 
 std::string get_descriptor_path(int descriptor) {
-  // /proc can belong to another PID namespace than gettid() does.
-  std::error_code error;
-  const std::string thread =
-      std::filesystem::read_symlink("/proc/thread-self", error);
-  if (error || descriptor < 0) return {};
-  return fmt::format("/proc/{}/fd/{}", thread, descriptor);
+  if (descriptor < 0) return {};
+  return fmt::format("/proc/self/task/{}/fd/{}", gettid(), descriptor);
 }
 
 }  // namespace arenafs::fuse

@@ -11,7 +11,7 @@ namespace arenafs::fuse {
 // would otherwise make umount(2) fail with EBUSY. A thread keeps it until the
 // mount table no longer has the file system.
 //
-// Returns a path of the clone's root, which is empty without CAP_SYS_ADMIN.
+// Returns a path of the clone's root, which is empty on failure.
 // Sends no FUSE request. The thread then calls `initialize` with that path in
 // its argument. The descriptors that it opens are closed with the clone.
 std::string clone_mount(const MountLocation& mount,

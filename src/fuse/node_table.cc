@@ -93,20 +93,6 @@ fuse_ino_t NodeTable::get_any_node(InodeId directory_id) const {
   return latest == end ? to_integer(directory_id) : latest->first.second;
 }
 
-std::optional<std::string> NodeTable::find_path(fuse_ino_t node) const {
-  std::string path = ".";
-  while (node != FUSE_ROOT_ID) {
-    const auto position = directories_.find(make_key(node));
-    // The limit also ends a cycle of outdated records.
-    if (position == directories_.end() || path.size() >= PATH_MAX) {
-      return std::nullopt;
-    }
-    path.insert(0, position->second.location.second + "/");
-    node = position->second.location.first;
-  }
-  return path;
-}
-
 fuse_ino_t NodeTable::make_alias(InodeId inode_id) {
   const uint64_t index = alias_count_++ % kMaxAliasCount + 1;
   return index << kInodeIdBitCount | to_integer(inode_id);

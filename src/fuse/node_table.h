@@ -60,8 +60,6 @@ class NodeTable {
   fuse_ino_t find_last_node(const Location& location) const;
   // Returns the node that `directory_id` got last, or would get first.
   fuse_ino_t get_any_node(InodeId directory_id) const;
-  // Returns the path of a directory relative to the mount point, if known.
-  std::optional<std::string> find_path(fuse_ino_t node) const;
 
   // Returns an alias of `inode_id` that differs from the recent ones.
   fuse_ino_t make_alias(InodeId inode_id);

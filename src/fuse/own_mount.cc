@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/openat2.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -28,15 +27,6 @@ struct NodeHandle {
 
 dev_t get_device(const struct statx& status) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
-}
-
-// Unlike the inode number, a file handle distinguishes aliases.
-bool is_descriptor_of(int descriptor, fuse_ino_t node) {
-  NodeHandle handle;
-  int mount_id = 0;
-  return syscall(SYS_name_to_handle_at, descriptor, "", &handle, &mount_id,
-                 AT_EMPTY_PATH) == 0 &&
-         (uint64_t{handle.node_id_high} << 32 | handle.node_id_low) == node;
 }
 
 std::string find_descriptor(
@@ -155,21 +145,10 @@ int open_node(const MountLocation& mount, fuse_ino_t node, uint32_t generation,
   return file;
 }
 
-int open_directory(const MountLocation& mount, fuse_ino_t node,
-                   const std::optional<std::string>& path) {
-  if (node == FUSE_ROOT_ID && mount.borrowed_paths.empty())
-    return open_root(mount, O_PATH);
-  const int descriptor = open_node(mount, node);
-  if (descriptor >= 0 || errno == ESTALE || !path) return descriptor;
-  const int root = open_root(mount, O_PATH);
-  if (root < 0) return -1;
-  const open_how options{.flags = O_PATH | O_NOFOLLOW,
-                         .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
-  const int directory =
-      syscall(SYS_openat2, root, path->c_str(), &options, sizeof(options));
-  if (directory < 0 || is_descriptor_of(directory, node)) return directory;
-  errno = ENOENT;
-  return -1;
+int open_directory(const MountLocation& mount, fuse_ino_t node) {
+  return node == FUSE_ROOT_ID && mount.borrowed_paths.empty()
+             ? open_root(mount, O_PATH)
+             : open_node(mount, node);
 }
 
 }  // namespace arenafs::fuse

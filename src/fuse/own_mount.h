@@ -6,7 +6,6 @@
 #include <fuse_lowlevel.h>
 #include <sys/stat.h>
 
-#include <optional>
 #include <set>
 #include <string>
 
@@ -55,12 +54,10 @@ void run_on_isolated_thread(absl::FunctionRef<void()> function);
 // These require clear_descriptor_table(), and return a descriptor or -1.
 int open_path(const std::string& path, int flags);
 int open_root(const MountLocation& mount, int flags);
-// Needs CAP_DAC_READ_SEARCH. Unlike a path walk, it takes no inode's lock.
+// Unlike a path walk, it takes no inode's lock.
 int open_node(const MountLocation& mount, fuse_ino_t node,
               uint32_t generation = 0, int flags = O_PATH);
-// Opens `node` with O_PATH. Without the capability it walks `path`, which is
-// relative to the mount point, and so can wait for the locks of ancestors.
-int open_directory(const MountLocation& mount, fuse_ino_t node,
-                   const std::optional<std::string>& path);
+// Opens `node` with O_PATH, and the root without a request.
+int open_directory(const MountLocation& mount, fuse_ino_t node);
 
 }  // namespace arenafs::fuse

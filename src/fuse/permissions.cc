@@ -70,8 +70,8 @@ Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
   // with borrowed credentials, such as that of an NFS server.
   std::optional<uint32_t> thread_uid;
   for (uint32_t id = 0; fields["Uid:"] >> id;) thread_uid = id;
-  caller.is_hidden = thread_uid != uid;
-  if (caller.is_hidden) return caller;
+  caller.has_borrowed_credentials = thread_uid != uid;
+  if (caller.has_borrowed_credentials) return caller;
 
   for (uint32_t id = 0; fields["Groups:"] >> id;) caller.gids.push_back(id);
   fields["CapEff:"] >> std::hex >> caller.capabilities;
@@ -90,7 +90,7 @@ Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid) {
 bool read_capability(pid_t thread_id, uint32_t uid, int capability) {
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, thread_id};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
-  if (thread_id == 0 || syscall(SYS_capget, &header, sets.data()) != 0) {
+  if (syscall(SYS_capget, &header, sets.data()) != 0) {
     return uid == 0;
   }
   return (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) !=

@@ -57,8 +57,9 @@ struct Caller {
   uint64_t capabilities = 0;
   // /proc showed the credentials.
   bool is_complete = false;
-  // /proc showed none of them. See hidden_caller.h.
-  bool is_hidden = false;
+  // /proc shows none of them for the NFS server or overlayfs. See
+  // borrowed_credentials.h.
+  bool has_borrowed_credentials = false;
   // For a caller in another user namespace.
   uint64_t namespace_capabilities = 0;
   std::vector<IdRange> mapped_uids;
@@ -66,7 +67,7 @@ struct Caller {
 };
 
 // FUSE reports only `uid` and `gid`, so this reads the rest from /proc. If that
-// fails, as for another PID namespace, uid 0 stands for all capabilities.
+// fails, as for borrowed credentials, uid 0 stands for all capabilities.
 Caller read_caller(pid_t thread_id, uint32_t uid, uint32_t gid);
 
 // As read_caller().has_capability(), but usually without /proc.

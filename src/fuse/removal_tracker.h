@@ -4,31 +4,18 @@
 
 #include "base/lru_cache.h"
 #include "base/units.h"
-#include "fuse/permissions.h"
 
 namespace arenafs::fuse {
 
-// The state of link_counts.h and sticky_check.h.
+// The state of link_counts.h.
 struct RemovalTracker {
   struct Removal {
     pid_t thread_id = 0;
-    // The directory, whose lock the caller holds until it has counted the
-    // removal.
-    fuse_ino_t parent = 0;
     // Another request has received the file's attributes meanwhile.
     bool was_observed = false;
     bool is_refreshing = false;
   };
 
-  struct CheckedEntry {
-    // The last node in a reply for a name.
-    fuse_ino_t node = 0;
-    // Those of the earlier nodes.
-    PermissionStates replaced_states;
-  };
-
-  // By the hash of the location.
-  LruCache<size_t, CheckedEntry> checked_entries{kMiB};
   // The last file in a reply for each name, by the hash of its location.
   LruCache<size_t, fuse_ino_t> named_nodes{kMiB};
   // The files that have had several links.

@@ -29,8 +29,7 @@ uint64_t encode_change_time(const proto::Attributes& file);
 Task<LookupReply> choose_lookup_reply(Request request,
                                       const NodeTable::Location& location,
                                       const proto::Attributes& file);
-// Call it for a reply of type kNode, with no suspension after its timeout was
-// granted.
+// Call it for a reply of type kNode.
 void record_file_lookup(Request request, const NodeTable::Location& location,
                         InodeId inode_id);
 // Call it for a request whose caller holds the lock of `directory` exclusively,

@@ -18,7 +18,7 @@ Task<Result<void>> clear_foreign_set_group_id(Request request, fuse_ino_t node,
                       co_await client.get_attributes(get_inode_id(node)));
   if (!has_plain_set_group_id(inode.mode())) co_return {};
   const Caller caller = co_await request.read_caller();
-  // A hidden caller counts as a member only of its primary group.
+  // With borrowed credentials, only the primary group counts.
   if (caller.may_set_group_id(inode)) co_return {};
   if (file != nullptr) CO_RETURN_IF_ERROR(client.check_generation(file));
   proto::SetAttributes update;

@@ -136,10 +136,6 @@ bool WalkOrigins::prepare_inspection(Directory& origin) {
 }
 
 Task<void> WalkOrigins::inspect_caller(pid_t thread_id) {
-  if (thread_id == 0) {
-    disable("a caller is outside the PID namespace of the daemon");
-    co_return;
-  }
   const Result<SystemCall> call = co_await inspector_.wait_for_call(thread_id);
   if (call.has_error()) {
     disable(call.get_error().message);

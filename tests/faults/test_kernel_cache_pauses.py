@@ -24,25 +24,15 @@ def replace_directory(root):
     (root / "shot/frame").touch()
 
 
-def replace_file(root):
-    (root / "shot/staged").touch()
-    (root / "shot/staged").rename(root / "shot/frame")
-
-
-def change_mode(root):
-    root.chmod(0o700)
-
-
 class PausedReader:
     """A process on mount 0 that repeats a stat of `path`, relative to its directory."""
 
-    def __init__(self, cluster, kernel_cache, path):
+    def __init__(self, cluster, path):
         self.cluster = cluster
         self._path = path
         self.other_root = cluster.get_mount_path(1) / "show"
         self._trigger_path = cluster.directory / "trigger"
         self._flag_path = cluster.directory / "changed"
-        cluster.add_config_table("mount", kernel_cache=kernel_cache)
         cluster.preload_library("libreply_pause.so", ["mount-0"],
                                 ARENAFS_PAUSE_TRIGGER=str(self._trigger_path))
         (self.other_root / "shot").mkdir(parents=True)
@@ -79,29 +69,24 @@ class PausedReader:
         assert outcome.value[:2] == [expected.st_mode, expected.st_ino]
 
 
-# A lookup refreshes attributes, so only a path without one shows stale attributes.
-each_cached_item = pytest.mark.parametrize("kernel_cache,kind,path,change", [
-    ("directories", "entry", "shot", replace_directory),
-    ("directories", "attributes", "shot", replace_directory),
-    ("all", "entry", "shot/frame", replace_file),
-    ("all", "attributes", ".", change_mode)])
+each_cached_item = pytest.mark.parametrize("kind", ["entry", "attributes"])
 
 
 @each_cached_item
-def test_daemon_paused_before_its_reply(start_cluster, kernel_cache, kind, path, change):
-    reader = PausedReader(start_cluster(mounts=2), kernel_cache, path)
-    reader.pause_daemon("before", kind, path)
-    reader.apply_change(change)
+def test_daemon_paused_before_its_reply(start_cluster, kind):
+    reader = PausedReader(start_cluster(mounts=2), "shot")
+    reader.pause_daemon("before", kind, "shot")
+    reader.apply_change(replace_directory)
     reader.cluster.resume("mount-0")
     reader.check_result()
 
 
 @each_cached_item
-def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kernel_cache, kind, path, change):
-    reader = PausedReader(start_cluster(mounts=2), kernel_cache, path)
-    reader.pause_daemon("after", kind, path)
+def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kind):
+    reader = PausedReader(start_cluster(mounts=2), "shot")
+    reader.pause_daemon("after", kind, "shot")
     os.kill(reader.pid, signal.SIGSTOP)
-    reader.apply_change(change)
+    reader.apply_change(replace_directory)
     time.sleep(10)
     # The caller runs first, as it can after a pause of the whole machine.
     os.kill(reader.pid, signal.SIGCONT)
@@ -112,12 +97,12 @@ def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kernel_cache, kin
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2,
                     reason="occupies one CPU with a real-time process")
-@pytest.mark.parametrize("kind", ["entry", "attributes"])
+@each_cached_item
 def test_caller_that_wakes_after_the_lease_has_ended(start_cluster, kind):
     """The kernel starts a timeout when the caller wakes. No signal can delay that, but a
     process of higher priority on the caller's CPU does, as a pause of the machine would."""
     cluster = start_cluster(mounts=2)
-    reader = PausedReader(cluster, "directories", "shot/frame")
+    reader = PausedReader(cluster, "shot/frame")
     *other_cpus, cpu = os.sched_getaffinity(0)
     for thread_id in os.listdir(f"/proc/{cluster.get_pid('mount-0')}/task"):
         os.sched_setaffinity(int(thread_id), other_cpus)

@@ -37,14 +37,12 @@ def run_random_commands(cluster: Cluster, commands: list[tuple[Argument, ...]], 
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("kernel_cache", ["directories", "all"])
 def test_history_during_administration(start_cluster: Callable[..., Cluster],
-                                       scratch_directory: Path, kernel_cache: str) -> None:
+                                       scratch_directory: Path) -> None:
     seed = int(os.environ.get("ARENAFS_SEED", 1))
     duration_seconds = float(os.environ.get("ARENAFS_HISTORY_SECONDS", 300))
     generator = random.Random(seed)
     cluster = start_cluster(mounts=MOUNT_COUNT, size="2G")
-    cluster.add_config_table("mount", kernel_cache=kernel_cache)
     backup_directory = scratch_directory / "backups"
     backup_directory.mkdir()
     # The limits are never reached, so the history has no EDQUOT.

@@ -18,26 +18,20 @@ from history_run import HistoryRun
 
 
 @pytest.fixture
-def fault_harness(start_cluster: Callable[..., Cluster], scratch_directory: Path,
-                  request: pytest.FixtureRequest) -> Iterator[FaultHarness]:
-    """The optional parameter is a value of kernel_cache."""
+def fault_harness(start_cluster: Callable[..., Cluster],
+                  scratch_directory: Path) -> Iterator[FaultHarness]:
     mount_count = int(os.environ.get("ARENAFS_HISTORY_MOUNTS", MOUNT_COUNT))
     cluster = start_cluster(mounts=mount_count, size="2G")
-    if kernel_cache := getattr(request, "param", None):
-        cluster.add_config_table("mount", kernel_cache=kernel_cache)
     directory = os.environ.get("ARENAFS_HISTORY_DIRECTORY", scratch_directory / "history")
     with HistoryRun(Path(directory)) as run:
         yield FaultHarness(cluster, run, seed=int(os.environ.get("ARENAFS_SEED", 1)))
 
 
-@pytest.mark.parametrize("fault_harness", [None, "all"], indirect=True)
 def test_history_without_faults(fault_harness: FaultHarness) -> None:
     fault_harness.run_round([], duration_seconds=5)
     assert fault_harness.stop_and_check()["unknown_outcome_count"] == 0
 
 
-@pytest.mark.parametrize("fault_harness", [None, pytest.param("all", marks=pytest.mark.long)],
-                         indirect=True)
 def test_history_under_each_fault(fault_harness: FaultHarness) -> None:
     for faults, duration_seconds in islice(fault_harness.generate_rounds(), 7):
         fault_harness.run_round(faults, duration_seconds)

@@ -17,14 +17,9 @@ from system_calls import (RENAME_EXCHANGE, UNPRIVILEGED_ID, expect_errno, open_d
                           rename_with_flags, repeat_in_background, requires_root, run_in_parallel,
                           run_program, run_unprivileged, switch_user)
 
-# Other entries than directories are cached once their directory has been constant for 1 s.
-WARMUP_SECONDS = {"directories": 0.2, "all": 1.2}
-
-
-@pytest.fixture(params=["directories", "all"])
-def kernel_cache(request, cluster):
-    cluster.add_config_table("mount", kernel_cache=request.param)
-    return request.param
+DIRECTORY_WARMUP_SECONDS = 0.2
+# Absent names are cached once their directory has been constant for 1 s.
+WARMUP_SECONDS = 1.2
 
 
 def describe_path(path):
@@ -35,8 +30,8 @@ def describe_path(path):
         return error.errno
 
 
-def fill_cache(kernel_cache, paths):
-    end_time = time.monotonic() + WARMUP_SECONDS[kernel_cache]
+def fill_cache(paths, duration_seconds=WARMUP_SECONDS):
+    end_time = time.monotonic() + duration_seconds
     while time.monotonic() < end_time:
         for path in paths:
             describe_path(path)
@@ -71,7 +66,7 @@ OBSERVED_PATHS = ["shot/frame", "latest/frame", "other/frame", "empty/frame", "m
 
 
 @pytest.mark.parametrize("writer_index", [0, 1], ids=["local", "remote"])
-def test_next_call_sees_each_change(cluster, mounts, kernel_cache, writer_index):
+def test_next_call_sees_each_change(cluster, mounts, writer_index):
     def list_paths(mount_path, index):
         return [mount_path / str(index) / path for path in OBSERVED_PATHS]
 
@@ -83,10 +78,10 @@ def test_next_call_sees_each_change(cluster, mounts, kernel_cache, writer_index)
         (root / "shot/frame").touch()
         (root / "other/frame").touch()
         (root / "latest").symlink_to("shot")
-    fill_cache(kernel_cache, [path for index in indexes for path in list_paths(mounts[0], index)])
+    fill_cache([path for index in indexes for path in list_paths(mounts[0], index)])
     for index, change in enumerate(CHANGES):
         cached_paths = list_paths(mounts[0], index)
-        fill_cache("directories", cached_paths)
+        fill_cache(cached_paths, DIRECTORY_WARMUP_SECONDS)
         old_results = list(map(describe_path, cached_paths))
         change(mounts[writer_index] / str(index))
         results = list(map(describe_path, cached_paths))
@@ -94,10 +89,10 @@ def test_next_call_sees_each_change(cluster, mounts, kernel_cache, writer_index)
         assert results == list(map(describe_path, list_paths(mounts[1], index))), index
 
 
-def test_directory_that_a_rename_has_moved_is_not_stale(mounts, kernel_cache):
+def test_directory_that_a_rename_has_moved_is_not_stale(mounts):
     """The kernel keeps the timeout of an entry that it renames."""
     (mounts[0] / "shot").mkdir()
-    fill_cache(kernel_cache, [mounts[0] / "shot"])
+    fill_cache([mounts[0] / "shot"])
     (mounts[0] / "shot").rename(mounts[0] / "moved")
     (mounts[1] / "moved").rename(mounts[1] / "again")
     with expect_errno(errno.ENOENT):
@@ -157,7 +152,7 @@ def test_caller_that_is_blocked_in_another_mount_delays_no_walk(cluster, mounts)
     agent = FileAgent(cluster)
     pid = agent.run_call("getpid")
     descriptor = agent.create_file(mounts[1] / "frame", 1, 1)
-    fill_cache("directories", [mounts[0] / "shot"])
+    fill_cache([mounts[0] / "shot"], DIRECTORY_WARMUP_SECONDS)
     time.sleep(0.2)
     agent.run_call("open", mounts[0] / "shot", os.O_PATH)
     cluster.pause("mount-1")
@@ -171,11 +166,11 @@ def test_caller_that_is_blocked_in_another_mount_delays_no_walk(cluster, mounts)
 
 
 @requires_root
-def test_revoked_search_permission_applies_at_once(mounts, kernel_cache):
+def test_revoked_search_permission_applies_at_once(mounts):
     (mounts[0] / "show/shot").mkdir(parents=True)
     assert run_unprivileged("stat", mounts[0] / "show/shot") == 0
-    with repeat_in_background(lambda _: fill_cache("directories", [mounts[0] / "show/shot"])):
-        fill_cache(kernel_cache, [])
+    with repeat_in_background(lambda _: fill_cache([mounts[0] / "show/shot"], 0.2)):
+        fill_cache([])
         (mounts[1] / "show").chmod(0o700)
         assert run_unprivileged("stat", mounts[0] / "show/shot") != 0
 
@@ -190,7 +185,7 @@ def test_call_on_a_cached_directory_checks_its_current_owner(mounts, changes, ca
     """The kernel does not read the attributes of the last component before these calls."""
     (mounts[0] / "shot").mkdir()
     os.chown(mounts[0] / "shot", UNPRIVILEGED_ID, UNPRIVILEGED_ID)
-    fill_cache("all", [mounts[0] / "shot"])
+    fill_cache([mounts[0] / "shot"])
     for mount_index, change, arguments in changes:
         change(mounts[mount_index] / "shot", *arguments)
     with switch_user(UNPRIVILEGED_ID, [UNPRIVILEGED_ID]):
@@ -202,14 +197,14 @@ def test_call_on_a_cached_directory_checks_its_current_owner(mounts, changes, ca
 def test_cached_directory_that_becomes_sticky_refuses_attributes(mounts):
     (mounts[0] / "shot").mkdir()
     (mounts[0] / "shot").chmod(0o777)
-    fill_cache("all", [mounts[0] / "shot"])
+    fill_cache([mounts[0] / "shot"])
     (mounts[1] / "shot").chmod(0o1777)
     with switch_user(UNPRIVILEGED_ID, [UNPRIVILEGED_ID]), expect_errno(errno.EPERM):
         os.setxattr(mounts[0] / "shot", "user.tag", b"value")
 
 
 @requires_root
-def test_working_directory_and_bind_mount_survive_changes(cluster, mounts, kernel_cache):
+def test_working_directory_and_bind_mount_survive_changes(cluster, mounts):
     shot = mounts[0] / "show/shot"
     (shot / "scratch").mkdir(parents=True)
     (cluster.directory / "local/marker").mkdir(parents=True)
@@ -219,7 +214,7 @@ def test_working_directory_and_bind_mount_survive_changes(cluster, mounts, kerne
             for change in [lambda: (mounts[1] / "show/other").mkdir(),
                            lambda: (mounts[1] / "show/shot").chmod(0o750),
                            lambda: cluster.kill(cluster.get_leader())]:
-                fill_cache("directories", [shot / "scratch"])
+                fill_cache([shot / "scratch"], DIRECTORY_WARMUP_SECONDS)
                 change()
                 os.utime(mounts[1] / "show")
                 assert (shot / "scratch/marker").is_dir()
@@ -228,7 +223,7 @@ def test_working_directory_and_bind_mount_survive_changes(cluster, mounts, kerne
         run_program("umount", shot / "scratch")
 
 
-def test_renames_of_cached_directories_on_both_mounts_do_not_deadlock(mounts, kernel_cache):
+def test_renames_of_cached_directories_on_both_mounts_do_not_deadlock(mounts):
     """Each rename and each create holds the lock of a directory whose entries are changing."""
     def walk_paths(mount_path):
         for name in "xy":

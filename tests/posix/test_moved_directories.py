@@ -21,13 +21,6 @@ from tcp_proxy import FORWARD, HOLD
 ROUND_COUNT = 30
 
 
-@pytest.fixture(params=["directories", "all"])
-def any_mounts(cluster: FaultCluster, request: pytest.FixtureRequest) -> list[Path]:
-    if request.param == "all":
-        cluster.add_config_table("mount", kernel_cache="all")
-    return cluster.get_mount_paths()
-
-
 def read_path(descriptor: int) -> Path:
     """Returns the kernel's path, as getcwd does, without a request."""
     return Path(os.readlink(f"/proc/self/fd/{descriptor}"))
@@ -66,8 +59,8 @@ def repeat_in_background(function: Callable[[], object]) -> Iterator[None]:
     assert errors == []
 
 
-def test_parent_is_current_after_each_move(any_mounts: list[Path]) -> None:
-    a, b = any_mounts
+def test_parent_is_current_after_each_move(mounts: list[Path]) -> None:
+    a, b = mounts
     (b / "0/shot").mkdir(parents=True)
     (b / "1").mkdir()
     inodes = [(b / name).stat().st_ino for name in "01"]
@@ -148,8 +141,8 @@ def test_path_follows_without_a_request(mounts: list[Path]) -> None:
         wait_for_path(descriptor, a / "shot")
 
 
-def test_exchange_and_inversion_are_followed(any_mounts: list[Path]) -> None:
-    a, b = any_mounts
+def test_exchange_and_inversion_are_followed(mounts: list[Path]) -> None:
+    a, b = mounts
     (b / "outer/inner").mkdir(parents=True)
     (b / "other").mkdir()
     with (open_descriptor(a / "outer", os.O_DIRECTORY) as outer,
@@ -164,8 +157,8 @@ def test_exchange_and_inversion_are_followed(any_mounts: list[Path]) -> None:
         assert read_path(outer) == a / "inner/outer"
 
 
-def test_lock_follows_the_directory(any_mounts: list[Path]) -> None:
-    a, b = any_mounts
+def test_lock_follows_the_directory(mounts: list[Path]) -> None:
+    a, b = mounts
     (b / "old").mkdir()
     with open_descriptor(a / "old", os.O_DIRECTORY) as holder:
         fcntl.flock(holder, fcntl.LOCK_EX)
@@ -222,10 +215,10 @@ def test_mount_survives_a_removal_that_loses_to_the_rename(
 
 
 @pytest.mark.parametrize("target_parent", [".", "running"])
-def test_each_directory_is_renamed_once(any_mounts: list[Path], target_parent: str) -> None:
-    (any_mounts[0] / "running").mkdir()
+def test_each_directory_is_renamed_once(mounts: list[Path], target_parent: str) -> None:
+    (mounts[0] / "running").mkdir()
     for index in range(ROUND_COUNT):
-        (any_mounts[0] / str(index)).mkdir()
+        (mounts[0] / str(index)).mkdir()
 
     def claim_jobs(root: Path) -> int:
         claim_count = 0
@@ -237,4 +230,4 @@ def test_each_directory_is_renamed_once(any_mounts: list[Path], target_parent: s
                 assert error.errno == errno.ENOENT
         return claim_count
 
-    assert sum(run_in_parallel(claim_jobs, any_mounts)) == ROUND_COUNT
+    assert sum(run_in_parallel(claim_jobs, mounts)) == ROUND_COUNT

@@ -12,13 +12,6 @@ from system_calls import (RENAME_EXCHANGE, RENAME_NOREPLACE, open_descriptor, re
 JOB_COUNT = 100
 
 
-@pytest.fixture(params=["default", "all"])
-def mounts(cluster, request):
-    if request.param == "all":
-        cluster.add_config_table("mount", kernel_cache="all")
-    return cluster.get_mount_paths()
-
-
 def try_rename(source, target, flags):
     try:
         rename_with_flags(source, target, flags)

@@ -6,7 +6,6 @@
 
 #include "fuse/conversion.h"
 #include "fuse/fenced_handles.h"
-#include "fuse/guarded_reply.h"
 #include "fuse/inode_overwrite.h"
 #include "fuse/link_counts.h"
 #include "fuse/moved_directories.h"
@@ -100,18 +99,8 @@ Task<Result<proto::Attributes>> read_attributes(FileSystem& file_system,
   co_return std::move(result);
 }
 
-bool is_cacheable(const FileSystem& file_system, fuse_ino_t node,
-                  bool is_directory) {
-  if (file_system.kernel_cache_mode != KernelCacheMode::kAll) {
-    return file_system.origins.is_cacheable(node);
-  }
-  // The pages of an open file depend on the request that precedes each read.
-  return is_directory || !file_system.is_open(get_inode_id(node));
-}
-
-// `request_id` is the `unique` field of the request's header.
-Task<Result<void>> get_attributes(Request request, uint64_t request_id,
-                                  fuse_ino_t node, const OpenHandle* handle) {
+Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
+                                  const OpenHandle* handle) {
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
   const pid_t thread_id = request.get_context().pid;
@@ -168,30 +157,23 @@ Task<Result<void>> get_attributes(Request request, uint64_t request_id,
     status.st_nlink = attributes.link_count();
     co_await discard_pending_replies(file_system, node);
   }
-  AttributeCache::Grant grant;
-  if (is_settled && !awaits_decrement && request.can_grant_timeout() &&
-      is_cacheable(file_system, node, is_directory)) {
-    grant =
+  Duration timeout{};
+  if (is_settled && !awaits_decrement &&
+      file_system.origins.is_cacheable(node)) {
+    timeout =
         file_system.attribute_cache.grant_timeout(node, attributes, thread_id);
   }
-  if (grant.timeout == Duration::zero()) {
-    co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
-    co_return {};
-  }
-  const GuardedReply reply{file_system.device_descriptor, request_id, status,
-                           grant.timeout, grant.reply_deadline};
-  co_await request.reply(send_guarded_reply, &reply);
+  co_await request.reply(fuse_reply_attr, &status,
+                         std::chrono::duration<double>(timeout).count());
   co_return {};
 }
 
 void dispatch_get_attributes(fuse_req_t raw_request, fuse_ino_t inode,
                              fuse_file_info* info) {
-  fuse_in_header header{};
-  std::memcpy(&header, BorrowedRequest().get_bytes().data(), sizeof(header));
   const OpenHandle* handle =
       info == nullptr || info->fh == 0 ? nullptr : &get_handle(*info);
   const Request request(raw_request);
-  request.start_handler(get_attributes(request, header.unique, inode, handle));
+  request.start_handler(get_attributes(request, inode, handle));
 }
 
 // Whether the kernel has derived the mode of `update` from its cached one, to
@@ -213,7 +195,7 @@ Task<bool> is_derived_mode(Request request, fuse_ino_t node,
   inode.set_uid(uid);
   const Caller caller = co_await request.read_caller();
   if (caller.can_act_as_owner(inode)) co_return false;
-  if (!caller.is_hidden) co_return true;
+  if (!caller.has_borrowed_credentials) co_return true;
   // The caller can have CAP_FOWNER. The two cases differ only for a file with
   // kCapabilityName, which the kernel removes before it sends a derived mode.
   Client& client = request.get_client();

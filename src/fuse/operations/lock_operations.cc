@@ -17,7 +17,6 @@ constexpr Duration kInspectionTimeout = 1s;
 // The request for an open file description lock equals that for a record lock.
 Task<bool> is_description_lock(Request request) {
   const pid_t thread_id = request.get_context().pid;
-  if (thread_id == 0) co_return false;
   const SystemCall call =
       co_await request.get_file_system().inspector.try_wait_for_call(
           thread_id, kInspectionTimeout);

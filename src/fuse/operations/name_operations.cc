@@ -29,8 +29,6 @@ fuse_ino_t get_looked_up_directory(const Request& request,
   FileSystem& file_system = request.get_file_system();
   const auto& [parent, name] = location;
   const pid_t thread_id = request.get_context().pid;
-  // All callers outside the daemon's PID namespace have ID zero.
-  if (thread_id == 0) return file_system.nodes.find_last_node(location);
   const LookupTracker::Lookup* lookup =
       file_system.lookups.find_lookup(thread_id, parent, name);
   const EntryCache::CachedDirectory cached =
@@ -141,13 +139,11 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   const bool is_file =
       entry.ino != 0 && !lookup.is_directory && !is_alias(entry.ino);
   const TimeoutGrant grant =
-      (is_absent || is_file || lookup.is_directory) && is_cacheable &&
+      (is_absent || lookup.is_directory) && is_cacheable &&
               request.can_grant_timeout()
           ? file_system.entry_cache.grant_timeout(lookup, thread_id)
           : TimeoutGrant();
   record_named_node(file_system, location, is_file ? entry.ino : 0);
-  if (is_absent || !result.has_error())
-    record_checked_entry(file_system, location, entry.ino);
   if (is_file) {
     record_file_lookup(request, location, lookup.inode_id);
     record_path_access(request, lookup.inode_id);
@@ -283,7 +279,6 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   };
   AccessCheck check(request, parent, Access::kChangeEntries);
   LinkRemoval removal(request, {parent, remove.name()});
-  co_await removal.prepare_removal();
   const LookedUpDirectories looked_up{{parent, remove.name()}, "", {directory}};
   CO_RETURN_IF_ERROR(co_await protect_mounts(
       request, looked_up, check.apply_mutation(remove, retry_remove)));
@@ -309,15 +304,6 @@ Task<Result<void>> apply_rename(Request request, StickyCheck& sticky_check,
   }
   co_return co_await sticky_check.apply_removal(&Client::rename_entry,
                                                 std::move(rename));
-}
-
-void record_renamed_file(FileSystem& file_system, const Location& old_name,
-                         const Location& new_name) {
-  const fuse_ino_t* node =
-      file_system.removal_tracker.named_nodes.find(absl::HashOf(old_name));
-  if (node != nullptr && *node != 0) {
-    file_system.barrier.record_file_name(*node, new_name);
-  }
 }
 
 Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
@@ -366,7 +352,6 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   }
   std::optional<LinkRemoval> removal;
   if (!rename.exchange()) removal.emplace(request, target);
-  if (removal) co_await removal->prepare_removal();
   const LookedUpDirectories looked_up{
       target, source_name, {source_directory, target_directory}};
   CO_RETURN_IF_ERROR(co_await protect_mounts(
@@ -375,8 +360,6 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   record_move(file_system, source_directory, target);
   if (moves_target) record_move(file_system, target_directory, source);
   if (removal) co_await removal->refresh_link_count();
-  record_renamed_file(file_system, source, target);
-  if (rename.exchange()) record_renamed_file(file_system, target, source);
   co_await request.reply(fuse_reply_err, 0);
   if (removal) co_await removal->wait_for_decrement();
   co_return {};

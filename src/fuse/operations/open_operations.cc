@@ -169,8 +169,6 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
   }
-  request.get_file_system().barrier.record_file_name(
-      opened->attributes.inode_id(), {parent, create.name()});
   info = co_await add_cache_flags(request, *opened, info);
   co_return co_await request.reply_open(*opened, info,
                                         /*is_create=*/true);

@@ -1,7 +1,7 @@
 """With kernel_cache = "all", A finds a file that B removed while A was paused (P2).
 
 The kernel's timeouts do not advance during a suspend, which libreply_pause.so imitates. --control
-keeps the default mode.
+leaves the key out.
 """
 
 import threading

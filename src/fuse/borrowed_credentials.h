@@ -1,4 +1,5 @@
-// Decides for a caller whose groups and capabilities /proc does not show.
+// Decides for a caller whose groups and capabilities /proc does not show,
+// because its thread acts for another user, as in the NFS server or overlayfs.
 //
 // The only evidence is that the kernel has permitted the call, under one of the
 // permissions that it can have held. See

@@ -1,4 +1,4 @@
-#include "fuse/hidden_caller.h"
+#include "fuse/borrowed_credentials.h"
 
 #include <algorithm>
 
