@@ -48,15 +48,15 @@ std::string generate_backup_name() {
   return absl::FormatTime(kNameFormat, absl::Now(), absl::UTCTimeZone());
 }
 
-Task<Result<void>> remove_old_backups(Storage& storage,
-                                      std::filesystem::path new_path,
-                                      std::string volume_id,
-                                      uint32_t keep_count) {
+Task<Result<std::vector<std::string>>> remove_old_backups(
+    Storage& storage, std::filesystem::path new_path, std::string volume_id,
+    uint32_t keep_count) {
   const std::filesystem::path directory = new_path.parent_path();
   CO_ASSIGN_OR_RETURN(std::vector<std::string> names,
                       co_await list_names(storage, directory));
   std::ranges::reverse(names);
   uint32_t kept_count = 1;
+  std::vector<std::string> removed_names;
   for (const std::string& name : names) {
     if (!is_generated_name(name) || name >= new_path.filename().string())
       continue;
@@ -72,9 +72,10 @@ Task<Result<void>> remove_old_backups(Storage& storage,
       continue;
     if (++kept_count > keep_count) {
       CO_RETURN_IF_ERROR(co_await remove_present_file(storage, path));
+      removed_names.push_back(name);
     }
   }
-  co_return {};
+  co_return std::move(removed_names);
 }
 
 }  // namespace arenafs::backup

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "runtime/storage.h"
 
@@ -16,9 +17,9 @@ std::string generate_backup_name();
 // `new_path`, and the abandoned partial files before them. A file with a later
 // name, which a concurrent command can have written, neither counts nor is
 // removed. Nor is one whose header names another volume or is unreadable.
-Task<Result<void>> remove_old_backups(Storage& storage,
-                                      std::filesystem::path new_path,
-                                      std::string volume_id,
-                                      uint32_t keep_count);
+// Returns the names of the removed backups.
+Task<Result<std::vector<std::string>>> remove_old_backups(
+    Storage& storage, std::filesystem::path new_path, std::string volume_id,
+    uint32_t keep_count);
 
 }  // namespace arenafs::backup

@@ -30,14 +30,20 @@ Result<proto::DirectorySnapshot> SnapshotDirectory::find_snapshot(
 
 Result<SnapshotDirectory> fetch_snapshot_directory(AdminClient& client,
                                                    const std::string& path) {
-  SnapshotDirectory directory;
-  if (!path.empty()) {
-    ASSIGN_OR_RETURN(
-        const proto::InodeInfo info,
-        inspect_path(client, path.ends_with('/') ? path : path + "/"));
-    directory.inode_id = info.attributes().inode_id();
-    directory.path = info.path();
-  }
+  if (path.empty()) return fetch_snapshot_directory(client, InodeId{});
+  ASSIGN_OR_RETURN(
+      const proto::InodeInfo info,
+      inspect_path(client, path.ends_with('/') ? path : path + "/"));
+  ASSIGN_OR_RETURN(
+      SnapshotDirectory directory,
+      fetch_snapshot_directory(client, InodeId{info.attributes().inode_id()}));
+  directory.path = info.path();
+  return directory;
+}
+
+Result<SnapshotDirectory> fetch_snapshot_directory(AdminClient& client,
+                                                   InodeId inode_id) {
+  SnapshotDirectory directory{to_integer(inode_id)};
   proto::DirectorySnapshotRequest request;
   request.mutable_list()->set_root_id(directory.inode_id);
   while (true) {

@@ -25,6 +25,9 @@ struct SnapshotDirectory {
 // `path` is as for inspect_path(). An empty one selects every directory.
 Result<SnapshotDirectory> fetch_snapshot_directory(AdminClient& client,
                                                    const std::string& path);
+// Leaves the path empty.
+Result<SnapshotDirectory> fetch_snapshot_directory(AdminClient& client,
+                                                   InodeId inode_id);
 
 Result<proto::DirectorySnapshotResponse> run_snapshot_command(
     AdminClient& client, const proto::DirectorySnapshotCommand& command);

@@ -39,6 +39,7 @@ class FileSystemModel {
 
   // Returns null for an unknown `id`.
   const Write* find_write(uint32_t id) const;
+  Content get_content(InodeId inode_id);
   bool is_regular_file(InodeId inode_id) const {
     return regular_files_.contains(inode_id);
   }
@@ -52,7 +53,6 @@ class FileSystemModel {
 
   uint64_t get_number(const ObjectKey& key);
   void set_number(const ObjectKey& key, uint64_t number);
-  Content get_content(InodeId inode_id);
   void set_content(InodeId inode_id, Content content, const Write* write);
   void replace_entry(const ObjectKey& key, uint64_t inode_id);
   void add_links(uint64_t inode_id, int count);

@@ -145,9 +145,11 @@ Result<void> wait_for_convergence(Cluster& cluster) {
   return {};
 }
 
-Result<void> check_progress(Cluster& cluster) {
+Result<void> check_progress(
+    Cluster& cluster, const std::function<Result<void>()>& after_recovery) {
   RETURN_IF_ERROR(wait_for_recovery(cluster));
   RETURN_IF_ERROR(check_final_findings(cluster));
+  if (after_recovery) RETURN_IF_ERROR(after_recovery());
   cluster.get_checkers().are_faults_expected = false;
   cluster.get_checkers().are_read_errors_expected = false;
   const std::vector<Node*> clients = cluster.get_nodes(Role::kMount);
@@ -166,11 +168,12 @@ Result<void> check_progress(Cluster& cluster) {
 
 }  // namespace
 
-void run_final_checks(Cluster& cluster) {
+void run_final_checks(Cluster& cluster,
+                      const std::function<Result<void>()>& after_recovery) {
   Checkers& checkers = cluster.get_checkers();
   if (!checkers.violations.empty()) return;
   spdlog::info("final checks start");
-  const Result<void> result = check_progress(cluster);
+  const Result<void> result = check_progress(cluster, after_recovery);
   if (result.has_error()) {
     checkers.violations.report("progress: {}", result.get_error().message);
   }

@@ -90,6 +90,7 @@ void LogChecker::apply_command(const proto::Command& command,
   if (command.has_mutation()) return apply_mutation(command.mutation(), result);
   if (result.has_error()) return;
   const proto::MetadataResponse& response = result.get_value();
+  if (on_command_) on_command_(command, response);
   if (command.has_join()) {
     const Generation generation{response.joined().generation()};
     const Generation previous =

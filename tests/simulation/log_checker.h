@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "metadata/state_machine.h"
@@ -21,6 +22,14 @@ class LogChecker {
                        const proto::Command& command,
                        const Result<proto::MetadataResponse>& result,
                        const metadata::StateMachine& state);
+
+  // Is called after the first successful application of each command other
+  // than a mutation.
+  using CommandObserver = std::function<void(const proto::Command&,
+                                             const proto::MetadataResponse&)>;
+  void set_command_observer(CommandObserver observer) {
+    on_command_ = std::move(observer);
+  }
 
   // The result of the observed sequence on a state machine that never restarts.
   const metadata::StateMachine& get_reference_state() const {
@@ -52,6 +61,7 @@ class LogChecker {
   FileSystemModel& model_;
   ArrayChecker& array_;
   metadata::StateMachine reference_;
+  CommandObserver on_command_;
   std::map<uint64_t, Entry> entries_;
   std::map<std::string, Generation> generations_by_name_;
   std::map<Generation, Duration> fence_times_;

@@ -4,6 +4,7 @@
 #include "tests/simulation/final_checks.h"
 #include "tests/simulation/maintenance_driver.h"
 #include "tests/simulation/scrub_checks.h"
+#include "tests/simulation/snapshot_driver.h"
 #include "tests/simulation/workload.h"
 
 namespace arenafs {
@@ -94,7 +95,7 @@ void use_shared_luns(Random& random, ClusterOptions& cluster) {
 }
 
 void run_workload(Cluster& cluster, const WorkloadOptions& options,
-                  bool with_maintenance, Random& random) {
+                  bool with_maintenance, bool with_snapshots, Random& random) {
   ViolationLog& violations = cluster.get_checkers().violations;
   if (!cluster.wait_until_clients_live(30s)) {
     return violations.report("progress: the cluster does not start");
@@ -109,6 +110,8 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
   workload.set_call_observer([&](Node& node) { faults.observe_call(node); });
   std::optional<MaintenanceDriver> maintenance;
   if (with_maintenance) maintenance.emplace(cluster);
+  std::optional<SnapshotDriver> snapshots;
+  if (with_snapshots) snapshots.emplace(cluster, workload.get_directories());
   std::ignore = cluster.wait_until([] { return false; }, 15s);
   faults.stop();
   workload.stop();
@@ -119,13 +122,16 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
                           Cluster::kProgressTimeout)) {
     return violations.report("progress: a call is blocked after the faults");
   }
-  run_final_checks(cluster);
+  run_final_checks(cluster, [&] {
+    return snapshots ? snapshots->finish_run() : Result<void>();
+  });
 }
 
 }  // namespace
 
 RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
-                             bool with_maintenance, bool with_failover) {
+                             bool with_maintenance, bool with_failover,
+                             bool with_snapshots) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random, seed);
   WorkloadOptions workload_options = draw_workload_options(random);
@@ -134,7 +140,8 @@ RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
   if (with_maintenance) cluster_options.replica_count = 5;
   if (with_failover) use_shared_luns(random, cluster_options);
   Cluster cluster(cluster_options);
-  run_workload(cluster, workload_options, with_maintenance, random);
+  run_workload(cluster, workload_options, with_maintenance, with_snapshots,
+               random);
   return {cluster.get_checkers().violations.get_first_message(),
           cluster.get_simulation().get_trace_hash()};
 }

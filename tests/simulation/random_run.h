@@ -12,9 +12,11 @@ struct RunResult {
 };
 
 // Derives a cluster, a workload and a fault schedule from `seed`, runs them and
-// applies the final checks. `with_maintenance` adds a MaintenanceDriver.
+// applies the final checks. `with_maintenance` adds a MaintenanceDriver, and
+// `with_snapshots` a SnapshotDriver.
 RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count = 0,
                              bool with_maintenance = false,
-                             bool with_failover = false);
+                             bool with_failover = false,
+                             bool with_snapshots = false);
 
 }  // namespace arenafs

@@ -115,5 +115,25 @@ TEST(RandomRunTest, NoSeedViolatesAPromiseDuringMaintenance) {
   }
 }
 
+TEST(RandomRunTest, NoSeedViolatesAPromiseWithSnapshots) {
+  constexpr uint64_t kSeedCount = 30;
+  const std::vector<uint64_t> seeds = get_test_seeds(kSeedCount);
+  for (const uint64_t seed : seeds) {
+    EXPECT_EQ(run_random_cluster(seed, /*scrubber_count=*/seed % 2,
+                                 /*with_maintenance=*/false,
+                                 /*with_failover=*/seed % 3 == 0,
+                                 /*with_snapshots=*/true)
+                  .violation,
+              "")
+        << "seed=" << seed;
+  }
+  if (seeds.size() < kSeedCount) return;
+  for (const char* name :
+       {"simulation.snapshot_compared", "metadata_server.snapshot_pruned",
+        "raft.snapshot_installed"}) {
+    EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
+  }
+}
+
 }  // namespace
 }  // namespace arenafs

@@ -1,7 +1,9 @@
 """Snapshots under crashes, restores of the store, repair and damage."""
 
 import errno
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 from harness import wait_until
@@ -24,6 +26,13 @@ def copy_snapshot(cluster):
     return copy_tree(cluster.get_mount_path(1) / "show/.snapshots/a")
 
 
+def fill_array(cluster):
+    with pytest.raises(OSError) as error, open(cluster.get_mount_path(0) / "filler", "wb") as file:
+        while True:
+            file.write(b"x" * MIB)
+    assert error.value.errno == errno.ENOSPC
+
+
 def test_repair_and_reuse_keep_blocks_of_snapshot(cluster):
     expected = prepare_snapshot(cluster)
     # The repair skips arenas that have a grant.
@@ -31,10 +40,7 @@ def test_repair_and_reuse_keep_blocks_of_snapshot(cluster):
     cluster.start()
     assert cluster.run_pass() == []
     assert cluster.get_scrub_status()["reclaimed_bytes"] < MIB
-    with pytest.raises(OSError) as error, open(cluster.get_mount_path(0) / "filler", "wb") as file:
-        while True:
-            file.write(b"x" * MIB)
-    assert error.value.errno == errno.ENOSPC
+    fill_array(cluster)
     assert copy_snapshot(cluster) == expected
     cluster.assert_clean_fsck()
 
@@ -74,3 +80,20 @@ def test_scrubber_names_damaged_file_in_snapshot(cluster):
         ("/shot/.snapshots/a/frame", 0)]
     cluster.run_command("snapshot", "delete", "/shot", "a")
     assert cluster.get_findings() == []
+
+
+def test_backup_with_snapshot_restores_deleted_files_whole(cluster, scratch_directory):
+    show = cluster.get_mount_path(0) / "show"
+    create_show(show)
+    expected = copy_tree(show)
+    for _ in range(2):
+        path = Path(cluster.run_json_command("backup", "create", scratch_directory, "--snapshot",
+                                             "--keep", 1)["path"])
+    assert os.listdir(show.parent / ".snapshots") == [path.name]
+    shutil.rmtree(show)
+    fill_array(cluster)
+    cluster.destroy_store()
+    cluster.restore_backup(path)
+    cluster.adopt_and_start()
+    assert copy_tree(cluster.get_mount_path(1) / "show") == expected
+    assert cluster.run_pass() == []

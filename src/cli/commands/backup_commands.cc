@@ -14,6 +14,7 @@
 #include "cli/admin_client.h"
 #include "cli/commands.h"
 #include "cli/maintenance_client.h"
+#include "cli/snapshot_client.h"
 #include "scrubber/admin_access.h"
 
 namespace arenafs {
@@ -29,6 +30,7 @@ struct BackupArguments {
   bool is_json = false;
   // Zero keeps every backup.
   uint32_t keep_count = 0;
+  bool holds_snapshot = false;
   backup::RestoreOptions restore;
   std::vector<uint32_t> lun_ids;
 };
@@ -66,11 +68,25 @@ Task<Result<backup::CreatedBackup>> stream_backup(AdminClient& client,
   co_return co_await backup::create_backup(access, std::move(path));
 }
 
+// Deletes the snapshots of the root that are named after backup files.
+Result<void> release_snapshots(AdminClient& client,
+                               const std::vector<std::string>& file_names) {
+  if (file_names.empty()) return {};
+  ASSIGN_OR_RETURN(const SnapshotDirectory root,
+                   fetch_snapshot_directory(client, kRootInodeId));
+  for (const proto::DirectorySnapshot& snapshot : root.snapshots) {
+    if (std::ranges::count(file_names, snapshot.name()) > 0)
+      RETURN_IF_ERROR(delete_snapshot(client, snapshot.id()));
+  }
+  return {};
+}
+
 Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
   fs::path path = arguments.path;
   if (is_destination_directory(path)) {
     path /= backup::generate_backup_name();
-  } else if (arguments.keep_count > 0 || !path.has_filename()) {
+  } else if (arguments.keep_count > 0 || arguments.holds_snapshot ||
+             !path.has_filename()) {
     return make_error(ErrorCode::kNotDirectory, "{} is not a directory",
                       arguments.path);
   }
@@ -80,8 +96,19 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
   RETURN_IF_ERROR(client.call_leader(request));
 
   SystemRuntime& runtime = client.get_runtime();
-  ASSIGN_OR_RETURN(const backup::CreatedBackup created,
-                   runtime.run(stream_backup(client, path)));
+  if (arguments.holds_snapshot) {
+    RETURN_IF_ERROR(create_snapshot(
+        client, {.inode_id = to_integer(kRootInodeId), .path = "/"},
+        path.filename()));
+  }
+  const Result<backup::CreatedBackup> streamed =
+      runtime.run(stream_backup(client, path));
+  if (streamed.has_error() && arguments.holds_snapshot &&
+      release_snapshots(client, {path.filename()}).has_error()) {
+    spdlog::warn("the snapshot {} of the failed backup remains",
+                 path.filename().string());
+  }
+  ASSIGN_OR_RETURN(const backup::CreatedBackup created, streamed);
   print_report(describe_backup(path, created.header, created.file_size),
                arguments.is_json);
   request.mutable_record_backup();
@@ -91,9 +118,11 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
         recorded.get_error().message);
   }
   if (arguments.keep_count == 0) return {};
-  return runtime.run(backup::remove_old_backups(runtime.get_storage(), path,
-                                                created.header.volume_id(),
-                                                arguments.keep_count));
+  ASSIGN_OR_RETURN(const std::vector<std::string> removed_names,
+                   runtime.run(backup::remove_old_backups(
+                       runtime.get_storage(), path, created.header.volume_id(),
+                       arguments.keep_count)));
+  return release_snapshots(client, removed_names);
 }
 
 Result<void> run_verify(const BackupArguments& arguments) {
@@ -258,6 +287,9 @@ void add_backup_commands(CLI::App& app) {
                   "Remove all but the newest COUNT backups in the directory")
       ->type_name("COUNT")
       ->check(CLI::Range(1, 1'000'000).description(""));
+  create.add_flag("--snapshot", arguments->holds_snapshot,
+                  "Keep the data of every file in a snapshot of the root until "
+                  "--keep removes the backup");
   create.add_flag("--json", arguments->is_json, "Print JSON");
 
   CLI::App& verify = *group.add_subcommand(

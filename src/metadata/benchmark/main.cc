@@ -6,10 +6,14 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
+#include <numeric>
 #include <random>
 #include <string>
 #include <vector>
 
+#include "metadata/directory_snapshots/diff.h"
+#include "metadata/size_limit.h"
+#include "metadata/state.h"
 #include "metadata/state_machine.h"
 #include "metadata/tables/snapshot.h"
 #include "protocol/extent_format.h"
@@ -126,6 +130,65 @@ class Workload {
     timer.print_summary(label);
   }
 
+  // Deletes 1,000 random files after each of 24 snapshots of the root, and then
+  // up to a tenth of all files.
+  void measure_directory_snapshots(uint64_t file_count) {
+    std::vector<uint64_t> indexes(file_count);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::shuffle(indexes, random_);
+    Timer create_timer;
+    Timer remove_timer;
+    Timer diff_timer;
+    Timer prune_timer;
+    const State& state = *state_machine_.get_state();
+    const auto remove_files = [&](uint64_t count) {
+      for (; count > 0 && !indexes.empty(); --count, indexes.pop_back())
+        remove_file(indexes.back(), remove_timer);
+    };
+    remove_files(file_count / 100);
+    std::exchange(remove_timer, {}).print_summary("plain removal");
+    proto::Command command;
+    proto::DirectorySnapshotCommand& request =
+        *command.mutable_directory_snapshot();
+    std::vector<uint64_t> snapshot_ids;
+    for (int index = 0; index < 24; ++index) {
+      remove_files(1000);
+      request.mutable_create()->set_root_id(to_integer(kRootInodeId));
+      request.mutable_create()->set_name(std::to_string(index));
+      snapshot_ids.push_back(apply_command(command, create_timer)
+                                 .directory_snapshot()
+                                 .snapshots(0)
+                                 .id());
+      if (index == 0) continue;
+      CHECK(!diff_timer
+                 .measure_call([&] {
+                   return collect_changes(
+                       snapshot_ids[index - 1], snapshot_ids[index],
+                       std::bind_front(compare_snapshots, std::cref(state)));
+                 })
+                 .has_error());
+    }
+    const uint64_t state_size = compute_state_size(state);
+    remove_files(file_count / 10);
+    fmt::print(
+        "{:<14} per_removed_file={}B\n", "state growth",
+        static_cast<int64_t>(compute_state_size(state) - state_size) /
+            static_cast<int64_t>(std::max<uint64_t>(file_count / 10, 1)));
+    // The first deletion moves the rows, and the last frees them.
+    std::swap(snapshot_ids.front(), snapshot_ids.back());
+    for (const uint64_t snapshot_id : snapshot_ids) {
+      request.set_delete_id(snapshot_id);
+      apply_command(command, prune_timer);
+      request.mutable_prune();
+      while (!state.indexes.deleted_snapshot_ids.empty())
+        apply_command(command, prune_timer);
+    }
+    create_timer.print_summary("new snapshot");
+    remove_timer.print_summary("saved removal");
+    diff_timer.print_summary("diff of 1000");
+    prune_timer.print_summary("prune");
+  }
+
  private:
   proto::MetadataResponse apply_command(proto::Command& command, Timer& timer) {
     if (!state_machine_.is_initialized()) {
@@ -146,6 +209,18 @@ class Workload {
     mutation.set_sequence(++member.sequence);
     mutation.set_first_pending_sequence(member.sequence);
     return apply_command(command, timer).mutation_result();
+  }
+
+  // Times the unlink and the reclaim as two calls.
+  void remove_file(uint64_t index, Timer& timer) {
+    proto::Command command;
+    proto::Remove& remove = *command.mutable_mutation()->mutable_remove();
+    remove.set_parent_id(directory_ids_[index / kFilesPerDirectory]);
+    remove.set_name(make_file_name(index));
+    const uint64_t inode_id =
+        apply_mutation(members_[0], command, timer).attributes().inode_id();
+    command.mutable_reclaim()->add_inode_ids(inode_id);
+    apply_command(command, timer);
   }
 
   void register_lun(int index) {
@@ -274,7 +349,7 @@ void measure_restore(const StateMachine& state_machine) {
 }
 
 void run_benchmark(uint64_t file_count, uint32_t depth, bool has_quota,
-                   bool should_restore) {
+                   bool should_restore, bool has_snapshots) {
   Workload workload;
   if (has_quota) workload.set_root_quota();
   workload.publish_files(file_count, depth);
@@ -286,6 +361,7 @@ void run_benchmark(uint64_t file_count, uint32_t depth, bool has_quota,
   const StateMachine& state_machine = workload.get_state_machine();
   measure_encoding(state_machine);
   if (should_restore) measure_restore(state_machine);
+  if (has_snapshots) workload.measure_directory_snapshots(file_count);
   Timer timer;
   CHECK(timer.measure_call([&] { return state_machine.check_invariants(); })
             .empty());
@@ -310,7 +386,10 @@ int main(int argument_count, char** arguments) {
   bool should_restore = true;
   app.add_flag("!--no-restore", should_restore,
                "Omits the restore, which doubles the memory");
+  bool has_snapshots = false;
+  app.add_flag("--snapshots", has_snapshots,
+               "Also measures directory snapshots");
   CLI11_PARSE(app, argument_count, arguments);
-  arenafs::metadata::run_benchmark(file_count, depth, has_quota,
-                                   should_restore);
+  arenafs::metadata::run_benchmark(file_count, depth, has_quota, should_restore,
+                                   has_snapshots);
 }

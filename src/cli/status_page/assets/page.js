@@ -98,7 +98,8 @@ function renderTiles() {
     ["Live members", formatCount(countMembers("live")),
      `${formatCount(stoppedCount)} suspended or fenced`, stoppedCount > 0 && "warning"],
     ["Free space", formatBytes(status.free_bytes),
-     `of ${formatBytes(status.capacity_bytes)}, ${formatPlural(status.inode_count, "inode")}`,
+     `of ${formatBytes(status.capacity_bytes)}, ${formatPlural(status.inode_count, "inode")}` +
+         (status.snapshot_count > 0 ? `, ${formatBytes(status.snapshot_bytes)} in snapshots` : ""),
      isSpaceLow() && "bad"],
     ["Throughput", formatByteRate(totals.read_bytes_per_second + totals.written_bytes_per_second),
      `${formatCount(Math.round(totals.operations_per_second))} operations/s`],
