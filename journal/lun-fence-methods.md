@@ -34,4 +34,8 @@ It can make the array store its registrations, so it runs only for a path that i
 
 **A host's own earlier keys were preempted without an abort,** on the reasoning that its writes had returned. After a crash they have not, so that preemption now waits too.
 
+**An owner that lost only its storage was never fenced** (`guest_failover.py`). Its LUN moved, but it still sent heartbeats, so the leader waited for a drain that could not end.
+A reservation now fences a writer whose path has been unusable for 2 s. `process` and `agent` still wait, because they would end the server's other LUNs too.
+As a control, the fence was made to succeed without effect: the paused server's held write then changed an arena, and the NVMe test failed.
+
 The test first waited for `/sys/block/dm-N/inflight` to show the delayed write, and timed out on 7.3. It now reads the counters of `dm-delay`.

@@ -4,18 +4,25 @@ Each host has two connections through proxies, and one dm-multipath device per L
 removed afterwards, so this runs only in the guest of scripts/test-kernel.sh.
 """
 
+import errno
+import fcntl
 import itertools
+import mmap
 import os
+import struct
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness import wait_until
+from lun_writers import BLOCK_SIZE
 from tcp_proxy import LOOPBACK_HOST, Proxy, ProxyGroup, ProxyLoop
 
 CONFIGFS = Path("/sys/kernel/config")
 SECTOR_SIZE = 512
 WRITE_DELAY_MILLISECONDS = 8000
+IOC_PR_REGISTER = 0x401870c8
+IOC_PR_CLEAR = 0x401070cd
 ARRAY_INDEXES = itertools.count(1)
 
 
@@ -51,6 +58,33 @@ class Host:
     path_devices: list[list[Path]] = field(default_factory=list)
     # By LUN.
     devices: list[Path] = field(default_factory=list)
+
+    def send_path_message(self, message: str) -> None:
+        """Changes the state of every path in dm-multipath, as multipathd does."""
+        for path_devices in self.path_devices:
+            for device, path_device in zip(self.devices, path_devices):
+                run_program("dmsetup", "message", device.name, 0, message, path_device)
+
+
+def write_through_path(host: Host, path_index: int, block_index: int, lun_id: int = 0) -> bool:
+    """Returns whether the target accepted the write, which bypasses dm-multipath."""
+    descriptor = os.open(host.path_devices[path_index][lun_id], os.O_WRONLY | os.O_DIRECT)
+    with mmap.mmap(-1, BLOCK_SIZE) as block, open(descriptor, "wb", buffering=0) as device:
+        block.write(host.name.encode() * BLOCK_SIZE)
+        device.seek(block_index * BLOCK_SIZE)
+        try:
+            return device.write(block) == BLOCK_SIZE
+        except OSError as error:
+            assert error.errno in (errno.EBADE, errno.EIO)
+            return False
+
+
+def clear_reservation(device: Path) -> None:
+    """Removes every key, as the restart of an array without persistence does."""
+    key = 1
+    with open(device, "r+b", buffering=0) as file:
+        assert fcntl.ioctl(file, IOC_PR_REGISTER, bytearray(struct.pack("QQII", 0, key, 0, 0))) == 0
+        assert fcntl.ioctl(file, IOC_PR_CLEAR, bytearray(struct.pack("QII", key, 0, 0))) == 0
 
 
 class Array:
@@ -93,6 +127,9 @@ class Array:
             host.path_devices.append(
                 sorted((Path("/dev", disk) for disk in list_disks() - old_disks),
                        key=self.get_lun_id))
+            # No multipathd reinstates a path on which a held command has timed out.
+            for device in host.path_devices[-1]:
+                Path("/sys/block", device.name, "queue/io_timeout").write_text("600000")
         for lun_id, (first, second) in enumerate(zip(*host.path_devices)):
             device_name = f"{self.name}-{name}-{lun_id}"
             host.devices.append(create_mapped_device(

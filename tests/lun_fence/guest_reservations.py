@@ -1,15 +1,12 @@
 """No write of a fenced host lands on Linux's targets. test_guest.py runs this file."""
 
-import errno
 import itertools
-import mmap
-import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from guest_array import create_array
+from guest_array import clear_reservation, create_array, write_through_path
 from harness import wait_until
 from lun_writers import BLOCK_SIZE, read_first_byte
 from tcp_proxy import FORWARD, HOLD
@@ -37,19 +34,6 @@ def start_host_writer(array, start_writer):
 @pytest.fixture
 def writers(hosts, start_host_writer):
     return [start_host_writer(host) for host in hosts[:2]]
-
-
-def write_through_path(host, path_index, block_index):
-    """Returns whether the target accepted the write, which bypasses dm-multipath."""
-    descriptor = os.open(host.path_devices[path_index][0], os.O_WRONLY | os.O_DIRECT)
-    with mmap.mmap(-1, BLOCK_SIZE) as block, open(descriptor, "wb", buffering=0) as device:
-        block.write(host.name.encode() * BLOCK_SIZE)
-        device.seek(block_index * BLOCK_SIZE)
-        try:
-            return device.write(block) == BLOCK_SIZE
-        except OSError as error:
-            assert error.errno in (errno.EBADE, errno.EIO)
-            return False
 
 
 def list_writable_paths(host):
@@ -130,6 +114,19 @@ def test_registration_waits_for_write_of_crashed_boot(array, hosts, writers, sta
         identity = successor.register_identity()
         assert has_landed()
     assert writers[1].fence_identity(identity) == "ok"
+
+
+def test_fence_waits_for_write_that_preceded_the_reservation(array, hosts, writers):
+    """An empty identity stands for a server without a fence method."""
+    clear_reservation(hosts[2].path_devices[0][0])
+    with delay_write(array, hosts[2]) as has_landed:
+        writers[1].register_identity()
+        reply = writers[1].fence_identity("")
+        if array.method == "scsi":
+            assert reply == "ok" and has_landed()
+        else:
+            assert "NVMe cannot wait" in reply
+    assert list_writable_paths(hosts[2]) == []
 
 
 def test_write_held_in_network_is_refused(array, hosts, writers):

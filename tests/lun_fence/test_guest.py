@@ -22,7 +22,7 @@ def download_kernel(directory: Path) -> Path:
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("name", ["guest_reservations"])
+@pytest.mark.parametrize("name", ["guest_reservations", "guest_failover"])
 def test_file_passes_in_guest(scratch_directory: Path, name: str) -> None:
     package = os.environ.get("ARENAFS_GUEST_KERNEL") or download_kernel(scratch_directory)
     subprocess.run(["timeout", "1800", REPOSITORY / "scripts/test-kernel.sh", package, "-v",

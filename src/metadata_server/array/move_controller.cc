@@ -163,7 +163,11 @@ uint64_t MoveController::select_writer_to_fence(const proto::Lun& lun,
     if (path.identity().empty()) {
       return fencer_name == server_name ? writer.incarnation() : 0;
     }
-    if (!has_elapsed(times.heartbeat_time, kMoveTimeout, now)) {
+    // A writer that has lost its storage cannot drain. Only a reservation
+    // fences it without ending its other LUNs.
+    const TimePoint response_time =
+        path.is_fence_destructive() ? times.heartbeat_time : times.usable_time;
+    if (!has_elapsed(response_time, kMoveTimeout, now)) {
       // A responsive writer drains. Its successor can fence it without ending
       // a running server.
       if (times.identity.empty() || times.identity == path.identity()) continue;

@@ -136,6 +136,17 @@ TEST_F(MoveControllerTest, DestructiveFenceWaitsUnlessItIsUrgent) {
   EXPECT_EQ(select_writer("b"), 7);
 }
 
+TEST_F(MoveControllerTest, OnlyAReservationFencesAWriterWithoutStorage) {
+  add_lun({"a", "b"});
+  add_unfenced_writer(/*is_fence_destructive=*/false);
+  unusable_name_ = "a";
+  advance_time(MoveController::kMoveTimeout, {"a", "b"});
+  EXPECT_EQ(select_writer("b"), 7);
+  auto& path = *luns_[0].mutable_unfenced_writers(0)->mutable_path();
+  path.set_is_fence_destructive(true);
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 0);
+}
+
 TEST_F(MoveControllerTest, RestartedServerFencesItsPredecessor) {
   add_lun({"a", "b"});
   add_unfenced_writer(/*is_fence_destructive=*/true);
