@@ -174,8 +174,8 @@ Result<proto::InodeInfo> follow_links(AdminClient& client,
 
 }  // namespace
 
-Result<proto::InodeInfo> inspect_path(AdminClient& client,
-                                      const std::string& path) {
+Result<proto::InodeInfo> inspect_any_path(AdminClient& client,
+                                          const std::string& path) {
   if (path.empty())
     return make_error(ErrorCode::kInvalidArgument, "the path is empty");
   const Result<std::optional<std::string>> resolved =
@@ -193,6 +193,15 @@ Result<proto::InodeInfo> inspect_path(AdminClient& client,
                     is_local ? ""
                              : " (it is in no mount of arenafs, so it was "
                                "resolved from the root of the file system)");
+}
+
+Result<proto::InodeInfo> inspect_path(AdminClient& client,
+                                      const std::string& path) {
+  ASSIGN_OR_RETURN(proto::InodeInfo info, inspect_any_path(client, path));
+  if (info.attributes().snapshot_id() == 0) return info;
+  return make_error(ErrorCode::kReadOnly,
+                    "{} is in a snapshot, and this command needs a live path",
+                    format_json(path));
 }
 
 Result<proto::InodeInfo> fetch_inode_info(AdminClient& client,

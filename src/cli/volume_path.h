@@ -11,6 +11,10 @@ namespace arenafs {
 // another volume. Follows symbolic links, except in the last component. Does
 // not access the mount, so it works while that is suspended or dead. The result
 // has the first page of slices.
+Result<proto::InodeInfo> inspect_any_path(AdminClient& client,
+                                          const std::string& path);
+// The same, but refuses a path in a snapshot, whose inode id would denote the
+// live inode in a later request.
 Result<proto::InodeInfo> inspect_path(AdminClient& client,
                                       const std::string& path);
 

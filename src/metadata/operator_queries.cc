@@ -27,6 +27,7 @@ class PathWalker {
     if (name == "..") {
       names_.pop_back();
       inode_ids_.pop_back();
+      snapshot_ids_.pop_back();
       return {};
     }
     proto::Query query;
@@ -38,6 +39,7 @@ class PathWalker {
     }
     names_.push_back(name);
     inode_ids_.push_back(result.attributes().inode_id());
+    snapshot_ids_.push_back(result.attributes().snapshot_id());
     mode_ = result.attributes().mode();
     return {};
   }
@@ -53,7 +55,8 @@ class PathWalker {
   std::string get_path() const { return "/" + absl::StrJoin(names_, "/"); }
 
  private:
-  Result<proto::QueryResult> run_query(const proto::Query& query) {
+  Result<proto::QueryResult> run_query(proto::Query query) {
+    query.set_snapshot_id(snapshot_ids_.back());
     QueryOutcome outcome = machine_.run_query(query);
     read_keys_.insert(read_keys_.end(), outcome.read_keys.begin(),
                       outcome.read_keys.end());
@@ -65,6 +68,7 @@ class PathWalker {
   std::vector<std::string> names_;
   // The root, then one per name.
   std::vector<uint64_t> inode_ids_ = {to_integer(kRootInodeId)};
+  std::vector<uint64_t> snapshot_ids_ = {0};
   uint32_t mode_ = S_IFDIR;
 };
 
@@ -115,7 +119,7 @@ Result<proto::InodeInfo> inspect_path(
       info.add_damaged_addresses(address);
     }
   }
-  add_holders(machine, info);
+  if (info.attributes().snapshot_id() == 0) add_holders(machine, info);
   return info;
 }
 

@@ -1,6 +1,7 @@
 """Diffs, restores, clones and schedules."""
 
 import os
+import shutil
 import subprocess
 
 from harness import expect_failure, wait_until
@@ -79,6 +80,25 @@ def test_clone_is_writable_and_obeys_quotas(cluster):
         expect_failure("snapshot", "clone", show, "old", target, "--config", cluster.config_path,
                        message=message)
     assert not (show.parent / "clone/second").exists()
+
+
+def test_restore_of_many_files_continues_after_a_failed_path(cluster):
+    show = cluster.get_mount_path(0) / "show"
+    for index in range(300):
+        (show / str(index % 7)).mkdir(parents=True, exist_ok=True)
+        (show / str(index % 7) / str(index)).write_text(str(index))
+    expected = copy_tree(show)
+    cluster.run_command("snapshot", "create", show, "old")
+    for index in range(7):
+        shutil.rmtree(show / str(index))
+    (show / "new").mkdir()
+    cluster.run_command("snapshot", "create", show / "new", "nested")
+    expect_failure("snapshot", "restore", show, "old", "--config", cluster.config_path,
+                   message="has snapshots (1 failed in all)")
+    assert copy_tree(show).keys() == expected.keys() | {"new"}
+    cluster.run_command("snapshot", "delete", show / "new", "nested")
+    cluster.run_command("snapshot", "restore", show, "old")
+    assert copy_tree(show) == expected
 
 
 def test_schedule_continues_under_a_new_leader(cluster):

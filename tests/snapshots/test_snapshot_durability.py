@@ -45,6 +45,15 @@ def test_repair_and_reuse_keep_blocks_of_snapshot(cluster):
     cluster.assert_clean_fsck()
 
 
+def test_write_to_full_array_waits_for_deleted_snapshot(cluster):
+    fill_array(cluster)
+    cluster.run_command("snapshot", "create", "/", "a")
+    (cluster.get_mount_path(0) / "filler").unlink()
+    fill_array(cluster)
+    cluster.run_command("snapshot", "delete", "/", "a")
+    (cluster.get_mount_path(1) / "frame").write_bytes(b"x" * 8 * MIB)
+
+
 def test_snapshot_survives_crash_of_everything(cluster):
     expected = prepare_snapshot(cluster)
     cluster.kill(*filter(cluster.is_running, cluster.get_names()))

@@ -114,6 +114,7 @@ def test_deletion_ends_open_handles_and_frees_space(cluster, shows):
     assert usage["snapshot_count"] == 1 and usage["snapshot_bytes"] > 3 * MIB
     free_bytes = cluster.get_status()["free_bytes"]
     path = shows[1] / ".snapshots/a/shot1/latest.exr"
+    assert cluster.run_json_command("info", path)["size"] == 3 * MIB
     with open(path, "rb", buffering=0) as frame:
         assert len(frame.read(100)) == 100
         cluster.run_command("snapshot", "delete", "/show", "a")
@@ -137,6 +138,9 @@ def test_commands_name_the_cause_of_a_failure(cluster, shows):
     expect_error("create", "/show/shot2/scene", "a", message="Not a directory")
     expect_error("delete", "/show", "a", message='"/show" has no snapshot named "a"')
     expect_error("schedule", "/show", "--every", "1d", "--keep", 0, message="has no schedule")
+    expect_error("create", "/show/shot3/empty/.snapshots/a", "b", message="is in a snapshot")
+    expect_error("clone", "/show/shot3/empty", "a", "/show/shot3/empty/.snapshots/b",
+                 message="is in a snapshot")
     (shows[0] / ".snapshots").touch()
     expect_error("create", "/show", "a", message="has an entry named .snapshots")
     with expect_errno(errno.ENOTEMPTY):

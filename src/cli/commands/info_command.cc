@@ -165,7 +165,7 @@ Result<void> run_info(AdminClient& client, const std::string& path,
   proto::InodeInfo info;
   bool is_complete = false;
   for (int count = 0; count < kMaxAttemptCount && !is_complete; ++count) {
-    ASSIGN_OR_RETURN(info, inspect_path(client, path));
+    ASSIGN_OR_RETURN(info, inspect_any_path(client, path));
     ASSIGN_OR_RETURN(is_complete, complete_extent_map(client, info));
   }
   Json inode = describe_inode(info);

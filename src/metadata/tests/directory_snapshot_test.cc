@@ -74,6 +74,27 @@ TEST_F(ShotSnapshotTest, RepairKeepsExtentThatOnlySnapshotReferences) {
   expect_no_saved_rows();
 }
 
+TEST_F(ShotSnapshotTest, FullArrayWaitsForDeletedSnapshot) {
+  const LeasedFile file = acquire_lease(frame_id);
+  const auto fill_range = [&](uint64_t address, uint64_t end) {
+    while (address < end) {
+      const uint64_t footprint = std::min(end - address, 4 * kMiB);
+      ASSERT_EQ(
+          write_extent(file, address, get_data_capacity(footprint), address),
+          kSuccess);
+      address += footprint;
+    }
+  };
+  fill_range(next_address, grant.arena_address() + kArenaSize);
+  const uint64_t second_address = acquire_grant().arena_address();
+  fill_range(second_address, second_address + kArenaSize);
+  const uint64_t snapshot_id = create_snapshot(shot_id, "a");
+  remove_frame();
+  EXPECT_EQ(run_mutation("acquire_grant {}"), kNoSpace);
+  delete_snapshot(snapshot_id);
+  EXPECT_EQ(run_mutation("acquire_grant {}"), kWouldBlock);
+}
+
 TEST_F(ShotSnapshotTest, CompactionLeavesExtentsOfSnapshot) {
   ASSERT_EQ(run_mutation("set_attributes {inode_id: $ size: 1000}", frame_id),
             kSuccess);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "metadata/state.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -106,6 +107,7 @@ bool GrantScheduler::has_no_free_bytes() const {
 // deletions that free nothing would otherwise postpone the answer forever.
 bool GrantScheduler::is_full(TimePoint shortage_start_time) const {
   return has_no_free_bytes() &&
+         state_.get_state()->indexes.deleted_snapshot_ids.empty() &&
          scheduler_.get_time() - shortage_start_time >= kCloseReportDelay &&
          !reclaim_.has_pending_inode(shortage_start_time);
 }
