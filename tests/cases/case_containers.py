@@ -1,12 +1,12 @@
 """Runs a script's calls in a PID namespace of their own, like a job in a container."""
 
 import contextlib
-import ctypes
 import os
 import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+from c_library import LIBC
 from case_setup import start_cluster
 from fault_cluster import FaultCluster
 
@@ -33,7 +33,7 @@ def start_cluster_for_container(**flags: object) -> Iterator[FaultCluster]:
     os.close(writer)
     directory = os.read(reader, 4096).decode()
     assert directory, "the cluster did not start"
-    assert ctypes.CDLL(None).unshare(CLONE_NEWPID) == 0, "unshare(CLONE_NEWPID) failed"
+    assert LIBC.unshare(CLONE_NEWPID) == 0, "unshare(CLONE_NEWPID) failed"
     if pid := os.fork():
         os._exit(wait_for_exit_code(pid))
     yield FaultCluster(Path(directory))

@@ -95,9 +95,11 @@ def run_script(scratch_directory):
 
     def run(name, *flags):
         command = [sys.executable, DIRECTORY / "case_launcher.py", get_script_path(name), *flags]
-        return subprocess.run([*NAMESPACE_PREFIX, *command],
-                              cwd=REPOSITORY, env=environment, stdin=subprocess.DEVNULL,
-                              timeout=SCRIPT_TIMEOUT_SECONDS).returncode
+        result = subprocess.run([*NAMESPACE_PREFIX, *command], cwd=REPOSITORY, env=environment,
+                                stdin=subprocess.DEVNULL, timeout=SCRIPT_TIMEOUT_SECONDS)
+        if result.returncode == TRIGGER_NOT_REACHED:
+            pytest.skip("this machine did not reach the trigger")
+        return result.returncode
 
     yield run
     wait_until(lambda: kill_processes(scratch_directory) == 0, "the script's processes exited")
@@ -108,8 +110,6 @@ def run_script(scratch_directory):
     "name", [create_parameter(name, is_open=name in OPEN_BUGS) for name in NAMES])
 def test_case(run_script, name):
     exit_code = run_script(name)
-    if exit_code == TRIGGER_NOT_REACHED:
-        pytest.skip("this machine did not reach the trigger")
     is_crash_the_bug = "\nIS_CRASH_THE_BUG = True\n" in get_script_path(name).read_text()
     if exit_code == 1 or (exit_code == PROCESS_CRASHED and is_crash_the_bug):
         raise BugReproduced("the bug showed")

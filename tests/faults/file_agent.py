@@ -17,6 +17,7 @@ import subprocess
 import sys
 import time
 
+from c_library import LIBC
 from harness import TIMEOUT_SECONDS
 
 # Shared mappings, by descriptor.
@@ -64,7 +65,7 @@ def poll_status(path, flag_path):
 
 
 def call_c_library(name, *arguments):
-    result = getattr(ctypes.CDLL(None, use_errno=True), name)(*arguments)
+    result = getattr(LIBC, name)(*arguments)
     if result < 0:
         raise OSError(ctypes.get_errno(), name)
     return result

@@ -1,6 +1,5 @@
 """A call that removes a directory must not kill another one in the caller's kernel."""
 
-import ctypes
 import os
 import threading
 from collections.abc import Callable
@@ -8,6 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from c_library import LIBC
 from harness import Cluster
 
 AT_FDCWD = -100
@@ -37,10 +37,9 @@ def test_concurrently_renamed_directory_stays_usable(
     is_stopped = threading.Event()
 
     def exchange_directories() -> None:
-        library = ctypes.CDLL(None)
         while not is_stopped.is_set():
-            library.renameat2(AT_FDCWD, bytes(remote / "a"), AT_FDCWD, bytes(remote / "b"),
-                              RENAME_EXCHANGE)
+            LIBC.renameat2(AT_FDCWD, bytes(remote / "a"), AT_FDCWD, bytes(remote / "b"),
+                           RENAME_EXCHANGE)
 
     thread = threading.Thread(target=exchange_directories)
     thread.start()

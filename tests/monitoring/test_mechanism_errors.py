@@ -1,10 +1,10 @@
 """A mechanism that the kernel refuses appears in the log and in /health, and stalls no write."""
 
-import ctypes
 import os
 import subprocess
 
 import pytest
+from c_library import LIBC
 from harness import ARENAFS, get_process_state, wait_until
 from monitored_cluster import MonitoredCluster
 
@@ -26,7 +26,7 @@ def test_syncfs_commits_or_fails_health(cluster: MonitoredCluster) -> None:
     with open(f"/proc/{daemon.pid}/root{mount_point}/frame", "wb", 0) as file:
         subprocess.run(["echo"], stdout=file, check=True, timeout=20)
         file.write(b"data")
-        assert ctypes.CDLL(None).syncfs(file.fileno()) == 0
+        assert LIBC.syncfs(file.fileno()) == 0
         if "syncfs commits through" in cluster.read_log("plain"):
             assert (cluster.get_mount_path(0) / "frame").read_bytes() == b"\ndata"
             cluster.wait_for_health("plain", 200, "ok")

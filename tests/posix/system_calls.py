@@ -12,6 +12,7 @@ from contextlib import contextmanager
 
 import pytest
 
+from c_library import LIBC
 from harness import TIMEOUT_SECONDS, wait_until
 
 KIB = 1 << 10
@@ -25,9 +26,6 @@ FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE = 1, 2, 16
 ACL_USER_OBJ, ACL_USER, ACL_GROUP_OBJ, ACL_GROUP, ACL_MASK, ACL_OTHER = 1, 2, 4, 8, 16, 32
 ACCESS_ACL_NAME, DEFAULT_ACL_NAME = "system.posix_acl_access", "system.posix_acl_default"
 FLOCK_FORMAT = "hhqqi4x"
-
-LIBC = ctypes.CDLL(None, use_errno=True)
-LIBC.mmap.restype = ctypes.c_void_p
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user ID")
 

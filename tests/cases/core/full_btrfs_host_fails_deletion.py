@@ -33,7 +33,7 @@ def run_case(has_reserve: bool = True, has_snapshot: bool = False) -> bool:
             Path(lun_directory, "log").touch()
             subprocess.run(["chattr", "+i", lun_directory], check=True)
         cluster.start()
-        if has_snapshot:
+        if has_snapshot and not IS_CONTROL:
             subprocess.run(["btrfs", "subvolume", "snapshot", "-r", lun_directory,
                             lun_directory + "/snapshot"], check=True)
 

@@ -25,7 +25,7 @@ def repeat_stat(path):
 
 
 def run_case() -> bool:
-    """--control lets the old replicas reach the block servers."""
+    """--control stops the old replicas."""
     with ThreadPoolExecutor() as executor, start_cluster(mounts=1, size="64M") as cluster:
         root = cluster.get_mount_path(0)
         proxies = insert_watermark_proxies(cluster)
@@ -33,7 +33,9 @@ def run_case() -> bool:
         cluster.run_command("backup", "create", backup_path)
         (root / "frame").touch()
         stats = executor.submit(repeat_stat, root / "frame")
-        if not IS_CONTROL:
+        if IS_CONTROL:
+            cluster.kill(*cluster.get_names("metadata-"))
+        else:
             proxies.set_policy(BLACK_HOLE)
         with edit_config(cluster) as config:
             config["metadata_servers"] = [make_replica_entry(cluster, 3)]
