@@ -36,3 +36,11 @@ handle is now checked before the change.
 **Tests.** `fenced_write_clears_set_group_id`, `fenced_handle_changes_attributes`, `fenced_lock_holder_keeps_reading`, `fenced_handle_blocks_new_jobs`, `parallel_fenced_descriptors_deadlock` and `tests/faults/test_fenced_descriptors.py`.
 
 **Cost.** Without a fenced handle, one table entry for each lookup of an open file.
+
+## Calls that the daemon cannot identify (N83)
+
+With the [refusal](mount-privileges.md), every caller has a thread ID, and only the *call* can be unknown: io_uring, a 32-bit program, or a kernel whose `/proc/PID/syscall` blocks.
+The daemon now probes each descriptor of the file that the caller's process has, and refuses if one is fenced. That replaces the ESTALE and the record of lookups, which let a repeated call
+pass. The kernel's NFS server has no descriptors, so it is never refused. The cost: such a call fails also by path, until its own process has closed the fenced descriptor.
+
+The test found one more cause. On i386, `fchmod` has the number that `lchown` has on x86-64, so it had passed as a call by path.

@@ -80,6 +80,8 @@ void OpenInodeTable::handle_notice(const proto::Notice& notice) {
   if (notice.has_release_grants()) {
     request_commits();
     context_.runtime.spawn(retire_grants(context_.allocator));
+  } else if (notice.has_check_releases()) {
+    if (release_check_handler_) release_check_handler_(notice.check_releases());
   } else if (notice.has_compact()) {
     const proto::Notice::FileRange& range = notice.compact();
     context_.compactor.record_change(InodeId{range.inode_id()}, range.offset(),

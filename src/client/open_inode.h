@@ -87,6 +87,11 @@ class OpenInodeTable : public Session::Delegate {
     reclaim_observer_ = &observer;
   }
 
+  void set_release_check_handler(
+      std::function<void(const proto::ReleaseCheck&)> handler) {
+    release_check_handler_ = std::move(handler);
+  }
+
   // Registers the inode if necessary.
   std::shared_ptr<OpenInode> acquire(InodeId inode_id);
   // Returns null if the inode is not open.
@@ -140,6 +145,7 @@ class OpenInodeTable : public Session::Delegate {
   WriterContext& context_;
   Session& session_;
   ReclaimObserver* reclaim_observer_ = nullptr;
+  std::function<void(const proto::ReleaseCheck&)> release_check_handler_;
   absl::btree_map<InodeId, std::weak_ptr<OpenInode>> inodes_;
   uint64_t writer_count_ = 0;
   uint64_t writer_clock_ = 0;

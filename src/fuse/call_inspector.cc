@@ -84,12 +84,13 @@ Retention get_retention(int64_t number,
   }
 }
 
-// Through `int 0x80`, a 64-bit program calls open and mount with the native
-// numbers of fstat and access.
+// Through `int 0x80`, a 64-bit program calls open, mount and fchmod with the
+// native numbers of fstat, access and lchown.
 bool may_be_32_bit_call([[maybe_unused]] pid_t thread_id,
                         [[maybe_unused]] const SystemCall& call) {
 #ifdef __x86_64__
-  if (call.number == SYS_fstat || call.number == SYS_access) {
+  if (call.number == SYS_fstat || call.number == SYS_access ||
+      call.number == SYS_lchown) {
     constexpr uint16_t kSyscallInstruction = 0x050f;
     uint16_t instruction = 0;
     const iovec local{&instruction, sizeof(instruction)};

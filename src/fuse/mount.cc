@@ -19,6 +19,7 @@ namespace arenafs {
 namespace {
 
 constexpr Duration kStoreRetryDelay = 20ms;
+constexpr Duration kClosePollInterval = 1ms;
 
 // Returns the absolute path of the directory `mount_point`.
 Result<std::string> resolve_mount_point(const std::string& mount_point) {
@@ -58,6 +59,8 @@ class Mount {
     client_.set_kill_detector([](CallerId caller_id) {
       return fuse::is_thread_killed(static_cast<pid_t>(caller_id));
     });
+    client_.set_close_waiter(
+        [this](InodeId inode_id) { return wait_for_closes(inode_id); });
     runtime_.spawn(stop_on_signal());
     // Installs the signal handler before a signal could leave a stale mount.
     co_await runtime_.yield();
@@ -92,6 +95,18 @@ class Mount {
     co_await file_system_.drain_requests();
     file_system_.replies.stop();
     co_return served;
+  }
+
+  // close(2) has queued its RELEASE when it returns.
+  Task<void> wait_for_closes(InodeId inode_id) {
+    co_await reader_.wait_until_drained();
+    // Starts the handlers of those requests.
+    co_await runtime_.yield();
+    while (file_system_.is_open(inode_id) &&
+           std::ranges::any_of(file_system_.get_handles(inode_id),
+                               &fuse::OpenHandle::is_closing)) {
+      co_await runtime_.sleep_for(kClosePollInterval);
+    }
   }
 
   // Blocks.

@@ -29,18 +29,31 @@ dev_t get_device(const struct statx& status) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
-std::string find_descriptor(
+std::vector<int> list_matching_descriptors(
     const MountLocation& mount, pid_t thread_id,
-    absl::FunctionRef<bool(const struct statx&)> is_match) {
+    absl::FunctionRef<bool(const struct statx&)> is_match, size_t max_count) {
+  std::vector<int> descriptors;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(
            fmt::format("/proc/{}/fd", thread_id), error);
-       entry != end(entry); entry.increment(error)) {
+       entry != end(entry) && descriptors.size() < max_count;
+       entry.increment(error)) {
     const struct statx status =
         read_cached_status(AT_FDCWD, entry->path().c_str());
-    if (mount.contains_inode(status) && is_match(status)) return entry->path();
+    if (mount.contains_inode(status) && is_match(status))
+      descriptors.push_back(std::stoi(entry->path().filename()));
   }
-  return {};
+  return descriptors;
+}
+
+std::string find_descriptor(
+    const MountLocation& mount, pid_t thread_id,
+    absl::FunctionRef<bool(const struct statx&)> is_match) {
+  const std::vector<int> descriptors =
+      list_matching_descriptors(mount, thread_id, is_match, /*max_count=*/1);
+  return descriptors.empty()
+             ? ""
+             : fmt::format("/proc/{}/fd/{}", thread_id, descriptors[0]);
 }
 
 // Returns a descriptor for open_by_handle_at(2), or -1.
@@ -83,6 +96,14 @@ std::string find_descriptor_path(const MountLocation& mount, fuse_ino_t node,
   return find_descriptor(mount, thread_id, [node](const struct statx& status) {
     return InodeId{status.stx_ino} == get_inode_id(node);
   });
+}
+
+std::vector<int> list_descriptors(const MountLocation& mount, InodeId inode_id,
+                                  pid_t thread_id) {
+  const auto is_match = [inode_id](const struct statx& status) {
+    return InodeId{status.stx_ino} == inode_id;
+  };
+  return list_matching_descriptors(mount, thread_id, is_match, SIZE_MAX);
 }
 
 std::string find_mount_access(const MountLocation& mount, pid_t thread_id) {

@@ -8,6 +8,9 @@
 
 #include <set>
 #include <string>
+#include <vector>
+
+#include "base/identifiers.h"
 
 namespace arenafs::fuse {
 
@@ -39,6 +42,10 @@ std::string find_descriptor_path(const MountLocation& mount, fuse_ino_t node,
 // The same for a directory of the mount that the thread uses, or else a regular
 // file.
 std::string find_mount_access(const MountLocation& mount, pid_t thread_id);
+
+// Returns the thread's descriptors of `inode_id`. Sends no FUSE request.
+std::vector<int> list_descriptors(const MountLocation& mount, InodeId inode_id,
+                                  pid_t thread_id);
 
 // Other requests wait for those of such a thread, so never delay them in turn.
 bool is_own_thread(pid_t thread_id);

@@ -18,6 +18,7 @@
 #include "metadata_server/pipeline/direct_mutations.h"
 #include "metadata_server/pipeline/proposer.h"
 #include "metadata_server/reclaim_tracker.h"
+#include "metadata_server/requests/lock_releases.h"
 #include "metadata_server/write_lease_queue.h"
 #include "net/credentials.h"
 #include "raft/replica.h"
@@ -76,6 +77,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   LunFeed lun_feed;
   NewExtentQueue new_extents;
   LockWaitGraph lock_waits;
+  LockReleaseChecks release_checks{*this};
   WatermarkWaits watermark_waits;
 
   // The owner of each live generation.
@@ -92,6 +94,8 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   // The inode's write lease was released, or its queue has advanced.
   KeyedCondition<InodeId> write_lease_changed;
   KeyedCondition<InodeId> lock_released;
+  // A ReleaseCheck of the inode was confirmed.
+  KeyedCondition<InodeId> release_checked{runtime};
   Semaphore lock_wakeup_mutex{runtime, 1};
   KeyedCondition<Generation> fence_confirmed;
 

@@ -46,8 +46,9 @@ constexpr size_t kMaxReplicaCount = 256;
 // WatchLun is a long poll too, but counts as an ordinary request: block servers
 // are few, and new grants are unusable until they follow the new leader.
 Duration get_overdue_delay(const proto::MetadataRequest& request) {
-  const bool is_long_poll =
-      request.has_poll() || request.query().test_lock().wait();
+  const bool is_long_poll = request.has_poll() ||
+                            request.query().test_lock().wait() ||
+                            request.query().test_lock().checks_releases();
   return is_long_poll ? kMaxServerWait + kOverdueDelay : kOverdueDelay;
 }
 

@@ -106,6 +106,8 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
   file_system.lookups.end_lookups(thread_id);
+  if (S_ISDIR(file_system.kernel_inodes.get_permissions(node).mode))
+    CO_RETURN_IF_ERROR(file_system.check_recent_timeout(thread_id));
   co_await file_system.origins.check_walk(node, thread_id);
   // A request with a handle precedes a buffered read, or lseek(2).
   const bool precedes_read = handle != nullptr && handle->is_buffered;
@@ -273,9 +275,7 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
       // Only the token has caused this request.
       action = TruncationAction::kSkip;
     } else {
-      const proto::SetAttributes update = make_update(node, values, fields);
-      CO_RETURN_IF_ERROR(
-          co_await reject_fenced_descriptor(request, inode_id, update));
+      CO_RETURN_IF_ERROR(co_await reject_fenced_descriptor(request, inode_id));
     }
     CO_RETURN_IF_ERROR(
         co_await file_system.page_writer.get_known_sizes().revalidate_size(

@@ -126,7 +126,7 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
   update.set_must_create((flags & XATTR_CREATE) != 0);
   update.set_must_replace((flags & XATTR_REPLACE) != 0);
   CO_RETURN_IF_ERROR(
-      co_await reject_fenced_descriptor(request, get_inode_id(inode), update));
+      co_await reject_fenced_descriptor(request, get_inode_id(inode)));
   co_return co_await request.reply_status(
       apply_owner_update(request, inode, std::move(update)));
 }

@@ -8,20 +8,17 @@
 namespace arenafs::fuse {
 namespace {
 
-// close(2) does not wait for the RELEASE that ends a flock(2) lock. A request
-// with LOCK_NB waits this long for it, so that it succeeds after that close.
-constexpr Duration kReleaseTimeout = 50ms;
-constexpr Duration kReleasePollInterval = 5ms;
 constexpr Duration kInspectionTimeout = 1s;
 
 // The request for an open file description lock equals that for a record lock.
+// An unknown call counts as the former, so that it gets no false EDEADLK.
 Task<bool> is_description_lock(Request request) {
   const pid_t thread_id = request.get_context().pid;
   const SystemCall call =
       co_await request.get_file_system().inspector.try_wait_for_call(
           thread_id, kInspectionTimeout);
-  co_return call.number == SYS_fcntl&& static_cast<int>(call.arguments[1]) ==
-      F_OFD_SETLKW;
+  co_return call.number != SYS_fcntl ||
+      static_cast<int>(call.arguments[1]) != F_SETLKW;
 }
 
 Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
@@ -29,32 +26,22 @@ Task<Result<void>> test_lock(Request request, fuse_ino_t /*inode*/,
   CO_ASSIGN_OR_RETURN(
       const proto::FileLock conflict,
       co_await request.get_client().test_lock(
-          get_handle(info).file, convert_to_file_lock(lock, info.lock_owner)));
+          get_handle(info).file, convert_to_file_lock(lock, info.lock_owner),
+          /*checks_releases=*/true));
   lock = convert_to_flock(conflict);
   co_await request.reply(fuse_reply_lock, &lock);
   co_return {};
 }
 
-// Repeats a request for `timeout` after its refusal. A wait at the leader would
-// end the hold on the fence of the lock's holder, and count in deadlock
-// detection.
-Task<Result<void>> poll_for_lock(FileSystem& file_system, FileHandle* file,
-                                 proto::FileLock lock, Duration timeout) {
-  Client& client = file_system.client;
+// The conflict can be a lock whose RELEASE the kernel has only queued.
+Task<Result<void>> try_lock(Client& client, FileHandle* file,
+                            proto::FileLock lock) {
   Result<void> result = co_await client.set_lock(file, lock, nullptr);
-  const TimePoint deadline = file_system.runtime.get_time() + timeout;
-  bool has_expired = timeout == Duration::zero();
-  while (result.has_error(ErrorCode::kWouldBlock) && !has_expired) {
-    co_await file_system.runtime.sleep_for(kReleasePollInterval);
-    CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
-                        co_await client.test_lock(file, lock));
-    has_expired = file_system.runtime.get_time() >= deadline;
-    // Unlike a query, a mutation follows an unlock that is not committed yet.
-    if (conflict.type() == proto::FileLock::UNLOCKED || has_expired) {
-      result = co_await client.set_lock(file, lock, nullptr);
-    }
-  }
-  co_return std::move(result);
+  if (!result.has_error(ErrorCode::kWouldBlock)) co_return std::move(result);
+  CO_RETURN_IF_ERROR(
+      co_await client.test_lock(file, lock, /*checks_releases=*/true));
+  // Unlike a query, a mutation follows an unlock that is not committed yet.
+  co_return co_await client.set_lock(file, lock, nullptr);
 }
 
 Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
@@ -91,15 +78,13 @@ Task<bool> pass_inode_lock(Request request, InodeId inode_id) {
   co_return co_await file_system.buffered_io.pass_inode_lock(inode_id);
 }
 
-// Waits up to `timeout` for a conflicting lock.
 Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
-                               proto::FileLock lock, Duration timeout) {
+                               proto::FileLock lock, bool is_blocking) {
   FileSystem& file_system = request.get_file_system();
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
   Task<Result<void>> locking =
-      timeout == Duration::max()
-          ? wait_for_lock(request, handle.file, lock)
-          : poll_for_lock(file_system, handle.file, lock, timeout);
+      is_blocking ? wait_for_lock(request, handle.file, lock)
+                  : try_lock(file_system.client, handle.file, lock);
   Result<void> result = co_await locking;
   if (!result.has_error() && !is_unlock) {
     result = co_await file_system.mapping_owner.check_lock(handle.inode_id,
@@ -122,7 +107,7 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
 
 // Locks also order the accesses through shared mappings.
 Task<Result<void>> set_lock(Request request, fuse_file_info info,
-                            proto::FileLock lock, Duration timeout) {
+                            proto::FileLock lock, bool is_blocking) {
   const OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
   PageWriter& page_writer = file_system.page_writer;
@@ -139,7 +124,7 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
     }
   }
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
-  CO_RETURN_IF_ERROR(co_await change_lock(request, handle, lock, timeout));
+  CO_RETURN_IF_ERROR(co_await change_lock(request, handle, lock, is_blocking));
   // The next holder does not see the stores that were refused.
   if (is_unlock) {
     CO_RETURN_IF_ERROR(co_await page_writer.complete_unlock(
@@ -153,7 +138,7 @@ Task<Result<void>> set_record_lock(Request request, fuse_ino_t /*inode*/,
                                    fuse_file_info info, struct flock lock,
                                    int is_blocking) {
   return set_lock(request, info, convert_to_file_lock(lock, info.lock_owner),
-                  is_blocking != 0 ? Duration::max() : Duration::zero());
+                  is_blocking != 0);
 }
 
 Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
@@ -164,9 +149,7 @@ Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
   if ((operation & LOCK_EX) != 0) whole_file.l_type = F_WRLCK;
   proto::FileLock lock = convert_to_file_lock(whole_file, info.lock_owner);
   lock.set_is_flock(true);
-  const Duration timeout =
-      (operation & LOCK_NB) == 0 ? Duration::max() : kReleaseTimeout;
-  return set_lock(request, info, std::move(lock), timeout);
+  return set_lock(request, info, std::move(lock), (operation & LOCK_NB) == 0);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 
 #include "base/counter.h"
 #include "fuse/access_check.h"
-#include "fuse/fenced_handles.h"
 #include "fuse/file_handles.h"
 #include "fuse/inode_overwrite.h"
 #include "fuse/link_counts.h"
@@ -94,8 +93,15 @@ Task<Result<fuse_entry_param>> make_lookup_entry(
 
 // Older kernels take any error but ENOMEM from a revalidation to mean that the
 // entry is gone. They then detach the mounts on and below it, and fail
-// getcwd(2). A LOOKUP does not show whether it is a revalidation.
-bool can_detach_mounts() { return is_kernel_older_than("7.3"); }
+// getcwd(2). Only the caller's stack shows whether a LOOKUP is a revalidation.
+Task<Result<void>> fail_lookup(Request request, Error error) {
+  if (may_use_newer_kernel_features() && !is_kernel_older_than("7.3"))
+    co_return error;
+  const CallPhase phase = co_await read_call_phase(request);
+  if (phase.is_known && !phase.is_in_revalidation) co_return error;
+  co_await request.reply(fuse_reply_err, ENOMEM);
+  co_return {};
+}
 
 Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                            std::string name) {
@@ -107,6 +113,9 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
     co_return make_error(ErrorCode::kNameTooLong, "name of {} bytes",
                          name.size());
   }
+  if (Result<void> checked = file_system.check_recent_timeout(thread_id);
+      checked.has_error())
+    co_return co_await fail_lookup(request, checked.get_error());
   if (name == "." || name == "..") {
     co_return co_await look_up_handle(request, parent, name == "..");
   }
@@ -144,10 +153,7 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
           ? file_system.entry_cache.grant_timeout(lookup, thread_id)
           : TimeoutGrant();
   record_named_node(file_system, location, is_file ? entry.ino : 0);
-  if (is_file) {
-    record_file_lookup(request, location, lookup.inode_id);
-    record_path_access(request, lookup.inode_id);
-  }
+  if (is_file) record_file_lookup(request, location, lookup.inode_id);
   if ((is_absent || !result.has_error()) && !lookup.is_directory) {
     file_system.nodes.clear_entry(location);
   }
@@ -162,11 +168,8 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
     // As before the reclaim. mkdir and symlink would not retry after ESTALE.
     co_return make_error(ErrorCode::kNotFound, "the directory was removed");
   }
-  if (result.has_error() && !is_absent) {
-    if (!can_detach_mounts()) co_return result.get_error();
-    co_await request.reply(fuse_reply_err, ENOMEM);
-    co_return {};
-  }
+  if (result.has_error() && !is_absent)
+    co_return co_await fail_lookup(request, result.get_error());
   entry.entry_timeout = std::chrono::duration<double>(grant.duration).count();
   co_await request.reply(fuse_reply_entry, &entry);
   file_system.timeouts.mark_sent(grant);

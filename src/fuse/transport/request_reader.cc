@@ -95,6 +95,10 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
     if (spool_start_time_ && !has_queued_request(session)) {
       spool_start_time_.reset();
     }
+    if (is_drain_awaited_ && !has_queued_request(session)) {
+      is_drain_awaited_ = false;
+      queue_drained_.notify_all();
+    }
     if (!is_stopping_) co_await device_->input.changed.wait();
   }
   device_.reset();
@@ -108,6 +112,12 @@ void RequestReader::stop() {
   is_stopping_ = true;
   if (device_) device_->input.set_ready();
   write_budget_.get_deduction_condition().notify_all();
+}
+
+Task<void> RequestReader::wait_until_drained() {
+  is_drain_awaited_ = true;
+  if (device_) device_->input.set_ready();
+  co_await queue_drained_.wait();
 }
 
 Result<void> RequestReader::watch_device(fuse_session* session) {

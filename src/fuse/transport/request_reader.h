@@ -50,6 +50,8 @@ class RequestReader {
   // Succeeds after stop(), or when the file system is unmounted.
   Task<Result<void>> read_requests(fuse_session* session);
   void stop();
+  // Completes once the requests that the kernel has queued are dispatched.
+  Task<void> wait_until_drained();
 
  private:
   Result<void> watch_device(fuse_session* session);
@@ -66,6 +68,8 @@ class RequestReader {
   MemoryBudget& write_budget_;
   std::unique_ptr<WatchedDescriptor> device_;
   WriteSpool spool_{loop_};
+  Condition queue_drained_{loop_.get_scheduler()};
+  bool is_drain_awaited_ = false;
   bool is_dispatching_spool_ = false;
   // Set at the first wait for memory since the kernel's queue was empty.
   std::optional<TimePoint> spool_start_time_;

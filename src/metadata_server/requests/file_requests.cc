@@ -257,6 +257,11 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   CO_RETURN_IF_ERROR(check_lease(term, generation));
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
+  if (request.test_lock().has_confirmed_check()) {
+    term.release_checks.confirm_check(generation,
+                                      request.test_lock().confirmed_check());
+    co_return proto::MetadataResponse{};
+  }
   if (needs_confirmation(term, request) ||
       term.coherence.get_barrier({}) != nullptr) {
     CO_RETURN_IF_ERROR(co_await wait_until_readable(term));
@@ -265,6 +270,10 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
     term.lock_waits.cancel_waits(generation, request.test_lock().lock());
     term.lock_released.notify_key(
         InodeId{request.test_lock().lock().inode_id()});
+  } else if (request.test_lock().checks_releases()) {
+    CO_RETURN_IF_ERROR(co_await term.release_checks.check_holders(
+        generation, request.test_lock().lock(),
+        term.runtime.get_time() + kMaxServerWait));
   } else if (request.test_lock().wait()) {
     CO_RETURN_IF_ERROR(
         co_await wait_for_lock(term, generation, request.test_lock().lock(),

@@ -12,7 +12,7 @@ def run_case() -> bool:
     with start_cluster(mounts=1, size="64M") as cluster:
         cluster.set_timers(operation_timeout=f"{TIMEOUT_SECONDS}s")
         paths = [cluster.get_mount_path(0) / f"shot-{index * IS_CONTROL}" / f"frame-{index}"
-                 for index in range(2)]
+                 for index in range(8)]
         for path in paths:
             path.parent.mkdir(exist_ok=True)
         with ThreadPoolExecutor() as executor, cluster.pause_processes("block-0", "block-1"):
