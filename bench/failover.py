@@ -95,7 +95,8 @@ class Measurement:
             with open(self.layout.state_directory / f"log/block-{index}.log", "a") as log:
                 self.servers[index] = subprocess.Popen(
                     [*link.command_prefix, self.system.executable, "block-server", "--config",
-                     self.config_path, "--name", f"block-{index}"], stdout=log, stderr=log)
+                     self.config_path, "--name", f"block-{index}"],
+                    cwd=self.layout.state_directory, stdout=log, stderr=log)
             pid_path = self.layout.state_directory / f"run/block-{index}.pid"
             pid_path.write_text(f"{self.servers[index].pid}\n")
         # `cluster up` recognizes a process only after nsenter has replaced itself.

@@ -234,6 +234,9 @@ def test_restore_after_a_failover_keeps_every_file(cluster):
     cluster.start()
     cluster.destroy_store()
     cluster.restore_backup(path)
+    with cluster.pause_processes("block-1"):
+        result = cluster.run_command("backup", "adopt", "--lun", 0, check=False)
+        assert result.returncode != 0 and "block server block-1" in result.stderr
     cluster.adopt_and_start()
     assert cluster.get_status()["lun_ids_without_standby"] == []
     for name, data in contents.items():

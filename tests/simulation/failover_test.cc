@@ -117,6 +117,33 @@ TEST_P(FailoverTest, HeldWriteDoesNotLandAfterTheFenceOfItsMember) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+TEST_P(FailoverTest, ResumedServerReportsItsDrainOnlyAfterItsHeldWrite) {
+  Scenario& scenario = start_cluster(FenceMethod::kAgent);
+  hold_write();
+  scenario.block_servers[0]->process->resume();
+  scenario.simulation.advance_clock(1s);
+  scenario.cluster.request_fence("client0");
+  scenario.simulation.advance_clock(4s);
+  EXPECT_EQ(scenario.get_confirmed_fence_count(), 0);
+  release_write();
+  EXPECT_TRUE(scenario.cluster.poll_until(
+      [&] { return scenario.get_confirmed_fence_count() > 0; }));
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(FailoverTest, OwnerWritesAgainAfterTheArrayHasLostItsRegistration) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  const uint64_t incarnation = get_lun(LunId{0}).incarnation();
+  const OpenFile file = scenario.start_frame(*scenario.clients[0], 2 * kMiB);
+  for (const char* name : {"block0", "block1"}) {
+    for (const char* path : {"/lun0", "/lun1"})
+      scenario.cluster.get_fences().drop_registration(name, path);
+  }
+  EXPECT_FALSE(scenario.close_file(*scenario.clients[0], file).has_error());
+  EXPECT_GT(get_lun(LunId{0}).incarnation(), incarnation);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
 TEST_P(FailoverTest, ShortPauseEndsNoServer) {
   Scenario& scenario = start_cluster(FenceMethod::kAgent);
   const SimulatedProcess& process = *scenario.block_servers[0]->process;

@@ -361,7 +361,7 @@ Task<Result<void>> StoreFollower::register_lun() {
   const Result<void> acquired = co_await reserved_area_.acquire_ownership();
   // Another path may be able to write.
   is_refused_ = path_ && acquired.has_error();
-  CO_RETURN_IF_ERROR(acquired);
+  if (acquired.has_error()) co_return acquired;
   if (copy_verifier_.accepts_missing_extents()) {
     // The next start then verifies no earlier extent. After an error the LUN is
     // still readable, and that start only needs another acceptance.

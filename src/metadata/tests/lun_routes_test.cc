@@ -35,5 +35,19 @@ TEST_F(LunRoutesTest, OldOwnerHoldsArenasAndFencesUntilItIsFenced) {
   EXPECT_EQ(machine.get_status().fence_count(), 1);
 }
 
+TEST_F(LunRoutesTest, StatementReturnsNoArena) {
+  acquire_grant();
+  const std::string move =
+      "move_lun {server_name: 'new' server_address: 'new:1' "
+      "attested_incarnation: $ reuses_withheld_space: true}";
+  ASSERT_EQ(run_command(move, machine.find_lun(LunId{0})->incarnation()),
+            kSuccess);
+  fence_member(first_member);
+  ASSERT_EQ(confirm_lun(0), kSuccess);
+  EXPECT_EQ(run_command("change_lun_route {fences_unregistered_writers: true}"),
+            ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), kArenaSize);
+}
+
 }  // namespace
 }  // namespace arenafs::metadata
