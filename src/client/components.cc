@@ -46,7 +46,10 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
                      array,
                      compactor,
                      write_budget,
-                     [this] { inodes.free_write_memory(); }},
+                     [this] { inodes.free_write_memory(); },
+                     [this](InodeId inode_id) {
+                       session.get_page_leases().recall_lease(inode_id);
+                     }},
       reader_context{runtime,
                      membership,
                      metadata,

@@ -240,7 +240,7 @@ Task<SystemCall> CallInspector::try_wait_for_call(pid_t thread_id,
                                                   Duration timeout) {
   const Result<SystemCall> call =
       co_await limit_inspection(runtime_, wait_for_call(thread_id), timeout);
-  co_return call.has_error() ? SystemCall() : call.get_value();
+  co_return call.has_error() ? SystemCall{.is_known = false} : call.get_value();
 }
 
 }  // namespace arenafs::fuse

@@ -32,6 +32,8 @@ struct SystemCall {
   Retention retention = Retention::kEntry;
   std::array<uint64_t, 6> arguments{};
   uint64_t program_counter = 0;
+  // False in the result of a failed inspection.
+  bool is_known = true;
 };
 
 // Parses the text of /proc/PID/syscall. Returns nothing for a running thread.
@@ -59,7 +61,7 @@ class CallInspector {
   // As read_call(), but waits without a timeout until the thread sleeps.
   // Requires that it has an unanswered request.
   Task<Result<SystemCall>> wait_for_call(pid_t thread_id);
-  // The same for any kernel. Returns the default after an error or `timeout`.
+  // The same for any kernel. The call is not known after an error or `timeout`.
   Task<SystemCall> try_wait_for_call(pid_t thread_id, Duration timeout);
 
  private:

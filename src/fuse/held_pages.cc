@@ -11,7 +11,6 @@
 #include "base/counter.h"
 #include "fuse/descriptor_probe.h"
 #include "fuse/page_retrieval.h"
-#include "system/kernel_features.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -88,25 +87,45 @@ ByteSpan get_page(const Buffer& data, uint64_t position, uint64_t page_size) {
 
 // Older kernels write back a copy of a page, which can then be detached before
 // its WRITE arrives.
-HeldPages::HeldPages(SystemRuntime& runtime, Client& client, PageCache& pages,
+HeldPages::HeldPages(SystemRuntime& runtime, Client& client,
                      WritebackBarrier& barrier, LossHandler handle_loss)
     : runtime_(runtime),
       client_(client),
-      pages_(pages),
+
       barrier_(barrier),
       handle_loss_(std::move(handle_loss)),
       page_size_(getpagesize()),
-      is_enabled_(may_use_newer_kernel_features() &&
-                  !is_kernel_older_than("6.16")) {}
+      is_enabled_(!barrier.has_page_copies()) {}
 
 // The WRITE has the stores to the pages that are still attached.
-void HeldPages::record_writeback(InodeId inode_id, uint64_t offset,
-                                 uint64_t length) {
-  update_pages(inode_id, offset, offset + round_up(length, page_size_),
+bool HeldPages::record_writeback(InodeId inode_id, uint64_t offset,
+                                 const Buffer& data) {
+  update_pages(inode_id, offset, offset + round_up(data.size(), page_size_),
                [](PageState& state) {
                  if (state != PageState::kDetached)
                    state = PageState::kForgotten;
                });
+  return update_checksums(inode_id, offset, {data});
+}
+
+bool HeldPages::update_checksums(InodeId inode_id, uint64_t offset,
+                                 const BufferList& data) {
+  const Buffer pages =
+      Buffer::allocate(round_up(get_total_size(data), page_size_));
+  std::byte* end = pages.data();
+  for (const Buffer& buffer : data) {
+    end = std::copy_n(buffer.data(), buffer.size(), end);
+  }
+  std::fill(end, pages.data() + pages.size(), std::byte{0});
+  bool has_unchanged_page = false;
+  for (uint64_t position = 0; position < pages.size(); position += page_size_) {
+    const uint64_t checksum =
+        compute_checksum(get_page(pages, position, page_size_));
+    const uint64_t* previous = checksums_.find({inode_id, offset + position});
+    has_unchanged_page |= previous != nullptr && *previous == checksum;
+    checksums_.insert({inode_id, offset + position}, checksum, /*heap_size=*/0);
+  }
+  return has_unchanged_page;
 }
 
 Task<void> HeldPages::hold_pages(InodeId inode_id, uint64_t offset, Buffer data,
@@ -142,7 +161,8 @@ Task<void> HeldPages::hold_pages(InodeId inode_id, uint64_t offset, Buffer data,
 }
 
 void HeldPages::record_page_read(InodeId inode_id, uint64_t offset,
-                                 uint64_t length) {
+                                 uint64_t length, const BufferList& data) {
+  update_checksums(inode_id, offset, data);
   update_pages(inode_id, offset, offset + length, [](PageState& state) {
     if (state != PageState::kForgotten) state = PageState::kDetached;
   });
@@ -257,7 +277,7 @@ Task<bool> HeldPages::is_page_lost(const Range& range, size_t index) {
   const uint64_t offset = range.offset + index * page_size_;
   if (state == PageState::kPossiblyAttached) {
     const Result<Buffer> cached = co_await retrieve_pages(
-        runtime_, pages_, range.inode_id, offset, /*length=*/1);
+        runtime_, barrier_, range.inode_id, offset, /*length=*/1);
     const bool is_absent = !cached.has_error() && cached.get_value().empty();
     if (!is_absent && state != PageState::kDetached) co_return false;
   }

@@ -7,8 +7,9 @@
 #include <set>
 #include <vector>
 
+#include "base/lru_cache.h"
+#include "client/client.h"
 #include "fuse/descriptor_index.h"
-#include "fuse/page_cache.h"
 #include "fuse/writeback_barrier.h"
 #include "system/descriptor.h"
 
@@ -27,17 +28,20 @@ class HeldPages {
   // Receives the inode and the offset of a detached page that has changed.
   using LossHandler = std::function<void(InodeId, uint64_t)>;
 
-  HeldPages(SystemRuntime& runtime, Client& client, PageCache& pages,
-            WritebackBarrier& barrier, LossHandler handle_loss);
+  HeldPages(SystemRuntime& runtime, Client& client, WritebackBarrier& barrier,
+            LossHandler handle_loss);
 
-  // Call it first for each WRITE of pages.
-  void record_writeback(InodeId inode_id, uint64_t offset, uint64_t length);
+  // Call it first for each WRITE of pages. Returns whether one can be pinned:
+  // such a page is dirty before its bytes change, which other dirty pages
+  // rarely are.
+  bool record_writeback(InodeId inode_id, uint64_t offset, const Buffer& data);
   // Call it before the reply to the WRITE of `data`. Does nothing unless the
   // daemon can copy a descriptor of the file from one of `thread_ids`.
   Task<void> hold_pages(InodeId inode_id, uint64_t offset, Buffer data,
                         std::vector<pid_t> thread_ids);
   // Call it with the reply to each READ that fills pages.
-  void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length);
+  void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
+                        const BufferList& data);
   // Later changes of the pages that end above `offset` are no loss.
   void forget_pages(InodeId inode_id, uint64_t offset = 0);
   // Call them around a store of MappedReads, which makes up for the bytes that
@@ -69,6 +73,9 @@ class HeldPages {
   };
   using RangePointer = std::shared_ptr<Range>;
 
+  // Returns whether a page of `data` equals its previous content.
+  bool update_checksums(InodeId inode_id, uint64_t offset,
+                        const BufferList& data);
   // Calls `update` for each page that ends in (`start_offset`, `end_offset`],
   // and releases the ranges whose pages are all forgotten.
   void update_pages(InodeId inode_id, uint64_t start_offset,
@@ -84,10 +91,12 @@ class HeldPages {
 
   SystemRuntime& runtime_;
   Client& client_;
-  PageCache& pages_;
+
   WritebackBarrier& barrier_;
   const LossHandler handle_loss_;
   const uint64_t page_size_;
+  // Of the recently loaded or written pages, by inode and offset.
+  LruCache<std::pair<InodeId, uint64_t>, uint64_t> checksums_{8 * kMiB};
   // Oldest first.
   std::list<RangePointer> ranges_;
   std::multiset<InodeId> storing_inode_ids_;

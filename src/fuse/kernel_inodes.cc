@@ -1,32 +1,16 @@
 #include "fuse/kernel_inodes.h"
 
-#include <sys/xattr.h>
-
 #include <algorithm>
-#include <cerrno>
 
 #include "base/counter.h"
 #include "fuse/caller_set.h"
 #include "fuse/permissions.h"
-#include "protocol/file_mode.h"
 
 namespace arenafs::fuse {
 namespace {
 
 // Bounds the wait for a thread that runs only in the kernel.
 constexpr Duration kWakeUpTimeout = 5s;
-
-// The caller of the current request can hold the inode's lock.
-constexpr Duration kLockTimeout = 100ms;
-constexpr size_t kMaxReplacedSizeCount = 32;
-
-// Takes the kernel's lock of the inode, in a call that changes nothing: no
-// attribute has a name without a namespace. Returns whether it got that far.
-bool pass_inode_lock(int descriptor) {
-  const std::string path = fmt::format("/proc/thread-self/fd/{}", descriptor);
-  return removexattr(path.c_str(), "#") != 0 &&
-         (errno == EOPNOTSUPP || errno == ENODATA || errno == EACCES);
-}
 
 KernelInodes::Permissions extract_permissions(
     const proto::Attributes& attributes) {
@@ -53,9 +37,6 @@ void KernelInodes::Inode::observe_attributes(
       ++version;
       was_resized = true;
       earlier_sizes.add_size(size);
-      if (replaced_sizes.size() == kMaxReplacedSizeCount)
-        replaced_sizes.erase(replaced_sizes.begin());
-      replaced_sizes.push_back({size, version, data_version});
     }
     if (permissions != new_permissions) permission_version = ++version;
     if (permissions.uid != attributes.uid() ||
@@ -69,7 +50,7 @@ void KernelInodes::Inode::observe_attributes(
     }
   }
   acl_version = attributes.acl_version();
-  data_version = attributes.data_version();
+
   set_size(attributes.size());
   permissions = new_permissions;
 }
@@ -179,35 +160,6 @@ void KernelInodes::extend_size(fuse_ino_t node, uint64_t min_size) {
   inode.earlier_sizes.raise_sizes(min_size);
 }
 
-void KernelInodes::add_possible_size(fuse_ino_t node, uint64_t size) {
-  Inode& inode = inodes_[node];
-  if (size >= inode.size) return;
-  inode.earlier_sizes.add_size(size);
-  inode.was_resized = true;
-  ++inode.version;
-}
-
-bool KernelInodes::is_recent_size(fuse_ino_t node, uint64_t size) {
-  const Inode& inode = inodes_[node];
-  return size == inode.size || std::ranges::count(inode.replaced_sizes, size,
-                                                  &ReplacedSize::size) > 0;
-}
-
-bool KernelInodes::is_size_after_base(fuse_ino_t node, uint64_t size) {
-  const Inode& inode = inodes_[node];
-  const auto is_match = [&](const auto& record) {
-    return record.size == size && record.data_version > inode.base_data_version;
-  };
-  return is_match(inode) || std::ranges::any_of(inode.replaced_sizes, is_match);
-}
-
-void KernelInodes::forget_replaced_sizes(fuse_ino_t node, uint64_t version) {
-  std::erase_if(inodes_[node].replaced_sizes,
-                [version](const ReplacedSize& replaced) {
-                  return replaced.version <= version;
-                });
-}
-
 bool KernelInodes::forget_earlier_sizes(fuse_ino_t node) {
   Inode& inode = inodes_[node];
   if (inode.is_unverified || inode.refreshed_version < inode.version) {
@@ -247,25 +199,11 @@ void KernelInodes::confirm_permissions(fuse_ino_t node) {
   }
 }
 
-Task<bool> KernelInodes::pass_lock(fuse_ino_t node) {
-  const LockBarrier::Outcome outcome =
-      co_await barrier_.run_in_directory(node, pass_inode_lock, kLockTimeout);
-  co_return outcome == LockBarrier::Outcome::kPassed;
-}
-
 bool KernelInodes::are_permissions_unverified(fuse_ino_t node) const {
   const auto position = inodes_.find(node);
   return position != inodes_.end() && position->second.is_unverified &&
          position->second.permission_version >
              position->second.verified_version;
-}
-
-bool KernelInodes::has_set_id_bits(fuse_ino_t node) const {
-  const auto position = inodes_.find(node);
-  if (position == inodes_.end()) return false;
-  const Inode& inode = position->second;
-  return inode.refreshed_version >= inode.permission_version &&
-         clear_privilege_bits(inode.permissions.mode) != inode.permissions.mode;
 }
 
 Task<void> KernelInodes::wait_for_overwrite(fuse_ino_t node, pid_t caller_id) {

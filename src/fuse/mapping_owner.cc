@@ -25,12 +25,31 @@ bool have_overlap(const proto::FileLock& first, const proto::FileLock& second) {
          second.first_offset() <= first.last_offset();
 }
 
+// Each user of an LMDB database keeps a shared lock on the first byte of its
+// lock file. That file has mutexes, whose waiters no other kernel can wake.
+Task<bool> is_lmdb_open(Client& client, FileHandle* handle,
+                        proto::FileLock lock) {
+  constexpr uint32_t kLmdbMagic = 0xBEEFC0DE;
+  if (lock.type() != proto::FileLock::SHARED || lock.last_offset() != 0)
+    co_return false;
+  const Result<BufferList> data =
+      co_await client.read(handle, 0, sizeof(kLmdbMagic));
+  co_return !data.has_error() && data.get_value().size() == 1 &&
+      std::ranges::equal(data.get_value()[0].get_span(),
+                         std::as_bytes(std::span(&kLmdbMagic, 1)));
+}
+
 }  // namespace
 
 Task<Result<void>> MappingOwner::claim_file(InodeId inode_id,
                                             proto::FileLock lock) {
   const std::shared_ptr<File> file = find_nested_file(inode_id, lock);
   if (!file) co_return {};
+  co_return co_await acquire_ownership(inode_id, file);
+}
+
+Task<Result<void>> MappingOwner::acquire_ownership(InodeId inode_id,
+                                                   std::shared_ptr<File> file) {
   const Semaphore::Permit permit = co_await file->claim_mutex.acquire();
   if (is_owner(*file)) co_return {};
   co_await close_handle(*file);
@@ -49,17 +68,25 @@ Task<Result<void>> MappingOwner::claim_file(InodeId inode_id,
 Task<Result<void>> MappingOwner::check_lock(InodeId inode_id,
                                             FileHandle* handle,
                                             proto::FileLock lock) {
-  const std::shared_ptr<File> file = find_nested_file(inode_id, lock);
-  if (!file || is_owner(*file)) co_return {};
-  // The store finds no conflict with a claim of this mount.
-  CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
-                      co_await client_.test_lock(handle, make_owner_lock()));
-  if (conflict.type() == proto::FileLock::UNLOCKED) co_return {};
+  std::shared_ptr<File> file = find_nested_file(inode_id, lock);
+  const bool is_lmdb = co_await is_lmdb_open(client_, handle, lock);
+  if (is_lmdb) {
+    file = files_.try_emplace(inode_id, std::make_shared<File>(scheduler_))
+               .first->second;
+    const Result<void> acquired = co_await acquire_ownership(inode_id, file);
+    if (!acquired.has_error(ErrorCode::kWouldBlock)) co_return acquired;
+  } else {
+    if (!file || is_owner(*file)) co_return {};
+    // The store finds no conflict with a claim of this mount.
+    CO_ASSIGN_OR_RETURN(const proto::FileLock conflict,
+                        co_await client_.test_lock(handle, make_owner_lock()));
+    if (conflict.type() == proto::FileLock::UNLOCKED) co_return {};
+  }
   COUNT_EVENT("fuse.shared_memory_refused");
   if (!std::exchange(file->has_warned, true)) {
     spdlog::warn(
         "refusing locks of inode_id={} with ENOLCK: another mount uses its "
-        "mapping as shared memory, as SQLite does in WAL mode",
+        "mapping as shared memory, as LMDB and SQLite in WAL mode do",
         inode_id);
   }
   co_return make_error(ErrorCode::kTooManyLocks,

@@ -12,11 +12,12 @@ namespace arenafs::fuse {
 
 // Confines shared-memory protocols, such as SQLite's WAL index, to one mount.
 //
-// Mappings on different mounts are coherent at locks only. A process that keeps
-// a shared lock on part of a page while it publishes stores under further locks
-// shares that memory with concurrent readers, and so needs more. Its mount
-// becomes the file's owner until its last close. Such nested locks then fail on
-// every other mount. See journal/bug-sqlite-wal-across-mounts.md.
+// Page leases make each file coherent, but order no store with an uncommitted
+// write to another file. A process that keeps a shared lock on part of a page
+// while it publishes stores under further locks needs that order. Its mount
+// becomes the file's owner until its last close, and such nested locks fail on
+// every other mount. So does LMDB's first lock. See
+// journal/bug-sqlite-wal-across-mounts.md.
 class MappingOwner {
  public:
   MappingOwner(Scheduler& scheduler, Client& client)
@@ -51,6 +52,9 @@ class MappingOwner {
   // its range.
   std::shared_ptr<File> find_nested_file(InodeId inode_id,
                                          const proto::FileLock& lock) const;
+  // kWouldBlock if another mount is the owner.
+  Task<Result<void>> acquire_ownership(InodeId inode_id,
+                                       std::shared_ptr<File> file);
   bool is_owner(const File& file) const;
   Task<void> close_handle(File& file);
 

@@ -44,7 +44,8 @@ class Mount {
         client_(runtime, config, credentials),
         file_system_(runtime, client_, config.mount.kernel_cache),
         reader_(runtime.get_event_loop(), file_system_.replies,
-                file_system_.sync_barrier, client_.get_write_budget()),
+                file_system_.sync_barrier, file_system_.writeback,
+                client_.get_write_budget()),
         source_(get_mount_source(config.volume_id)),
         flags_(std::move(flags)),
         operation_timeout_(config.timers.operation_timeout) {

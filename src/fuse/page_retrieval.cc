@@ -40,20 +40,21 @@ void add_retrieval_operations(fuse_lowlevel_ops& operations) {
 }
 
 Task<Result<Buffer>> retrieve_pages(Scheduler& scheduler,
-                                    const PageCache& pages, InodeId inode_id,
-                                    uint64_t offset, uint64_t length) {
-  if (pages.is_stopped()) co_return make_stop_error();
+                                    const WritebackBarrier& barrier,
+                                    InodeId inode_id, uint64_t offset,
+                                    uint64_t length) {
+  if (barrier.is_stopped()) co_return make_stop_error();
   const auto retrieval = std::make_shared<Retrieval>(scheduler);
   auto* const reference = new RetrievalReference(retrieval);
   const int status = fuse_lowlevel_notify_retrieve(
-      pages.get_session(), to_integer(inode_id), length, offset, reference);
+      barrier.get_session(), to_integer(inode_id), length, offset, reference);
   if (status != 0) {
     delete reference;
     co_return make_error(ErrorCode::kIoError, "cannot retrieve a page: {}",
                          describe_errno(-status));
   }
   while (!retrieval->data) {
-    if (pages.is_stopped()) co_return make_stop_error();
+    if (barrier.is_stopped()) co_return make_stop_error();
     co_await retrieval->completed.wait(scheduler.get_time() +
                                        kStopPollInterval);
   }

@@ -6,10 +6,7 @@
 #include <memory>
 #include <set>
 
-#include "fuse/held_pages.h"
-#include "fuse/known_sizes.h"
 #include "fuse/mapped_reads.h"
-#include "fuse/page_bases.h"
 #include "fuse/page_cache.h"
 #include "fuse/spool_file.h"
 #include "fuse/writeback_barrier.h"
@@ -34,8 +31,6 @@ class PageWriter {
   // must complete before the client closes the handle.
   void add_handle(InodeId inode_id, FileHandle* handle);
   Task<void> remove_handle(InodeId inode_id, FileHandle* handle);
-  // Records the thread that has opened `handle`.
-  void record_opener(InodeId inode_id, FileHandle* handle, pid_t thread_id);
   bool has_mappable_handle(InodeId inode_id) const {
     return files_.contains(inode_id);
   }
@@ -45,9 +40,17 @@ class PageWriter {
     return std::exchange(last_failure_, std::nullopt);
   }
   bool has_written_pages(InodeId inode_id) const;
-  // Call it before an open adds its handle. Returns whether the open must
-  // keep the inode's pages, which are then current.
-  Task<bool> prepare_open(InodeId inode_id);
+  bool can_have_dirty_pages(InodeId inode_id) const {
+    return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
+  }
+  // Whether a mappable handle refuses all writes.
+  bool has_write_error(InodeId inode_id) const;
+  // The kernel then zeroes and drops pages without a writeback.
+  void record_truncation(InodeId inode_id, uint64_t size) {
+    held_pages_.forget_pages(inode_id, size);
+  }
+  // Call it before an open adds its handle.
+  Task<void> prepare_open(InodeId inode_id);
   // Completes once the client has every earlier store. See WritebackBarrier.
   // If the daemon cannot open the file, it drops the pages of the range
   // instead, which covers only their stores. A `length` of zero extends to the
@@ -58,31 +61,21 @@ class PageWriter {
 
   // Call it with the reply to each READ that fills pages.
   void record_page_read(InodeId inode_id, uint64_t offset, uint64_t length,
-                        const BufferList& data, pid_t thread_id);
+                        const BufferList& data);
   // Call it with the reply to each other READ. See MappedReads.
   Task<Result<void>> prepare_direct_read(CallInspector& inspector,
                                          MappedReads::Read read,
                                          const BufferList& data);
   Task<void> stop_mapped_reads() { return mapped_reads_.stop(); }
-  // Call it before a change that the kernel applies to its pages itself, with
-  // each `offset` at which it begins or ends.
-  Task<void> prepare_partial_page(InodeId inode_id, uint64_t offset);
-  // Call it right after each other change of the data, also a failed one.
-  void record_change(InodeId inode_id);
-  // Call them around a write(2) that goes through the pages.
+
+  // Call them around a write(2) through the page cache. No writeback commits
+  // its bytes meanwhile, because it can be refused. The second can be repeated.
   void begin_buffered_write(InodeId inode_id, uint64_t offset, uint64_t length);
-  void complete_buffered_write(InodeId inode_id, uint64_t offset,
-                               ByteSpan data);
-  // Call it if that write was refused, with the `invalidation` of its range, or
-  // null if none could be started. The kernel has overwritten any stores in the
-  // range, so its writeback before the invalidation's end counts as a loss.
-  void record_refused_write(InodeId inode_id,
-                            WritebackBarrier::SharedProgress invalidation);
-  // Call it before each reply with the inode's `size`.
-  void record_size(InodeId inode_id, uint64_t size);
-  KnownSizes& get_known_sizes() { return known_sizes_; }
-  // Call it before the reply to a truncation to `size`.
-  void record_truncation(InodeId inode_id, uint64_t size);
+  void end_buffered_write(InodeId inode_id, const Result<void>& result);
+  // `thread_id` has opened `handle`. See HeldPages::hold_pages().
+  void record_opener(InodeId inode_id, FileHandle* handle, pid_t thread_id) {
+    find_file(inode_id)->opener_ids[handle] = thread_id;
+  }
 
   // Serves a WRITE of dirty pages. While the membership lease has lapsed, keeps
   // them in memory or in a local file until it returns.
@@ -130,43 +123,28 @@ class PageWriter {
     uint64_t spool_offset = 0;
   };
 
-  struct BufferedWrite {
-    bool is_dropped() const;
-
-    uint64_t offset = 0;
-    uint64_t end_offset = 0;
-    // A writeback has overlapped the range since the write began.
-    bool has_writeback = false;
-    // See record_refused_write().
-    WritebackBarrier::SharedProgress invalidation;
-  };
-
   struct File {
     explicit File(Scheduler& scheduler) : changed(scheduler) {}
     bool has_failed_since_open(FileHandle* handle) const;
 
     InodeId inode_id{};
-    // For `bases_`.
-    uint64_t file_id = 0;
     // Maps each handle to `failure_count_` at its open.
     absl::flat_hash_map<FileHandle*, uint64_t> handles;
-    // Without the threads outside the daemon's PID namespace.
-    absl::flat_hash_map<FileHandle*, pid_t> opener_ids;
     // `failure_count_` after `last_failure`.
     uint64_t failure_count = 0;
     Error last_failure{};
     bool is_invalidation_pending = false;
     // The failed handles whose pages are being dropped.
     uint64_t purge_count = 0;
-    // No base is older than this data version. Empty without a base.
-    std::optional<uint64_t> base_version;
-    // This member has changed the data other than by writeback.
-    bool has_local_change = false;
+    absl::flat_hash_map<FileHandle*, pid_t> opener_ids;
+    // The range of the current buffered write, and whether a writeback has
+    // omitted a part of it.
+    uint64_t buffered_offset = 0;
+    uint64_t buffered_end = 0;
+    bool has_omitted_stores = false;
+    bool has_loaded_pages = false;
     bool has_written_pages = false;
     bool has_locks = false;
-    // The inode's lock serializes buffered writes.
-    BufferedWrite last_buffered_write;
-    std::vector<BufferedWrite> refused_writes;
     std::deque<DeferredPages> deferred_pages;
     bool is_writing_deferred_pages = false;
     // For detect_laundering().
@@ -199,26 +177,16 @@ class PageWriter {
 
   std::shared_ptr<File> find_file(InodeId inode_id) const;
   bool is_live() const;
-  bool can_have_dirty_pages(InodeId inode_id) const {
-    return has_mappable_handle(inode_id) && pages_.can_have_pages(inode_id);
-  }
+
   // Fails if a mappable handle has lost writes, as every fenced one has.
   static Result<void> check_handles(const File& file);
   Task<Result<void>> write_or_defer(std::shared_ptr<File> file,
                                     FileHandle* handle, uint64_t offset,
                                     Buffer data);
-  // Call it whenever the kernel gets pages.
-  void record_page_load(File& file);
   void record_failure(const std::shared_ptr<File>& file, FileHandle* handle,
                       uint64_t offset, const Error& error);
   void record_lost_read(InodeId inode_id, uint64_t offset);
-  // Call it first for each WRITE of pages.
-  static void mark_buffered_writes(File& file, uint64_t offset,
-                                   uint64_t length);
-  // Records a failure for each refused write that has a writeback.
-  void check_refused_writes(const std::shared_ptr<File>& file);
-  // Call it before the reply to each WRITE of pages.
-  Task<void> hold_pinned_pages(File& file, uint64_t offset, Buffer data);
+  Task<void> wait_for_page_writes(InodeId inode_id);
   Task<void> drop_refused_pages(std::shared_ptr<File> file);
   void detect_laundering(File& file, uint64_t offset, uint64_t length);
   // These two return false if the lease has lapsed before the client took the
@@ -228,9 +196,6 @@ class PageWriter {
                                       Buffer data);
   Task<Result<bool>> write_to_client(File& file, FileHandle* handle,
                                      uint64_t offset, Buffer data);
-  // Returns the bytes to write for `pages`. Requires the write lease.
-  Task<Result<Buffer>> merge_pages(File& file, FileHandle* handle,
-                                   uint64_t offset, Buffer pages);
   // Fails if neither the memory nor the spool can hold `data`.
   Result<void> defer_pages(const std::shared_ptr<File>& file,
                            FileHandle* handle, uint64_t offset, ByteSpan data);
@@ -244,16 +209,13 @@ class PageWriter {
   WritebackBarrier& barrier_;
   const uint64_t page_size_;
   const uint64_t max_deferred_size_;
-  PageBases bases_;
-  KnownSizes known_sizes_{runtime_, client_, pages_, barrier_};
   absl::flat_hash_map<InodeId, std::shared_ptr<File>> files_;
   absl::flat_hash_map<InodeId, absl::flat_hash_map<FileHandle*, LockingHandle>>
       locking_handles_;
   uint64_t failure_count_ = 0;
-  uint64_t last_file_id_ = 0;
-  // The files that have a base.
   uint64_t loaded_file_count_ = 0;
-  HeldPages held_pages_;
+  HeldPages held_pages_{runtime_, client_, barrier_,
+                        std::bind_front(&PageWriter::record_lost_read, this)};
   MappedReads mapped_reads_{runtime_, held_pages_, [this](InodeId inode_id) {
                               return has_mappable_handle(inode_id);
                             }};

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/buffer.h"
+#include "base/identifiers.h"
 #include "base/result.h"
 #include "fuse/spool_file.h"
 
@@ -14,6 +16,13 @@ namespace arenafs::fuse {
 // accepted data. See journal/bug-writers-block-metadata.md.
 class WriteSpool {
  public:
+  struct Summary {
+    // The `unique` field.
+    uint64_t id = 0;
+    // Set for a writeback of pages.
+    std::optional<InodeId> page_inode_id;
+  };
+
   explicit WriteSpool(EventLoop& loop) : file_(loop) {}
 
   // A request counts until pop_request() returns.
@@ -22,12 +31,12 @@ class WriteSpool {
   // Copies the oldest request to the start of `destination`, and returns its
   // size. Removes it even on failure. Calls must not overlap.
   Result<size_t> pop_request(MutableByteSpan destination);
-  // Returns the `unique` field of the oldest request.
-  uint64_t get_first_request_id() const { return entries_.front().request_id; }
+  const Summary& get_first_request() const { return entries_.front().request; }
+  const Summary& get_last_request() const { return entries_.back().request; }
 
  private:
   struct Entry {
-    uint64_t request_id;
+    Summary request;
     uint64_t offset;
     size_t size;
   };

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "fuse/page_retrieval.h"
+
 namespace arenafs::fuse {
 namespace {
 
@@ -13,11 +15,15 @@ constexpr Duration kMaxPollInterval = 10ms;
 }  // namespace
 
 Task<void> WritebackBarrier::stop() {
-  is_stopped_ = true;
+  session_ = nullptr;
   while (thread_count_ > 0) co_await thread_polled_.wait();
 }
 
 void WritebackBarrier::end_write(InodeId inode_id) {
+  for (auto [wait, end] = copy_waits_.equal_range(inode_id); wait != end;
+       ++wait) {
+    wait->second = true;
+  }
   if (--write_counts_[inode_id] > 0) return;
   write_counts_.erase(inode_id);
   write_ended_.notify_all();
@@ -54,6 +60,19 @@ Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id,
 
 Task<void> WritebackBarrier::wait_for_writes(InodeId inode_id) {
   while (write_counts_.contains(inode_id)) co_await write_ended_.wait();
+}
+
+// The kernel queues its answer to a retrieval behind the WRITEs. The reply to
+// one can queue a newer copy of its page.
+Task<void> WritebackBarrier::wait_for_page_copies(InodeId inode_id) {
+  if (!has_page_copies_) co_return;
+  const auto wait = copy_waits_.emplace(inode_id, true);
+  while (std::exchange(wait->second, false)) {
+    std::ignore = co_await retrieve_pages(runtime_, *this, inode_id,
+                                          /*offset=*/0, /*length=*/0);
+    co_await wait_for_writes(inode_id);
+  }
+  copy_waits_.erase(wait);
 }
 
 void WritebackBarrier::start_mount_writeback() {
@@ -105,7 +124,7 @@ Task<bool> WritebackBarrier::wait_for_notification(SharedProgress progress,
 WritebackBarrier::SharedProgress WritebackBarrier::start_thread(
     std::function<void(SharedProgress)> function) {
   auto progress = std::make_shared<std::atomic<Progress>>(Progress::kFailed);
-  if (is_stopped_) return progress;
+  if (is_stopped()) return progress;
   *progress = Progress::kRunning;
   try {
     std::thread(std::move(function), progress).detach();

@@ -4,12 +4,14 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/identifiers.h"
 #include "fuse/file_leases.h"
 #include "fuse/own_mount.h"
 #include "fuse/sync_barrier.h"
+#include "system/kernel_features.h"
 #include "system/system_runtime.h"
 
 namespace arenafs::fuse {
@@ -21,7 +23,10 @@ class WritebackBarrier {
  public:
   explicit WritebackBarrier(SystemRuntime& runtime) : runtime_(runtime) {}
 
-  void set_mount(MountLocation mount, SyncBarrier& sync_barrier) {
+  // `session` must stay valid until stop().
+  void set_mount(MountLocation mount, fuse_session* session,
+                 SyncBarrier& sync_barrier) {
+    session_ = session;
     sync_barrier_ = &sync_barrier;
     leases_.set_mount(mount);
     mount_ = std::move(mount);
@@ -31,11 +36,18 @@ class WritebackBarrier {
   FileLeases& get_leases() { return leases_; }
   // Ends the calls on the mount. Requests must still be served.
   Task<void> stop();
+  bool is_stopped() const { return session_ == nullptr; }
+  fuse_session* get_session() const { return session_; }
 
-  // Call them around the client's write of each written-back range.
+  // Call them around the client's write of each written-back range, and around
+  // the time that its request spends in the WriteSpool.
   void begin_write(InodeId inode_id) { ++write_counts_[inode_id]; }
   void end_write(InodeId inode_id);
   Task<void> wait_for_writes(InodeId inode_id);
+  bool has_page_copies() const { return has_page_copies_; }
+  // Waits for the page copies that the kernel has queued, except those that the
+  // holder of the inode's lock blocks.
+  Task<void> wait_for_page_copies(InodeId inode_id);
 
   // Completes once the client has every earlier store. Returns false if the
   // daemon cannot open the inode, and then covers only the requests already
@@ -65,15 +77,19 @@ class WritebackBarrier {
 
   SystemRuntime& runtime_;
   MountLocation mount_;
+  fuse_session* session_ = nullptr;
   SyncBarrier* sync_barrier_ = nullptr;
   FileLeases leases_{runtime_};
   absl::flat_hash_map<InodeId, uint64_t> write_counts_;
+  // For each wait_for_page_copies(), whether a write has ended.
+  std::multimap<InodeId, bool> copy_waits_;
   Condition write_ended_{runtime_};
   uint64_t thread_count_ = 0;
   Condition thread_polled_{runtime_};
   bool is_mount_writeback_due_ = false;
   bool is_mount_writeback_running_ = false;
-  bool is_stopped_ = false;
+  const bool has_page_copies_ =
+      !may_use_newer_kernel_features() || is_kernel_older_than("6.16");
 };
 
 }  // namespace arenafs::fuse

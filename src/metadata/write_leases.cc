@@ -3,10 +3,22 @@
 #include <tuple>
 
 #include "metadata/inodes.h"
+#include "metadata/locks.h"
+#include "protocol/page_lease.h"
 
 namespace arenafs::metadata {
 
 Result<void> check_lease_available(Context& context, InodeId inode_id) {
+  const auto lock = make_page_lease(inode_id, proto::FileLock::EXCLUSIVE);
+  if (context.rules_version >= 4 &&
+      !list_lock_conflicts(context.state, context.sender, lock, 1).empty()) {
+    return make_error(ErrorCode::kWouldBlock,
+                      "another member has pages of inode_id={}", inode_id);
+  }
+  return check_other_writer(context, inode_id);
+}
+
+Result<void> check_other_writer(Context& context, InodeId inode_id) {
   const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
   if (lease == nullptr || lease->generation == context.sender) return {};
   context.effects.contended_inode_id = inode_id;

@@ -8,6 +8,8 @@ namespace arenafs::metadata {
 
 // kWouldBlock if a member other than the sender holds the lease.
 Result<void> check_lease_available(Context& context, InodeId inode_id);
+// The same without the page leases.
+Result<void> check_other_writer(Context& context, InodeId inode_id);
 // kStaleWriteLease unless the sender holds the lease with `epoch`.
 Result<void> check_lease_held(const Context& context, InodeId inode_id,
                               LeaseEpoch epoch);

@@ -12,6 +12,7 @@
 #include "metadata_server/array/move_controller.h"
 #include "metadata_server/array/watermark_waits.h"
 #include "metadata_server/coherence/cache_coherence.h"
+#include "metadata_server/coherence/shared_page_leases.h"
 #include "metadata_server/lock_wait_graph.h"
 #include "metadata_server/new_extent_queue.h"
 #include "metadata_server/pipeline/admission_control.h"
@@ -72,6 +73,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   SessionTable sessions;
   CacheCoherence coherence;
   WriteLeaseQueue lease_queue;
+  SharedPageLeases page_leases;
   ReclaimTracker reclaim;
   GrantScheduler space;
   LunFeed lun_feed;

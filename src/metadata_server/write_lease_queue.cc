@@ -16,12 +16,16 @@ auto find_position(auto& positions, Generation generation) {
 
 }  // namespace
 
-void WriteLeaseQueue::add_request(InodeId inode_id, Generation generation) {
+void WriteLeaseQueue::add_request(InodeId inode_id, Generation generation,
+                                  bool may_revoke) {
   std::vector<Position>& positions = queues_[inode_id].positions;
   const auto position = find_position(positions, generation);
   if (position == positions.end()) {
-    positions.push_back({.generation = generation, .request_count = 1});
+    positions.push_back({.generation = generation,
+                         .request_count = 1,
+                         .may_revoke = may_revoke});
   } else {
+    position->may_revoke |= may_revoke;
     ++position->request_count;
   }
 }
@@ -60,8 +64,12 @@ WriteLeaseQueue::Action WriteLeaseQueue::get_next_action(
                 .next_notice_time = now};
   }
   if (handover->is_revoked) return Action::kNone;
-  if (health_.get_healthy_duration(handover->start_time, now) >=
-      add_drift_margin(handover_timeout_)) {
+  const bool may_revoke =
+      std::ranges::any_of(positions, [&](const Position& position) {
+        return position.may_revoke && position.generation != lease.generation;
+      });
+  if (may_revoke && health_.get_healthy_duration(handover->start_time, now) >=
+                        add_drift_margin(handover_timeout_)) {
     handover->is_revoked = true;
     return Action::kRevoke;
   }

@@ -34,7 +34,9 @@ class WriteLeaseQueue {
   WriteLeaseQueue(Duration handover_timeout, const LeaderHealth& health)
       : handover_timeout_(handover_timeout), health_(health) {}
 
-  void add_request(InodeId inode_id, Generation generation);
+  // A handover ends in a revocation only if a waiter `may_revoke`.
+  void add_request(InodeId inode_id, Generation generation,
+                   bool may_revoke = true);
   // Balances add_request(). With `will_retry`, keeps the member's position.
   void remove_request(InodeId inode_id, Generation generation, bool will_retry,
                       TimePoint now);
@@ -61,6 +63,7 @@ class WriteLeaseQueue {
     size_t request_count = 0;
     // Applies while `request_count` is zero.
     TimePoint expiry;
+    bool may_revoke = false;
   };
 
   struct Handover {

@@ -239,6 +239,7 @@ Task<Result<void>> Session::open_session(Operation operation) {
   start.set_session_id(++last_requested_id_);
   const std::vector<uint64_t> inode_ids = delegate_->list_open_inodes();
   start.mutable_open_inode_ids()->Add(inode_ids.begin(), inode_ids.end());
+  page_leases_.list_shared_leases(start);
   start.set_has_unlisted_creates(delegate_->has_unlisted_creates());
   CO_RETURN_IF_ERROR(co_await send(operation, request));
   COUNT_EVENT("client.session_started");
@@ -293,6 +294,8 @@ void Session::process_notices(
       for (const proto::CacheKey& key : notice.recall().keys()) {
         drop_key(key, /*is_recall=*/true);
       }
+    } else if (notice.has_recall_pages()) {
+      page_leases_.handle_recall(notice.recall_pages());
     } else {
       delegate_->handle_notice(notice);
     }

@@ -8,6 +8,7 @@
 #include "client/session/metadata_cache.h"
 #include "client/session/metadata_client.h"
 #include "client/session/own_mutations.h"
+#include "client/session/page_leases.h"
 
 namespace arenafs {
 
@@ -52,6 +53,8 @@ class Session : public Membership::Observer,
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
   // Returns whether the cache may answer now. Keeps its lease renewed.
   bool use_cache();
+
+  PageLeases& get_page_leases() { return page_leases_; }
 
   // Zero between sessions.
   uint64_t get_id() const { return id_; }
@@ -117,6 +120,7 @@ class Session : public Membership::Observer,
   MetadataClient& metadata_;
   Delegate* delegate_ = nullptr;
 
+  PageLeases page_leases_{runtime_, membership_, metadata_, *this};
   MetadataCache cache_;
   ListingPrefetcher prefetcher_;
   DroppedKeyTable dropped_keys_;

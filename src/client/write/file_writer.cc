@@ -332,6 +332,8 @@ void FileWriter::fail(const Error& error) {
                lease_->log.get_end() - lease_->log.get_start(), inode_id_,
                error.message);
   if (!lease_->log.empty()) {
+    // The pages can hold the dropped data.
+    context_.recall_pages(inode_id_);
     context_.losses.record_loss(
         inode_id_, {.cause = error,
                     .first_offset = lease_->log.get_first_file_offset(),

@@ -27,6 +27,8 @@ struct WriterContext {
   MemoryBudget& budget;
   // Calls OpenInodeTable::free_write_memory().
   std::function<void()> free_memory;
+  // Calls PageLeases::recall_lease().
+  std::function<void(InodeId)> recall_pages = [](InodeId) {};
 };
 
 // The effect of uncommitted writes on a file's attributes.

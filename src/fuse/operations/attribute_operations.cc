@@ -114,22 +114,13 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
   // That read can use pages that another handle has filled.
   if (precedes_read) {
     CO_RETURN_IF_ERROR(file_system.client.check_generation(handle->file));
-  }
-  // Programs call fstat(2) before they map a file.
-  if (!precedes_read && file_system.pages.can_have_pages(inode_id) &&
-      !is_own_thread(thread_id)) {
-    CO_RETURN_IF_ERROR(co_await file_system.pages.revalidate_pages(inode_id));
+    CO_RETURN_IF_ERROR(Client::check_readable(handle->file));
+    CO_RETURN_IF_ERROR(
+        file_system.page_writer.check_lost_stores(inode_id, handle->file));
   }
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await read_attributes(file_system, node, thread_id));
-  if (precedes_read) {
-    CO_RETURN_IF_ERROR(
-        co_await file_system.buffered_io.prepare_read(attributes, thread_id));
-    CO_RETURN_IF_ERROR(
-        file_system.page_writer.check_lost_stores(inode_id, handle->file));
-  } else {
-    co_await file_system.buffered_io.prepare_attributes(attributes, thread_id);
-  }
+  co_await file_system.pages.prepare_reply(attributes, thread_id);
   const KernelInodes::Usage usage = handle != nullptr
                                         ? KernelInodes::Usage::kDescriptor
                                         : file_system.get_usage(inode_id);
@@ -222,7 +213,7 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   if (is_derived) update.clear_mode();
   update.set_clear_privileges(
       is_chown || is_derived ||
-      (update.has_size() && request.must_clear_privileges(node)));
+      (update.has_size() && request.must_clear_privileges()));
   const bool has_time =
       update.has_access_time() || update.has_modification_time();
   if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
@@ -238,10 +229,9 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
 
 // Completes once the client has the stores that a change of `fields` follows.
 Task<Result<void>> prepare_data_update(Request request, InodeId inode_id,
-                                       int fields, uint64_t size) {
+                                       int fields) {
   FileSystem& file_system = request.get_file_system();
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    co_await file_system.page_writer.prepare_partial_page(inode_id, size);
     // The kernel blocks writeback during a truncation.
     co_return co_await file_system.page_writer.wait_for_deferred_pages(
         inode_id);
@@ -263,37 +253,21 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
   TruncationAction action = TruncationAction::kApply;
-  bool needs_revalidation = false;
-  const absl::Cleanup extension_ender = [&] {
-    file_system.page_writer.get_known_sizes().end_extension(inode_id);
-  };
-  using Proof = TruncationProofs::Proof;
-  const Proof proof = file_system.truncation_proofs.consume_proof(inode_id);
+
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
-    file_system.truncations.record_change(inode_id, request.get_context().pid);
-    if (fields == 0 && proof == Proof::kRemovalAfterTwoQueries) {
-      // Only the token has caused this request.
-      action = TruncationAction::kSkip;
-    } else {
-      CO_RETURN_IF_ERROR(co_await reject_fenced_descriptor(request, inode_id));
-    }
-    CO_RETURN_IF_ERROR(
-        co_await file_system.page_writer.get_known_sizes().revalidate_size(
-            inode_id));
+    file_system.truncations.consume_check(inode_id, request.get_context().pid);
+    CO_RETURN_IF_ERROR(co_await reject_fenced_descriptor(request, inode_id));
   } else {
     if (file == nullptr) file_system.kernel_inodes.expect_truncation(node);
-    CO_ASSIGN_OR_RETURN(
-        action, co_await check_truncation(request, inode_id, values.st_size,
-                                          info, proof != Proof::kNone));
-    CO_ASSIGN_OR_RETURN(
-        needs_revalidation,
-        co_await file_system.page_writer.get_known_sizes().prepare_extension(
-            inode_id, values.st_size, request.get_context().pid));
+    CO_ASSIGN_OR_RETURN(action, co_await check_truncation(
+                                    request, inode_id, values.st_size, info));
+    if (action == TruncationAction::kApply)
+      file_system.page_writer.record_truncation(inode_id, values.st_size);
   }
-  CO_RETURN_IF_ERROR(
-      co_await prepare_data_update(request, inode_id, fields, values.st_size));
-  const bool can_keep_kernel_size =
-      file_system.kernel_inodes.was_size(node, values.st_size);
+  CO_RETURN_IF_ERROR(co_await prepare_data_update(request, inode_id, fields));
+  CO_ASSIGN_OR_RETURN(
+      const PageScope change,
+      co_await file_system.pages.begin_attribute_change(inode_id));
   InodeOverwrite overwrite(request, node);
   Task<Result<proto::Attributes>> updating =
       action != TruncationAction::kSkip
@@ -303,18 +277,6 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   CO_ASSIGN_OR_RETURN(
       const proto::Attributes attributes,
       co_await overwrite.run_mutation(std::move(updating), fields));
-  const pid_t thread_id = request.get_context().pid;
-  BufferedIo& buffered_io = file_system.buffered_io;
-  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    buffered_io.record_truncation(attributes, thread_id);
-    if (!needs_revalidation)
-      file_system.pages.record_truncation(attributes, !can_keep_kernel_size);
-    file_system.page_writer.record_truncation(inode_id, attributes.size());
-  } else {
-    co_await file_system.page_writer.get_known_sizes().prepare_size(
-        inode_id, attributes.size());
-    co_await buffered_io.prepare_attributes(attributes, thread_id);
-  }
   const struct stat status = request.make_entry(attributes).attr;
   co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
   co_return {};

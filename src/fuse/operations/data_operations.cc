@@ -11,7 +11,6 @@
 #include "fuse/appends.h"
 #include "fuse/operations/operations.h"
 #include "fuse/page_reads.h"
-#include "fuse/replaced_pages.h"
 #include "fuse/set_group_id.h"
 #include "fuse/transport/request_reader.h"
 
@@ -30,13 +29,17 @@ Buffer concatenate_buffers(const BufferList& buffers) {
   return joined;
 }
 
+Buffer shrink_buffer(Buffer data) {
+  if (data.size() >= data.get_storage_size() / 2) return data;
+  return Buffer::copy_from(data.get_span());
+}
+
 Task<Result<BufferList>> read_directly(Request request,
                                        const OpenHandle& handle,
                                        uint64_t offset, uint64_t length) {
   FileSystem& file_system = request.get_file_system();
-  const bool is_buffering = file_system.buffered_io.is_buffered(O_RDONLY);
   // Such a kernel writes no dirty page back before a direct read.
-  if (is_buffering) {
+  if (file_system.buffers_io) {
     CO_RETURN_IF_ERROR(co_await file_system.page_writer.write_back_pages(
         handle.inode_id, request.get_context().pid, /*is_inode_locked=*/false,
         offset, length));
@@ -54,7 +57,7 @@ Task<Result<BufferList>> read_directly(Request request,
   const MappedReads::Read read{.thread_id = request.get_context().pid,
                                .inode_id = handle.inode_id,
                                .offset = offset,
-                               .does_mmap_drop_pages = !is_buffering};
+                               .does_mmap_drop_pages = !file_system.buffers_io};
   CO_RETURN_IF_ERROR(co_await file_system.page_writer.prepare_direct_read(
       file_system.inspector, read, data));
   co_return std::move(data);
@@ -97,6 +100,7 @@ Task<Result<void>> write_pages(Request request, Buffer data, uint64_t offset,
                                fuse_file_info info) {
   const size_t length = data.size();
   const OpenHandle& handle = get_handle(info);
+  data = shrink_buffer(std::move(data));
   CO_RETURN_IF_ERROR(co_await request.get_file_system().page_writer.write_pages(
       handle.inode_id, handle.file, offset, std::move(data)));
   process_metrics.file_written_bytes.add_amount(length);
@@ -112,10 +116,16 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   const OpenHandle& handle = get_handle(info);
   const InodeId inode_id = handle.inode_id;
   const fuse_ino_t node = to_integer(inode_id);
-  const pid_t thread_id = request.get_context().pid;
   KernelInodes& inodes = file_system.kernel_inodes;
   PageWriter& page_writer = file_system.page_writer;
-  BufferedIo& buffered_io = file_system.buffered_io;
+  PageScope change;
+  if (handle.is_buffered) {
+    // A write that waits must not keep a much larger buffer.
+    data = shrink_buffer(std::move(data));
+    page_writer.begin_buffered_write(inode_id, kernel_offset, length);
+    change = co_await file_system.pages.begin_buffered_write(
+        inode_id, kernel_offset, data.get_span());
+  }
   if ((info.flags & O_DSYNC) == 0) {
     co_await file_system.sync_barrier.prepare_write();
   }
@@ -127,64 +137,37 @@ Task<Result<void>> apply_write(Request request, Buffer data,
       co_await clear_foreign_set_group_id(request, node, handle.file));
   WriteOptions options = co_await make_append_options(
       request, info, kernel_offset, data.get_span());
-  Buffer page_data;
-  if (handle.is_buffered) {
-    // A write that waits must not keep a much larger buffer.
-    if (data.size() < data.get_storage_size() / 2) {
-      data = Buffer::copy_from(data.get_span());
-    }
-    page_data = data;
-    co_await page_writer.prepare_partial_page(inode_id, kernel_offset);
-    co_await page_writer.prepare_partial_page(inode_id, kernel_offset + length);
-    page_writer.begin_buffered_write(inode_id, kernel_offset, length);
-  } else if (page_writer.has_mappable_handle(inode_id)) {
-    co_await buffered_io.prepare_direct_write(inode_id, kernel_offset, length);
-  }
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(inode_id));
   options.caller_id = request.get_caller_id();
   options.clear_privileges =
       clears_privileges ||
-      (handle.is_buffered && request.must_clear_privileges(node));
+      (handle.is_buffered && request.must_clear_privileges());
+  if (!handle.is_buffered) {
+    change = co_await file_system.pages.begin_change(inode_id, kernel_offset,
+                                                     length);
+  }
+  if (options.is_append) {
+    CO_RETURN_IF_ERROR(co_await file_system.pages.prepare_append(
+        inode_id, kernel_offset, length));
+  }
   const auto written = co_await file_system.client.write(
       handle.file, kernel_offset, std::move(data), std::move(options));
-  page_writer.record_change(inode_id);
-  if (written.has_error() && handle.is_buffered) {
-    co_await drop_refused_data(file_system, inode_id, kernel_offset,
-                               page_data.get_span());
-  }
+  if (!written.has_error() && written.get_value() < kernel_offset)
+    file_system.pages.record_stale_append(inode_id, kernel_offset + length);
+  if (handle.is_buffered && !written.has_error())
+    page_writer.end_buffered_write(inode_id, {});
+  change.reset();
   if (written.has_error(ErrorCode::kInterrupted)) {
     co_return co_await prepare_write_retry(request, handle);
   }
   if (written.has_error()) co_return written.get_error();
   inodes.extend_size(node, kernel_offset + length);
-  if (handle.is_buffered) {
-    buffered_io.record_buffered_write(inode_id, kernel_offset + length,
-                                      thread_id);
-    co_await page_writer.get_known_sizes().complete_buffered_write(
-        inode_id, kernel_offset + length);
-    CO_ASSIGN_OR_RETURN(
-        const uint64_t confirmed_length,
-        co_await drop_replaced_pages(file_system, inode_id, kernel_offset,
-                                     page_data.get_span(), thread_id));
-    // With the new base, the old bytes of a replaced page would be stores.
-    page_writer.complete_buffered_write(
-        inode_id, kernel_offset, page_data.get_span().first(confirmed_length));
-  } else {
-    co_await buffered_io.complete_direct_write(inode_id, kernel_offset, length,
-                                               thread_id);
-  }
-  // The write budget does not count this reference during the waits below.
-  page_data = {};
 
   // O_SYNC includes O_DSYNC.
   if ((info.flags & O_DSYNC) != 0) {
     CO_RETURN_IF_ERROR(co_await file_system.client.flush_write(handle.file));
   } else {
     co_await file_system.sync_barrier.cover_write();
-  }
-  if (!handle.is_buffered && page_writer.has_mappable_handle(inode_id)) {
-    co_await page_writer.get_known_sizes().complete_direct_write(
-        inode_id, kernel_offset + length);
   }
   co_return {};
 }
@@ -198,17 +181,11 @@ Task<Result<void>> write_data(Request request, Buffer data,
   if ((info.flags & O_DIRECT) != 0) truncations.add_inode(inode_id);
   const Result<void> written = co_await apply_write(
       request, std::move(data), kernel_offset, info, clears_privileges);
-  truncations.record_change(inode_id, request.get_context().pid);
-  if (written.has_error()) {
-    truncations.record_failure(inode_id, request.get_context().pid,
-                               {info.fh, info.lock_owner});
-    // The kernel has already copied the bytes into its pages, and can have
-    // locked one until the reply.
-    if (get_handle(info).is_buffered) {
-      request.get_file_system().pages.request_drop(inode_id);
-    }
-    co_return written;
+  if (get_handle(info).is_buffered) {
+    request.get_file_system().page_writer.end_buffered_write(inode_id, written);
   }
+  truncations.consume_check(inode_id, request.get_context().pid);
+  CO_RETURN_IF_ERROR(written);
   process_metrics.file_written_bytes.add_amount(length);
   co_await request.reply(fuse_reply_write, length);
   co_return {};
@@ -241,38 +218,28 @@ Task<Result<void>> allocate_range(Request request, fuse_ino_t node, int mode,
   FileHandle* file = get_handle(info).file;
   const InodeId inode_id = get_handle(info).inode_id;
   const pid_t thread_id = request.get_context().pid;
-  file_system.truncations.record_change(inode_id, thread_id);
+  file_system.truncations.consume_check(inode_id, thread_id);
   CO_RETURN_IF_ERROR(
       co_await file_system.page_writer.wait_for_deferred_pages(inode_id));
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
     CO_RETURN_IF_ERROR(co_await client.check_space(file, offset, length));
   }
   CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(request, node, file));
-  const bool clears_privileges = request.must_clear_privileges(node);
-  const absl::Cleanup extension_ender = [&] {
-    file_system.page_writer.get_known_sizes().end_extension(inode_id);
-  };
+  const bool clears_privileges = request.must_clear_privileges();
+  CO_ASSIGN_OR_RETURN(
+      const PageScope resize,
+      co_await file_system.pages.begin_attribute_change(inode_id));
+  const PageScope change = co_await file_system.pages.begin_change(
+      inode_id, offset, (mode & kZeroingModes) != 0 ? length : 0);
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
-    CO_RETURN_IF_ERROR(
-        co_await file_system.page_writer.get_known_sizes().prepare_extension(
-            inode_id, offset + length, thread_id));
     CO_RETURN_IF_ERROR(
         co_await client.extend_file(file, offset + length, clears_privileges));
     file_system.kernel_inodes.extend_size(node, offset + length);
-    file_system.buffered_io.record_buffered_write(inode_id, offset + length,
-                                                  thread_id);
-    co_await file_system.page_writer.get_known_sizes().complete_direct_write(
-        inode_id, offset + length);
   }
   if ((mode & kZeroingModes) != 0) {
     const Result<void> punched =
         co_await client.punch_hole(file, offset, length, clears_privileges);
-    file_system.page_writer.record_change(inode_id);
     if (punched.has_error()) co_return punched;
-    // The kernel would zero a part of a page, whose base then is wrong.
-    if (file_system.page_writer.has_mappable_handle(inode_id)) {
-      co_await file_system.pages.invalidate_pages(inode_id, offset, length);
-    }
   }
   co_await request.reply(fuse_reply_err, 0);
   co_return {};
@@ -293,20 +260,6 @@ Task<Result<void>> update_source_size(Request request, fuse_ino_t node,
       co_await file_system.client.get_attributes(get_inode_id(node)));
   co_return co_await request.update_kernel_inode(
       node, attributes, KernelInodes::Usage::kDescriptor);
-}
-
-// After EOPNOTSUPP, the kernel copies from its pages of the source. This cannot
-// be a revalidation, whose refresh fails if the source is also a target.
-Task<Result<void>> drop_stale_source_pages(FileSystem& file_system,
-                                           InodeId inode_id) {
-  if (!file_system.pages.can_have_pages(inode_id)) co_return {};
-  CO_ASSIGN_OR_RETURN(
-      const uint64_t data_version,
-      co_await file_system.client.get_remote_data_version(inode_id));
-  if (data_version > file_system.pages.get_data_version(inode_id)) {
-    co_await file_system.pages.invalidate_pages(inode_id);
-  }
-  co_return {};
 }
 
 // After a copy, the kernel drops the target's first and last page whole, with
@@ -340,36 +293,32 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
   };
   CO_RETURN_IF_ERROR(co_await update_source_size(request, source_node,
                                                  source_offset + length));
-  CO_RETURN_IF_ERROR(co_await drop_stale_source_pages(
-      file_system, get_handle(source).inode_id));
   const InodeId target_id = get_handle(target).inode_id;
   PageWriter& page_writer = file_system.page_writer;
-  file_system.truncations.record_change(target_id, request.get_context().pid);
+  file_system.truncations.consume_check(target_id, request.get_context().pid);
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(
       get_handle(source).inode_id));
   // Before EOPNOTSUPP, after which the kernel can copy without a READ.
   CO_RETURN_IF_ERROR(Client::check_readable(get_handle(source).file));
   CO_RETURN_IF_ERROR(page_writer.check_lost_stores(get_handle(source).inode_id,
                                                    get_handle(source).file));
-  CO_RETURN_IF_ERROR(co_await check_copy_target(file_system, target_id,
-                                                target_offset, length));
   CO_RETURN_IF_ERROR(co_await page_writer.wait_for_deferred_pages(target_id));
   CO_RETURN_IF_ERROR(co_await clear_foreign_set_group_id(
       request, target_node, get_handle(target).file));
+  CO_ASSIGN_OR_RETURN(
+      const PageScope resize,
+      co_await file_system.pages.begin_attribute_change(target_id));
+  CO_RETURN_IF_ERROR(co_await check_copy_target(file_system, target_id,
+                                                target_offset, length));
+  const PageScope change =
+      co_await file_system.pages.begin_change(target_id, target_offset, length);
   Result<uint64_t> copied = co_await file_system.client.copy_range(
       get_handle(source).file, source_offset, get_handle(target).file,
-      target_offset, length, request.must_clear_privileges(target_node));
-  page_writer.record_change(target_id);
+      target_offset, length, request.must_clear_privileges());
   CO_ASSIGN_OR_RETURN(const uint64_t copied_length, std::move(copied));
   if (copied_length > 0) {
     file_system.kernel_inodes.extend_size(target_node,
                                           target_offset + copied_length);
-  }
-  co_await file_system.buffered_io.complete_direct_write(
-      target_id, target_offset, copied_length, request.get_context().pid);
-  if (copied_length > 0) {
-    co_await page_writer.get_known_sizes().complete_direct_write(
-        target_id, target_offset + copied_length);
   }
   co_await request.reply(fuse_reply_write, copied_length);
   co_return {};
@@ -387,9 +336,8 @@ Task<Result<void>> seek_file(Request request, fuse_ino_t /*inode*/,
   CO_ASSIGN_OR_RETURN(const uint64_t found_offset,
                       co_await request.get_client().seek_file(
                           get_handle(info).file, offset, whence == SEEK_HOLE));
-  CO_RETURN_IF_ERROR(co_await request.get_file_system()
-                         .page_writer.get_known_sizes()
-                         .revalidate_size(get_handle(info).inode_id));
+  CO_RETURN_IF_ERROR(co_await request.get_file_system().pages.revalidate_size(
+      get_handle(info).inode_id, request.get_context().pid));
   co_await request.reply(fuse_reply_lseek, found_offset);
   co_return {};
 }

@@ -51,12 +51,7 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
   CO_RETURN_IF_ERROR(check_name(name));
   FileSystem& file_system = request.get_file_system();
   if (name == kCapabilityName) {
-    CO_ASSIGN_OR_RETURN(const size_t token,
-                        co_await prepare_truncation(request, inode, capacity));
-    if (token != 0) {
-      co_await request.reply(fuse_reply_xattr, token);
-      co_return {};
-    }
+    CO_RETURN_IF_ERROR(co_await prepare_truncation(request, inode));
   }
   Result<std::string> result = co_await read_extended_attribute(
       file_system.client, get_inode_id(inode), name);
@@ -133,30 +128,8 @@ Task<Result<void>> update_attribute(Request request, fuse_ino_t inode,
 
 Task<Result<void>> remove_attribute(Request request, fuse_ino_t inode,
                                     std::string name) {
-  FileSystem& file_system = request.get_file_system();
-  const InodeId inode_id = get_inode_id(inode);
-  bool can_follow_token = false;
-  if (name == kCapabilityName && request.get_context().pid == 0) {
-    const Result<std::string> value =
-        co_await read_extended_attribute(file_system.client, inode_id, name);
-    can_follow_token = value.has_error(ErrorCode::kNoAttribute);
-    if (value.has_error() && !can_follow_token) co_return value.get_error();
-  }
-  if (can_follow_token &&
-      file_system.truncation_proofs.record_removal(inode_id)) {
-    const Result<void> prepared =
-        co_await prepare_locked_truncation(request, inode);
-    if (prepared.has_error()) {
-      file_system.truncation_proofs.consume_proof(inode_id);
-      co_return prepared;
-    }
-    co_await request.reply(fuse_reply_err, 0);
-    co_await revoke_unused_proof(file_system, inode);
-    co_return {};
-  }
-  file_system.truncation_proofs.consume_proof(inode_id);
-  co_return co_await update_attribute(request, inode, std::move(name),
-                                      std::nullopt, /*flags=*/0);
+  return update_attribute(request, inode, std::move(name), std::nullopt,
+                          /*flags=*/0);
 }
 
 // `value` is not null-terminated, so dispatch() cannot copy it.

@@ -69,15 +69,6 @@ Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
   co_return std::move(result);
 }
 
-Task<bool> pass_inode_lock(Request request, InodeId inode_id) {
-  FileSystem& file_system = request.get_file_system();
-  const bool has_lease =
-      co_await file_system.writeback.get_leases().has_write_lease(
-          inode_id, request.get_context().pid);
-  if (has_lease) co_return false;
-  co_return co_await file_system.buffered_io.pass_inode_lock(inode_id);
-}
-
 Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
                                proto::FileLock lock, bool is_blocking) {
   FileSystem& file_system = request.get_file_system();
@@ -99,10 +90,8 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
     file_system.mapping_owner.record_lock(handle.inode_id, lock);
   }
   if (result.has_error() || is_unlock) co_return std::move(result);
-  co_await file_system.pages.complete_truncations(
-      handle.inode_id, pass_inode_lock(request, handle.inode_id));
-  file_system.pages.record_opener(handle.inode_id, request.get_context().pid);
-  co_return co_await file_system.pages.revalidate_pages(handle.inode_id);
+  co_return co_await file_system.pages.revalidate_size(
+      handle.inode_id, request.get_context().pid);
 }
 
 // Locks also order the accesses through shared mappings.

@@ -75,8 +75,8 @@ Task<Result<fuse_entry_param>> make_lookup_entry(
     file_system.kernel_inodes.add_lookup(entry.ino, attributes);
     co_return entry;
   }
-  co_await file_system.buffered_io.prepare_attributes(
-      attributes, request.get_context().pid);
+  co_await file_system.pages.prepare_reply(attributes,
+                                           request.get_context().pid);
   if (S_ISDIR(attributes.mode())) {
     CO_ASSIGN_OR_RETURN(is_cacheable,
                         co_await choose_directory_node(

@@ -39,32 +39,38 @@ Result<void> check_open_file_limit(Request request) {
 Task<Result<OpenedFile>> open_inode(Request request, InodeId inode_id,
                                     int flags) {
   OpenMode mode = get_open_mode(flags);
-  mode.clear_privileges =
-      mode.truncate && (request.get_context().pid == 0 ||
-                        request.must_clear_privileges(to_integer(inode_id)));
+  mode.clear_privileges = mode.truncate && request.must_clear_privileges();
   return request.get_client().open_file(inode_id, mode);
 }
 
 // Reads and writes bypass the page cache, unless a shared mapping would then
-// fail. An open drops the inode's pages, unless they can be dirty.
+// fail. The page lease keeps cached pages valid.
 // `noflush` is not an option: FLUSH is the only notice that close(2) must
 // release record locks.
-Task<fuse_file_info> add_cache_flags(Request request, const OpenedFile& opened,
-                                     fuse_file_info info) {
+Task<Result<fuse_file_info>> add_cache_flags(Request request,
+                                             const OpenedFile& opened,
+                                             fuse_file_info info) {
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id{opened.attributes.inode_id()};
   info.keep_cache = true;
   // The other opens can wait for those of the daemon.
   if (!is_own_thread(request.get_context().pid)) {
-    const bool keeps_pages =
-        co_await file_system.page_writer.prepare_open(inode_id);
-    // Each page that is loaded during the drop needs a base.
+    co_await file_system.pages.drop_expired_pages(inode_id);
+    co_await file_system.page_writer.prepare_open(inode_id);
     if ((info.flags & O_ACCMODE) == O_RDWR) {
       file_system.page_writer.add_handle(inode_id, opened.handle);
+      file_system.page_writer.record_opener(inode_id, opened.handle,
+                                            request.get_context().pid);
+      const Result<void> released =
+          co_await file_system.pages.prepare_stores(inode_id);
+      if (released.has_error()) {
+        co_await file_system.page_writer.remove_handle(inode_id, opened.handle);
+        std::ignore = co_await file_system.client.close_file(opened.handle);
+        co_return released.get_error();
+      }
     }
-    co_await file_system.pages.prepare_open(opened.attributes, !keeps_pages);
   }
-  info.direct_io = !file_system.buffered_io.is_buffered(info.flags);
+  info.direct_io = !file_system.is_buffered(info.flags);
   if (info.direct_io && get_open_mode(info.flags).is_writable) {
     file_system.truncations.add_inode(inode_id);
   }
@@ -92,7 +98,7 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
     file_system.pages.invalidate_attributes(inode);
   }
   if (S_ISREG(opened.attributes.mode())) {
-    info = co_await add_cache_flags(request, opened, info);
+    CO_ASSIGN_OR_RETURN(info, co_await add_cache_flags(request, opened, info));
   }
   file_system.origins.add_origin(inode);
   co_return co_await request.reply_open(opened, info, /*is_create=*/false);
@@ -169,7 +175,7 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
   }
-  info = co_await add_cache_flags(request, *opened, info);
+  CO_ASSIGN_OR_RETURN(info, co_await add_cache_flags(request, *opened, info));
   co_return co_await request.reply_open(*opened, info,
                                         /*is_create=*/true);
 }
@@ -190,7 +196,7 @@ Task<Result<void>> create_unnamed_file(Request request, fuse_ino_t parent,
                       co_await check.apply_mutation(create, apply_create));
   request.get_file_system()
       .unnamed_files[InodeId{opened.attributes.inode_id()}] = opened.handle;
-  info = co_await add_cache_flags(request, opened, info);
+  CO_ASSIGN_OR_RETURN(info, co_await add_cache_flags(request, opened, info));
   co_return co_await request.reply_open(opened, info,
                                         /*is_create=*/true);
 }
@@ -202,7 +208,7 @@ Task<Result<void>> flush_file(Request request, fuse_ino_t /*inode*/,
   Client& client = request.get_client();
   OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
-  // ReadPreloader and HeldPages close a duplicate of a program's descriptor.
+  // The daemon can close a duplicate of a program's descriptor.
   const pid_t thread_id = request.get_context().pid;
   if (thread_id != handle.opener_id && is_own_thread(thread_id)) {
     co_await request.reply(fuse_reply_err, 0);

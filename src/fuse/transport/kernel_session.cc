@@ -21,8 +21,9 @@
 namespace arenafs::fuse {
 namespace {
 
-// Readahead, page writeback and RELEASE requests in flight.
-constexpr unsigned kMaxBackgroundRequestCount = 128;
+// Readahead, page writeback and RELEASE requests in flight. With a lower limit,
+// the requests of one file would wait for the commits of another.
+constexpr unsigned kMaxBackgroundRequestCount = UINT16_MAX;
 
 // Omitted on purpose:
 //   ATOMIC_O_TRUNC:  the kernel makes some of its checks after the OPEN.
@@ -34,7 +35,7 @@ constexpr unsigned kMaxBackgroundRequestCount = 128;
 constexpr unsigned kCapabilities =
     FUSE_CAP_ASYNC_READ | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK |
     FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
-    FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS;
+    FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_EXPLICIT_INVAL_DATA;
 
 void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
@@ -44,13 +45,11 @@ void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   enable_init_flag(FUSE_SETXATTR_EXT);
   enable_init_flag(kSyncfsFlag);
   auto& file_system = *static_cast<FileSystem*>(user_data);
-  if (!negotiate_direct_io(*connection) && file_system.needs_shared_mmap) {
-    file_system.buffered_io.enable_buffering();
-    // Only this makes a GETATTR precede each buffered read.
-    if (file_system.buffered_io.is_buffered(O_RDONLY)) {
-      connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
-    }
-  }
+  file_system.buffers_io =
+      !negotiate_direct_io(*connection) && file_system.needs_shared_mmap;
+  // Only this makes a GETATTR precede each buffered read, so that a paused or
+  // fenced daemon serves none.
+  if (file_system.buffers_io) connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
   spdlog::info("FUSE protocol {}.{}, libfuse {}", connection->proto_major,
                connection->proto_minor, fuse_pkgversion());
 }
@@ -166,12 +165,12 @@ Result<KernelSession> mount_session(FileSystem& file_system,
       location,
       file_system.sync_barrier.prepare_markers(fuse_session_fd(session.get())));
   session.get_deleter().location = location;
-  file_system.writeback.set_mount(location, file_system.sync_barrier);
-  file_system.buffered_io.set_mount(location);
+  file_system.writeback.set_mount(location, session.get(),
+                                  file_system.sync_barrier);
   file_system.barrier.set_mount(location);
   file_system.origins.set_mount(location);
   file_system.kernel_inodes.set_mount(location);
-  file_system.pages.set_session(session.get());
+
   file_system.attribute_cache.set_session(session.get());
   file_system.device_descriptor = fuse_session_fd(session.get());
   return session;

@@ -151,6 +151,8 @@ bool RequestReader::spool_write(fuse_session* session, ByteSpan request) {
     }
     return false;
   }
+  if (const auto inode_id = spool_.get_last_request().page_inode_id)
+    writeback_.begin_write(*inode_id);
   if (!std::exchange(is_dispatching_spool_, true)) {
     scheduler.spawn(dispatch_spooled_writes(session));
   }
@@ -163,18 +165,19 @@ Task<void> RequestReader::dispatch_spooled_writes(fuse_session* session) {
       co_await write_budget_.get_deduction_condition().wait();
       continue;
     }
-    const uint64_t request_id = spool_.get_first_request_id();
+    const WriteSpool::Summary request = spool_.get_first_request();
     Buffer buffer = allocate_receive_buffer();
     const Result<size_t> size = spool_.pop_request(buffer.get_span());
     if (is_stopping_) break;
     if (size.has_error()) {
       spdlog::error("returning EIO: {}", size.get_error().message);
-      fail_request(session, request_id);
+      fail_request(session, request.id);
     } else {
       dispatch_request(session, std::move(buffer), size.get_value());
     }
     // Lets the write start, and deduct its memory.
     co_await loop_.get_scheduler().yield();
+    if (request.page_inode_id) writeback_.end_write(*request.page_inode_id);
   }
   is_dispatching_spool_ = false;
 }

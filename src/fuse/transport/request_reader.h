@@ -10,6 +10,7 @@
 #include "fuse/sync_barrier.h"
 #include "fuse/transport/reply_writer.h"
 #include "fuse/write_spool.h"
+#include "fuse/writeback_barrier.h"
 #include "system/event_loop.h"
 
 namespace arenafs::fuse {
@@ -41,10 +42,12 @@ class BorrowedRequest {
 class RequestReader {
  public:
   RequestReader(EventLoop& loop, ReplyWriter& replies,
-                SyncBarrier& sync_barrier, MemoryBudget& write_budget)
+                SyncBarrier& sync_barrier, WritebackBarrier& writeback,
+                MemoryBudget& write_budget)
       : loop_(loop),
         replies_(replies),
         sync_barrier_(sync_barrier),
+        writeback_(writeback),
         write_budget_(write_budget) {}
 
   // Succeeds after stop(), or when the file system is unmounted.
@@ -65,6 +68,7 @@ class RequestReader {
   EventLoop& loop_;
   ReplyWriter& replies_;
   SyncBarrier& sync_barrier_;
+  WritebackBarrier& writeback_;
   MemoryBudget& write_budget_;
   std::unique_ptr<WatchedDescriptor> device_;
   WriteSpool spool_{loop_};

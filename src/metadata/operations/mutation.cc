@@ -17,6 +17,10 @@ namespace {
 MutationOutcome apply_operation(Context& context,
                                 const proto::Mutation& mutation) {
   RETURN_IF_ERROR(check_state_size(context, mutation));
+  if (context.rules_version >= 4 && mutation.has_page_conflict()) {
+    return make_error(ErrorCode::kWouldBlock,
+                      "another member holds a shared page lease");
+  }
   switch (mutation.operation_case()) {
     case proto::Mutation::kCreate:
       return apply_create(context, mutation.create());

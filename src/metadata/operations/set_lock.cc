@@ -6,7 +6,9 @@
 #include "metadata/inodes.h"
 #include "metadata/locks.h"
 #include "metadata/operations/operations.h"
+#include "metadata/write_leases.h"
 #include "protocol/limits.h"
+#include "protocol/page_lease.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -104,6 +106,8 @@ MutationOutcome apply_set_lock(Context& context,
   if (request.type() != proto::FileLock::UNLOCKED) {
     RETURN_IF_ERROR(read_inode(context, inode_id));
   }
+  if (context.rules_version >= 4 && is_page_lease_request(request))
+    RETURN_IF_ERROR(check_other_writer(context, inode_id));
   const std::vector<LockConflict> conflicts = list_lock_conflicts(
       context.state, context.sender, request, /*max_count=*/1);
   if (!conflicts.empty()) {

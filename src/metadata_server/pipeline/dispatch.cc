@@ -1,5 +1,6 @@
 #include "base/counter.h"
 #include "metadata_server/array/path_requests.h"
+#include "metadata_server/requests/lease_requests.h"
 #include "metadata_server/requests/requests.h"
 
 namespace arenafs::metadata_server {
@@ -30,6 +31,8 @@ std::optional<uint64_t> find_generation(const Request& request) {
       return request.renew().generation();
     case Request::kPoll:
       return request.poll().generation();
+    case Request::kUpdatePageLeases:
+      return request.update_page_leases().generation();
     case Request::kQuery:
       return request.query().generation();
     case Request::kMutation:
@@ -52,6 +55,8 @@ Task<Response> select_member_handler(LeaderTerm& term,
       return serve_renew(term, request.renew());
     case Request::kPoll:
       return serve_poll(term, request.poll());
+    case Request::kUpdatePageLeases:
+      return serve_page_leases(term, request.update_page_leases());
     case Request::kQuery:
       return serve_query(term, request.query());
     case Request::kMutation:

@@ -5,8 +5,8 @@
 #include "metadata/state.h"
 #include "metadata_server/array/quarantined_space.h"
 #include "metadata_server/coherence/cache_updates.h"
-#include "metadata_server/coherence/early_recall.h"
 #include "metadata_server/quota_moves.h"
+#include "metadata_server/requests/lease_requests.h"
 #include "metadata_server/requests/requests.h"
 #include "metadata_server/time_updates.h"
 #include "protocol/limits.h"
@@ -98,81 +98,6 @@ metadata::QueryOutcome run_query(LeaderTerm& term,
   record_query_outcome(term, request, outcome,
                        compute_digests(outcome.read_keys));
   return outcome;
-}
-
-// Returns the inode whose write lease another member would have to hand over.
-std::optional<InodeId> find_contended_inode(const LeaderTerm& term,
-                                            const proto::Mutation& request) {
-  InodeId inode_id{};
-  if (request.has_acquire_write_lease()) {
-    inode_id = InodeId{request.acquire_write_lease().inode_id()};
-  } else if (request.set_attributes().has_size()) {
-    inode_id = InodeId{request.set_attributes().inode_id()};
-  } else {
-    return std::nullopt;
-  }
-  const std::optional<metadata::WriteLease> lease =
-      term.state.find_write_lease(inode_id);
-  if (lease.has_value() &&
-      lease->generation == Generation{request.generation()}) {
-    return std::nullopt;
-  }
-  return inode_id;
-}
-
-// Also after `deadline`, a request waits for up to kMaxOvertakingDelay while
-// its proposal would take the lease before the head of the queue.
-Task<void> wait_for_write_lease(LeaderTerm& term, Generation generation,
-                                InodeId inode_id, TimePoint deadline) {
-  constexpr Duration kMaxOvertakingDelay = kMaxServerWait / 2;
-  const TimePoint final_deadline = deadline + kMaxOvertakingDelay;
-  while (term.is_active() && term.runtime.get_time() < final_deadline) {
-    const std::optional<metadata::WriteLease> lease =
-        term.state.find_write_lease(inode_id);
-    if (lease.has_value() ? lease->generation == generation
-                          : term.lease_queue.is_first(inode_id, generation)) {
-      break;
-    }
-    const bool is_overdue = term.runtime.get_time() >= deadline;
-    if (is_overdue && lease.has_value() &&
-        !term.proposer.has_pending_release(inode_id)) {
-      break;
-    }
-    term.advance_handover(inode_id);
-    co_await term.write_lease_changed.wait_for_key(
-        inode_id, is_overdue ? final_deadline : deadline);
-  }
-}
-
-Task<Result<AppliedCommand>> execute_mutation(
-    LeaderTerm& term, const AdmissionControl::Ticket& ticket,
-    proto::Mutation& request) {
-  const AdmissionControl::ProposalPermit permit =
-      co_await term.admission.acquire_permit(ticket);
-  CO_RETURN_IF_ERROR(check_lease(term, Generation{request.generation()}));
-  send_early_recalls(term, request);
-  proto::Command command;
-  *command.mutable_mutation() = std::move(request);
-  co_return co_await term.proposer.execute_command(std::move(command));
-}
-
-// Proposes the mutation even if the wait timed out: an earlier copy of its
-// sequence may have been applied, so only the state machine can refuse it.
-Task<Result<AppliedCommand>> execute_queued_mutation(
-    LeaderTerm& term, const AdmissionControl::Ticket& ticket,
-    proto::Mutation& request, InodeId inode_id, TimePoint deadline) {
-  const Generation generation{request.generation()};
-  term.lease_queue.add_request(inode_id, generation);
-  co_await wait_for_write_lease(term, generation, inode_id, deadline);
-  Result<AppliedCommand> applied =
-      co_await execute_mutation(term, ticket, request);
-  const bool will_retry =
-      !applied.has_error() &&
-      applied.get_value().result.has_error(ErrorCode::kWouldBlock);
-  term.lease_queue.remove_request(inode_id, generation, will_retry,
-                                  term.runtime.get_time());
-  term.write_lease_changed.notify_key(inode_id);
-  co_return applied;
 }
 
 bool excludes_all_luns(const LeaderTerm& term,
@@ -308,12 +233,9 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
                           excludes_all_luns(term, request.acquire_grant());
   co_await wait_for_earlier_writes(term, request);
   std::vector<InodeId> entering_ids = list_entering_inodes(term, request);
-  const std::optional<InodeId> inode_id = find_contended_inode(term, request);
-  Task<Result<AppliedCommand>> execution =
-      inode_id.has_value()
-          ? execute_queued_mutation(term, ticket, request, *inode_id, deadline)
-          : execute_mutation(term, ticket, request);
-  CO_ASSIGN_OR_RETURN(AppliedCommand applied, co_await execution);
+  CO_ASSIGN_OR_RETURN(
+      AppliedCommand applied,
+      co_await execute_mutation(term, ticket, request, deadline));
   if (needs_space) {
     co_await resolve_grant_refusal(term, generation, is_cut_off, applied,
                                    deadline);

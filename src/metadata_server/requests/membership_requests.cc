@@ -95,6 +95,7 @@ bool is_admissible(const LeaderTerm& term, const Principal& principal,
 
 bool use_session(LeaderTerm& term, Generation generation, uint64_t session_id) {
   if (term.sessions.activate_session(generation, session_id)) {
+    term.page_leases.mark_listed(generation);
     term.coherence.mark_synchronized(generation);
     term.reclaim.resume_member(generation, term.runtime.get_time());
   }
@@ -120,6 +121,11 @@ Response serve_start_session(LeaderTerm& term,
   RETURN_IF_ERROR(term.sessions.start_session(
       Generation{request.generation()}, request.session_id(),
       {inode_ids.data(), static_cast<size_t>(inode_ids.size())}));
+  for (const proto::PageLease& lease : request.page_leases()) {
+    term.page_leases.add_lease(InodeId{lease.inode_id()},
+                               Generation{request.generation()},
+                               lease.lease_id());
+  }
   if (request.has_unlisted_creates()) {
     term.sessions.begin_unlisted_creates(Generation{request.generation()});
   }

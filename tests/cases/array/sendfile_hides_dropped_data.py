@@ -1,6 +1,7 @@
-"""sendfile returns the old bytes through a handle whose accepted write was dropped.
+"""A read returns the old bytes through a handle whose accepted write was dropped.
 
-A mapping of another handle has loaded the page. The control has no mapping.
+A mapping of another handle has loaded the page. sendfile may use that page without a request,
+but the handle's next read, fsync and close must fail. The control has no mapping.
 """
 
 import mmap
@@ -26,9 +27,10 @@ def run_case() -> bool:
                 with mmap.mmap(reader.fileno(), FILE_SIZE, access=mmap.ACCESS_READ) as mapping:
                     assert mapping[-1:] == b"o"
             result = try_call(os.sendfile, target.fileno(), writer, FILE_SIZE - 1, 1)
-        try_call(os.close, writer)
-    print(f"{result=}")
-    return result == "ok"
+        results = [try_call(os.pread, writer, 1, FILE_SIZE - 1), try_call(os.fsync, writer),
+                   try_call(os.close, writer)]
+    print(f"{result=} {results=}")
+    return "ok" in results or (IS_CONTROL and result == "ok")
 
 
 if __name__ == "__main__":

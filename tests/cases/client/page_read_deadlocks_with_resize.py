@@ -72,7 +72,7 @@ def run_case():
         while time.monotonic() < deadline and duration < STALL_DURATION and exit_codes == [0, 0]:
             round_count += 1
             duration, exit_codes = run_round(f"{mount_a}/{round_count}", f"{mount_b}/{round_count}")
-        error_count = read_file(directory + "/log/mount-0.log").count(b"keeps an excessive size")
+        error_count = read_file(directory + "/log/mount-0.log").count(b"returning EIO")
     print(
         f"round {round_count} took {duration:.1f} s; exit codes of the load and the change:"
         f" {exit_codes}; page reads that failed with EIO: {error_count}"

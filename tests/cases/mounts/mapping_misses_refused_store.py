@@ -1,4 +1,4 @@
-"""A mapping shows the old bytes of a refused store before any call has reported the refusal."""
+"""msync succeeds although the mapping shows the old bytes of a refused store."""
 
 import ctypes
 import os
@@ -6,6 +6,8 @@ import time
 
 from case_calls import libc, map_shared, write_file
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
+
+MS_SYNC = 4
 
 
 def run_case():
@@ -25,12 +27,13 @@ def run_case():
         libc.close(os.open(path, os.O_RDONLY))
         time.sleep(0.5)
         content = ctypes.string_at(address, 3)
+        is_synced = libc.msync(address, 3, MS_SYNC) == 0
         libc.munmap(address, 3)
         libc.close(descriptor)
         if not IS_CONTROL:
             libc.close(fenced_descriptor)
-    print(f"after a store of b'new', the mapping holds {content!r}")
-    return content != b"new"
+    print(f"after a store of b'new', the mapping holds {content!r}, {is_synced=}")
+    return content != b"new" if is_synced else IS_CONTROL
 
 
 if __name__ == "__main__":

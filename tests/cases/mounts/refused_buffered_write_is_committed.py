@@ -42,8 +42,7 @@ def run_case() -> bool:
         assert try_call(os.pwrite, failed_descriptor, b"XXX", 2) != "ok"
         # A store that repeats a refused byte must still be committed.
         ctypes.memmove(address + 4, b"X", 1)
-        # The daemon cannot tell whether the write has overwritten a store in the dirty page.
-        assert libc.msync(address, PAGE_SIZE, MS_SYNC) == (0 if IS_CONTROL else -1)
+        assert libc.msync(address, PAGE_SIZE, MS_SYNC) == 0
         data = read_file(path_b)[:6]
     print(f"B reads {data!r}")
     return bool(data != (b"....X." if IS_CONTROL else b"m...X."))

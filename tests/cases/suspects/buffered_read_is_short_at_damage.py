@@ -1,46 +1,68 @@
-"""With the reads of Linux before 6.6, a read that reaches damaged data returns a short count
-instead of EIO (P4).
+"""A read that reaches damaged data returns wrong bytes, or a count that no EIO follows (P4).
+
+The kernel splits a buffered or a large read, and returns the bytes before the failed part.
 """
 
 import errno
 import os
+from collections.abc import Callable
 
-from case_calls import try_call
+from case_calls import run_aio_request
 from case_faults import restart_mount_with_prefix
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import run_and_exit, start_cluster
 from fault_cluster import KIB, MIB, FaultCluster
 
+IOCB_CMD_PREAD = 0
+FILE_SIZE = 2 * MIB
+DAMAGE_OFFSET = FILE_SIZE - 512 * KIB
+Reader = Callable[[int, int, int], bytes]
 
-def write_damaged_frame(cluster: FaultCluster, size: int) -> bytes:
-    """Writes the file on mount 1, and damages it 512 KiB before its end. Returns its data."""
-    data, offset = os.urandom(size), size - 512 * KIB
+
+def write_damaged_frame(cluster: FaultCluster) -> bytes:
+    """Writes the file on mount 1, and damages it at DAMAGE_OFFSET. Returns its data."""
+    data = os.urandom(FILE_SIZE)
     (cluster.get_mount_path(1) / "frame").write_bytes(data)
     extent = [extent for extent in cluster.run_json_command("info", "/frame")["extents"]
-              if extent["offset"] <= offset][-1]
+              if extent["offset"] <= DAMAGE_OFFSET][-1]
     with open(cluster.get_lun_paths()[extent["lun_id"]], "r+b", 0) as lun:
-        os.pwrite(lun.fileno(), bytes(100), extent["lun_offset"] + offset - extent["offset"])
+        os.pwrite(lun.fileno(), bytes(100), extent["lun_offset"] + DAMAGE_OFFSET - extent["offset"])
     return data
 
 
-def run_case():
+def read_asynchronously(descriptor: int, length: int, offset: int) -> bytes:
+    buffer = bytearray(length)
+    result = run_aio_request(IOCB_CMD_PREAD, descriptor, buffer, offset)
+    if result < 0:
+        raise OSError(-result, os.strerror(-result))
+    return bytes(buffer[:result])
+
+
+def is_damage_reported(descriptor: int, read_range: Reader, expected_data: bytes) -> bool:
+    """Requires EIO from the first or the second read, and only intact bytes before it."""
+    data = b""
+    try:
+        for _ in range(2):
+            data += read_range(descriptor, FILE_SIZE - len(data), len(data))
+    except OSError as error:
+        return error.errno == errno.EIO and expected_data[:DAMAGE_OFFSET].startswith(data)
+    return False
+
+
+def run_case() -> bool:
+    outcomes = {}
     with start_cluster(mounts=2, size="64M") as cluster:
-        restart_mount_with_prefix(
-            cluster, "env", *([] if IS_CONTROL else ["ARENAFS_BASELINE_KERNEL=1"])
-        )
-        data = write_damaged_frame(cluster, MIB)
-        outcomes = {}
-        with open(cluster.get_mount_path(0) / "frame", "rb", 0) as file:
-            descriptor = file.fileno()
-            outcomes["pread"] = try_call(os.pread, descriptor, MIB, 0)
-            # The intact part stays readable, and the following calls begin in cached pages.
-            assert os.pread(descriptor, 256 * KIB, 0) == data[:256 * KIB]
-            assert os.readv(descriptor, [bytearray(64 * KIB)] * 2) == 128 * KIB
-            buffers = [bytearray(256 * KIB)] * 2
-            outcomes["read"] = try_call(os.read, descriptor, 512 * KIB)
-            outcomes["readv"] = try_call(os.readv, descriptor, buffers)
-            outcomes["preadv"] = try_call(os.preadv, descriptor, buffers, 128 * KIB)
-        print(f"outcomes: {outcomes}")
-        return set(outcomes.values()) != {os.strerror(errno.EIO)}
+        data = write_damaged_frame(cluster)
+        for variables in ([], ["ARENAFS_BASELINE_KERNEL=1"]):
+            restart_mount_with_prefix(cluster, "env", *variables)
+            for flags in (0, os.O_DIRECT):
+                for read_range in (os.pread, read_asynchronously):
+                    descriptor = os.open(cluster.get_mount_path(0) / "frame", os.O_RDONLY | flags)
+                    outcomes[f"{variables} {flags=} {read_range.__name__}"] = (
+                        os.pread(descriptor, 256 * KIB, 0) == data[:256 * KIB]
+                        and is_damage_reported(descriptor, read_range, data))
+                    os.close(descriptor)
+    print(f"{outcomes=}")
+    return not all(outcomes.values())
 
 
 if __name__ == "__main__":

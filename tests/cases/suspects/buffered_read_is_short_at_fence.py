@@ -1,4 +1,4 @@
-"""Before Linux 6.6, a read that meets a fence returns a short count instead of EIO (P3).
+"""Before Linux 6.6, a read that meets a fence returns a count that no EIO follows (P3).
 
 Another mount keeps changing the file, so one reader's call drops the pages of another. The control
 has no fence.
@@ -25,7 +25,9 @@ def count_read_lengths(path: Path, stop_requested: threading.Event) -> Counter[i
     def read_repeatedly() -> None:
         with open(path, "r+b", 0) as file:
             while not stop_requested.is_set():
-                lengths[file.readinto(buffer)] += 1
+                length = file.readinto(buffer)
+                # After a short count, this raises the error.
+                lengths[length if length == SIZE else -file.readinto(buffer) - 1] += 1
                 file.seek(0)
 
     while not stop_requested.wait(0.01):

@@ -1,0 +1,225 @@
+#include "fuse/page_lease_holder.h"
+
+#include "base/counter.h"
+#include "client/session/membership.h"
+#include "client/session/page_leases.h"
+
+namespace arenafs::fuse {
+namespace {
+
+using State = CachedFile::LeaseState;
+
+constexpr Duration kLeasePollInterval = 100ms;
+constexpr Duration kPageFaultTimeout = 60s;
+// Covers the polling and the reply.
+constexpr Duration kCallFailureMargin = 300ms;
+// From the first load. A page fault must complete before its page is dropped.
+constexpr Duration kMinHoldTime = 5ms;
+
+}  // namespace
+
+PageLeaseHolder::PageLeaseHolder(SystemRuntime& runtime, Client& client,
+                                 CachedFiles& files, PageNotifier& notifier,
+                                 WritebackBarrier& barrier)
+    : runtime_(runtime),
+      client_(client),
+      files_(files),
+      notifier_(notifier),
+      barrier_(barrier) {
+  client.get_page_leases().set_recall_handler(
+      std::bind_front(&PageLeaseHolder::recall_lease, this));
+}
+
+void PageLeaseHolder::recall_lease(InodeId inode_id) {
+  const auto entry = files_.find(inode_id);
+  if (entry == files_.end() || entry->second->state == State::kNone) return;
+  entry->second->is_recalled = true;
+  entry->second->changed.notify_all();
+}
+
+void PageLeaseHolder::start_lapse_watch() {
+  if (std::exchange(is_lapse_watch_running_, true)) return;
+  last_live_time_ = runtime_.get_time();
+  live_period_.reset();
+  check_for_lapse();
+  runtime_.spawn(run_lapse_watch());
+}
+
+// No READ succeeds without a lease or a confirmed store epoch, so the dropped
+// pages do not return.
+void PageLeaseHolder::check_for_lapse() {
+  const Membership& membership = client_.get_membership();
+  const std::optional<LivePeriod> previous_period =
+      std::exchange(live_period_, std::nullopt);
+  if (membership.is_live()) {
+    live_period_.emplace(membership.get_generation(),
+                         membership.get_epoch_lapse_time(),
+                         membership.get_live_start_time());
+  }
+  if (!previous_period || previous_period == live_period_) return;
+  for (const auto& [inode_id, file] : files_) {
+    file->has_expired_pages = file->loaded_end > 0;
+    if (file->has_expired_pages) COUNT_EVENT("fuse.pages_expired");
+    recall_lease(inode_id);
+    // The recall waits for the loads.
+    if (file->load_count > 0) runtime_.spawn(notifier_.drop_pages(file));
+  }
+}
+
+Task<void> PageLeaseHolder::run_lapse_watch() {
+  const Membership& membership = client_.get_membership();
+  while (!files_.empty() && !is_stopping_) {
+    check_for_lapse();
+    TimePoint deadline = runtime_.get_time() + kLeasePollInterval;
+    if (live_period_) {
+      last_live_time_ = runtime_.get_time();
+      lease_duration_ = std::max(
+          lease_duration_, membership.get_lease_expiry() - last_live_time_);
+      deadline = std::min(deadline, membership.get_lease_expiry());
+    }
+    co_await runtime_.sleep_until(deadline);
+  }
+  is_lapse_watch_running_ = false;
+}
+
+Task<void> PageLeaseHolder::wait_for_membership(bool is_page_fault) {
+  COUNT_EVENT("fuse.page_request_delayed");
+  const Duration timeout =
+      is_page_fault ? kPageFaultTimeout : lease_duration_ - kCallFailureMargin;
+  while (!client_.get_membership().is_live() && !is_stopping_ &&
+         runtime_.get_time() < last_live_time_ + timeout) {
+    co_await runtime_.sleep_for(kLeasePollInterval);
+  }
+}
+
+Task<bool> PageLeaseHolder::wait_for_epoch(
+    absl::FunctionRef<bool()> is_abandoned) {
+  COUNT_EVENT("fuse.page_request_delayed");
+  const Membership& membership = client_.get_membership();
+  do {
+    if (is_stopping_ || is_abandoned()) co_return false;
+    co_await runtime_.sleep_for(kLeasePollInterval);
+  } while (membership.is_live() && membership.has_epoch_lapsed());
+  co_return true;
+}
+
+Task<Result<void>> PageLeaseHolder::poll_page_lease(FilePointer file,
+                                                    TimePoint deadline) {
+  CO_RETURN_IF_ERROR(client_.get_membership().begin_operation());
+  // A closed file without a lease has left `files_`, and can have a successor.
+  if ((is_stopping_ || !file->is_open) && file->state == State::kNone) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "inode_id={} is closed, or the mount is stopping",
+                         file->id);
+  }
+  if (file->state == State::kNone) {
+    file->state = State::kAcquiring;
+    file->is_exclusive = hooks_.has_mappable_handle(file->id);
+    file->is_recalled = false;
+    runtime_.spawn(run_lease(file));
+  }
+  if (runtime_.get_time() >= deadline) {
+    co_return make_error(ErrorCode::kTimeout, "no page lease of inode_id={}",
+                         file->id);
+  }
+  const uint64_t failure_count = file->failure_count;
+  ++file->waiter_count;
+  co_await file->changed.wait(runtime_.get_time() + kLeasePollInterval);
+  --file->waiter_count;
+  if (file->failure_count != failure_count) co_return file->last_failure;
+  co_return {};
+}
+
+Task<void> PageLeaseHolder::run_lease(FilePointer file) {
+  file->generation = client_.get_generation();
+  Result<void> acquired;
+  while (true) {
+    acquired = co_await client_.get_page_leases().acquire_lease(
+        file->id, file->is_exclusive);
+    if (!acquired.has_error(ErrorCode::kWouldBlock)) break;
+    if (file->waiter_count == 0 || is_stopping_)
+      co_return co_await release_lease(file);
+    co_await runtime_.sleep_for(kBlockedThreadInterval);
+  }
+  if (acquired.has_error()) {
+    ++file->failure_count;
+    file->last_failure = acquired.get_error();
+    // The outcome is unknown.
+    co_return co_await release_lease(file);
+  }
+  COUNT_EVENT("fuse.page_lease_acquired");
+  for (bool is_applied = false; !is_applied;) {
+    co_await serve_and_drop_pages(file);
+    is_applied = co_await wait_for_applied_setattr(file);
+  }
+  if (file->is_exclusive && file->is_open) {
+    co_await barrier_.wait_for_page_copies(file->id);
+    co_await hooks_.wait_for_page_writes(file->id);
+  }
+  co_await release_lease(file);
+}
+
+Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
+  const TimePoint grant_time = runtime_.get_time();
+  file->state = State::kHeld;
+  file->first_load_time.reset();
+  file->changed.notify_all();
+  while (file->is_open && !file->is_recalled) co_await file->changed.wait();
+  co_await runtime_.sleep_until(grant_time + kBlockedThreadInterval);
+  while (!file->first_load_time &&
+         file->load_count + file->size_update_count > 0) {
+    co_await file->changed.wait();
+  }
+  co_await runtime_.sleep_until(file->first_load_time.value_or(grant_time) +
+                                kMinHoldTime);
+  while ((file->size_update_count > 0 ||
+          (file->is_exclusive && file->attribute_change_count > 0)) &&
+         client_.get_membership().is_live() &&
+         file->generation == client_.get_generation()) {
+    co_await file->changed.wait(runtime_.get_time() + kLeasePollInterval);
+  }
+  file->state = State::kDropping;
+  while (file->load_count > 0) co_await file->changed.wait();
+  co_await notifier_.drop_pages(file);
+  co_await hooks_.wait_for_page_writes(file->id);
+  // The holder of the inode's lock can keep copies of dirty pages queued.
+  if (file->is_exclusive && file->loaded_end > 0 && barrier_.has_page_copies())
+    ++file->setattr_count;
+  if (std::exchange(file->zero_offset, UINT64_MAX) != UINT64_MAX)
+    co_await notifier_.wait_for_readers(*file);
+  file->loaded_ranges = {};
+  file->loaded_end = 0;
+  file->has_expired_pages = false;
+  file->state = State::kDrained;
+}
+
+Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file) {
+  // Under a shared lease, a change can wait for the member that has recalled.
+  if (!file->is_exclusive || !file->is_open) co_return true;
+  while (file->attribute_change_count > 0) co_await file->changed.wait();
+  const uint64_t count = file->setattr_count;
+  if (file->applied_setattr_count == count) co_return true;
+  runtime_.spawn(notifier_.pass_inode_lock(file));
+  const TimePoint deadline = runtime_.get_time() + kMinHoldTime;
+  while (file->applied_setattr_count < count) {
+    if (file->waiter_count > 0 && runtime_.get_time() >= deadline)
+      co_return false;
+    co_await file->changed.wait(runtime_.get_time() + kMinHoldTime);
+    co_await runtime_.yield();
+  }
+  co_return true;
+}
+
+Task<void> PageLeaseHolder::release_lease(FilePointer file) {
+  file->state = State::kReleasing;
+  file->changed.notify_all();
+  if (!file->is_exclusive || file->generation == client_.get_generation()) {
+    co_await client_.get_page_leases().release_lease(file->id,
+                                                     file->is_exclusive);
+  }
+  file->state = State::kNone;
+  file->changed.notify_all();
+  if (!file->is_open) files_.erase(file->id);
+}
+
+}  // namespace arenafs::fuse

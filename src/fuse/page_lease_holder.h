@@ -1,0 +1,77 @@
+#pragma once
+
+#include <functional>
+#include <tuple>
+
+#include "client/client.h"
+#include "fuse/page_notifier.h"
+
+namespace arenafs::fuse {
+
+// Acquires the page lease of each file, and drops the file's pages before it
+// releases that lease or once the membership lease has lapsed.
+class PageLeaseHolder {
+ public:
+  struct Hooks {
+    std::function<bool(InodeId)> has_mappable_handle;
+    // Completes once the client has every page that the kernel has sent.
+    std::function<Task<void>(InodeId)> wait_for_page_writes;
+  };
+
+  PageLeaseHolder(SystemRuntime& runtime, Client& client, CachedFiles& files,
+                  PageNotifier& notifier, WritebackBarrier& barrier);
+
+  void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
+  bool needs_exclusive_lease(InodeId inode_id) const {
+    return hooks_.has_mappable_handle(inode_id);
+  }
+  // No later acquisition starts.
+  void stop() { is_stopping_ = true; }
+  bool is_stopping() const { return is_stopping_; }
+
+  // Starts the acquisition if necessary, and waits briefly for a change of
+  // `file`. Fails from `deadline` on.
+  Task<Result<void>> poll_page_lease(FilePointer file, TimePoint deadline);
+  void recall_lease(InodeId inode_id);
+
+  // Call it before each load.
+  void start_lapse_watch();
+  // Recalls all leases if the membership lease has lapsed since the last call.
+  void check_for_lapse();
+  // Delays a request for pages while the membership lease has lapsed, because
+  // its failure raises SIGBUS or loses stores. The wait ends one lease period
+  // after the lapse, or much later if `is_page_fault` excludes a system call.
+  Task<void> wait_for_membership(bool is_page_fault);
+  // Delays a request for pages while the store epoch has lapsed under a live
+  // lease. Returns false once `is_abandoned` returns true, or the mount stops.
+  Task<bool> wait_for_epoch(absl::FunctionRef<bool()> is_abandoned);
+
+ private:
+  using LivePeriod = std::tuple<Generation, TimePoint, TimePoint>;
+
+  Task<void> run_lease(FilePointer file);
+  // Serves READs until a recall, and then drops the pages.
+  Task<void> serve_and_drop_pages(FilePointer file);
+  // Returns false if the holder of the inode's lock can be waiting for a READ.
+  Task<bool> wait_for_applied_setattr(FilePointer file);
+  Task<void> release_lease(FilePointer file);
+  Task<void> run_lapse_watch();
+
+  SystemRuntime& runtime_;
+  Client& client_;
+  CachedFiles& files_;
+  PageNotifier& notifier_;
+  WritebackBarrier& barrier_;
+  Hooks hooks_;
+  // Empty while there is no lease. A pause of the daemon can hide a whole lapse
+  // from check_for_lapse(), but changes the period's start time.
+  std::optional<LivePeriod> live_period_;
+  // When run_lapse_watch() last saw a live lease.
+  TimePoint last_live_time_;
+  // The longest remainder of the lease that it has seen.
+  Duration lease_duration_{};
+  bool is_lapse_watch_running_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace arenafs::fuse
