@@ -81,6 +81,24 @@ groups:
           summary: The block server {{ $labels.name }} of {{ $labels.volume }} is down, or has a closed or failed LUN.
           runbook: docs/runbook.md#a-dead-block-server
 
+      - alert: ArenafsBlockServerSlow
+        expr: max by (volume, name) (arenafs_block_lun_avoiding_mounts) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: '{{ $value }} mounts avoid the slow block server {{ $labels.name }} of {{ $labels.volume }}.'
+          runbook: docs/runbook.md#a-slow-or-saturated-block-server
+
+      - alert: ArenafsBlockServerSaturated
+        expr: max by (volume, name) (avg_over_time(arenafs_block_lun_is_saturated[1m])) > 0.5
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Requests wait for the disks of the block server {{ $labels.name }} of {{ $labels.volume }}.
+          runbook: docs/runbook.md#a-slow-or-saturated-block-server
+
       - record: volume:arenafs_free_space:ratio
         expr: >
           min by (volume) (last_over_time(arenafs_free_bytes[2m]) / last_over_time(arenafs_capacity_bytes[2m]))

@@ -115,3 +115,16 @@ tests:
       - eval_time: 3h5m
         expr: *firing
         exp_samples: [{labels: '{alertname="ArenafsBackupOverdue"}', value: 1}]
+
+  - name: a lasting load fires, and a burst does not
+    interval: 1m
+    input_series:
+      - {series: 'arenafs_block_lun_is_saturated{volume="v", name="a", lun="0"}', values: 1x2 0x6 1x20}
+      - {series: 'arenafs_block_lun_avoiding_mounts{volume="v", name="a", lun="0"}', values: 3 0x8 3x20}
+    promql_expr_test:
+      - {eval_time: 6m, expr: *firing}
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="ArenafsBlockServerSlow"}', value: 1}
+          - {labels: '{alertname="ArenafsBlockServerSaturated"}', value: 1}

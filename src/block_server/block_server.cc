@@ -24,8 +24,9 @@ using block::Lun;
 using BlockReply = Reply<proto::BlockResponse>;
 
 // The LUNs divide this number of concurrent reads and writes equally.
-constexpr uint64_t kMaxDiskCallCount = 32;
+constexpr uint64_t kMaxDiskCallCount = 128;
 constexpr uint64_t kMinDiskCallCountPerLun = 2;
+constexpr uint64_t kMaxDiskCallCountPerLun = 32;
 // An election can need this server, so it does not wait long for a leader.
 constexpr Duration kMaxStoreWaitAtStart = 300ms;
 constexpr Duration kStandbyRetryInterval = 2s;
@@ -126,9 +127,7 @@ class BlockServer::Implementation {
       if (lun.get_follower().is_preferred_path()) {
         *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
       }
-      proto::BlockServerStatus::LunHealth& health = *status.add_lun_healths();
-      health.set_lun_id(to_integer(lun_id));
-      health.set_problem(lun.get_health_error());
+      *status.add_lun_healths() = lun.describe_health();
     }
     for (const MetadataServerConfig& replica : leader_.list_replicas()) {
       (*status.mutable_replica_addresses())[replica.name] = replica.address;
@@ -168,7 +167,8 @@ class BlockServer::Implementation {
         runtime_,           config_,     server_config_, leader_,
         watermark_written_, disk_calls_, served_uuids_};
     const uint64_t max_call_count =
-        std::max(kMaxDiskCallCount / lun_count, kMinDiskCallCountPerLun);
+        std::clamp(kMaxDiskCallCount / lun_count, kMinDiskCallCountPerLun,
+                   kMaxDiskCallCountPerLun);
     std::map<LunId, Lun> opened_luns;
     Lun& lun =
         opened_luns.try_emplace(config.id, context, config, max_call_count)
@@ -300,7 +300,7 @@ class BlockServer::Implementation {
     } else if (request.has_probe_lun_id()) {
       CO_ASSIGN_OR_RETURN(Lun* const lun,
                           find_lun(LunId{request.probe_lun_id()}));
-      reply.message = lun->describe_backlog();
+      reply.message = lun->serve_probe(principal.name, request);
     } else if (request.has_scrub()) {
       CO_ASSIGN_OR_RETURN(Lun* const lun,
                           find_lun(LunId{request.scrub().lun_id()}));

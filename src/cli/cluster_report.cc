@@ -36,6 +36,15 @@ Json describe_replica(const MetadataServerConfig& server,
   return json;
 }
 
+std::string get_load_name(const proto::BlockServerStatus& status) {
+  bool is_saturated = false;
+  for (const auto& lun : status.lun_healths()) {
+    if (lun.avoiding_mount_count() > 0) return "slow";
+    is_saturated |= lun.is_saturated();
+  }
+  return is_saturated ? "saturated" : "normal";
+}
+
 Json describe_block_server(const BlockServerConfig& server,
                            const Result<proto::BlockServerStatus>& result) {
   Json json = {{"name", server.name}, {"address", server.address}};
@@ -68,6 +77,7 @@ Json describe_block_server(const BlockServerConfig& server,
       closed_lun_ids.empty()
           ? ""
           : fmt::format("closed LUNs: {}", fmt::join(closed_lun_ids, ", "));
+  json["load"] = get_load_name(status);
   json["lun_problems"] = describe_lun_problems(status);
   json["metrics_address"] = describe_address(status.metrics_address());
   json["open_lun_ids"] = open_lun_ids;

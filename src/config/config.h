@@ -77,6 +77,8 @@ struct MountConfig {
   // Before Linux 6.6, false makes reads faster and shared mappings fail. See
   // journal/buffered-reads.md.
   bool shared_mmap = true;
+  // Block servers serve this mount before the others, as playback requires.
+  bool has_priority = false;
 };
 
 // Where each role serves /metrics and /health. Port 0 selects a free port.

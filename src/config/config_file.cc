@@ -194,8 +194,9 @@ void read_kernel_cache_mode(TableReader& reader, KernelCacheMode& mode) {
 }
 
 void read_mount_options(TableReader& root, MountConfig& mount) {
-  TableReader reader =
-      root.read_table("mount", {"memory_limit", "kernel_cache", "shared_mmap"});
+  TableReader reader = root.read_table(
+      "mount", {"memory_limit", "kernel_cache", "shared_mmap", "priority"});
+  reader.read_boolean("priority", mount.has_priority);
   reader.read_boolean("shared_mmap", mount.shared_mmap);
   read_kernel_cache_mode(reader, mount.kernel_cache);
   reader.read_size("memory_limit", mount.memory_limit);

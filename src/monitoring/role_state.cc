@@ -158,6 +158,15 @@ RoleState describe_role(const BlockServer& server) {
                             "1 if the LUN is open and its disk takes writes.",
                             lun.problem().empty(),
                             {{"lun", std::to_string(lun.lun_id())}});
+    state.metrics.add_gauge("arenafs_block_lun_is_saturated",
+                            "1 if requests have waited for the LUN's disk for "
+                            "most of the last 4 s.",
+                            lun.is_saturated(),
+                            {{"lun", std::to_string(lun.lun_id())}});
+    state.metrics.add_gauge(
+        "arenafs_block_lun_avoiding_mounts",
+        "Mounts that write elsewhere because the LUN is slow.",
+        lun.avoiding_mount_count(), {{"lun", std::to_string(lun.lun_id())}});
   }
   state.metrics.add_counter(
       "arenafs_block_rejected_writes_total",

@@ -80,6 +80,10 @@ class CallerConnection {
 
   bool is_closed() const { return writer_.is_stopped(); }
 
+  TimePoint get_receive_time() const {
+    return reader_ ? reader_->get_receive_time() : TimePoint::min();
+  }
+
   void close(ErrorCode code, std::string_view reason) {
     writer_.stop();
     if (stream_) stream_->close();
@@ -201,6 +205,11 @@ class Channel::Implementation {
                                   has_payload, deadline, std::move(extension));
   }
 
+  TimePoint get_receive_time() const {
+    const auto connection = connection_.lock();
+    return connection ? connection->get_receive_time() : TimePoint::min();
+  }
+
   void disconnect() {
     if (const auto connection = connection_.lock()) {
       connection->close(ErrorCode::kUnavailable, "closed by the caller");
@@ -221,6 +230,10 @@ Channel::Channel(Runtime& runtime, Credentials credentials, std::string address)
           runtime, std::move(credentials), std::move(address))) {}
 
 Channel::~Channel() = default;
+
+TimePoint Channel::get_receive_time() const {
+  return implementation_->get_receive_time();
+}
 
 void Channel::disconnect() { implementation_->disconnect(); }
 

@@ -45,6 +45,8 @@ class Channel {
     co_return std::move(reply);
   }
 
+  // Returns when the open connection last received bytes.
+  TimePoint get_receive_time() const;
   // Fails every call in progress at once. The next call reconnects.
   void disconnect();
 

@@ -53,6 +53,7 @@ Task<Result<Buffer>> FrameReader::receive_bulk_payload(size_t payload_size) {
     CO_ASSIGN_OR_RETURN(const size_t size,
                         co_await stream_.read_some(unfilled));
     received_byte_count_ += size;
+    receive_time_ = scheduler_.get_time();
     unfilled = unfilled.subspan(size);
   }
   const size_t surplus_size = kBlockSize - unfilled.size();
@@ -76,6 +77,7 @@ Task<Result<void>> FrameReader::receive_exactly(MutableByteSpan destination) {
     const MutableByteSpan target = is_direct ? destination : buffer_;
     CO_ASSIGN_OR_RETURN(const size_t size, co_await stream_.read_some(target));
     received_byte_count_ += size;
+    receive_time_ = scheduler_.get_time();
     if (is_direct) {
       destination = destination.subspan(size);
     } else {

@@ -23,6 +23,7 @@ class FrameReader {
   Task<Result<ReceivedFrame>> read_frame(FrameLimits limits = {});
 
   uint64_t get_received_byte_count() const { return received_byte_count_; }
+  TimePoint get_receive_time() const { return receive_time_; }
   // The bytes that were received after the last frame.
   ByteSpan get_buffered_bytes() const { return buffered_bytes_; }
 
@@ -41,6 +42,7 @@ class FrameReader {
   // The unconsumed part of `buffer_`.
   ByteSpan buffered_bytes_;
   uint64_t received_byte_count_ = 0;
+  TimePoint receive_time_ = TimePoint::min();
   uint64_t frames_since_yield_ = 0;
   uint64_t bytes_since_yield_ = 0;
 };

@@ -23,7 +23,8 @@ struct SimulatedDisk::Call {
 
 Task<Result<void>> SimulatedDisk::run_call(SimulatedProcess& process,
                                            Operation operation,
-                                           int latency_factor) {
+                                           int latency_factor,
+                                           uint64_t transfer_size) {
   Condition completed(process);
   const auto call = std::make_shared<Call>(
       Call{process, std::move(operation), completed, random_.get_bool()});
@@ -33,6 +34,9 @@ Task<Result<void>> SimulatedDisk::run_call(SimulatedProcess& process,
   if (random_.get_bool(options_.delay_probability)) {
     COUNT_EVENT("simulation.disk_delay");
     latency += random_.get_between(0s, options_.max_delay);
+  }
+  if (transfer_size > 0) {
+    latency += bandwidth_.add_transfer(events_.get_time(), transfer_size);
   }
   schedule_call(call, latency);
   co_await completed.wait();

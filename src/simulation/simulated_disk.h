@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/storage.h"
+#include "simulation/bandwidth_limit.h"
 #include "simulation/event_queue.h"
 #include "simulation/simulated_file.h"
 
@@ -50,6 +51,8 @@ class SimulatedDisk {
 
   // Changes take effect at once.
   DiskOptions& get_options() { return options_; }
+  // Applies to reads, direct writes, and the syncs of other writes.
+  BandwidthLimit& get_bandwidth() { return bandwidth_; }
   DiskObserver& get_observer() { return observer_; }
 
   // No call takes effect or completes between these two.
@@ -103,7 +106,8 @@ class SimulatedDisk {
   // Runs `operation` after the disk's latency, even if `process` has crashed or
   // is paused by then. An empty `operation` only waits.
   Task<Result<void>> run_call(SimulatedProcess& process, Operation operation,
-                              int latency_factor = 1);
+                              int latency_factor = 1,
+                              uint64_t transfer_size = 0);
   void complete_call(const std::shared_ptr<Call>& call);
   void schedule_call(const std::shared_ptr<Call>& call, Duration delay);
   void cancel_calls();
@@ -123,6 +127,7 @@ class SimulatedDisk {
   Random random_;
   EventQueue& events_;
   DiskObserver observer_;
+  BandwidthLimit bandwidth_;
   Image current_names_;
   Image durable_names_;
   std::vector<NameChange> unsynced_name_changes_;

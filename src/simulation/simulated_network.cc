@@ -25,6 +25,7 @@ struct SimulatedNetwork::Segment {
   // Empty for the end of the stream.
   Buffer data;
   Duration arrival_time{0};
+  bool is_transmitted = false;
 };
 
 // One end of a connection.
@@ -281,9 +282,36 @@ void SimulatedNetwork::send_segment(const SocketPointer& receiver,
   if (!receiver->is_delivery_pending) deliver_segments(receiver);
 }
 
+void SimulatedNetwork::limit_bandwidth(const std::string& machine_name,
+                                       uint64_t bytes_per_second) {
+  links_[machine_name].ingress.set_rate(bytes_per_second);
+  links_[machine_name].egress.set_rate(bytes_per_second);
+}
+
+void SimulatedNetwork::transmit_packet(Socket& receiver) {
+  constexpr uint64_t kPacketSize = 64 * kKiB;
+  BandwidthLimit& ingress = links_[receiver.machine_name].ingress;
+  BandwidthLimit& egress = links_[receiver.peer_machine_name].egress;
+  Segment& segment = receiver.in_flight.front();
+  if (segment.is_transmitted || (!ingress.is_limited() && !egress.is_limited()))
+    return;
+  const uint64_t size = std::min(segment.data.size(), kPacketSize);
+  if (size == 0) return;
+  const Duration now = events_.get_time();
+  Segment packet{segment.data.get_slice(0, size),
+                 std::max(segment.arrival_time,
+                          now + std::max(ingress.add_transfer(now, size),
+                                         egress.add_transfer(now, size))),
+                 /*is_transmitted=*/true};
+  segment.data = segment.data.get_slice(size, segment.data.size() - size);
+  if (segment.data.empty()) receiver.in_flight.pop_front();
+  receiver.in_flight.push_front(std::move(packet));
+}
+
 void SimulatedNetwork::deliver_segments(const SocketPointer& receiver) {
   receiver->is_delivery_pending = true;
   while (!receiver->in_flight.empty()) {
+    if (!links_.empty()) transmit_packet(*receiver);
     const Duration arrival_time = receiver->in_flight.front().arrival_time;
     if (arrival_time > events_.get_time()) {
       events_.schedule_at(arrival_time,

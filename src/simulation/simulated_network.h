@@ -7,6 +7,7 @@
 #include <string>
 
 #include "runtime/network.h"
+#include "simulation/bandwidth_limit.h"
 #include "simulation/event_queue.h"
 #include "simulation/random.h"
 
@@ -38,6 +39,10 @@ class SimulatedNetwork {
   // Changes take effect at once.
   NetworkOptions& get_options() { return options_; }
 
+  // Limits each direction of the machine's link. Its connections take turns.
+  void limit_bandwidth(const std::string& machine_name,
+                       uint64_t bytes_per_second);
+
   // Holds every segment from machine `source` to machine `target`. They arrive
   // after the link is unblocked, even if their sender has crashed.
   void block_link(const std::string& source, const std::string& target);
@@ -62,6 +67,10 @@ class SimulatedNetwork {
  private:
   struct Socket;
   struct Segment;
+  struct Link {
+    BandwidthLimit ingress;
+    BandwidthLimit egress;
+  };
   class SocketStream;
   class SocketListener;
   class Endpoint;
@@ -74,6 +83,8 @@ class SimulatedNetwork {
   void send_data(const SocketPointer& receiver, Buffer data);
   void send_segment(const SocketPointer& receiver, Segment segment);
   void deliver_segments(const SocketPointer& receiver);
+  // Queues the first packet of the next segment of `receiver` on the links.
+  void transmit_packet(Socket& receiver);
   void deliver_held_segments();
   void close_socket(const SocketPointer& socket);
   std::vector<SocketPointer> get_sockets(const std::string& machine_name);
@@ -82,6 +93,7 @@ class SimulatedNetwork {
   Random random_;
   EventQueue& events_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, Link> links_;
   std::set<std::string> isolated_machines_;
   std::map<std::string, SocketListener*> listeners_;
   std::list<std::weak_ptr<Socket>> sockets_;

@@ -24,7 +24,8 @@ class SimulatedDisk::OpenFile final : public File {
   Task<Result<void>> read(uint64_t offset,
                           MutableByteSpan destination) override {
     check_alignment(offset, destination);
-    CO_RETURN_IF_ERROR(co_await disk_.run_call(process_, nullptr));
+    CO_RETURN_IF_ERROR(co_await disk_.run_call(
+        process_, nullptr, /*latency_factor=*/1, destination.size()));
     if (disk_.random_.get_bool(disk_.options_.read_error_probability)) {
       COUNT_EVENT("simulation.read_error");
       co_return state_->make_io_error("injected read error");
@@ -44,7 +45,11 @@ class SimulatedDisk::OpenFile final : public File {
       *change_index = state->file->get_change_count();
       return state->write(offset, data);
     };
-    CO_RETURN_IF_ERROR(co_await disk_.run_call(process_, std::move(write)));
+    const bool is_buffered = !options_.direct && !options_.synchronous;
+    CO_RETURN_IF_ERROR(co_await disk_.run_call(
+        process_, std::move(write), /*latency_factor=*/1,
+        is_buffered ? 0 : source.size()));
+    if (is_buffered) dirty_size_ += source.size();
     if (!options_.synchronous) co_return Result<void>();
     Operation sync = [state = state_, change_index] {
       state->file->sync_change(*change_index);
@@ -59,7 +64,7 @@ class SimulatedDisk::OpenFile final : public File {
         [state = state_, change_count = state_->file->get_change_count()] {
           return state->sync(change_count);
         },
-        kSyncLatencyFactor);
+        kSyncLatencyFactor, std::exchange(dirty_size_, 0));
   }
 
   void forget_sync_error() override { state_->has_sync_failed = false; }
@@ -163,6 +168,7 @@ class SimulatedDisk::OpenFile final : public File {
   SimulatedDisk& disk_;
   SimulatedProcess& process_;
   OpenOptions options_;
+  uint64_t dirty_size_ = 0;
   std::shared_ptr<State> state_;
 };
 

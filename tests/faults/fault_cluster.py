@@ -97,6 +97,22 @@ class FaultCluster(Cluster):
         self.preload_library("libdisk_stall.so", names,
                              ARENAFS_STALL_DIRECTORY=str(self._stall_directory))
 
+    def enable_disk_limits(self):
+        """Restarts the block servers with the library that limit_disk() requires."""
+        self.preload_library("libslow_disk.so", self.get_names("block-"),
+                             ARENAFS_DISK_MODE="direct",
+                             ARENAFS_DISK_RATE_DIRECTORY=str(self.directory))
+
+    def limit_disk(self, name, bytes_per_second):
+        """Zero removes the limit."""
+        (self.directory / "rate").write_text(str(bytes_per_second))
+        (self.directory / "rate").rename(self.directory / str(self.get_pid(name)))
+
+    def start_rewriter(self, path):
+        """Starts a program that writes 24 MiB to `path` until a call fails."""
+        return self.start_child("python3", "-c", "import pathlib, sys\nwhile True: "
+                                "pathlib.Path(sys.argv[1]).write_bytes(bytes(24 << 20))", path)
+
     def preload_library(self, file_name, names, **environment):
         """Restarts the servers `names` with a library of the build directory."""
         library_path = BUILD_DIRECTORY / file_name

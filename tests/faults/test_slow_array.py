@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from fault_cluster import MIB
 from file_agent import FileAgent, generate_data
-from harness import TIMEOUT_SECONDS
+from harness import ARENAFS, TIMEOUT_SECONDS, wait_until
 from tcp_proxy import FORWARD, HOLD
 
 DISK_BYTES_PER_SECOND = 8 * MIB
@@ -35,6 +35,36 @@ def test_calls_outlast_operation_timeout_while_uploads_advance(start_cluster):
     assert appender.wait_for_outcome().value == 1
     appender.run_call("close", other_descriptor)
     assert other_path.stat().st_size == 24 * MIB + 1
+
+
+def test_status_shows_saturated_and_slow_servers(start_cluster):
+    cluster = start_cluster(mounts=1, size="2G")
+    cluster.enable_disk_limits()
+    for name in ["block-0", "block-1"]:
+        cluster.limit_disk(name, 2 * MIB)
+    assert cluster.get_server("block-0")["load"] == "normal"
+    writers = [cluster.start_rewriter(cluster.get_mount_path(0) / str(index)) for index in range(4)]
+    wait_until(lambda: " saturated" in cluster.run_command("status").stdout,
+               "a server was saturated")
+    cluster.limit_disk("block-0", MIB // 2)
+    cluster.limit_disk("block-1", 16 * MIB)
+    wait_until(lambda: cluster.get_server("block-0")["load"] == "slow", "block-0 was slow")
+    assert re.search(r"block-0 .* slow", cluster.run_command("status").stdout)
+    assert [writer.poll() for writer in writers] == [None] * 4
+    for name in ["block-0", "block-1"]:
+        cluster.limit_disk(name, 0)
+
+
+def test_mount_with_priority_reads_every_lun_while_idle(start_cluster):
+    cluster = start_cluster(mounts=1)
+    path = cluster.directory / "review"
+    path.mkdir()
+    cluster.run_command("keygen", "--mount", "review")
+    cluster.start_child(ARENAFS, "mount", "--config", cluster.config_path, "--name", "review",
+                        "-o", "priority", path)
+    wait_until(path.is_mount, "the mount had started")
+    wait_until(lambda: cluster.get_counter("block.priority_read") >= len(cluster.get_lun_paths()),
+               "the mount had announced its priority")
 
 
 def test_touch_outlasts_a_delayed_commit(start_cluster):

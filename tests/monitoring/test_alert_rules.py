@@ -15,6 +15,7 @@ from monitored_cluster import fetch_json, find_program
 
 RULES_PATH = REPOSITORY / "packaging/alerts/arenafs.rules.yml"
 RULES = RULES_PATH.read_text()
+LOAD_ALERTS = ["ArenafsBlockServerSlow", "ArenafsBlockServerSaturated"]
 
 
 class Prometheus:
@@ -113,4 +114,17 @@ def test_each_fault_activates_its_alert(start_cluster):
         cluster.kill(leader, "mount-1")
     alerts = prometheus.get_alerts()
     assert start_times.items() <= alerts.items()
-    assert {"ArenafsBackupOverdue", *alerts} == set(re.findall(r"alert: (\w+)", RULES))
+    assert {"ArenafsBackupOverdue", *LOAD_ALERTS, *alerts} == set(
+        re.findall(r"alert: (\w+)", RULES))
+
+
+def test_slow_disk_activates_the_load_alerts(start_cluster):
+    cluster = start_cluster(mounts=1, size="2G")
+    cluster.enable_disk_limits()
+    with Prometheus(cluster).expect_alerts(*LOAD_ALERTS):
+        cluster.limit_disk("block-0", MIB // 2)
+        cluster.limit_disk("block-1", 8 * MIB)
+        for index in range(4):
+            cluster.start_rewriter(cluster.get_mount_path(0) / str(index))
+    for name in ["block-0", "block-1"]:
+        cluster.limit_disk(name, 0)

@@ -63,6 +63,7 @@ Cluster::Cluster(ClusterOptions options)
           const metadata::CommandOutcome& outcome,
           const metadata::StateMachine& state) {
         if (callback) callback(log_index, command, outcome, state);
+        if (!options_.has_checkers) return;
         if (on_activity_ &&
             log_index >
                 checkers_.log.get_reference_state().get_applied_index()) {
@@ -127,7 +128,7 @@ void Cluster::format_volume() {
       SimulatedProcess& process = simulation_.start_process(server.name);
       run_format(process, format_lun(process, config_, lun, /*force=*/false));
     }
-    observe_luns(server);
+    if (options_.has_checkers) observe_luns(server);
   }
 }
 

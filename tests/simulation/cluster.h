@@ -25,6 +25,8 @@ struct ClusterOptions {
   bool direct_io = false;
   // With a method, every block server reaches every LUN.
   FenceMethod fence = FenceMethod::kNone;
+  // The checkers require that only a RecordedClient writes.
+  bool has_checkers = true;
   TimerConfig timers;
   MountConfig mount;
   MetadataServerOptions metadata_server;

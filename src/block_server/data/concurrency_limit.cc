@@ -1,8 +1,10 @@
 #include "block_server/data/concurrency_limit.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/counter.h"
+#include "protocol/priority.h"
 
 namespace arenafs::block {
 namespace {
@@ -11,24 +13,102 @@ namespace {
 // so does each faster call that began after the last change.
 constexpr Duration kMaxCallLatency = 400ms;
 constexpr Duration kRaiseInterval = 1s;
+constexpr Duration kPriorityPeriod = 3 * kPriorityAnnouncementInterval;
 
 }  // namespace
 
 Task<ConcurrencyLimit::Permit> ConcurrencyLimit::acquire(DiskRequest request) {
   raise_limit();
-  if (permit_count_ < get_limit()) {
-    ++permit_count_;
-  } else {
-    const auto granted = std::make_shared<Condition>(scheduler_);
-    waiters_.push(request, granted);
-    co_await granted->wait();
+  if (can_start(request.traffic_class)) {
+    co_return Permit(this, {start_call(request.traffic_class, request.size)});
   }
-  co_return Permit(this);
+  const auto waiter = std::make_shared<Waiter>(scheduler_, request);
+  waiters_.push(request, waiter);
+  co_await waiter->granted.wait();
+  co_return Permit(this, {waiter->call});
+}
+
+bool ConcurrencyLimit::is_in_backlog(TrafficClass traffic_class) const {
+  return traffic_class == TrafficClass::kWrite
+             ? !cache_room_
+             : traffic_class != TrafficClass::kPriorityRead;
+}
+
+bool ConcurrencyLimit::can_start(TrafficClass traffic_class) const {
+  const uint64_t limit = get_limit();
+  if (calls_.size() >= limit) return false;
+  // Stalled writes leave a quarter of the permits to reads.
+  if (traffic_class == TrafficClass::kWrite &&
+      (write_count_ >= limit - limit / 4 ||
+       write_size_ >= cache_room_.value_or(UINT64_MAX))) {
+    return false;
+  }
+  return !is_in_backlog(traffic_class) ||
+         backlog_size_ < backlog_limit_.get_size();
+}
+
+QueueTarget ConcurrencyLimit::get_queue_target() const {
+  const TimePoint now = scheduler_.get_time();
+  if (now < minimal_queue_expiry_) return QueueTarget::kMinimal;
+  return now < short_queue_expiry_ ? QueueTarget::kShort
+                                   : QueueTarget::kThroughput;
+}
+
+void ConcurrencyLimit::set_cache_room(uint64_t size) {
+  cache_room_ = size;
+  grant_permits();
+}
+
+ConcurrencyLimit::CallPosition ConcurrencyLimit::start_call(
+    TrafficClass traffic_class, uint64_t size) {
+  Call call{traffic_class, size, scheduler_.get_time()};
+  if (traffic_class == TrafficClass::kWrite) {
+    ++write_count_;
+    write_size_ += size;
+  }
+  if (is_in_backlog(traffic_class) && size > 0)
+    call.backlog_size = backlog_size_ += size;
+  return calls_.insert(calls_.end(), call);
+}
+
+void ConcurrencyLimit::end_call(CallPosition position) {
+  const Call call = *position;
+  calls_.erase(position);
+  const TimePoint now = scheduler_.get_time();
+  if (call.traffic_class == TrafficClass::kWrite) {
+    --write_count_;
+    write_size_ -= call.size;
+  } else if (call.traffic_class == TrafficClass::kPriorityRead) {
+    COUNT_EVENT("block.priority_read");
+    short_queue_expiry_ = now + kPriorityPeriod;
+    if (call.size > kBlockSize &&
+        now - call.start_time > BacklogLimit::kShortDelay) {
+      minimal_queue_expiry_ = short_queue_expiry_;
+    }
+  }
+  if (call.backlog_size > 0) {
+    backlog_size_ -= call.size;
+    backlog_limit_.record_transfer(call.backlog_size, now - call.start_time,
+                                   get_queue_target());
+  }
+  grant_permits();
+}
+
+void ConcurrencyLimit::discount_overtaken_calls(TimePoint start_time) {
+  for (Call& call : calls_) {
+    if (call.start_time >= start_time - kMaxCallLatency) break;
+    if (std::exchange(call.backlog_size, 0) > 0) backlog_size_ -= call.size;
+  }
 }
 
 void ConcurrencyLimit::grant_permits() {
-  while (permit_count_ < get_limit() && !waiters_.is_empty()) {
-    if (waiters_.pop()->notify_one()) ++permit_count_;
+  while (!waiters_.is_empty()) {
+    const auto waiter =
+        waiters_.pop(std::bind_front(&ConcurrencyLimit::can_start, this));
+    if (!waiter) break;
+    if ((*waiter)->granted.notify_one()) {
+      (*waiter)->call = start_call((*waiter)->traffic_class, (*waiter)->size);
+    }
   }
 }
 
@@ -49,6 +129,7 @@ void ConcurrencyLimit::record_call(TimePoint start_time) {
 }
 
 void ConcurrencyLimit::record_probe(Duration latency, bool is_idle) {
+  discount_overtaken_calls(scheduler_.get_time() - latency);
   // One slow idle probe can be a stall, so raising the base latency takes two.
   if (is_idle) base_latency_ = std::exchange(idle_latency_, latency);
   base_latency_ = std::min(base_latency_, latency);

@@ -9,6 +9,7 @@
 namespace arenafs::block {
 namespace {
 
+constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kMinBacklogAge = 250ms;
 // A repaired LUN may get no write that would end the report.
 constexpr Duration kWriteProblemDuration = 30s;
@@ -22,7 +23,9 @@ Disk::Disk(Runtime& runtime, CallTracker& calls, LunConfig config,
       config_(std::move(config)),
       permits_(runtime, max_call_count),
       sync_completed_(runtime),
-      settlement_mutex_(runtime, 1) {}
+      settlement_mutex_(runtime, 1) {
+  limit_dirty_size();
+}
 
 Task<Result<void>> Disk::open() {
   const OpenOptions options{
@@ -86,6 +89,42 @@ Task<void> Disk::follow_writeback() {
   is_following_writeback_ = false;
 }
 
+Task<void> Disk::run_probes() {
+  const Buffer block = Buffer::allocate(kBlockSize);
+  while (true) {
+    co_await runtime_.sleep_for(kProbeInterval);
+    limit_dirty_size();
+    const TimePoint start_time = runtime_.get_time();
+    File& file = direct_file_ ? *direct_file_ : *file_;
+    const Result<void> result = co_await file.read(0, block.get_span());
+    if (result.has_error()) continue;
+    permits_.record_probe(runtime_.get_time() - start_time,
+                          calls_.is_idle_since(start_time));
+  }
+}
+
+void Disk::limit_dirty_size() {
+  if (config_.direct_io) return;
+  // After a failed sync, writes must get their error.
+  const uint64_t limit = sync_error_ ? UINT64_MAX : dirty_limit_.get_size();
+  permits_.set_cache_room(limit - std::min(limit, dirty_size_));
+  if (dirty_size_ >= limit && !std::exchange(is_syncing_dirty_ranges_, true)) {
+    runtime_.spawn(sync_dirty_ranges());
+  }
+}
+
+Task<void> Disk::sync_dirty_ranges() {
+  while (!sync_error_ && dirty_size_ >= dirty_limit_.get_size()) {
+    if (running_sync_) {
+      co_await sync_completed_.wait();
+    } else {
+      COUNT_EVENT("block.dirty_limit_reached");
+      co_await sync_file();
+    }
+  }
+  is_syncing_dirty_ranges_ = false;
+}
+
 bool Disk::is_queue_stalled() const {
   return runtime_.get_time() - queue_progress_time_ > kMaxServerWait &&
          get_idle_duration() > kMaxServerWait;
@@ -96,7 +135,8 @@ Task<Result<Disk::Permit>> Disk::acquire_permit(TrafficClass traffic_class,
                                                 std::string_view member_name) {
   if (queued_count_ == 0)
     queue_start_time_ = queue_progress_time_ = runtime_.get_time();
-  if (queued_count_ > 0 && is_queue_stalled()) {
+  if (queued_count_ > 0 && !permits_.can_start(traffic_class) &&
+      is_queue_stalled()) {
     COUNT_EVENT("block.stalled_disk_refused");
     co_return make_error(
         ErrorCode::kUnavailable,
@@ -170,6 +210,8 @@ Task<Result<void>> Disk::write_range(uint64_t offset, ByteSpan source) {
   // A failed write can have changed part of its range.
   ++completed_write_count_;
   dirty_ranges_.insert(offset, source.size());
+  dirty_size_ += source.size();
+  limit_dirty_size();
   if (result.has_error()) COUNT_EVENT("block.write_failed");
   co_return result;
 }
@@ -228,6 +270,9 @@ Task<void> Disk::sync_file() {
   const uint64_t covered_count = completed_write_count_;
   running_sync_.emplace(calls_, config_.id);
   syncing_ranges_ = std::exchange(dirty_ranges_, {});
+  const uint64_t covered_size = std::exchange(dirty_size_, 0);
+  const TimePoint start_time = runtime_.get_time();
+  limit_dirty_size();
   COUNT_EVENT("block.sync");
   const Result<void> result = co_await file_->sync();
   running_sync_.reset();
@@ -235,6 +280,9 @@ Task<void> Disk::sync_file() {
   sync_completed_.notify_all();
   if (!result.has_error()) {
     durable_write_count_ = covered_count;
+    dirty_limit_.record_transfer(covered_size, runtime_.get_time() - start_time,
+                                 permits_.get_queue_target());
+    limit_dirty_size();
     co_return;
   }
   COUNT_EVENT("block.sync_failed");
@@ -243,6 +291,7 @@ Task<void> Disk::sync_file() {
       "LUN {} is read-only until its block server restarts: sync failed: {}",
       config_.id, result.get_error().message);
   spdlog::error("{}", sync_error_->message);
+  limit_dirty_size();
 }
 
 }  // namespace arenafs::block

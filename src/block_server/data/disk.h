@@ -40,11 +40,8 @@ class Disk {
   // of joining a queue whose calls have not advanced for kMaxServerWait.
   Task<Result<Permit>> acquire_permit(TrafficClass traffic_class, uint64_t size,
                                       std::string_view member_name = {});
-  // As ConcurrencyLimit::record_probe().
-  void record_probe(Duration latency) {
-    permits_.record_probe(latency,
-                          calls_.is_idle_since(runtime_.get_time() - latency));
-  }
+  // Measures the queue of the device with small reads that need no permit.
+  Task<void> run_probes();
 
   // Both fail with kIoError beyond the end of the file, which never grows.
   // `destination` must be aligned to kBlockSize.
@@ -87,6 +84,10 @@ class Disk {
   bool is_queue_stalled() const;
   Task<void> sync_file();
   Task<void> follow_writeback();
+  // Holds writes in the queue for permits while the page cache has as much as
+  // the device takes in a short time, and starts the sync that ends this.
+  void limit_dirty_size();
+  Task<void> sync_dirty_ranges();
 
   Runtime& runtime_;
   CallTracker& calls_;
@@ -112,6 +113,9 @@ class Disk {
   std::optional<CallTracker::Call> running_sync_;
   // Written since the last sync started.
   RangeSet dirty_ranges_;
+  uint64_t dirty_size_ = 0;
+  BacklogLimit dirty_limit_{runtime_, 2 * kMiB};
+  bool is_syncing_dirty_ranges_ = false;
   // What the running sync covers and follow_writeback() has not yet awaited.
   RangeSet syncing_ranges_;
   bool is_following_writeback_ = false;

@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/units.h"
 
 namespace arenafs::block {
 
-enum class TrafficClass { kRead, kWrite, kScrub };
+enum class TrafficClass { kPriorityRead, kShortRead, kRead, kWrite, kScrub };
+inline constexpr std::array<uint64_t, 5> kTrafficWeights = {128, 8, 4, 2, 1};
 
 struct DiskRequest {
   TrafficClass traffic_class = TrafficClass::kScrub;
@@ -17,7 +19,7 @@ struct DiskRequest {
   std::string_view member_name;
 };
 
-// Serves the classes 4:2:1 by bytes, and the members of a class equally. See
+// Serves the classes by weighted bytes, and the members of a class equally. See
 // journal/fair-disk-queue.md.
 template <typename Value>
 class FairQueue {
@@ -31,16 +33,26 @@ class FairQueue {
     const uint64_t cost = std::max(request.size, kMinCost);
     uint64_t& tag = queue.member_tags[std::string(request.member_name)];
     tag = std::max(tag, queue.served_tag) + cost;
-    queue.entries.emplace(tag, std::pair(cost << index, std::move(value)));
+    queue.entries.emplace(
+        tag, std::pair(cost * kTrafficWeights[0] / kTrafficWeights[index],
+                       std::move(value)));
     ++size_;
   }
 
-  // Requires !is_empty().
-  Value pop() {
-    ClassQueue& queue =
-        *std::ranges::min_element(queues_, {}, [](const ClassQueue& other) {
-          return std::pair(other.entries.empty(), other.start_tag);
-        });
+  // Removes the next value of the classes for which `is_eligible` is true.
+  std::optional<Value> pop(auto is_eligible) {
+    ClassQueue* next = nullptr;
+    for (size_t index = 0; index < queues_.size(); ++index) {
+      ClassQueue& queue = queues_[index];
+      if (queue.entries.empty() ||
+          !is_eligible(static_cast<TrafficClass>(index)))
+        continue;
+      // A class earns no credit while it is ineligible.
+      queue.start_tag = std::max(queue.start_tag, served_tag_);
+      if (next == nullptr || queue.start_tag < next->start_tag) next = &queue;
+    }
+    if (next == nullptr) return std::nullopt;
+    ClassQueue& queue = *next;
     auto entry = queue.entries.extract(queue.entries.begin());
     queue.served_tag = entry.key();
     served_tag_ = queue.start_tag;
@@ -63,7 +75,7 @@ class FairQueue {
     uint64_t start_tag = 0;
   };
 
-  std::array<ClassQueue, 3> queues_;
+  std::array<ClassQueue, kTrafficWeights.size()> queues_;
   uint64_t served_tag_ = 0;
   size_t size_ = 0;
 };

@@ -11,6 +11,15 @@
 namespace arenafs::block {
 namespace {
 
+TrafficClass classify_read(const proto::ReadBlocks& request,
+                           uint64_t total_length) {
+  // An unaligned read of 64 KiB, with the checksum table.
+  constexpr uint64_t kMaxShortReadSize = 144 * kKiB;
+  if (request.has_priority()) return TrafficClass::kPriorityRead;
+  return total_length <= kMaxShortReadSize ? TrafficClass::kShortRead
+                                           : TrafficClass::kRead;
+}
+
 Task<Result<Reply<proto::BlockResponse>>> read_medium(
     Disk& disk, const proto::ReadBlocks& request, uint64_t total_length) {
   Reply<proto::BlockResponse> reply;
@@ -55,18 +64,9 @@ void Lun::spawn_tasks() {
   context_.runtime.spawn(reserved_area_.run_verifier());
   context_.runtime.spawn(reserved_area_.run_foreign_reader());
   context_.runtime.spawn(reserved_area_.get_ownership().run_monitor());
-  context_.runtime.spawn(run_latency_reporter());
+  context_.runtime.spawn(disk_.run_probes());
+  context_.runtime.spawn(run_saturation_meter());
   follower_.spawn_tasks();
-}
-
-Task<void> Lun::run_latency_reporter() {
-  Ownership& ownership = reserved_area_.get_ownership();
-  while (true) {
-    co_await ownership.wait_for_read();
-    if (const auto latency = ownership.take_read_latency()) {
-      disk_.record_probe(*latency);
-    }
-  }
 }
 
 std::string Lun::get_health_error() const {
@@ -76,7 +76,28 @@ std::string Lun::get_health_error() const {
   return problem.empty() ? follower_.get_health_error() : problem;
 }
 
-proto::BlockResponse Lun::describe_backlog() {
+proto::BlockServerStatus::LunHealth Lun::describe_health() const {
+  proto::BlockServerStatus::LunHealth health;
+  health.set_lun_id(to_integer(config_.id));
+  health.set_problem(get_health_error());
+  health.set_is_saturated(saturation_.is_saturated());
+  health.set_avoiding_mount_count(saturation_.count_avoiding_mounts());
+  return health;
+}
+
+Task<void> Lun::run_saturation_meter() {
+  while (true) {
+    co_await context_.runtime.sleep_for(SaturationMeter::kSampleInterval);
+    saturation_.record_sample(disk_.has_backlog());
+  }
+}
+
+proto::BlockResponse Lun::serve_probe(std::string_view member_name,
+                                      const proto::BlockRequest& request) {
+  if (request.avoidance_period_ms() > 0) {
+    saturation_.record_avoidance(member_name,
+                                 1ms * request.avoidance_period_ms());
+  }
   disk_.watch_running_sync();
   proto::BlockResponse response;
   // To a writer, a LUN that learns no new grant is as stalled as its disk.
@@ -165,9 +186,10 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
   if (request.bypasses_cache()) {
     co_return co_await read_medium(disk_, request, total_length);
   }
-  CO_ASSIGN_OR_RETURN(const auto permit,
-                      co_await disk_.acquire_permit(TrafficClass::kRead,
-                                                    total_length, member_name));
+  CO_ASSIGN_OR_RETURN(
+      const auto permit,
+      co_await disk_.acquire_permit(classify_read(request, total_length),
+                                    total_length, member_name));
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();
   Reply<proto::BlockResponse> reply;

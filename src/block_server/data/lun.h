@@ -2,6 +2,7 @@
 
 #include "block_server/data/disk.h"
 #include "block_server/data/load_meter.h"
+#include "block_server/data/saturation_meter.h"
 #include "block_server/ownership/store_follower.h"
 #include "block_server/records/reserved_area.h"
 #include "net/rpc.h"
@@ -34,8 +35,10 @@ class Lun {
   bool is_open() const { return follower_.is_open(); }
   // Returns why the LUN is closed or takes no writes, or an empty string.
   std::string get_health_error() const;
-  // Returns the response to `probe_lun_id`.
-  proto::BlockResponse describe_backlog();
+  proto::BlockServerStatus::LunHealth describe_health() const;
+  // Serves a request with `probe_lun_id`.
+  proto::BlockResponse serve_probe(std::string_view member_name,
+                                   const proto::BlockRequest& request);
   ReservedArea& get_reserved_area() { return reserved_area_; }
   const ReservedArea& get_reserved_area() const { return reserved_area_; }
   StoreFollower& get_follower() { return follower_; }
@@ -54,9 +57,7 @@ class Lun {
       const Principal& principal, const proto::LunScrubRequest& request);
 
  private:
-  // The reads of the owner record bypass the queue for permits, as the writes
-  // of the watermark do, so they measure the queue of the device.
-  Task<void> run_latency_reporter();
+  Task<void> run_saturation_meter();
   Task<Result<proto::LunScrubResponse>> checksum_extent(
       const proto::Extent& extent, bool stops_at_slow_error);
   Task<Result<proto::LunScrubResponse>> list_written_ranges(uint64_t address);
@@ -74,6 +75,7 @@ class Lun {
   const LunConfig config_;
   Disk disk_;
   LoadMeter load_meter_{context_.runtime};
+  SaturationMeter saturation_{context_.runtime};
   ReservedArea reserved_area_;
   StoreFollower follower_;
 };

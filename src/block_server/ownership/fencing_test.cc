@@ -79,12 +79,13 @@ TEST(FencingTest, FenceRejectsWritesQueuedBehindStalledDisk) {
   cluster.simulation.advance_clock(3s);
   cluster.disk.stall();
   std::vector<TestCluster::PendingCall> writes;
-  for (uint64_t index = 0; index < 20; ++index) {
+  for (uint64_t index = 0; index < 32; ++index) {
     writes.push_back(cluster.start_write(grant, index * kBlockSize, 'a'));
   }
   cluster.simulation.advance_clock(3s);
-  // Each of the two LUNs is also reading its owner record.
-  EXPECT_EQ(cluster.disk.get_pending_call_count(), 16 + 2);
+  // Writes take 3/4 of the LUN's 32 permits. Each of the two LUNs is also
+  // reading its owner record and probing its queue.
+  EXPECT_EQ(cluster.disk.get_pending_call_count(), 24 + 4);
   EXPECT_THAT(cluster.write_block(grant, 0, 'b'),
               FailsWith(ErrorCode::kUnavailable, "stalled"));
   const uint64_t index = cluster.store.fence_generation(grant.generation());
@@ -92,7 +93,7 @@ TEST(FencingTest, FenceRejectsWritesQueuedBehindStalledDisk) {
   cluster.disk.resume();
   EXPECT_TRUE(cluster.wait_for_confirmation(index));
   for (const auto& write : writes) std::ignore = cluster.finish_call(write);
-  EXPECT_EQ(cluster.get_status().rejected_write_count(), 4);
+  EXPECT_EQ(cluster.get_status().rejected_write_count(), 8);
 }
 
 TEST(FencingTest, RolledBackDiskStaysClosedUntilItLearnsTheFence) {

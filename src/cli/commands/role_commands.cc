@@ -161,7 +161,11 @@ void add_mount_command(CLI::App& app) {
     ASSIGN_OR_RETURN(
         const NameLock name_lock,
         lock_member_name(config, credentials, arguments->is_exclusive));
-    return run_mount(config, credentials, arguments->options);
+    Config mount_config = config;
+    MountOptions options = arguments->options;
+    mount_config.mount.has_priority |=
+        std::erase(options.flags, "priority") > 0;
+    return run_mount(mount_config, credentials, options);
   });
   add_name_option(command, "--name", arguments->principal.name,
                   "This member's name. Its key is NAME.key");
@@ -175,8 +179,8 @@ void add_mount_command(CLI::App& app) {
       ->type_name("OPTION,...")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember(
-          {"ro", "rw", "exec", "noexec", "noatime", "nodev", "nosuid"}));
+      ->check(CLI::IsMember({"ro", "rw", "exec", "noexec", "noatime", "nodev",
+                             "nosuid", "priority"}));
   command
       .add_option("MOUNTPOINT", arguments->options.mount_point,
                   "An existing directory")

@@ -56,6 +56,11 @@ void print_report(const Json& report) {
   for (Json server : report.at("block_servers")) {
     const std::string lun_problems = server.value("lun_problems", "");
     if (!lun_problems.empty()) server["problem"] = lun_problems;
+    const std::string load = server.value("load", "normal");
+    if (load != "normal") {
+      const std::string problem = server.at("problem");
+      server["problem"] = problem.empty() ? load : load + "; " + problem;
+    }
     servers.push_back(std::move(server));
   }
   fmt::print(

@@ -143,8 +143,7 @@ void Allocator::reset() {
 
 bool Allocator::is_usable(const Grant& grant) const {
   return !grant.is_retired &&
-         !array_.get_suspended_luns().contains(
-             get_lun_id(grant.arena_address)) &&
+         !array_.is_avoided(get_lun_id(grant.arena_address)) &&
          find_range(grant.free_ranges, grant.minimum_useful_length).length ==
              grant.minimum_useful_length;
 }
@@ -201,7 +200,7 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
   proto::Mutation mutation;
   proto::AcquireGrant& request = *mutation.mutable_acquire_grant();
   request.set_is_prefetch(is_prefetch);
-  for (const LunId lun_id : array_.get_suspended_luns()) {
+  for (const LunId lun_id : array_.list_avoided_luns()) {
     request.add_excluded_lun_ids(to_integer(lun_id));
   }
   const Result<proto::MutationResult> result =
@@ -220,6 +219,7 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
     COUNT_EVENT("client.no_space");
     refused_shortage_count_ = shortage_count_;
   } else {
+    if (result.has_error(ErrorCode::kNoSpace)) array_.accept_slow_luns();
     std::ignore = co_await membership_.wait_before_retry(operation);
   }
   is_acquiring_ = false;

@@ -32,6 +32,9 @@ class Allocator {
     void shrink(uint64_t length);
     // Sets how many bytes wait only for the array to become durable.
     void set_queued_size(uint64_t size);
+    void raise_queued_size(uint64_t size) {
+      set_queued_size(std::max(size, queued_size_));
+    }
     // Allocates nothing more from this reservation's grant.
     void retire_grant();
 

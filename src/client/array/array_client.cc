@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "protocol/limits.h"
+#include "protocol/priority.h"
 #include "protocol/request_metrics.h"
 
 namespace arenafs {
@@ -35,7 +36,10 @@ ArrayClient::ArrayClient(Runtime& runtime, const Config& config,
       membership_(membership),
       metadata_(metadata),
       addresses_(config.block_servers),
-      max_backlog_wait_(config.timers.operation_timeout / 4 * 3) {}
+      max_backlog_wait_(config.timers.operation_timeout / 4 * 3),
+      has_priority_(config.mount.has_priority) {
+  if (has_priority_) runtime_.spawn(announce_priority());
+}
 
 Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
                                               proto::ReadBlocks request) {
@@ -45,6 +49,7 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
     expected_size += range.length();
   }
   request.set_generation(to_integer(operation.generation));
+  request.set_has_priority(has_priority_);
   proto::BlockRequest envelope;
   *envelope.mutable_read() = std::move(request);
   while (true) {
@@ -81,6 +86,19 @@ Task<PathSelector::Response> ArrayClient::send_read(
                 membership_.get_wait_deadline(operation), {}, {}, &path);
   };
   co_return co_await path_selector_.send_read(lun->second, std::move(send));
+}
+
+Task<Result<WriteScheduler::Slot>> ArrayClient::acquire_write_slot(
+    LunId lun_id, uint64_t size) {
+  // Its writer waits for it, and it has a connection of its own.
+  if (size < kBulkTransferSize) co_return WriteScheduler::Slot();
+  WriteScheduler::Slot slot = co_await writes_.acquire_slot(lun_id, size);
+  if (slot.has_waited()) COUNT_EVENT("client.write_delayed");
+  if (slot.has_waited() && is_avoided(lun_id)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "lun_id={} has failed or is slow", lun_id);
+  }
+  co_return std::move(slot);
 }
 
 Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
@@ -154,7 +172,9 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
           operation.deadline,
           request.has_read()
               ? std::min(start_time + max_backlog_wait_,
-                         monitor.get_progress_time() + kBacklogTimeout)
+                         std::max(monitor.get_progress_time(),
+                                  connection.channel->get_receive_time()) +
+                             kBacklogTimeout)
               : extend_write(lun_id,
                              request.has_write() ? &connection : nullptr,
                              start_time, attempt));
@@ -210,6 +230,41 @@ bool ArrayClient::has_fast_server() const {
   });
 }
 
+std::vector<LunId> ArrayClient::list_avoided_luns() const {
+  std::vector<LunId> lun_ids;
+  for (const auto& [lun_id, lun] : luns_) {
+    if (is_avoided(lun_id)) lun_ids.push_back(lun_id);
+  }
+  return lun_ids;
+}
+
+Task<void> ArrayClient::report_slow_lun(LunId lun_id, Duration period) {
+  proto::BlockRequest request;
+  request.set_probe_lun_id(to_integer(lun_id));
+  request.set_avoidance_period_ms(static_cast<uint32_t>(period / 1ms));
+  std::ignore = co_await call(membership_.begin_background_operation(), lun_id,
+                              request, runtime_.get_time() + max_backlog_wait_);
+}
+
+void ArrayClient::leave_slow_lun(LunId lun_id, Duration period) {
+  const auto slow = luns_.find(lun_id);
+  if (slow == luns_.end()) return;
+  COUNT_EVENT("client.slow_lun_left");
+  spdlog::warn("lun_id={} on {} is slow, so writes go to other LUNs", lun_id,
+               slow->second.server_name());
+  runtime_.spawn(report_slow_lun(lun_id, period));
+  bool has_fast_lun = false;
+  for (const auto& [other_id, other] : luns_) {
+    if (other.server_name() != slow->second.server_name()) continue;
+    if (writes_.is_fast(other_id)) {
+      has_fast_lun = true;
+    } else {
+      writes_.copy_slowness(lun_id, other_id);
+    }
+  }
+  if (!has_fast_lun) disconnect_owner(slow->second, write_connections_);
+}
+
 Task<Result<void>> ArrayClient::load_luns(Operation operation) {
   proto::Query query;
   query.mutable_list_luns();
@@ -220,20 +275,20 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
     const proto::Lun previous = std::exchange(luns_[LunId{lun.lun_id()}], lun);
     if (previous.paths_size() > 1 &&
         previous.server_name() != lun.server_name()) {
-      disconnect_owner(previous);
+      COUNT_EVENT("client.lun_moved");
+      disconnect_owner(previous, connections_);
+      disconnect_owner(previous, write_connections_);
     }
   }
   co_return {};
 }
 
-void ArrayClient::disconnect_owner(const proto::Lun& lun) {
-  COUNT_EVENT("client.lun_moved");
+void ArrayClient::disconnect_owner(
+    const proto::Lun& lun, std::map<std::string, Connections>& connections) {
   const std::string& address =
       addresses_.resolve_address(lun.server_name(), lun.server_address());
-  for (auto* connections : {&connections_, &write_connections_}) {
-    for (Connection& connection : (*connections)[address].channels) {
-      if (connection.channel) connection.channel->disconnect();
-    }
+  for (Connection& connection : connections[address].channels) {
+    if (connection.channel) connection.channel->disconnect();
   }
 }
 
@@ -352,19 +407,42 @@ void ArrayClient::suspend_lun(LunId lun_id, const Error& error) {
   }
 }
 
-Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
-  co_await runtime_.sleep_for(delay);
+Task<Result<Reply<proto::BlockResponse>>> ArrayClient::read_first_block(
+    LunId lun_id) {
+  const Operation operation = membership_.begin_background_operation();
   proto::BlockRequest request;
+  request.mutable_read()->set_generation(to_integer(operation.generation));
+  request.mutable_read()->set_has_priority(has_priority_);
   proto::Range& range = *request.mutable_read()->add_ranges();
   range.set_address(
       make_address(lun_id, luns_.at(lun_id).first_arena_offset()));
   range.set_length(kBlockSize);
+  co_return co_await call(operation, lun_id, request,
+                          runtime_.get_time() + 2 * kMaxServerWait);
+}
+
+Task<void> ArrayClient::announce_priority() {
+  while (true) {
+    const TimePoint next_time =
+        runtime_.get_time() + kPriorityAnnouncementInterval;
+    if (membership_.is_live()) {
+      std::ignore =
+          co_await load_luns(membership_.begin_background_operation());
+      std::vector<Task<Result<Reply<proto::BlockResponse>>>> reads;
+      for (const auto& [lun_id, lun] : luns_)
+        reads.push_back(read_first_block(lun_id));
+      std::ignore = co_await collect_all(runtime_, std::move(reads));
+    }
+    co_await runtime_.sleep_until(next_time);
+  }
+}
+
+Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
+  co_await runtime_.sleep_for(delay);
   while (true) {
     co_await runtime_.sleep_for(kProbeInterval);
-    const Operation operation = membership_.begin_background_operation();
-    request.mutable_read()->set_generation(to_integer(operation.generation));
-    const Result<Reply<proto::BlockResponse>> reply = co_await call(
-        operation, lun_id, request, runtime_.get_time() + 2 * kMaxServerWait);
+    const Result<Reply<proto::BlockResponse>> reply =
+        co_await read_first_block(lun_id);
     // A damaged first block must not exclude the whole LUN for ever.
     if (reply.has_error() && !reply.has_error(ErrorCode::kIoError)) continue;
     // A LUN whose sync hangs still answers reads.

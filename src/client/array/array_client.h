@@ -6,6 +6,7 @@
 
 #include "client/array/path_selector.h"
 #include "client/array/progress_monitor.h"
+#include "client/array/write_scheduler.h"
 #include "client/session/metadata_client.h"
 #include "config/address_overrides.h"
 #include "net/channel.h"
@@ -34,6 +35,14 @@ class ArrayClient {
   Task<Result<Buffer>> read_blocks(Operation operation,
                                    proto::ReadBlocks request);
 
+  // Waits until the LUN can take a write of `size` bytes soon. Fails if it has
+  // failed or become slow meanwhile. Keep the slot until the write has ended.
+  Task<Result<WriteScheduler::Slot>> acquire_write_slot(LunId lun_id,
+                                                        uint64_t size);
+  WriteScheduler::Slot track_flush(LunId lun_id) {
+    return writes_.track_flush(lun_id);
+  }
+
   // One attempt each. A failure of the LUN or of its server suspends the LUN.
   // write_blocks() returns the incarnation that flush_lun() must name.
   Task<Result<uint64_t>> write_blocks(Operation operation,
@@ -43,10 +52,10 @@ class ArrayClient {
                                uint64_t incarnation, WriteAttempt attempt);
 
   // Sends any request to the server of `lun_id`, once. A read, write or flush
-  // outlasts `deadline` while the LUN has a backlog that advances. So does a
-  // write that waits for a slow link to a server without a backlog. A write
-  // leaves a slow server only for one that can be faster. `path`, if set,
-  // replaces the owner.
+  // outlasts `deadline` while the LUN has a backlog that advances. So do a read
+  // whose connection receives bytes, and a write that waits for a slow link to
+  // a server without a backlog. A write leaves a slow server only for one that
+  // can be faster. `path`, if set, replaces the owner.
   Task<Result<Reply<proto::BlockResponse>>> call(
       Operation operation, LunId lun_id, const proto::BlockRequest& request,
       TimePoint deadline, BufferList payload = {}, WriteAttempt attempt = {},
@@ -56,6 +65,13 @@ class ArrayClient {
   Task<bool> verify_lun(LunId lun_id);
   // The LUNs that take no new writes until they answer a probe.
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
+  // Whether the LUN is suspended, or much slower than another.
+  bool is_avoided(LunId lun_id) const {
+    return suspended_luns_.contains(lun_id) || writes_.is_slow(lun_id);
+  }
+  std::vector<LunId> list_avoided_luns() const;
+  // Call it when only the avoided LUNs can have space.
+  void accept_slow_luns() { writes_.accept_slow_luns(); }
   // Returns when a write was last acknowledged, or a backlog advanced.
   TimePoint get_write_progress_time() const;
   // Returns when a write of an uploader that is not failing was last
@@ -88,6 +104,11 @@ class ArrayClient {
                          TimePoint start_time, WriteAttempt attempt);
   // Whether any server is reachable, and has not been slow recently.
   bool has_fast_server() const;
+  // Extends the slowness to the LUNs of that server that are not known to be
+  // fast. If that is all of them, also fails the writes in progress.
+  void leave_slow_lun(LunId lun_id, Duration period);
+  // Lets the server show it in `status`.
+  Task<void> report_slow_lun(LunId lun_id, Duration period);
   Task<Result<void>> load_luns(Operation operation);
   // Finds the new server or address of a LUN that has moved.
   Task<void> reload_luns();
@@ -95,8 +116,9 @@ class ArrayClient {
   // Reloads the routes until `probe` expires, to find a move away from a server
   // that neither answers nor closes its connections.
   Task<void> poll_routes(std::weak_ptr<void> probe);
-  // Fails the calls in progress to the owner of `lun`.
-  void disconnect_owner(const proto::Lun& lun);
+  // Fails the calls in progress on `connections` to the owner of `lun`.
+  void disconnect_owner(const proto::Lun& lun,
+                        std::map<std::string, Connections>& connections);
   Task<PathSelector::Response> send_read(Operation operation, LunId lun_id,
                                          const proto::BlockRequest& request);
   Connection& select_connection(const std::string& address, bool is_write,
@@ -105,6 +127,8 @@ class ArrayClient {
   Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id,
                                                       Duration timeout);
   void suspend_lun(LunId lun_id, const Error& error);
+  Task<Result<Reply<proto::BlockResponse>>> read_first_block(LunId lun_id);
+  Task<void> announce_priority();
   Task<void> probe_lun(LunId lun_id, Duration delay);
 
   Runtime& runtime_;
@@ -114,9 +138,12 @@ class ArrayClient {
   AddressOverrides addresses_;
   // Leaves time to send a write to another LUN before its operation fails.
   const Duration max_backlog_wait_;
+  const bool has_priority_;
 
   std::map<LunId, proto::Lun> luns_;
   PathSelector path_selector_{runtime_};
+  WriteScheduler writes_{runtime_,
+                         std::bind_front(&ArrayClient::leave_slow_lun, this)};
   bool is_reloading_luns_ = false;
   // By address. Writes have their own, so that no other request queues behind
   // their payloads.

@@ -1,6 +1,7 @@
 #include "client/array/path_selector.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/counter.h"
 #include "client/session/membership.h"
@@ -9,7 +10,15 @@ namespace arenafs {
 namespace {
 
 constexpr Duration kNextPathDelay = 500ms;
+constexpr Duration kPollInterval = 100ms;
 constexpr Duration kAvoidancePeriod = 10s;
+// A path wins a race if it is this many times faster.
+constexpr int kWinningRatio = 4;
+// A path that answers sooner has capacity for duplicates.
+constexpr Duration kIdleLatency = 100ms;
+// Lost races occupy the other path for at most a twentieth of the time.
+constexpr int kRaceIntervalRatio = 20;
+constexpr Duration kMaxRaceInterval = 60s;
 
 }  // namespace
 
@@ -19,8 +28,9 @@ struct PathSelector::Read {
   Condition changed;
   Sender send;
   std::string owner_name;
-  std::vector<std::string> tried_names;
-  size_t pending_count = 0;
+  std::set<std::string> pending_names;
+  // Of the server that gave `response`.
+  std::string responder_name;
   std::optional<Error> error;
   std::optional<Response> response;
 };
@@ -31,43 +41,91 @@ Task<PathSelector::Response> PathSelector::send_read(const proto::Lun& lun,
   read->send = std::move(send);
   read->owner_name = lun.server_name();
   std::vector<proto::LunPath> paths(lun.paths().begin(), lun.paths().end());
-  const TimePoint now = scheduler_.get_time();
+  TimePoint start_time = scheduler_.get_time();
   std::ranges::stable_sort(paths, {}, [&](const proto::LunPath& path) {
-    const auto expiry = avoidance_expiries_.find(path.server_name());
-    return std::pair(expiry == avoidance_expiries_.end()
-                         ? now
-                         : std::max(now, expiry->second),
-                     path.server_name() != read->owner_name);
+    return std::pair(
+        std::max(start_time, servers_[path.server_name()].avoidance_expiry),
+        path.server_name() != read->owner_name);
   });
+  std::string previous_name;
   for (proto::LunPath& path : paths) {
-    if (!read->tried_names.empty()) COUNT_EVENT("client.read_next_path");
-    read->tried_names.push_back(path.server_name());
-    ++read->pending_count;
-    scheduler_.spawn(run_attempt(read, std::move(path)));
-    co_await read->changed.wait(scheduler_.get_time() + kNextPathDelay);
-    if (read->response) break;
+    bool is_race = false;
+    if (!previous_name.empty()) {
+      is_race = co_await wait_for_attempt(*read, previous_name);
+      if (read->response) break;
+      COUNT_EVENT("client.read_next_path");
+    }
+    const std::string name = std::exchange(previous_name, path.server_name());
+    const TimePoint now = scheduler_.get_time();
+    const Duration age = now - std::exchange(start_time, now);
+    read->pending_names.insert(path.server_name());
+    scheduler_.spawn(is_race ? run_race(read, std::move(path), name, age)
+                             : run_attempt(read, std::move(path)));
   }
-  while (!read->response && read->pending_count > 0) {
+  while (!read->response && !read->pending_names.empty()) {
     co_await read->changed.wait();
   }
   if (read->response) co_return std::move(*read->response);
   co_return *read->error;
 }
 
+Task<bool> PathSelector::wait_for_attempt(Read& read, std::string name) {
+  Server& server = servers_[name];
+  TimePoint deadline = scheduler_.get_time() + kNextPathDelay;
+  while (!read.response && read.pending_names.contains(name)) {
+    const TimePoint now = scheduler_.get_time();
+    if (now >= deadline) {
+      if (now < server.evacuation_expiry) break;
+      if (now >= server.next_race_time) {
+        server.next_race_time = now + kMaxRaceInterval;
+        co_return true;
+      }
+      deadline = now + kPollInterval;
+    }
+    co_await read.changed.wait(deadline);
+  }
+  co_return false;
+}
+
+Task<void> PathSelector::run_race(std::shared_ptr<Read> read,
+                                  proto::LunPath path, std::string name,
+                                  Duration age) {
+  const TimePoint race_time = scheduler_.get_time();
+  co_await run_attempt(read, path);
+  const Duration latency = scheduler_.get_time() - race_time;
+  Server& server = servers_[name];
+  server.next_race_time =
+      scheduler_.get_time() + std::clamp(kRaceIntervalRatio * latency,
+                                         kNextPathDelay, kMaxRaceInterval);
+  if (read->responder_name != path.server_name()) co_return;
+  co_await scheduler_.sleep_until(race_time - age + kWinningRatio * latency);
+  if (!read->pending_names.contains(name)) co_return;
+  const TimePoint now = scheduler_.get_time();
+  COUNT_EVENT("client.read_path_avoided");
+  server.avoidance_expiry = now + kAvoidancePeriod;
+  if (latency < kIdleLatency || server.reply_time < race_time - age) {
+    server.evacuation_expiry = server.avoidance_expiry;
+  }
+}
+
 Task<void> PathSelector::run_attempt(std::shared_ptr<Read> read,
                                      proto::LunPath path) {
   Response response = co_await read->send(path);
-  --read->pending_count;
+  const std::string& name = path.server_name();
+  read->pending_names.erase(name);
+  const TimePoint now = scheduler_.get_time();
+  const bool is_unreachable =
+      response.has_error() && is_transport_error(response.get_error());
+  if (is_unreachable) {
+    servers_[name].avoidance_expiry = now + kAvoidancePeriod;
+  } else {
+    servers_[name].reply_time = now;
+  }
   if (read->response) co_return;
   read->changed.notify_all();
-  const bool is_owner = path.server_name() == read->owner_name;
-  if (!response.has_error()) {
-    for (const std::string& name : read->tried_names) {
-      if (name == path.server_name()) break;
-      avoidance_expiries_[name] = scheduler_.get_time() + kAvoidancePeriod;
-    }
-    read->response.emplace(std::move(response));
-  } else if (is_owner && !is_transport_error(response.get_error())) {
+  const bool is_owner = name == read->owner_name;
+  if (!response.has_error() || (is_owner && !is_unreachable)) {
+    read->responder_name = name;
     read->response.emplace(std::move(response));
   } else if (is_owner || !read->error) {
     read->error = response.get_error();

@@ -19,18 +19,34 @@ class PathSelector {
   explicit PathSelector(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // Starts with the owner of `lun`, unless it has recently lost to another
-  // path. Adds the next path after a failure or 500 ms. Returns the first
-  // success, or the owner's error. Tasks of `send` can outlive the call.
+  // path. Adds the next path after a failure, or after 500 ms if that cannot
+  // multiply an overload. Returns the first success, or the owner's error.
+  // Tasks of `send` can outlive the call.
   Task<Response> send_read(const proto::Lun& lun, Sender send);
 
  private:
   struct Read;
+  struct Server {
+    // Until when its paths are tried last.
+    TimePoint avoidance_expiry = TimePoint::min();
+    // Until when all of its old reads also go through the next path.
+    TimePoint evacuation_expiry = TimePoint::min();
+    // When one of its old reads may next race with another path.
+    TimePoint next_race_time = TimePoint::min();
+    TimePoint reply_time = TimePoint::min();
+  };
 
+  // Waits until `read` has a response, or needs another path than `name`.
+  // Returns whether that is a race, which run_race() must run.
+  Task<bool> wait_for_attempt(Read& read, std::string name);
   Task<void> run_attempt(std::shared_ptr<Read> read, proto::LunPath path);
+  // Also judges the server `name`, whose attempt has taken `age` so far.
+  Task<void> run_race(std::shared_ptr<Read> read, proto::LunPath path,
+                      std::string name, Duration age);
 
   Scheduler& scheduler_;
-  // By server name: until when its paths are tried last.
-  std::map<std::string, TimePoint> avoidance_expiries_;
+  // By name.
+  std::map<std::string, Server> servers_;
 };
 
 }  // namespace arenafs

@@ -10,6 +10,7 @@ namespace {
 class PathSelectorTest : public testing::Test {
  protected:
   Task<PathSelector::Response> send_request(std::string name) {
+    ++request_counts_[name];
     co_await scheduler_.sleep_for(delays_[name] + 10ms);
     if (errors_.contains(name)) co_return make_error(errors_[name], "injected");
     co_return Reply<proto::BlockResponse>();
@@ -37,6 +38,7 @@ class PathSelectorTest : public testing::Test {
   Scheduler& scheduler_ = simulation_.start_process("mount");
   PathSelector selector_{scheduler_};
   std::map<std::string, Duration> delays_;
+  std::map<std::string, int> request_counts_;
   std::map<std::string, ErrorCode> errors_;
   std::optional<PathSelector::Response> response_;
   Duration latency_{};
@@ -48,6 +50,26 @@ TEST_F(PathSelectorTest, SlowOwnerIsAvoidedTemporarily) {
   EXPECT_LT(measure_read(), 100ms);
   simulation_.advance_clock(10s);
   EXPECT_EQ(measure_read() / 100ms, 5);
+}
+
+TEST_F(PathSelectorTest, SaturatedArrayGetsFewDuplicates) {
+  delays_["owner"] = 2s;
+  delays_["standby"] = 1s;
+  for (int index = 0; index < 100; ++index) {
+    scheduler_.spawn(run_read());
+    simulation_.advance_clock(100ms);
+  }
+  simulation_.advance_clock(10s);
+  EXPECT_EQ(request_counts_["owner"], 100);
+  EXPECT_EQ(request_counts_["standby"], 1);
+}
+
+TEST_F(PathSelectorTest, AllReadsLeaveUnresponsiveOwner) {
+  delays_["owner"] = 2s;
+  for (int index = 0; index < 100; ++index) scheduler_.spawn(run_read());
+  simulation_.advance_clock(3s);
+  EXPECT_EQ(request_counts_["standby"], 100);
+  EXPECT_LT(latency_, 700ms);
 }
 
 TEST_F(PathSelectorTest, RefusalStartsNextPathAtOnce) {

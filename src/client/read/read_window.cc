@@ -88,7 +88,7 @@ ReadWindow::PieceList ReadWindow::start_read(
       is_sequential ? std::min(2 * sequential_length_, share) : 0;
   // Only whole chunks are cached.
   const bool reads_whole_chunks =
-      readahead >= kMaxPieceSize &&
+      readahead >= kMaxPieceSize && budget_.transfers.has_room() &&
       budget_.memory.get_used_size() + TransferPool::kSlotSize < budget_.limit;
   while (end_ < end) {
     add_piece(operation,
@@ -99,7 +99,7 @@ ReadWindow::PieceList ReadWindow::start_read(
   if (readahead > 0 && end_ - end <= readahead / 2) {
     const uint64_t target = std::min(end + readahead, limit);
     while (end_ < target && pieces_.size() < kMaxPieceCount &&
-           !budget_.memory.is_exhausted()) {
+           !budget_.memory.is_exhausted() && budget_.transfers.has_room()) {
       add_piece(
           operation,
           cut_piece(map, end_, reads_whole_chunks ? limit : target, limit),
@@ -142,6 +142,13 @@ uint64_t ReadWindow::claim_readahead_share() {
          (get_share() < kMaxReadahead || budget_.memory.is_exhausted())) {
     ReadWindow& oldest = *budget_.holders.front();
     if (last_read_time_ - oldest.last_read_time_ < kIdleTimeout) break;
+    // Its reader probably waits for a slow array, and would fetch them again.
+    if (std::ranges::any_of(oldest.pieces_,
+                            [](const auto& piece) { return !piece->result; })) {
+      oldest.last_read_time_ = last_read_time_;
+      oldest.update_holders();
+      continue;
+    }
     COUNT_EVENT("client.readahead_discarded");
     oldest.clear();
   }
@@ -164,18 +171,25 @@ void ReadWindow::add_piece(Operation operation, const proto::Slice& slice,
   if (is_hole) {
     piece->result = BufferList{get_zeros(slice.length())};
   } else {
-    runtime_.spawn(fetch(reader_, operation, piece, should_cache));
+    runtime_.spawn(fetch(reader_, operation, piece, should_cache,
+                         budget_.transfers,
+                         budget_.transfers.start_transfer(slice.length())));
   }
   pieces_.push_back(std::move(piece));
   end_ = get_file_end(slice);
 }
 
 Task<void> ReadWindow::fetch(ExtentReader& reader, Operation operation,
-                             std::shared_ptr<Piece> piece, bool should_cache) {
+                             std::shared_ptr<Piece> piece, bool should_cache,
+                             TransferWindow& transfers,
+                             TransferWindow::Position transfer) {
   const proto::Slice& slice = piece->slice;
   piece->result =
       co_await reader.read(operation, slice.extent(), slice.extent_offset(),
                            slice.length(), should_cache);
+  transfers.end_transfer(transfer, piece->result->has_error()
+                                       ? TransferWindow::Outcome::kFailed
+                                       : TransferWindow::Outcome::kTransferred);
   if (!piece->result->has_error() && slice.length() <= kMaxCopiedPieceSize) {
     for (Buffer& buffer : piece->result->get_value()) {
       buffer = Buffer::copy_from(buffer.get_span());

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/array/transfer_window.h"
 #include "client/read/extent_reader.h"
 #include "client/write/memory_budget.h"
 
@@ -15,8 +16,12 @@ class ReadWindow;
 
 // The readahead memory of one client, which its windows share equally.
 struct ReadaheadBudget {
-  ReadaheadBudget(Scheduler& scheduler, uint64_t memory_limit)
-      : limit(memory_limit), memory(scheduler, memory_limit) {}
+  ReadaheadBudget(Scheduler& scheduler, uint64_t memory_limit,
+                  bool has_priority)
+      : limit(memory_limit),
+        memory(scheduler, memory_limit),
+        transfers(scheduler,
+                  TransferWindow::kInitialLimit * (has_priority ? 8 : 1)) {}
 
   void set_limit(uint64_t memory_limit) {
     limit = memory_limit;
@@ -25,6 +30,8 @@ struct ReadaheadBudget {
 
   uint64_t limit;
   MemoryBudget memory;
+  // Counts every fetch, but delays only readahead.
+  TransferWindow transfers;
   // The windows that hold pieces, least recently read first.
   std::list<ReadWindow*> holders;
 };
@@ -73,7 +80,9 @@ class ReadWindow {
   void add_piece(Operation operation, const proto::Slice& slice,
                  bool should_cache);
   static Task<void> fetch(ExtentReader& reader, Operation operation,
-                          std::shared_ptr<Piece> piece, bool should_cache);
+                          std::shared_ptr<Piece> piece, bool should_cache,
+                          TransferWindow& transfers,
+                          TransferWindow::Position transfer);
 
   Runtime& runtime_;
   ExtentReader& reader_;

@@ -47,9 +47,16 @@ Task<void> ExtentUpload::append(BufferList data, bool is_last) {
   extent_.set_data_length(extent_.data_length() + length);
   table_.insert(table_.end(), entries.begin(), entries.end());
   if (is_last) add_trailer(data, checksums);
+  pending_size_ += get_total_size(data);
+  if (!is_last) reservation_.raise_queued_size(pending_size_);
   request.mutable_checksums()->Add(checksums.begin(), checksums.end());
   ++pending_write_count_;
   runtime_.spawn(send(shared_from_this(), std::move(request), std::move(data)));
+}
+
+void ExtentUpload::cancel() {
+  if (!outcome_)
+    outcome_ = make_error(ErrorCode::kInterrupted, "the upload was cancelled");
 }
 
 void ExtentUpload::add_trailer(BufferList& data, ChecksumTable& checksums) {
@@ -80,17 +87,36 @@ Task<void> ExtentUpload::send(std::shared_ptr<ExtentUpload> upload,
 
 Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
                                                  BufferList payload) {
-  // If every other write is acknowledged, the last one also flushes.
-  const bool should_flush = is_sealed_ && pending_write_count_ == 1;
-  request.set_should_flush(should_flush);
-  CO_ASSIGN_OR_RETURN(
-      const uint64_t incarnation,
-      co_await array_.write_blocks(operation_, std::move(request),
-                                   std::move(payload), attempt_));
+  const uint64_t size = get_total_size(payload);
+  bool should_flush = false;
+  uint64_t incarnation = 0;
+  {
+    CO_ASSIGN_OR_RETURN(WriteScheduler::Slot slot,
+                        co_await array_.acquire_write_slot(
+                            get_lun_id(extent_.address()), size));
+    if (outcome_.has_value()) co_return {};
+    // If every other write is acknowledged, the last one also flushes, unless
+    // that would keep a slot for which other writes wait.
+    should_flush =
+        is_sealed_ && pending_write_count_ == 1 && !slot.has_waited();
+    request.set_should_flush(should_flush);
+    CO_ASSIGN_OR_RETURN(incarnation, co_await array_.write_blocks(
+                                         operation_, std::move(request),
+                                         std::move(payload), attempt_));
+    slot.record_success(should_flush);
+  }
+  if (outcome_.has_value()) co_return {};
+  pending_size_ -= size;
+  if (!is_sealed_ && pending_size_ == 0) reservation_.set_queued_size(0);
   incarnation_ = std::min(incarnation_, incarnation);
   // A failed write never decrements the count, so no flush follows it.
   if (--pending_write_count_ > 0 || !is_sealed_) co_return {};
   if (!should_flush || incarnation != incarnation_) {
+    // The flush of a small extent says nothing about the LUN's rate.
+    const WriteScheduler::Slot slot =
+        extent_.data_length() >= kMiB
+            ? array_.track_flush(get_lun_id(extent_.address()))
+            : WriteScheduler::Slot();
     CO_RETURN_IF_ERROR(co_await array_.flush_lun(
         operation_, get_lun_id(extent_.address()), incarnation_, attempt_));
   }

@@ -26,6 +26,9 @@ class ExtentUpload : public std::enable_shared_from_this<ExtentUpload> {
   // unless `is_last`. Calls must not overlap.
   Task<void> append(BufferList data, bool is_last);
 
+  // Drops the writes that have not been sent.
+  void cancel();
+
   // Empty while in progress. Success means that the extent is durable (I3).
   const std::optional<Result<void>>& get_outcome() const { return outcome_; }
   const proto::Extent& get_extent() const { return extent_; }
@@ -50,6 +53,7 @@ class ExtentUpload : public std::enable_shared_from_this<ExtentUpload> {
   ChecksumTable table_;
   bool is_sealed_ = false;
   uint64_t pending_write_count_ = 0;
+  uint64_t pending_size_ = 0;
   // The oldest incarnation that acknowledged a write.
   uint64_t incarnation_ = UINT64_MAX;
   std::optional<Result<void>> outcome_;

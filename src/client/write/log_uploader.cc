@@ -59,6 +59,7 @@ void LogUploader::request_seal() {
 
 void LogUploader::cancel() {
   is_cancelled_ = true;
+  for (const Upload& upload : uploads_) upload.extent->cancel();
   changed_->notify_all();
 }
 
@@ -110,6 +111,8 @@ bool LogUploader::rewind() {
   ++attempt_.failure_count;
   position_ = failed->position;
   seal_position_ = log_.get_end();
+  for (auto upload = failed; upload != uploads_.end(); ++upload)
+    upload->extent->cancel();
   uploads_.erase(failed, uploads_.end());
   open_extent_.reset();
   return true;

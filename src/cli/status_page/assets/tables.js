@@ -52,8 +52,9 @@ export function renderMembers(status) {
 
 export function listServers(status) {
   return [...status.metadata_servers, ...status.block_servers].map(
-      ({name, address, state, problem, lun_problems}) =>
-        ({name, address, state, problem: lun_problems || problem}));
+      ({name, address, state, problem, lun_problems, load}) =>
+        ({name, address, state,
+          problem: lun_problems || problem || (load === "normal" ? "" : load)}));
 }
 
 export function renderServers(status) {

@@ -1,0 +1,45 @@
+# Flow control
+
+## Problem
+
+A mount sent every buffered byte at once, and a block server passed up to 32 MiB to a device, or any amount to its page cache.
+The queues therefore formed where nothing can reorder or cancel them. With 192 writers on two servers of 20 MB/s, over half of the
+cold 64 KiB reads failed. With one of four servers at a tenth, 12 writers made less than with that server dead.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Who bounds the bytes in flight? | Credits in each reply; a window in the mount, from latency | The window. A server cannot see a queue on either link, and 120 idle mounts would hold its credits. Credits were not built |
+| What bounds the device's queue? | A count of calls; bytes, from the latency of each call | Bytes. The count falls only after a call of 400 ms, and a write to the page cache never takes that long |
+| Who finds a slow server? | The leader, from the servers' rates; each mount, from its own share | The mount. It includes the link, and a slow server that few mounts use is not slow for them |
+| What happens to data queued for it? | Wait; send it again | Send it again. A file commits in order, so one extent there stops the whole file |
+| When does a read use a second path? | After 500 ms; one read at a time, as a race | The race. In the unit test, 100 reads of a saturated array cause 1 duplicate instead of 100 |
+
+## What failed, in the simulation
+
+- **The latency of writes as the rate.** A page cache acknowledges at once, so healthy servers looked slow beside an idle one, and
+  mounts left three of four: 23.0 MiB/s of 31. The estimate is now also bounded by bytes per busy time, flushes included: 29.1.
+- **A limit that outlived its measurement.** After a fast period the page cache took a whole burst, and the sync looked stalled:
+  8.2 MiB/s of 20. A limit that no transfer confirms for 2 s returns to 4 MiB.
+- **A ratio of 4 for 1.5 s** made one mount leave a healthy buffered server at the start of a burst: 15.8 MiB/s. With 5 for 2 s, 19.5.
+- **A window that only tracks the latency** keeps any split of a link, because the share is proportional to the window. It needs
+  an additive increase and a multiplicative decrease.
+- **Readahead of a waiting reader counted as idle** after 200 ms, and was discarded and fetched again. That kept a playback's frames
+  at 0.9 s. Without it they fell to 40 ms.
+- **A weight alone does not protect a playback.** Its first 31 to 40 frames were dropped behind the device's queue, which is why a mount
+  announces its priority before it plays.
+- **The base latency of one limit includes the queue of another** on the same device, so the two raise each other. With priority, its
+  part of the target is capped.
+- **The first runs of `bench/overload.py` are void.** Its library also delayed reads of `/proc/loadavg`, which stopped the server's event loop.
+- **Wrong guess:** a goodput of 14.6 MiB/s of 20 looked like a lost wake-up. The test had started to count after the buffers were full.
+
+## Results in the simulation
+
+MiB/s, and the slowest 64 KiB read. One seed.
+
+| | Direct disk | Buffered disk | Link |
+|---|---|---|---|
+| 192 writers, 2 x 10 MiB/s, up to the last close | 19.0; 0.9 s | 19.8; 1.1 s | 19.6; 0.2 s |
+| 192 readers | 20.0; 1.0 s | 20.0; 0.8 s | 20.1; 1.4 s |
+| 3 x 10 + 1 MiB/s, from 5 s after the change | 29.8 | 30.4 | 29.1 |

@@ -1,0 +1,175 @@
+// The targets of docs/flow-control.md. Times are simulated, so they do not
+// depend on the machine.
+#include <gtest/gtest.h>
+
+#include "tests/simulation/overload_run.h"
+
+namespace arenafs {
+namespace {
+
+constexpr uint64_t kServerRate = 10 * kMiB;
+constexpr uint64_t kFrameSize = 3 * kMiB;
+constexpr uint64_t kFileSize = 8 * kMiB;
+
+enum class Bottleneck { kDirectDisk, kBufferedDisk, kLink };
+
+class OverloadTest : public testing::TestWithParam<Bottleneck> {
+ protected:
+  void start_cluster(uint64_t server_count, uint64_t bytes_per_second,
+                     uint64_t frame_count = 0) {
+    run_.emplace(server_count, GetParam() != Bottleneck::kBufferedDisk);
+    run_->create_frames(frame_count, kFrameSize);
+    run_->advance_clock(3s);
+    for (uint64_t index = 0; index < server_count; ++index) {
+      limit_server(index, bytes_per_second);
+    }
+  }
+
+  void limit_server(uint64_t index, uint64_t bytes_per_second) {
+    if (GetParam() == Bottleneck::kLink) {
+      run_->limit_link(fmt::format("block{}", index), bytes_per_second);
+    } else {
+      run_->limit_disk(index, bytes_per_second);
+    }
+  }
+
+  // Returns the bytes per second of the applications over `duration`, and with
+  // `should_stop` until their last call has returned.
+  double measure_goodput(Duration duration, bool should_stop) {
+    Simulation& simulation = run_->get_cluster().get_simulation();
+    const Duration start_time = simulation.get_time();
+    const uint64_t start_size = run_->get_transferred_size();
+    run_->advance_clock(duration);
+    if (should_stop) run_->stop_load();
+    const double rate =
+        static_cast<double>(run_->get_transferred_size() - start_size) /
+        std::chrono::duration<double>(simulation.get_time() - start_time)
+            .count();
+    fmt::print("goodput={:.1f} MiB/s max_short_read_latency={} ms\n",
+               rate / kMiB,
+               run_->get_statistics().max_short_read_latency / 1ms);
+    return rate;
+  }
+
+  void expect_fast_short_reads() {
+    EXPECT_GT(run_->get_statistics().short_read_count, 5);
+    EXPECT_LE(run_->get_statistics().max_short_read_latency / 1ms, 2000);
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(run_->get_statistics().first_error, "");
+  }
+
+  std::optional<OverloadRun> run_;
+};
+
+TEST_P(OverloadTest, WritersKeepGoodputAndShortReadsStayFast) {
+  start_cluster(2, kServerRate);
+  const std::vector<OverloadRun::Mount*> mounts = {
+      &run_->add_mount(), &run_->add_mount(), &run_->add_mount(),
+      &run_->add_mount()};
+  for (OverloadRun::Mount* mount : mounts)
+    run_->start_writers(*mount, 48, kFileSize);
+  run_->start_short_reader(*mounts[0]);
+  EXPECT_GT(measure_goodput(5s, /*should_stop=*/true), 0.9 * 2 * kServerRate);
+  expect_fast_short_reads();
+}
+
+TEST_P(OverloadTest, ReadersKeepGoodputAndShortReadsStayFast) {
+  start_cluster(2, kServerRate);
+  for (int index = 0; index < 24; ++index) {
+    OverloadRun::Mount& mount = run_->add_mount();
+    run_->start_streaming_readers(mount, 8);
+    if (index == 0) run_->start_short_reader(mount);
+  }
+  run_->advance_clock(20s);
+  EXPECT_GT(measure_goodput(40s, /*should_stop=*/false), 0.9 * 2 * kServerRate);
+  run_->stop_load();
+  expect_fast_short_reads();
+}
+
+TEST_P(OverloadTest, MountsShareBandwidthWhateverTheirWriterCount) {
+  start_cluster(1, kServerRate);
+  OverloadRun::Mount& light = run_->add_mount();
+  OverloadRun::Mount& heavy = run_->add_mount();
+  run_->start_writers(heavy, 48, kFileSize);
+  run_->advance_clock(3s);
+  run_->start_writers(light, 1, kGiB);
+  run_->advance_clock(3s);
+  const uint64_t start_size = light.written_size;
+  run_->advance_clock(40s);
+  // Its buffer empties in extents of 16 MiB.
+  const uint64_t size = light.written_size - start_size;
+  EXPECT_GE(size, 16 * kServerRate);
+  EXPECT_LE(size, 24 * kServerRate);
+}
+
+TEST_P(OverloadTest, WritesLeaveSlowServerWithinFiveSeconds) {
+  start_cluster(4, kServerRate);
+  for (int index = 0; index < 3; ++index) {
+    run_->start_writers(run_->add_mount(), 4, kFileSize);
+  }
+  run_->advance_clock(5s);
+  limit_server(0, kServerRate / 10);
+  run_->advance_clock(5s);
+  EXPECT_GT(measure_goodput(25s, /*should_stop=*/false), 0.9 * 3 * kServerRate);
+}
+
+using DiskOverloadTest = OverloadTest;
+
+TEST_P(DiskOverloadTest, PlaybackWithPriorityDropsNoFrame) {
+  // The frames take 72% of the bandwidth. A mount caches none before its third
+  // read.
+  start_cluster(1, 10 * kServerRate, /*frame_count=*/64);
+  OverloadRun::Mount& player = run_->add_mount(/*has_priority=*/true);
+  run_->advance_clock(4s);
+  for (int index = 0; index < 4; ++index) {
+    OverloadRun::Mount& mount = run_->add_mount();
+    run_->start_writers(mount, 8, kFileSize);
+    run_->start_streaming_readers(mount, 4);
+  }
+  run_->advance_clock(2s);
+  run_->start_player(player);
+  run_->advance_clock(4s);
+  EXPECT_GE(run_->get_statistics().frame_count, 90);
+  EXPECT_EQ(run_->get_statistics().dropped_frame_count, 0);
+}
+
+std::string get_bottleneck_name(
+    const testing::TestParamInfo<Bottleneck>& parameter) {
+  constexpr std::array kNames = {"DirectDisk", "BufferedDisk", "Link"};
+  return kNames.at(parameter.index);
+}
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, OverloadTest,
+                         testing::Values(Bottleneck::kDirectDisk,
+                                         Bottleneck::kBufferedDisk,
+                                         Bottleneck::kLink),
+                         get_bottleneck_name);
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, DiskOverloadTest,
+                         testing::Values(Bottleneck::kDirectDisk,
+                                         Bottleneck::kBufferedDisk),
+                         get_bottleneck_name);
+
+TEST(SlowMountLinkTest, TransfersKeepGoodput) {
+  constexpr uint64_t kLinkRate = 2 * kMiB;
+  OverloadRun run(/*server_count=*/4, /*direct_io=*/true);
+  OverloadRun::Mount& writer = run.add_mount();
+  OverloadRun::Mount& reader = run.add_mount();
+  run.limit_link(writer.process.get_machine_name(), kLinkRate);
+  run.limit_link(reader.process.get_machine_name(), kLinkRate / 4);
+  run.start_writers(writer, 24, kFileSize);
+  run.start_streaming_readers(reader, 16);
+  const Duration start_time = run.get_cluster().get_simulation().get_time();
+  run.advance_clock(60s);
+  run.stop_load();
+  const auto seconds =
+      (run.get_cluster().get_simulation().get_time() - start_time) / 1s;
+  EXPECT_EQ(run.get_statistics().first_error, "");
+  EXPECT_GT(writer.written_size / seconds, 0.9 * kLinkRate);
+  EXPECT_GT(reader.read_size / 60, 0.9 * kLinkRate / 4);
+}
+
+}  // namespace
+}  // namespace arenafs
