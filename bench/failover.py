@@ -57,9 +57,9 @@ class ServerLink:
         """Limits both directions. A rate of zero drops every packet."""
         queue = (f"tbf rate {megabits_per_second}mbit burst 1mb latency 20ms"
                  if megabits_per_second else "pfifo limit 0")
-        for prefix in [[], self.command_prefix]:
-            run_command([*prefix, "tc", "qdisc", "replace", "dev", self.device, "root",
-                         *queue.split()])
+        command = ["tc", "qdisc", "replace", "dev", self.device, "root", *queue.split()]
+        run_command(command)
+        run_command([*self.command_prefix, *command])
 
 
 class Measurement:
