@@ -186,7 +186,7 @@ Result<RestoreSummary> restore_snapshot(AdminClient& client,
                           : select_paths(changes.get_value(), selected_path);
   if (paths.has_error() || paths.get_value().empty()) {
     RETURN_IF_ERROR(delete_snapshot(client, undo.id()));
-    RETURN_IF_ERROR(paths);
+    if (paths.has_error()) return paths.get_error();
     return RestoreSummary();
   }
   const Result<void> result = run_as_member(

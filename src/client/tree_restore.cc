@@ -134,7 +134,7 @@ Task<Result<proto::Attributes>> create_copy(Client& client,
   }
   CO_RETURN_IF_ERROR(co_await client.close_file(input.handle));
   if (output.has_error()) co_return output.get_error();
-  CO_RETURN_IF_ERROR(copied);
+  if (copied.has_error()) co_return copied.get_error();
   co_return output.get_value().attributes;
 }
 

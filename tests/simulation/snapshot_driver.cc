@@ -205,7 +205,7 @@ Result<void> SnapshotDriver::finish_run() {
   Node& node = *cluster_.get_nodes(Role::kMount).front();
   const std::map<uint64_t, SnapshotPointer> snapshots = snapshots_;
   for (const auto& [snapshot_id, snapshot] : snapshots) {
-    const Result<void> result = cluster_.run_task(
+    Result<void> result = cluster_.run_task(
         node, read_snapshot(node.client->get_client(), snapshot));
     const bool is_damaged = result.has_error(ErrorCode::kChecksumMismatch) &&
                             cluster_.get_checkers().array.is_damaged();

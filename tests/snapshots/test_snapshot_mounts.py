@@ -77,10 +77,13 @@ def test_snapshot_refuses_every_change(cluster, shows):
                    lambda: scene.rename(shows[0] / "moved"), (top / "new").touch,
                    lambda: os.link(scene, shows[0] / "linked"), (top / "new").mkdir,
                    lambda: (shows[0] / "shot1").rename(top / "new"), top.rmdir,
-                   lambda: os.open(top, os.O_TMPFILE | os.O_WRONLY), top.parent.rmdir,
+                   top.parent.rmdir,
                    (top.parent / "b").mkdir, lambda: top.parent.rename(shows[0] / "moved")):
         with expect_errno(errno.EROFS):
             change()
+    # Linux 5.14 has no O_TMPFILE for FUSE.
+    with expect_errno(errno.EROFS, errno.EOPNOTSUPP):
+        os.open(top, os.O_TMPFILE | os.O_WRONLY)
     with open(scene, "rb") as file, expect_errno(errno.EROFS):
         fcntl.flock(file, fcntl.LOCK_EX)
     assert copy_tree(top) == copy_tree(shows[1]) == expected
