@@ -1,10 +1,15 @@
 #include "backup/restore.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "backup/backup_file.h"
 #include "base/store_epoch.h"
+#include "config/values.h"
 #include "metadata_server/clock_drift.h"
 #include "metadata_server/metadata_server.h"
 #include "metadata_server/snapshot_adapters.h"
@@ -167,21 +172,74 @@ Task<Result<void>> reserve_store_epoch(AdminContext context,
   co_return {};
 }
 
+// Servers at literal loopback addresses share this process's network stack,
+// where only a free address can be bound. A failed connection proves nothing,
+// because a firewall or a successor with the same address can refuse it.
+bool are_replicas_provably_stopped(AdminContext context,
+                                   const std::set<std::string>& addresses) {
+  if (!std::ranges::all_of(context.config.block_servers, is_loopback_address,
+                           &BlockServerConfig::address) ||
+      !std::ranges::all_of(addresses, is_loopback_address)) {
+    return false;
+  }
+  // All at once, because a replica that starts can inherit another's lease.
+  std::vector<std::unique_ptr<Listener>> listeners;
+  for (const std::string& address : addresses) {
+    auto listener = context.runtime.get_network().listen(address);
+    if (listener.has_error()) return false;
+    listeners.push_back(std::move(listener.get_value()));
+  }
+  return true;
+}
+
+// Returns how long an old replica can still serve mounts. Call it after the
+// reservation, from which on the witnesses grant no lease.
+Task<Result<Duration>> get_remaining_epoch_lease(AdminContext context) {
+  Duration duration = context.config.timers.store_epoch_lease;
+  std::set<std::string> addresses;
+  for (const BlockServerConfig& server : context.config.block_servers) {
+    CO_ASSIGN_OR_RETURN(const proto::BlockServerStatus status,
+                        co_await fetch_status(context, server));
+    for (const proto::EpochLease& lease : status.epoch_leases()) {
+      duration = std::max<Duration>(
+          duration, std::chrono::milliseconds(lease.duration_ms()));
+      addresses.insert(lease.replica_addresses().begin(),
+                       lease.replica_addresses().end());
+    }
+  }
+  if (addresses.empty()) {
+    for (const MetadataServerConfig& replica : context.config.metadata_servers)
+      addresses.insert(replica.address);
+  }
+  if (are_replicas_provably_stopped(context, addresses)) co_return Duration();
+  spdlog::warn(
+      "waiting {} s, until no old replica can hold a store epoch lease. If "
+      "none of {} runs, repeat the restore with --force --attest-stopped",
+      duration / 1s, fmt::join(addresses, ", "));
+  co_return duration;
+}
+
 Task<Result<void>> create_replica(AdminContext context,
                                   raft::ReplicaRestorer& restorer,
                                   const metadata::StateMachine& state,
-                                  bool force) {
+                                  const RestoreOptions& options) {
   const uint64_t base = state.get_applied_index();
   const raft::LogPosition position{base, base};
   metadata_server::StateSnapshotSource source(state);
-  CO_RETURN_IF_ERROR(co_await restorer.write_snapshot(source, position, force));
+  CO_RETURN_IF_ERROR(
+      co_await restorer.write_snapshot(source, position, options.force));
   // Loading and writing a large state leaves time for a replica to return.
   CO_RETURN_IF_ERROR(co_await check_store_stopped(context));
   CO_RETURN_IF_ERROR(
       co_await reserve_store_epoch(context, get_store_epoch(base)));
+  Duration epoch_lease{};
+  if (!options.attests_stopped) {
+    CO_ASSIGN_OR_RETURN(epoch_lease,
+                        co_await get_remaining_epoch_lease(context));
+  }
   // No leader can wait for the leases of members that joined after the backup.
   co_await context.runtime.sleep_for(metadata_server::add_drift_margin(
-      context.config.timers.membership_lease));
+      std::max(epoch_lease, context.config.timers.membership_lease)));
   co_return co_await restorer.publish_snapshot();
 }
 
@@ -219,7 +277,7 @@ Task<Result<RestoreReport>> restore_backup(AdminContext context,
 
   raft::ReplicaRestorer restorer(context.runtime, replica_options);
   const Result<void> created =
-      co_await create_replica(context, restorer, backup.state, options.force);
+      co_await create_replica(context, restorer, backup.state, options);
   if (created.has_error()) {
     std::ignore = co_await restorer.discard_snapshot();
     co_return created.get_error();

@@ -26,6 +26,8 @@ struct RestoreOptions {
   std::string replica_name;
   // Erases a replica that the directory holds.
   bool force = false;
+  // No replica of the old store runs, including the unreachable ones.
+  bool attests_stopped = false;
 };
 
 struct RestoreReport {

@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "base/store_epoch.h"
 #include "block_server/data/lun.h"
+#include "block_server/records/address_announcer.h"
 #include "block_server/records/lun_watermark_store.h"
 #include "block_server/records/retired_name_store.h"
 #include "config/config_file.h"
@@ -41,7 +42,8 @@ bool is_authorized(Role role, proto::BlockRequest::KindCase kind) {
     case proto::BlockRequest::kScrub:
       return role == Role::kAdministrator || role == Role::kScrubber;
     case proto::BlockRequest::kRaiseWatermark:
-    case proto::BlockRequest::kGetWatermark:
+    case proto::BlockRequest::kRaiseWitness:
+    case proto::BlockRequest::kReadWitnessUuid:
     case proto::BlockRequest::kStoreRetiredNames:
       return role == Role::kMetadataServer;
     default:
@@ -115,6 +117,8 @@ class BlockServer::Implementation {
     for (const LunConfig& lun : server_config_.standby_luns) {
       runtime_.spawn(attach_standby_lun(lun));
     }
+    runtime_.spawn(block::run_address_announcer(runtime_, credentials_, leader_,
+                                                server_config_.address));
     co_return {};
   }
 
@@ -132,6 +136,7 @@ class BlockServer::Implementation {
     for (const MetadataServerConfig& replica : leader_.list_replicas()) {
       (*status.mutable_replica_addresses())[replica.name] = replica.address;
     }
+    watermark_.list_epoch_leases(status);
     status.set_metrics_address(process_metrics.address);
     const auto counters = get_counter_values();
     status.mutable_counters()->insert(counters.begin(), counters.end());
@@ -177,6 +182,10 @@ class BlockServer::Implementation {
     if (!result.has_error()) result = co_await lun.open_storage();
     if (!result.has_error())
       result = co_await lun.get_follower().check_same_store(store_deadline);
+    if (!result.has_error()) {
+      result = co_await watermark_.open_lun(server_config_, config,
+                                            lun.get_reserved_area());
+    }
     if (result.has_error()) {
       co_return make_error(result.get_error().code,
                            "cannot open LUN {} ({}): {}", config.id,
@@ -308,20 +317,19 @@ class BlockServer::Implementation {
           *reply.message.mutable_scrub(),
           co_await lun->serve_scrub_request(principal, request.scrub()));
     } else if (request.has_raise_watermark()) {
-      CO_ASSIGN_OR_RETURN(const raft::Watermark durable,
-                          co_await watermark_.raise_watermark(
-                              raft::decode_watermark(request.raise_watermark()),
-                              request.allows_pending_raise()));
+      reply.message = watermark_.raise_progress(
+          raft::decode_watermark(request.raise_watermark()));
       // Every replica that this server knows can have been replaced.
       if (!request.sender_address().empty())
         leader_.learn_replica({principal.name, request.sender_address()});
-      *reply.message.mutable_durable_watermark() =
-          raft::encode_watermark(durable);
-      *reply.message.mutable_watermark() =
-          raft::encode_watermark(watermark_.get_watermark());
-    } else if (request.has_get_watermark()) {
-      *reply.message.mutable_watermark() =
-          raft::encode_watermark(watermark_.get_watermark());
+    } else if (request.has_raise_witness()) {
+      CO_ASSIGN_OR_RETURN(
+          *reply.message.add_witnesses(),
+          co_await watermark_.raise_witness(request.raise_witness()));
+    } else if (request.has_read_witness_uuid()) {
+      CO_ASSIGN_OR_RETURN(
+          *reply.message.add_witnesses(),
+          co_await watermark_.read_witness(request.read_witness_uuid()));
     } else if (request.has_store_retired_names()) {
       CO_RETURN_IF_ERROR(
           co_await retired_names_.store_names(request.store_retired_names()));
@@ -375,14 +383,6 @@ class BlockServer::Implementation {
     return watermark_.get_reserved_epoch();
   }
 
-  Task<Result<void>> raise_watermark_to_base(uint64_t store_epoch) {
-    const uint64_t base = get_epoch_base(store_epoch);
-    const raft::Watermark watermark{base, {base, base}};
-    CO_RETURN_IF_ERROR(co_await watermark_.raise_watermark(
-        watermark, /*allows_pending=*/false));
-    co_return {};
-  }
-
   Task<Result<void>> reserve_store_epoch(const proto::BlockRequest& request) {
     const uint64_t store_epoch = request.reserve_store_epoch();
     if (store_epoch <= get_reserved_epoch() || store_epoch > kMaxStoreEpoch) {
@@ -391,7 +391,7 @@ class BlockServer::Implementation {
                            store_epoch, get_reserved_epoch());
     }
     co_await acquire_luns(request);
-    co_return co_await raise_watermark_to_base(store_epoch);
+    co_return co_await watermark_.reserve_epoch(store_epoch);
   }
 
   // After a restore, the configuration file decides which server owns a LUN.
@@ -429,7 +429,7 @@ class BlockServer::Implementation {
     co_await reload_replicas();
     co_await acquire_luns(request);
     // The LUN can have been absent during the reservation.
-    CO_RETURN_IF_ERROR(co_await raise_watermark_to_base(get_reserved_epoch()));
+    CO_RETURN_IF_ERROR(co_await watermark_.reserve_epoch(get_reserved_epoch()));
     co_return co_await lun->get_follower().adopt_reserved_epoch();
   }
 
@@ -459,8 +459,7 @@ class BlockServer::Implementation {
   // As at the start.
   BlockServerConfig server_config_;
   std::map<LunId, Lun> luns_;
-  block::LunWatermarkStore watermark_{runtime_, name_, luns_,
-                                      watermark_written_};
+  block::LunWatermarkStore watermark_{runtime_, luns_};
   block::RetiredNameStore retired_names_{runtime_, luns_};
   uint64_t rejected_write_count_ = 0;
   Server server_;

@@ -103,9 +103,12 @@ Result<proto::Topology> MaintenanceClient::get_topology() {
 }
 
 Result<proto::ReplicaStatus> MaintenanceClient::probe_replica(
-    const std::string& name, const std::string& address) {
+    const std::string& name, const std::string& address,
+    bool attests_lost_witnesses) {
   proto::MetadataRequest request;
   request.mutable_get_replica_status()->set_must_probe_disk(true);
+  request.mutable_get_replica_status()->set_attests_lost_witnesses(
+      attests_lost_witnesses);
   ASSIGN_OR_RETURN(
       const proto::MetadataResponse response,
       client_.get_runtime().run(call_server<proto::MetadataResponse>(
@@ -173,16 +176,15 @@ proto::MaintenanceRequest make_topology_request() {
 
 Result<void> check_stable_group(const proto::Topology& topology) {
   if (topology.is_group_stable()) return {};
-  return Error{
-      ErrorCode::kBusy,
-      "a change of the replicas or block servers is not committed yet"};
+  return Error{ErrorCode::kBusy,
+               "a change of the replicas or witnesses is not committed yet"};
 }
 
 Result<void> check_current_witnesses(const proto::Topology& topology) {
   if (topology.are_witnesses_current()) return check_stable_group(topology);
   return Error{ErrorCode::kBusy,
-               "the block servers that store the watermark have yet to change, "
-               "which needs one of them: see `arenafs replica list`"};
+               "the LUNs that store the watermark have yet to change, "
+               "which needs half of them: see `arenafs replica list`"};
 }
 
 }  // namespace arenafs

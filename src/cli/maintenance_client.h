@@ -33,8 +33,9 @@ class MaintenanceClient {
 
   // The following methods make one attempt, and return kWouldBlock if the
   // server does not answer within 3 s.
-  Result<proto::ReplicaStatus> probe_replica(const std::string& name,
-                                             const std::string& address);
+  Result<proto::ReplicaStatus> probe_replica(
+      const std::string& name, const std::string& address,
+      bool attests_lost_witnesses = false);
   Result<proto::BlockServerStatus> probe_block_server(
       const std::string& name, const std::string& address);
   Result<proto::LunAttachment> inspect_lun(const std::string& server_name,
@@ -59,7 +60,7 @@ proto::MaintenanceRequest make_topology_request();
 
 // Returns kBusy while the replicas or the witnesses are changing.
 Result<void> check_stable_group(const proto::Topology& topology);
-// The same, and until the witnesses are the block servers that serve LUNs.
+// The same, and while the leader plans such a change.
 Result<void> check_current_witnesses(const proto::Topology& topology);
 
 }  // namespace arenafs

@@ -61,6 +61,9 @@ struct TimerConfig {
   Duration commit_interval = 1s;
   // A preferred block server takes a LUN back after being usable for this long.
   Duration failback_delay = 60s;
+  // The longest time for which the store serves mounts while no witness
+  // answers.
+  Duration store_epoch_lease = 5min;
 };
 
 // What the kernel may cache. See journal/kernel-cache.md.

@@ -155,9 +155,9 @@ std::string format_duration(Duration duration) {
 
 void read_timers(TableReader& root, TimerConfig& timers) {
   TableReader reader = root.read_table(
-      "timers",
-      {"membership_renewal", "membership_lease", "cache_lease", "brake_hold",
-       "operation_timeout", "commit_interval", "failback_delay"});
+      "timers", {"membership_renewal", "membership_lease", "cache_lease",
+                 "brake_hold", "operation_timeout", "commit_interval",
+                 "failback_delay", "store_epoch_lease"});
   reader.read_duration("membership_renewal", timers.membership_renewal);
   reader.read_duration("membership_lease", timers.membership_lease);
   reader.read_duration("cache_lease", timers.cache_lease);
@@ -165,6 +165,9 @@ void read_timers(TableReader& root, TimerConfig& timers) {
   reader.read_duration("failback_delay", timers.failback_delay);
   reader.read_duration("operation_timeout", timers.operation_timeout);
   reader.read_duration("commit_interval", timers.commit_interval);
+  timers.store_epoch_lease =
+      std::max(timers.store_epoch_lease, timers.membership_lease);
+  reader.read_duration("store_epoch_lease", timers.store_epoch_lease);
 
   if (timers.membership_lease < 2 * timers.membership_renewal) {
     reader.report_error(
@@ -172,6 +175,12 @@ void read_timers(TableReader& root, TimerConfig& timers) {
         fmt::format("{} must be at least twice membership_renewal={}",
                     format_duration(timers.membership_lease),
                     format_duration(timers.membership_renewal)));
+  }
+  if (timers.store_epoch_lease < timers.membership_lease) {
+    reader.report_error("store_epoch_lease",
+                        fmt::format("{} must be at least membership_lease={}",
+                                    format_duration(timers.store_epoch_lease),
+                                    format_duration(timers.membership_lease)));
   }
   if (timers.cache_lease > timers.membership_lease) {
     reader.report_error("cache_lease",

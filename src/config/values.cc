@@ -92,6 +92,11 @@ Result<Endpoint> parse_address(std::string_view text, uint16_t min_port) {
   return Endpoint{match.str(1), static_cast<uint16_t>(port)};
 }
 
+bool is_loopback_address(const std::string& address) {
+  std::smatch match;
+  return match_pattern(address, R"((127(\.\d+){3}|\[::1\]):\d+)", match);
+}
+
 Result<void> validate_host(std::string_view host) {
   if (!parse_address(fmt::format("{}:1", host)).has_error()) return {};
   return make_error(ErrorCode::kInvalidArgument,

@@ -29,6 +29,9 @@ struct Endpoint {
 // Parses "host:port" or "[IPv6 address]:port".
 Result<Endpoint> parse_address(std::string_view text, uint16_t min_port = 1);
 
+// Whether `address` has a literal loopback host, and a port.
+bool is_loopback_address(const std::string& address);
+
 // Checks an address without its port.
 Result<void> validate_host(std::string_view host);
 

@@ -6,11 +6,11 @@
 
 #include "config/config.h"
 #include "metadata/state_machine.h"
+#include "metadata_server/array/epoch_lease.h"
 #include "metadata_server/array/fence_controller.h"
 #include "metadata_server/array/grant_scheduler.h"
 #include "metadata_server/array/lun_feed.h"
 #include "metadata_server/array/move_controller.h"
-#include "metadata_server/array/watermark_waits.h"
 #include "metadata_server/coherence/cache_coherence.h"
 #include "metadata_server/coherence/shared_page_leases.h"
 #include "metadata_server/lock_wait_graph.h"
@@ -26,6 +26,8 @@
 
 namespace arenafs::metadata_server {
 
+class ArrayWatermarkStore;
+
 // All that a leader keeps in memory for one term. Each task that uses it holds
 // a shared pointer, and must stop with kNotLeader if is_active() is false after
 // a suspension: `state` then changes without notice.
@@ -34,7 +36,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   // `state` must include every command of earlier terms. The references must
   // outlive the term.
   LeaderTerm(Runtime& runtime, const TimerConfig& timers,
-             raft::Replica& replica, const ArrayWatermarkStore& watermark_store,
+             raft::Replica& replica, ArrayWatermarkStore& watermark_store,
              const metadata::StateMachine& state, size_t max_keys_per_session);
 
   // Spawns the tasks that run the timers until the term is abandoned.
@@ -61,7 +63,9 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
 
   Runtime& runtime;
   const TimerConfig timers;
+  const TimePoint start_time = runtime.get_time();
   raft::Replica& replica;
+  ArrayWatermarkStore& watermark_store;
   const metadata::StateMachine& state;
 
   Proposer proposer;
@@ -80,7 +84,6 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   NewExtentQueue new_extents;
   LockWaitGraph lock_waits;
   LockReleaseChecks release_checks{*this};
-  WatermarkWaits watermark_waits;
 
   // The owner of each live generation.
   absl::flat_hash_map<Generation, Principal> member_principals;

@@ -15,6 +15,7 @@
 #include "metadata_server/array/isolation_detector.h"
 #include "metadata_server/array/path_requests.h"
 #include "metadata_server/array/retired_name_updates.h"
+#include "metadata_server/array/witness_updates.h"
 #include "metadata_server/checkpoint_table.h"
 #include "metadata_server/pipeline/query_batcher.h"
 #include "metadata_server/requests/requests.h"
@@ -56,9 +57,6 @@ raft::ReplicaOptions make_replica_options(const Config& config,
   for (const MetadataServerConfig& member : config.metadata_servers) {
     options.members.push_back({member.name, member.address});
   }
-  for (const BlockServerConfig& witness : config.block_servers) {
-    options.witnesses.push_back({witness.name, witness.address});
-  }
   return options;
 }
 
@@ -77,7 +75,7 @@ class MetadataServer::Implementation final : public raft::Application {
         watermark_store_(runtime,
                          derive_credentials(cluster_key, config.volume_id,
                                             {Role::kMetadataServer, name_}),
-                         config.block_servers) {}
+                         config) {}
 
   Task<Result<void>> start() {
     CO_ASSIGN_OR_RETURN(const MetadataServerConfig server_config,
@@ -89,6 +87,7 @@ class MetadataServer::Implementation final : public raft::Application {
     replica_options.segment_size = options_.segment_size;
     replica_options.log_cache_size = options_.log_cache_size;
     replica_options.state_size_limit = options_.state_size_limit;
+    replica_options.witnesses = options_.witnesses;
     replica_ = std::make_unique<raft::Replica>(
         runtime_, std::move(replica_options), cluster_key_, server_,
         watermark_store_, *this);
@@ -146,8 +145,6 @@ class MetadataServer::Implementation final : public raft::Application {
     metadata::CommandOutcome outcome =
         state_.apply_command(position.index, command);
     checkpoints_.record_command(command);
-    if (metadata_server::is_visible_to_applications(command))
-      recent_changes_.record_command(position, outcome.effects.changed_keys);
     // Each scrub pass, fsck and backup opens one.
     if (command.has_open_checkpoint())
       replica_->request_file_verification(position.index);
@@ -174,7 +171,6 @@ class MetadataServer::Implementation final : public raft::Application {
 
   std::unique_ptr<raft::SnapshotSink> begin_restore(
       uint64_t applied_index) override {
-    recent_changes_.record_snapshot(applied_index);
     return std::make_unique<metadata_server::StateSnapshotSink>(state_,
                                                                 applied_index);
   }
@@ -184,14 +180,13 @@ class MetadataServer::Implementation final : public raft::Application {
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
                                          watermark_store_, state_,
                                          options_.max_keys_per_session);
-    term_->watermark_waits.inherit_commands(recent_changes_);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
     const Credentials credentials = derive_credentials(
         cluster_key_, config_.volume_id, {Role::kMetadataServer, name_});
     runtime_.spawn(metadata_server::run_lun_moves(term_));
-    runtime_.spawn(metadata_server::run_retired_name_updates(
-        term_, credentials, AddressOverrides(config_.block_servers)));
+    runtime_.spawn(
+        metadata_server::run_retired_name_updates(term_, credentials));
     runtime_.spawn(metadata_server::run_isolation_detector(
         term_, credentials, AddressOverrides(config_.metadata_servers),
         reachability_));
@@ -209,7 +204,6 @@ class MetadataServer::Implementation final : public raft::Application {
     process_metrics.metadata_requests.count_kind(kind);
     const bool is_query = kind == proto::MetadataRequest::kQuery;
     if (term_ == nullptr || !replica_->is_leader() ||
-        !replica_->is_log_verified() ||
         (!is_query && kind != proto::MetadataRequest::kMutation)) {
       std::move(call).run_handler();
       return;
@@ -231,6 +225,14 @@ class MetadataServer::Implementation final : public raft::Application {
         reachability_.mount_searches.record_probe(
             principal.name, runtime_.get_time(),
             request.get_replica_status().is_leader_silent());
+      } else if (principal.role == Role::kBlockServer &&
+                 !request.get_replica_status().block_server_address().empty()) {
+        watermark_store_.get_directory().record_announcement(
+            principal.name,
+            request.get_replica_status().block_server_address());
+      } else if (principal.role == Role::kAdministrator &&
+                 request.get_replica_status().attests_lost_witnesses()) {
+        watermark_store_.attest_lost_witnesses(replica_->get_configuration());
       } else if (principal.role == Role::kBlockServer) {
         reachability_.block_server_searches.record_probe(principal.name,
                                                          runtime_.get_time());
@@ -257,8 +259,16 @@ class MetadataServer::Implementation final : public raft::Application {
       co_return std::move(reply);
     }
     const std::shared_ptr<LeaderTerm> term = term_;
-    if (term == nullptr || !is_leader_for(principal)) {
+    if (term == nullptr || !replica_->is_leader()) {
       co_return metadata_server::make_not_leader_error();
+    }
+    // A new group has no epoch lease yet, so the first renewal would grant no
+    // cache lease.
+    if (request.has_join() &&
+        replica_->get_configuration().witnesses().empty()) {
+      std::ignore = co_await metadata_server::wait_for_epoch_lease(*term);
+      if (!term->is_active())
+        co_return metadata_server::make_not_leader_error();
     }
     if (principal.role == Role::kBlockServer) {
       term->block_server_request_times[principal.name] = runtime_.get_time();
@@ -268,13 +278,6 @@ class MetadataServer::Implementation final : public raft::Application {
         co_await metadata_server::dispatch_request(*term, principal, request));
     reply.message.set_group_version(replica_->get_configuration().version());
     co_return std::move(reply);
-  }
-
-  // An unverified log serves only the roles that can make a witness reachable.
-  bool is_leader_for(const Principal& principal) const {
-    return replica_->is_leader() &&
-           (replica_->is_log_verified() || (principal.role != Role::kMount &&
-                                            principal.role != Role::kScrubber));
   }
 
   Result<void> check_not_retired(const Principal& principal) const {
@@ -288,7 +291,7 @@ class MetadataServer::Implementation final : public raft::Application {
     proto::ReplicaStatus status;
     status.set_name(name_);
     status.set_term(replica_status.term);
-    status.set_is_leader(is_leader_for(principal));
+    status.set_is_leader(replica_->is_leader());
     status.set_recovery_reason(replica_status.recovery_reason);
     status.set_log_problem(replica_status.log_problem);
     status.set_file_damage(replica_status.file_damage);
@@ -314,7 +317,6 @@ class MetadataServer::Implementation final : public raft::Application {
   const Key cluster_key_;
   const MetadataServerOptions options_;
   metadata::StateMachine state_;
-  metadata_server::RecentChanges recent_changes_;
   metadata_server::CheckpointTable checkpoints_{runtime_, state_};
   metadata_server::Reachability reachability_;
   Server server_;

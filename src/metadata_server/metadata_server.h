@@ -40,6 +40,7 @@ struct MetadataServerOptions {
   uint64_t min_snapshot_log_size = raft::ReplicaOptions().min_snapshot_log_size;
   uint64_t segment_size = raft::ReplicaOptions().segment_size;
   uint64_t log_cache_size = raft::ReplicaOptions().log_cache_size;
+  std::vector<raft::WitnessId> witnesses;
   // A cache session that tracks more keys ends, and its member starts another.
   size_t max_keys_per_session =
       metadata_server::SessionLimits().max_keys_per_session;

@@ -11,18 +11,27 @@ namespace arenafs::raft {
 struct GroupMember {
   std::string name;
   std::string address;
-  // Only of a witness. The LUNs of a leaving one have moved to the others.
-  std::vector<std::string> former_addresses;
-  bool is_leaving = false;
+};
+
+// See GroupConfiguration.Witness.
+struct WitnessId {
+  uint32_t lun_id = 0;
+  uint64_t uuid = 0;
+  uint64_t storage_id = 0;
+
+  auto operator<=>(const WitnessId&) const = default;
 };
 
 struct Timing {
   Duration heartbeat_interval = 50ms;
   // A follower campaigns after this much silence, plus up to half as much.
   Duration election_timeout = 500ms;
-  // An idle leader repeats its last raise at this interval. That updates a
-  // witness that has missed it, and reveals a restore.
+  // The longest time between two raises. One without a new entry updates a
+  // witness that has missed the last, and reveals a restore.
   Duration watermark_interval = 100ms;
+  // An entry that a majority holds waits this long for the other voters before
+  // the leader raises the watermark for it.
+  Duration last_voter_timeout = 2ms;
   // A disk or a commit that makes no progress for this long is stalled.
   Duration stall_timeout = 1s;
 };
@@ -35,7 +44,8 @@ struct ReplicaOptions {
   // From the configuration file, in any order. They found a new group; after
   // that the log defines it. The addresses are used as AddressOverrides.
   std::vector<GroupMember> members;
-  std::vector<GroupMember> witnesses;
+  // Those of a new group, if they are known before its first election.
+  std::vector<WitnessId> witnesses;
 
   Timing timing;
   // No snapshot starts until the log since the last one exceeds this size.

@@ -114,12 +114,11 @@ class Reconfigurer {
     Random& random = group_.simulation.get_random();
     const Configuration& configuration = leader.replica->get_configuration();
     if (random.get_bool(0.2)) {
-      const std::string name = fmt::format("block{}", random.get_below(4));
-      const std::vector<GroupMember> witnesses =
-          list_witnesses(configuration, /*is_raise=*/true);
-      std::vector<GroupMember> servers = {random.pick_element(witnesses)};
-      if (name != servers.front().name) servers.push_back({name, name + ":1"});
-      return plan_witness_change(configuration, servers, random.get_bool());
+      std::vector<WitnessId> witnesses;
+      for (uint64_t uuid = 1; uuid <= 6 && witnesses.size() < 3; ++uuid) {
+        if (random.get_bool(0.4)) witnesses.push_back({.uuid = uuid});
+      }
+      return plan_witness_change(configuration, witnesses);
     }
     const std::string& name = random.pick_element(group_.nodes).name;
     const std::optional<size_t> index = find_member(configuration, name);
@@ -361,7 +360,7 @@ class FaultRun {
     repair_everything(group_.nodes.front());
     ASSERT_TRUE(group_.commit_command(15s)) << group_.describe_nodes();
     // A change that has begun ends within this time.
-    if (reconfigurer_) simulation_.advance_clock(3s);
+    simulation_.advance_clock(3s);
     ASSERT_TRUE(simulation_.wait_until(
         [&] { return group_.find_leader() != nullptr; }, 5s));
     const Configuration configuration =
@@ -369,7 +368,10 @@ class FaultRun {
     ASSERT_FALSE(configuration.is_transitional());
     const std::vector<Node*> voters = stop_other_nodes(configuration);
     ASSERT_TRUE(group_.wait_until_converged(15s)) << group_.describe_nodes();
-    const Node* absent_node = random_.pick_element(voters);
+    Node* const absent_node = random_.pick_element(voters);
+    // A restart without it is possible only once `may_lag` is clear.
+    group_.cut_power(*absent_node);
+    simulation_.advance_clock(3s);
     for (Node* node : voters) {
       group_.cut_power(*node);
       if (node != absent_node || voters.size() < 3) start_node(*node);
@@ -410,16 +412,27 @@ TEST(RandomFaultTest, KeepsEveryAcknowledgedCommandAndRecovers) {
   }
   EXPECT_EQ(get_counter("raft.committed_entry_conflicted"), 0);
   if (seeds.size() < 300) return;
-  for (const char* name :
-       {"test.read_served", "raft.append_refused", "raft.backlog_full",
-        "raft.election_behind_watermark",
-        "raft.election_validated_by_all_votes",
-        "raft.election_validated_by_watermark", "raft.follower_admitted",
-        "raft.log_corruption_found", "raft.log_gap_found", "raft.log_truncated",
-        "raft.log_write_retried", "raft.snapshot_write_failed",
-        "raft.snapshot_corruption_found", "raft.snapshot_installed",
-        "raft.stalled_leader_handed_over", "raft.storage_failed",
-        "raft.stored_entries_sent", "raft.watermark_raised_for_commit"}) {
+  for (const char* name : {"test.read_served",
+                           "raft.append_refused",
+                           "raft.backlog_full",
+                           "raft.election_behind_watermark",
+                           "raft.election_awaited_every_voter",
+                           "raft.committed_without_watermark",
+                           "raft.lag_flag_changed",
+                           "raft.election_validated_by_all_votes",
+                           "raft.election_validated_by_watermark",
+                           "raft.follower_admitted",
+                           "raft.log_corruption_found",
+                           "raft.log_gap_found",
+                           "raft.log_truncated",
+                           "raft.log_write_retried",
+                           "raft.snapshot_write_failed",
+                           "raft.snapshot_corruption_found",
+                           "raft.snapshot_installed",
+                           "raft.stalled_leader_handed_over",
+                           "raft.storage_failed",
+                           "raft.stored_entries_sent",
+                           "raft.watermark_raised_for_commit"}) {
     EXPECT_GT(get_counter(name), 0) << "counter=" << name;
   }
 }

@@ -14,7 +14,7 @@
 namespace arenafs::raft {
 namespace {
 
-constexpr Duration kResignationCheckInterval = 10ms;
+constexpr Duration kPollInterval = 10ms;
 // For one record, and errors other than a lack of space.
 constexpr int kMaxWriteErrorCount = 10;
 
@@ -252,6 +252,12 @@ class Replica::Implementation {
     Reply<wire::Response> reply;
     wire::Response& response = reply.message;
     response = core.handle_request(principal.name, request);
+    const wire::EpochLease& lease = request.heartbeat().epoch_lease();
+    if (response.outcome() == wire::Response::ACCEPTED &&
+        lease.follower_incarnation() == response.incarnation()) {
+      watermark_store.inherit_epoch_expiry(
+          TimePoint(Duration(lease.expiry_ns())));
+    }
     if (request.has_snapshot() &&
         response.outcome() == wire::Response::ACCEPTED) {
       CO_RETURN_IF_ERROR(
@@ -269,6 +275,7 @@ class Replica::Implementation {
       core.refresh_response(request, response);
     }
     response.set_state_size_limit(context.options.state_size_limit);
+    response.set_time_ns(context.runtime.get_time().time_since_epoch().count());
     co_return std::move(reply);
   }
 
@@ -324,9 +331,8 @@ bool Replica::is_leader_healthy() const {
   return context.core->get_leadership()->is_healthy();
 }
 
-bool Replica::is_log_verified() const {
-  const std::optional<Core>& core = implementation_->context.core;
-  return core && !core->get_state().unverified_position;
+bool Replica::has_entry(LogPosition position) const {
+  return implementation_->context.core->get_state().log.matches(position);
 }
 
 uint64_t Replica::compute_state_size_limit() const {
@@ -344,13 +350,6 @@ uint64_t Replica::compute_state_size_limit() const {
   }
   std::ranges::sort(limits, std::greater());
   return limits[std::min<size_t>(state.get_majority(), limits.size()) - 1];
-}
-
-uint64_t Replica::get_watermark_index() const {
-  if (!is_leader()) return 0;
-  return implementation_->context.core->get_leadership()
-      ->get_committer()
-      .get_raised_index();
 }
 
 uint64_t Replica::get_backlog_size() const {
@@ -389,7 +388,7 @@ Task<void> Replica::resign(TimePoint deadline) {
       spdlog::info("handed the leadership to {}", core.get_leader_name());
       co_return;
     }
-    co_await context.runtime.sleep_for(kResignationCheckInterval);
+    co_await context.runtime.sleep_for(kPollInterval);
   }
 }
 
@@ -402,6 +401,10 @@ bool Replica::is_configuration_stable() const {
       ->is_configuration_stable();
 }
 
+bool Replica::can_start_lag() const {
+  return implementation_->context.core->get_leadership()->can_start_lag();
+}
+
 std::string Replica::get_member_problem(size_t member_index) const {
   return implementation_->context.core->get_leadership()->get_member_problem(
       member_index);
@@ -409,21 +412,41 @@ std::string Replica::get_member_problem(size_t member_index) const {
 
 Task<Result<void>> Replica::change_configuration(Configuration successor) {
   ReplicaContext& context = implementation_->context;
-  // Every later entry commits only after a witness has stored the change.
-  std::vector<GroupMember> witnesses =
-      list_witnesses(successor, /*is_raise=*/true);
   if (!is_leader()) co_return implementation_->applier.make_not_leader_error();
+  // Every later entry commits only after the witnesses have stored the change.
   const Watermark claim{.claimed_term = context.core->get_state().term};
-  const Result<void> probe =
-      co_await implementation_->watermark_store.raise_watermark(
-          claim, std::move(witnesses),
+  const auto probed = std::make_shared<const Configuration>(successor);
+  const WatermarkResponse probe =
+      co_await implementation_->watermark_store.call_witnesses(
+          probed, claim,
           context.runtime.get_time() + context.options.timing.stall_timeout);
   if (!is_leader()) co_return implementation_->applier.make_not_leader_error();
-  if (probe.has_error()) {
-    co_return make_error(ErrorCode::kWouldBlock,
-                         "the change needs a block server: {}",
-                         probe.get_error().message);
+  const std::optional<Watermark>& stored =
+      successor.previous_witnesses().empty() ? probe.quorum_value
+                                             : probe.fallback_value;
+  if (!stored || !covers_watermark(*stored, claim)) {
+    co_return make_error(
+        ErrorCode::kWouldBlock,
+        "the change needs a block server for at least half of the "
+        "{} LUNs that store the watermark",
+        successor.witnesses_size());
   }
+  const Result<void> result =
+      context.update_core().get_leadership()->change_configuration(successor);
+  if (!get_configuration().ends_lag() ||
+      get_configuration().version() != successor.version() + 1) {
+    co_return result;
+  }
+  // The change follows the transition that clears `may_lag`.
+  successor.set_version(successor.version() + 2);
+  successor.clear_may_lag();
+  const TimePoint deadline =
+      context.runtime.get_time() + context.options.timing.stall_timeout;
+  while (is_leader() && !is_configuration_stable() &&
+         context.runtime.get_time() < deadline) {
+    co_await context.runtime.sleep_for(kPollInterval);
+  }
+  if (!is_leader()) co_return implementation_->applier.make_not_leader_error();
   co_return context.update_core().get_leadership()->change_configuration(
       std::move(successor));
 }
@@ -455,10 +478,14 @@ ReplicaStatus Replica::get_status() const {
   if (state.is_disk_stalled()) {
     status.log_problem =
         "a log write does not complete: the disk is full or stalled";
-  } else if (is_leader() && !is_log_verified()) {
+  } else if (is_leader() && state.get_configuration().witnesses().empty()) {
     status.log_problem =
-        "serving no mounts until a block server answers: none has since all "
-        "replicas restarted";
+        "serving no mounts until a block server stores the watermark on a LUN";
+  } else if (is_leader() && implementation_->context.core->get_leadership()
+                                ->lacks_witnesses()) {
+    status.log_problem =
+        "commits wait: fewer than half of the LUNs that store the watermark "
+        "are writable, and a copy of one counts only while every replica runs";
   }
   status.leader_name = core.get_leader_name();
   const std::string& exclusion =

@@ -41,7 +41,7 @@ struct ReplicaStatus {
   // What a recovering replica waits for, or why its storage has failed.
   std::string recovery_reason;
   // Set while a log write is stalled or retried, as on a full disk, while a
-  // file is damaged, and while the leader's log is unverified.
+  // file is damaged, and while the leader has no witness.
   std::string log_problem;
   // Empty unless the last verification of the files found damage.
   std::string file_damage;
@@ -96,18 +96,13 @@ class Replica {
   Task<Result<void>> wait_for_read_index();
 
   // Whether this replica leads, has heard from a majority within half an
-  // election timeout, has a verified log, and has no proposal waiting behind a
+  // election timeout, and has no proposal waiting behind a
   // stalled commit.
   bool is_leader_healthy() const;
 
-  // False from an election of restarted replicas that no witness answered until
-  // one does. Meanwhile the log can have rolled back or belong to an ended
-  // store epoch, so the leader must serve only what restores the witnesses.
-  bool is_log_verified() const;
-
-  // The last index of this leadership that the watermark holds durably, or a
-  // lower one. It can be below the commit index. Zero unless is_leader().
-  uint64_t get_watermark_index() const;
+  // Whether the log has the entry at `position`, or has compacted its index.
+  // Requires a successful start().
+  bool has_entry(LogPosition position) const;
 
   // The highest ReplicaOptions::state_size_limit that this replica and a
   // majority of the voters reach. Only the voters that answer count.
@@ -132,8 +127,9 @@ class Replica {
 
   // The last one in the log. Requires a successful start().
   const Configuration& get_configuration() const;
-  // The following two require is_leader(). See Leadership.
+  // The following three require is_leader(). See Leadership.
   bool is_configuration_stable() const;
+  bool can_start_lag() const;
   std::string get_member_problem(size_t member_index) const;
 
   // Appends `successor`, an edit of get_configuration() that one of the

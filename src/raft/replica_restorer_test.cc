@@ -42,7 +42,7 @@ void restore_node(TestGroup& group, Node& node, uint64_t store_epoch) {
       .run_task(process,
                 restorer.write_snapshot(source, {base, base}, /*force=*/true))
       .get_value();
-  group.array.watermarks["block0"] = {base, {base, base}};
+  group.array.watermarks[1] = {base, {base, base}};
   simulation.run_task(process, restorer.publish_snapshot()).get_value();
   simulation.lose_power(node.name);
 }

@@ -14,8 +14,8 @@ namespace arenafs::raft {
 
 // Stands for all block servers.
 struct TestArray {
-  // By witness. A raise reaches only one of them.
-  std::map<std::string, Watermark> watermarks;
+  // By uuid. A raise reaches only a quorum of them.
+  std::map<uint64_t, Watermark> watermarks;
   bool can_raise = true;
   bool can_read = true;
   // A delayed call can take effect after its deadline and its caller's crash.
@@ -27,35 +27,37 @@ class TestWatermarkStore final : public WatermarkStore {
   TestWatermarkStore(Simulation& simulation, Runtime& runtime, TestArray& array)
       : simulation_(simulation), runtime_(runtime), array_(array) {}
 
-  Task<Result<void>> raise_watermark(Watermark watermark,
-                                     std::vector<GroupMember> witnesses,
-                                     TimePoint deadline) override {
-    const bool is_available = array_.can_raise;
-    const Duration latency = draw_latency();
-    if (is_available) {
-      const GroupMember& witness =
-          witnesses.size() == 1
-              ? witnesses.front()
-              : simulation_.get_random().pick_element(witnesses);
-      simulation_.schedule_after(
-          latency, [&array = array_, name = witness.name, watermark] {
-            array.watermarks[name] =
-                merge_watermarks(array.watermarks[name], watermark);
-          });
-    }
-    // The margin covers the drift of the caller's clock.
-    return wait_for_reply(is_available, latency * 11 / 10, deadline);
-  }
-
-  Task<Result<Watermark>> read_watermark(std::vector<GroupMember> witnesses,
+  Task<WatermarkResponse> call_witnesses(ConfigurationPointer configuration,
+                                         std::optional<Watermark> raised_value,
                                          TimePoint deadline) override {
-    Watermark watermark;
-    for (const GroupMember& witness : witnesses) {
-      watermark = merge_watermarks(watermark, array_.watermarks[witness.name]);
+    const bool is_raise = raised_value.has_value();
+    const bool is_available = is_raise ? array_.can_raise : array_.can_read;
+    const Duration latency = draw_latency();
+    std::vector<WitnessId> witnesses =
+        decode_witnesses(configuration->witnesses());
+    for (const WitnessId& witness :
+         decode_witnesses(configuration->previous_witnesses())) {
+      witnesses.push_back(witness);
     }
-    CO_RETURN_IF_ERROR(
-        co_await wait_for_reply(array_.can_read, draw_latency(), deadline));
-    co_return watermark;
+    std::vector<WitnessAnswer> answers;
+    WatermarkResponse response;
+    while (is_available && !response.quorum_value) {
+      const WitnessId witness =
+          simulation_.get_random().pick_element(witnesses);
+      answers.push_back(
+          {witness, raised_value.value_or(array_.watermarks[witness.uuid])});
+      response = evaluate_answers(*configuration, answers, is_raise);
+    }
+    simulation_.schedule_after(latency, [&array = array_, answers] {
+      for (const auto& [witness, value] : answers) {
+        Watermark& stored = array.watermarks[witness.uuid];
+        stored = merge_watermarks(stored, value);
+      }
+    });
+    // The margin covers the drift of the caller's clock.
+    const TimePoint reply_time = runtime_.get_time() + latency * 11 / 10;
+    co_await runtime_.sleep_until(std::min(reply_time, deadline));
+    co_return reply_time <= deadline ? response : WatermarkResponse();
   }
 
  private:
@@ -64,14 +66,6 @@ class TestWatermarkStore final : public WatermarkStore {
     return random.get_between(100us, random.get_bool(array_.delay_probability)
                                          ? Duration(1500ms)
                                          : Duration(500us));
-  }
-
-  Task<Result<void>> wait_for_reply(bool is_available, Duration latency,
-                                    TimePoint deadline) {
-    const TimePoint reply_time = runtime_.get_time() + latency;
-    co_await runtime_.sleep_until(std::min(reply_time, deadline));
-    if (is_available && reply_time <= deadline) co_return {};
-    co_return Error{ErrorCode::kUnavailable, "no block server answered"};
   }
 
   Simulation& simulation_;
@@ -98,7 +92,7 @@ class TestGroup {
       : simulation(simulation_options), options_(std::move(options)) {
     options_.volume_id = "volume";
     options_.directory = "/raft";
-    options_.witnesses = {{"block0", "block0:1"}};
+    options_.witnesses = {{.uuid = 1}};
     for (size_t index = 0; index < member_count; ++index) {
       const std::string name = fmt::format("meta{}", index);
       nodes.push_back({name});

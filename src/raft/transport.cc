@@ -47,7 +47,23 @@ void Transport::send_requests(Outbox outbox) {
   }
 }
 
+// An expiry on the follower's clock does not grow with the delay of the
+// message.
+void Transport::attach_epoch_lease(PeerRequest& request) {
+  const Peer& peer = get_peer(request);
+  const TimePoint expiry = watermark_store_.get_epoch_expiry();
+  if (peer.incarnation == 0 || expiry <= peer.local_time) return;
+  const Duration duration = expiry - peer.local_time;
+  // The two clock rates differ by under 3%.
+  const TimePoint remote_expiry = peer.remote_time + duration - duration / 32;
+  wire::EpochLease& lease =
+      *request.message.mutable_heartbeat()->mutable_epoch_lease();
+  lease.set_follower_incarnation(peer.incarnation);
+  lease.set_expiry_ns(remote_expiry.time_since_epoch().count());
+}
+
 Task<void> Transport::run_peer_request(PeerRequest request) {
+  if (request.message.has_heartbeat()) attach_epoch_lease(request);
   Task<Result<wire::Response>> task =
       request.message.has_snapshot() ? send_snapshot(request)
       : request.load_limit != 0      ? send_stored_entries(request)
@@ -60,6 +76,8 @@ Task<void> Transport::run_peer_request(PeerRequest request) {
   if (request.message.has_heartbeat() && !response.has_error()) {
     // After the peer's power loss, calls on the old connection only time out.
     Peer& peer = get_peer(request);
+    peer.remote_time = TimePoint(Duration(response.get_value().time_ns()));
+    peer.local_time = context_.runtime.get_time();
     const uint64_t incarnation = response.get_value().incarnation();
     const uint64_t old_incarnation =
         std::exchange(peer.incarnation, incarnation);
@@ -139,21 +157,9 @@ Task<Result<wire::Response>> Transport::send_snapshot(PeerRequest& request) {
 Task<void> Transport::run_watermark_request(WatermarkRequest request) {
   const TimePoint deadline =
       context_.runtime.get_time() + context_.options.timing.stall_timeout;
-  WatermarkResponse response;
-  std::vector<GroupMember> witnesses =
-      list_witnesses(*request.configuration, request.raised_value.has_value());
-  if (request.raised_value) {
-    const Result<void> result = co_await watermark_store_.raise_watermark(
-        *request.raised_value, std::move(witnesses), deadline);
-    if (!result.has_error()) response.stored_value = request.raised_value;
-    response.is_pending = result.has_error(ErrorCode::kWouldBlock);
-  } else {
-    const Result<Watermark> result = co_await watermark_store_.read_watermark(
-        std::move(witnesses), deadline);
-    if (!result.has_error()) response.stored_value = result.get_value();
-  }
-  if (!response.stored_value) COUNT_EVENT("raft.watermark_unavailable");
-  response.observations = watermark_store_.get_observations();
+  const WatermarkResponse response = co_await watermark_store_.call_witnesses(
+      request.configuration, request.raised_value, deadline);
+  if (!response.quorum_value) COUNT_EVENT("raft.watermark_unavailable");
   context_.update_core().complete_watermark_request(request, response);
 }
 

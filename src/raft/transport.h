@@ -37,9 +37,13 @@ class Transport {
     std::unique_ptr<Channel> data_channel;
     // From the last heartbeat.
     uint64_t incarnation = 0;
+    // The peer's clock reached `remote_time` before ours reached `local_time`.
+    TimePoint remote_time;
+    TimePoint local_time;
   };
 
   Peer& get_peer(const PeerRequest& request);
+  void attach_epoch_lease(PeerRequest& request);
   Task<void> run_peer_request(PeerRequest request);
   Task<void> run_watermark_request(WatermarkRequest request);
   Task<Result<wire::Response>> call_peer(const PeerRequest& request);

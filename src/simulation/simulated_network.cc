@@ -50,6 +50,7 @@ struct SimulatedNetwork::Socket {
   std::weak_ptr<Socket> peer;
   // Keeps an aborted peer alive, so that it can answer with a reset.
   SocketPointer dropped_peer;
+  bool is_stalled = false;
   // The segments on their way to this socket, in order.
   std::deque<Segment> in_flight;
   std::deque<Buffer> received;
@@ -318,7 +319,8 @@ void SimulatedNetwork::deliver_segments(const SocketPointer& receiver) {
                           [this, receiver] { deliver_segments(receiver); });
       return;
     }
-    if (is_blocked(receiver->peer_machine_name, receiver->machine_name)) {
+    if (receiver->is_stalled ||
+        is_blocked(receiver->peer_machine_name, receiver->machine_name)) {
       COUNT_EVENT("simulation.segment_held");
       held_sockets_.push_back(receiver);
       return;
@@ -355,6 +357,21 @@ std::vector<SimulatedNetwork::SocketPointer> SimulatedNetwork::get_sockets(
     }
   }
   return sockets;
+}
+
+void SimulatedNetwork::stall_connections(const std::string& machine_name) {
+  for (const SocketPointer& socket : get_sockets(machine_name)) {
+    if (const SocketPointer peer = socket->peer.lock()) peer->is_stalled = true;
+  }
+}
+
+void SimulatedNetwork::resume_connections(const std::string& machine_name) {
+  for (const auto& entry : sockets_) {
+    const SocketPointer socket = entry.lock();
+    if (socket != nullptr && socket->peer_machine_name == machine_name)
+      socket->is_stalled = false;
+  }
+  deliver_held_segments();
 }
 
 void SimulatedNetwork::reset_connections(const std::string& machine_name) {

@@ -55,6 +55,11 @@ class SimulatedNetwork {
   // Unblocks every link and reconnects every machine.
   void heal();
 
+  // Holds what the machine sends on its existing connections, while new ones
+  // work, as if one link of a bond had failed.
+  void stall_connections(const std::string& machine_name);
+  void resume_connections(const std::string& machine_name);
+
   // Fails every connection of the machine and drops its segments in flight.
   void reset_connections(const std::string& machine_name);
   // Drops the machine's connections silently, as a power loss does. A peer

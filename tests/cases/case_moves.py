@@ -7,7 +7,6 @@ from pathlib import Path
 from administration import choose_address, edit_config
 from case_calls import try_call
 from fault_cluster import FaultCluster
-from harness import ARENAFS, wait_until
 
 
 def start_successor(cluster: FaultCluster, index: int) -> list[str]:
@@ -41,14 +40,6 @@ def stall_until_killed(cluster: FaultCluster, *names: str) -> None:
     cluster.enable_disk_stalls(*names)
     for name in names:
         (cluster.directory / f"stalled-disks/{cluster.get_pid(name)}").write_text("0\n")
-
-
-def start_witness_change(cluster: FaultCluster, arguments: list[str]) -> None:
-    """Runs the `lun move` with `arguments`, and kills it once the leader changes the witnesses."""
-    log_path = cluster.directory / f"log/{cluster.get_leader()}.log"
-    move = cluster.start_child(ARENAFS, *arguments, "--config", cluster.config_path)
-    wait_until(lambda: "JOINING" in log_path.read_text(), "the leader added a witness")
-    move.kill()
 
 
 def is_mount_served(cluster: FaultCluster, directory_name: str = "created") -> bool:

@@ -23,6 +23,14 @@ def insert_watermark_proxies(cluster: FaultCluster) -> ProxyGroup:
     return proxies
 
 
+def format_with_epoch_lease(cluster: FaultCluster, duration: str) -> None:
+    """Erases the volume, because a former witness keeps the lease that it last recorded."""
+    cluster.set_timers(store_epoch_lease=duration)
+    cluster.stop()
+    cluster.run_command("format", "--force")
+    cluster.start()
+
+
 def copy_majority(cluster: FaultCluster) -> None:
     for name in cluster.get_names("metadata-")[:2]:
         shutil.copytree(cluster.directory / name, cluster.directory / f"{name}.copy")

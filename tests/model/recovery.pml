@@ -3,10 +3,11 @@
  * any earlier state, with the watermark on the array. No leader may lack an
  * entry that is acknowledged in a lower term, before or after its election.
  *
- * The assumption is that at most one replica at a time has lost data and not yet
- * recovered. -DMAJORITY_ROLLBACK drops it, and has a counterexample: while no
- * witness answers, all replicas together elect and commit without the watermark.
- * -DWITNESSES_ANSWER excludes those steps, and is safe with any rollback.
+ * At most one replica at a time has lost data and not yet recovered, unless
+ * -DMAJORITY_ROLLBACK is given. The flag `may_lag` starts set or clear. The entry of
+ * one term can be a transitional configuration, whose change -DCHANGE selects:
+ * FLAG (the default), WITNESSES, or ADDITION or REMOVAL of the third voter. Each set
+ * of witnesses is one register, because its read and raise quorums intersect.
  *
  * Each term has one candidacy, which starts at any time, and its leader appends
  * one entry. A log is a bit mask of the terms of its entries, so the greater of
@@ -25,19 +26,44 @@ mtype:Defence = {
   VOTE_CONFIRMATION,
   ADMISSION_QUORUM,
   WATERMARK_COMMIT,
-  WITNESS_ROUND
+  WITNESS_ROUND,
+  FLAG_CHECK,
+  FLAG_BEFORE_COMMIT,
+  JOINT_RAISE
 };
 #define is_removed(defence) (REMOVED_DEFENCE == defence)
 
+#ifndef TERM_COUNT
 #define TERM_COUNT 2
+#endif
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 1
 #endif
+#define FLAG 0
+#define WITNESSES 1
+#define ADDITION 2
+#define REMOVAL 3
+#ifndef CHANGE
+#define CHANGE (is_removed(JOINT_RAISE) -> WITNESSES : FLAG)
+#endif
 #define ALL_REPLICAS 7
+#define FIRST_TWO_REPLICAS 3
 
 #define get_bit(index) (1 << (index))
 #define has_bit(mask, index) (((mask) & get_bit(index)) != 0)
-#define is_majority(mask) (((mask) & ((mask) - 1)) != 0)
+
+/* The configuration in the log of the replica `self`. */
+#define has_change has_bit(logs[self], change_term)
+#define is_settled has_bit(acknowledged_entries, change_term)
+#define voter_mask \
+  (CHANGE == (has_change -> REMOVAL : ADDITION) -> FIRST_TWO_REPLICAS : ALL_REPLICAS)
+#define uses_new_witnesses (CHANGE == WITNESSES && has_change)
+#define uses_old_witnesses \
+  (!uses_new_witnesses || !is_settled && !is_removed(JOINT_RAISE))
+#define uses_witnesses(set) (set == 0 -> uses_old_witnesses : uses_new_witnesses)
+
+#define has_two_bits(mask) (((mask) & ((mask) - 1)) != 0)
+#define is_majority(mask) has_two_bits((mask) & voter_mask)
 
 byte terms[3];
 byte logs[3];
@@ -45,8 +71,13 @@ byte recovering_replicas;
 byte rolled_back_replicas;
 byte restart_count;
 
-byte watermark_position;
-byte watermark_claimed_term;
+/* Of the old and the new witnesses. */
+byte watermark_position[2];
+byte watermark_claimed_term[2];
+bool watermark_flag[2];
+bool initial_flag;
+/* The term whose entry is the change, or zero. */
+byte change_term;
 
 /* Indexed by term. A restart clears the replica's bit in both masks. */
 byte live_voters[TERM_COUNT + 1];
@@ -54,6 +85,8 @@ byte admitted_followers[TERM_COUNT + 1];
 /* Also indexed by term. Zero until the election is won. */
 byte leader_logs[TERM_COUNT + 1];
 byte acknowledged_entries;
+/* Those that their own term has acknowledged. Each implies the earlier ones. */
+byte acknowledged_terms;
 
 /* Zero between atomic steps, so that they add no states. */
 byte peer;
@@ -71,7 +104,7 @@ inline finish_recovery(replica) {
 inline check_leader_completeness() {
   for (other_term : 1 .. TERM_COUNT) {
     assert(leader_logs[other_term] == 0 ||
-           (acknowledged_entries & (get_bit(other_term) - 1) &
+           (acknowledged_terms & (get_bit(other_term) - 1) &
             ~leader_logs[other_term]) == 0)
   }
   other_term = 0
@@ -80,14 +113,39 @@ inline check_leader_completeness() {
 /* The candidate has neither restarted nor seen a higher term. */
 #define is_active (has_bit(live_voters[term], self) && terms[self] == term)
 
-#ifdef WITNESSES_ANSWER
-#define can_omit_watermark(mask) false
-#else
-#define can_omit_watermark(mask) ((mask) == ALL_REPLICAS)
-#endif
+/* Clearing takes effect with its entry, and setting with that entry's commit. */
+#define has_log_flag \
+  (has_bit(logs[self], change_term) -> \
+       (initial_flag != (CHANGE == FLAG) && is_settled) : initial_flag)
+#define can_omit_watermark(mask) \
+  ((mask) == ALL_REPLICAS && (has_log_flag || is_removed(FLAG_BEFORE_COMMIT)))
 
 #define is_trusted(replica) \
   (is_removed(RECOVERY_RULE) || !has_bit(recovering_replicas, replica))
+
+#define is_read_valid(set) \
+  (!uses_witnesses(set) || watermark_claimed_term[set] < term && \
+   (is_removed(WATERMARK_CHECK) || watermark_position[set] <= logs[self]) && \
+   (is_removed(FLAG_CHECK) || !watermark_flag[set] || trusted_voters != 0 || \
+    voters == ALL_REPLICAS))
+
+inline claim_term(set) {
+  if
+  :: uses_witnesses(set) && watermark_claimed_term[set] < term ->
+     watermark_claimed_term[set] = term
+  :: else
+  fi
+}
+
+inline raise_position(set) {
+  if
+  :: has_bit(raised_sets, set) && watermark_position[set] < leader_logs[term] ->
+     watermark_position[set] = leader_logs[term];
+     watermark_flag[set] =
+         initial_flag || CHANGE == FLAG && has_bit(leader_logs[term], change_term)
+  :: else
+  fi
+}
 
 /* The vote replaces that of an earlier incarnation. */
 inline cast_vote(voter) {
@@ -101,7 +159,7 @@ inline cast_vote(voter) {
 }
 
 proctype run_term(byte term) {
-  byte self, voters, trusted_voters, holders, witnesses;
+  byte self, voters, trusted_voters, holders, witnesses, raised_sets;
   bool used_watermark, is_raised;
 
 end_start:
@@ -109,6 +167,7 @@ end_start:
     if
     :: terms[0] < term -> self = 0
     :: terms[1] < term && term > 1 -> self = 1   /* Symmetry. */
+    :: terms[2] < term && (term > 2 || CHANGE >= ADDITION) -> self = 2
     fi;
     cast_vote(self)
   }
@@ -128,20 +187,19 @@ end_vote:
        is_active && is_majority(trusted_voters) -> voters = trusted_voters; break
      }
   :: atomic {
-       is_active && is_majority(voters) && watermark_claimed_term < term &&
-       (is_removed(WATERMARK_CHECK) || watermark_position <= logs[self]) ->
+       is_active && is_majority(voters) && is_read_valid(0) && is_read_valid(1) ->
        used_watermark = true; break
      }
-  :: atomic { is_active && can_omit_watermark(voters) -> break }
+  :: atomic {
+       is_active && can_omit_watermark(voters) && is_majority(trusted_voters) -> break
+     }
   od;
 
   atomic {
     trusted_voters = 0;
     if
-    :: !is_removed(TERM_CLAIM) && watermark_claimed_term < term ->
-       watermark_claimed_term = term
-    :: is_removed(TERM_CLAIM) || watermark_claimed_term >= term ||
-       can_omit_watermark(voters)
+    :: !is_removed(TERM_CLAIM) -> claim_term(0); claim_term(1)
+    :: is_removed(TERM_CLAIM) || can_omit_watermark(voters)
     fi
   }
 
@@ -163,9 +221,12 @@ end_confirm:
 
 end_win:
   atomic {
-    is_active ->
+    /* A leader is a voter, and does not remove itself. */
+    is_active && has_bit(voter_mask, self) &&
+    !(CHANGE == REMOVAL && self == 2 && term == change_term) ->
     logs[self] = logs[self] | get_bit(term);
     leader_logs[term] = logs[self];
+    raised_sets = uses_old_witnesses + 2 * uses_new_witnesses;
     check_leader_completeness();
     finish_recovery(self);
     admitted_followers[term] = voters & live_voters[term];
@@ -199,6 +260,7 @@ end_lead:
        if
        :: peer != self && has_bit(recovering_replicas, peer) &&
           (is_removed(ADMISSION_QUORUM) ||
+           is_majority(ALL_REPLICAS & ~get_bit(peer)) &&
            terms[3 - self - peer] == term && is_trusted(3 - self - peer)) ->
           admitted_followers[term] = admitted_followers[term] | get_bit(peer)
        :: else
@@ -208,17 +270,21 @@ end_lead:
   :: atomic {
        is_majority(holders) && !is_raised ->
        is_raised = true;
-       if
-       :: watermark_position < leader_logs[term] ->
-          watermark_position = leader_logs[term]
-       :: else
-       fi
+       raise_position(0);
+       raise_position(1)
+     }
+  /* The raise of the settled entry, which can land at any later time. */
+  :: atomic {
+       CHANGE == FLAG && initial_flag && watermark_flag[0] && is_raised &&
+       has_bit(acknowledged_entries & leader_logs[term], change_term) &&
+       watermark_position[0] == leader_logs[term] -> watermark_flag[0] = false
      }
   :: atomic {
        is_active && (can_omit_watermark(holders) || is_majority(witnesses) ||
                      is_removed(WATERMARK_COMMIT) && is_majority(holders) ||
                      is_removed(WITNESS_ROUND) && is_raised) ->
        acknowledged_entries = acknowledged_entries | leader_logs[term];
+       acknowledged_terms = acknowledged_terms | get_bit(term);
        check_leader_completeness();
 #ifdef REACHABILITY
        assert(!(used_watermark && acknowledged_entries != get_bit(term)));
@@ -271,6 +337,10 @@ end:
 init {
   byte term;
   atomic {
+    /* The voters change only while the flag is clear. */
+    if :: CHANGE < ADDITION -> initial_flag = true :: skip fi;
+    watermark_flag[0] = initial_flag;
+    if :: skip :: change_term = 1 :: change_term = 2 fi;
     for (term : 1 .. TERM_COUNT) { run run_term(term) }
     run restart_replicas()
   }

@@ -8,6 +8,10 @@ import pytest
 
 MODEL_DIRECTORY = Path(__file__).resolve().parent
 MODELS = ("fence", "recovery")
+MAJORITY_ROLLBACK = ("MAX_RESTART_COUNT=2", "MAJORITY_ROLLBACK")
+MEMBERSHIP_CHANGES = ("WITNESSES", "ADDITION", "REMOVAL")
+# The search for their counterexamples takes minutes.
+DEEP_DEFENCES = ("FLAG_BEFORE_COMMIT",)
 
 
 def get_defences(model: str) -> list[str]:
@@ -42,23 +46,20 @@ def test_model_reaches_its_end_state(model: str, tmp_path: Path) -> None:
     assert has_counterexample(model, tmp_path, "REACHABILITY")
 
 
-@pytest.mark.parametrize("model, defence",
-                         [(model, defence) for model in MODELS for defence in get_defences(model)])
+@pytest.mark.parametrize("model, defence", [
+    pytest.param(model, defence, marks=[pytest.mark.long] if defence in DEEP_DEFENCES else [])
+    for model in MODELS for defence in get_defences(model)])
 def test_defence_is_necessary(model: str, defence: str, tmp_path: Path) -> None:
-    assert has_counterexample(model, tmp_path, removed_defence=defence)
+    definitions = MAJORITY_ROLLBACK if defence.startswith("FLAG_") else ()
+    assert has_counterexample(model, tmp_path, *definitions, removed_defence=defence)
+
+
+@pytest.mark.parametrize("change", MEMBERSHIP_CHANGES)
+def test_membership_change_is_safe(change: str, tmp_path: Path) -> None:
+    assert not has_counterexample("recovery", tmp_path, f"CHANGE={change}")
 
 
 @pytest.mark.long
-def test_recovery_is_safe_with_two_restarts(tmp_path: Path) -> None:
-    assert not has_counterexample("recovery", tmp_path, "MAX_RESTART_COUNT=2")
-
-
-@pytest.mark.long
-def test_recovery_survives_majority_rollback_while_witnesses_answer(tmp_path: Path) -> None:
-    assert not has_counterexample("recovery", tmp_path, "MAX_RESTART_COUNT=2", "MAJORITY_ROLLBACK",
-                                  "WITNESSES_ANSWER")
-
-
-@pytest.mark.long
-def test_recovery_assumes_no_majority_rollback(tmp_path: Path) -> None:
-    assert has_counterexample("recovery", tmp_path, "MAX_RESTART_COUNT=2", "MAJORITY_ROLLBACK")
+@pytest.mark.parametrize("change", ["FLAG", *MEMBERSHIP_CHANGES])
+def test_recovery_survives_majority_rollback(change: str, tmp_path: Path) -> None:
+    assert not has_counterexample("recovery", tmp_path, f"CHANGE={change}", *MAJORITY_ROLLBACK)

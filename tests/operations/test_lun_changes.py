@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -41,7 +42,7 @@ def attach_loop_device():
 
 def list_witnesses(cluster):
     report = json.loads(cluster.run_command("replica", "list", "--json").stdout)
-    return [witness["name"] for witness in report["witnesses"]]
+    return sorted({witness["name"] for witness in report["witnesses"]})
 
 
 def get_lun_servers(cluster):
@@ -81,8 +82,11 @@ def reassign_luns(cluster, attach_loop_device, target_name):
 
 
 def restart_replicas_without_one(cluster):
-    """The election then needs an answer from every block server that stores the watermark."""
-    cluster.kill(*cluster.get_names("metadata-"))
+    """The election then needs a read of the watermark, which must not lag."""
+    cluster.kill("metadata-2")
+    cluster.get_leader()
+    time.sleep(3)
+    cluster.kill("metadata-0", "metadata-1")
     cluster.start_process("metadata-0")
     cluster.start_process("metadata-1")
     cluster.get_leader()

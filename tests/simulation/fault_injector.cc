@@ -13,8 +13,11 @@ const std::vector<FaultInjector::FaultKind> FaultInjector::kKinds = {
     {"pause_process", &FaultInjector::pause_process},
     {"pause_randomly", &FaultInjector::pause_randomly},
     {"isolate_machine", &FaultInjector::isolate_machine},
+    {"isolate_array", &FaultInjector::isolate_array},
+    {"isolate_mounts", &FaultInjector::isolate_mounts},
     {"block_link", &FaultInjector::block_link},
     {"block_role", &FaultInjector::block_role},
+    {"stall_connections", &FaultInjector::stall_connections},
     {"reset_connections", &FaultInjector::reset_connections},
     {"delay_segments", &FaultInjector::delay_segments},
     {"reset_randomly", &FaultInjector::reset_randomly},
@@ -207,6 +210,18 @@ Repair FaultInjector::block_links(const std::vector<Node*>& sources,
   };
 }
 
+Repair FaultInjector::isolate_array(Node& /*target*/) {
+  return block_links(cluster_.get_nodes(Role::kBlockServer),
+                     cluster_.get_nodes(Role::kMetadataServer),
+                     /*is_two_way=*/true);
+}
+
+Repair FaultInjector::isolate_mounts(Node& /*target*/) {
+  return block_links(cluster_.get_nodes(Role::kMount),
+                     cluster_.get_nodes(Role::kMetadataServer),
+                     /*is_two_way=*/true);
+}
+
 Repair FaultInjector::block_link(Node& target) {
   std::array<Node*, 2> ends = {&target, &pick_target(nullptr)};
   if (random_.get_bool()) std::swap(ends[0], ends[1]);
@@ -224,6 +239,14 @@ Repair FaultInjector::block_role(Node& target) {
   std::vector<Node*> targets = cluster_.get_nodes(role);
   if (random_.get_bool()) std::swap(sources, targets);
   return block_links(sources, targets, random_.get_bool());
+}
+
+// A request then arrives after its retry and that retry's successors.
+Repair FaultInjector::stall_connections(Node& target) {
+  simulation_.get_network().stall_connections(target.name);
+  return [this, &target] {
+    simulation_.get_network().resume_connections(target.name);
+  };
 }
 
 Repair FaultInjector::reset_connections(Node& target) {

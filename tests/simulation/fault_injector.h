@@ -56,8 +56,11 @@ class FaultInjector {
   Repair pause_process(Node& target);
   Repair pause_randomly(Node& target);
   Repair isolate_machine(Node& target);
+  Repair isolate_array(Node& target);
+  Repair isolate_mounts(Node& target);
   Repair block_link(Node& target);
   Repair block_role(Node& target);
+  Repair stall_connections(Node& target);
   Repair reset_connections(Node& target);
   Repair delay_segments(Node& target);
   Repair reset_randomly(Node& target);

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "client/write/memory_budget.h"
 #include "tests/simulation/recorded_client.h"
 #include "tests/simulation/scrub_checks.h"
 
@@ -100,8 +101,11 @@ Result<void> wait_for_recovery(Cluster& cluster) {
         cluster.find_leader() != nullptr &&
         state.list_live_members().size() == member_count &&
         std::ranges::all_of(clients, [&](Node* node) {
-          return state.find_live_member_name(
-                     node->client->get_client().get_generation()) != nullptr;
+          auto& client = node->client->get_client();
+          // The upload for a failed close can outlast the faults by a timeout.
+          return state.find_live_member_name(client.get_generation()) !=
+                     nullptr &&
+                 client.get_write_budget().get_used_size() == 0;
         });
     if (!is_healthy) last_change_time = now;
     return now - last_change_time > stable_period;

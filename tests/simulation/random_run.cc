@@ -22,7 +22,8 @@ TimerConfig draw_timers(Random& random) {
           .cache_lease = pick_value<Duration>(random, {300ms, 1s}),
           .mass_expiry_delay = pick_value<Duration>(random, {5s, 60s}),
           .operation_timeout = pick_value<Duration>(random, {8s, 60s}),
-          .commit_interval = pick_value<Duration>(random, {20ms, 1s})};
+          .commit_interval = pick_value<Duration>(random, {20ms, 1s}),
+          .store_epoch_lease = pick_value<Duration>(random, {lease, 5min})};
 }
 
 ClusterOptions draw_cluster_options(Random& random, uint64_t seed) {

@@ -1,6 +1,6 @@
 #include "base/store_epoch.h"
 
-#include "block_server/test_cluster.h"
+#include "block_server/records/witness_calls.h"
 
 namespace arenafs::block {
 namespace {
@@ -26,14 +26,12 @@ TEST(StoreEpochTest, ReservationEndsTheOldStoreDurably) {
   const proto::Grant grant = cluster.start_with_grant();
   ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
   ASSERT_THAT(reserve_epoch(cluster, 1), Succeeds());
-  proto::BlockRequest raise;
-  raise.mutable_raise_watermark()->set_claimed_term(7);
 
   for (int start_count = 0; start_count < 2; ++start_count) {
     EXPECT_THAT(cluster.write_block(grant, 0, 'b'),
                 FailsWith(ErrorCode::kUnavailable, "closed"));
-    EXPECT_THAT(cluster.run_call(raise, {}, {Role::kMetadataServer, "store"}),
-                FailsWith(ErrorCode::kFailedPrecondition, "has ended"));
+    EXPECT_FALSE(raise_witness(cluster, {7, {UINT64_MAX, 1}}));
+    EXPECT_EQ(read_witness(cluster).claimed_term(), get_epoch_base(1));
     EXPECT_THAT(reserve_epoch(cluster, 1),
                 FailsWith(ErrorCode::kFailedPrecondition, "after 1"));
     ASSERT_THAT(cluster.start_server(), Succeeds());

@@ -3,29 +3,36 @@
 #include "base/counter.h"
 #include "base/store_epoch.h"
 #include "protocol/limits.h"
+#include "raft/witness/watermark_message.h"
 
 namespace arenafs::block {
 namespace {
 
-// An acknowledged watermark survives the loss of any one of several LUNs.
-constexpr size_t kCopyCount = 2;
-// Each commit raises the watermark, so most raises go to kCopyCount LUNs only.
-// The others follow at this interval, or at once if those exceed this latency.
-constexpr Duration kFullWriteInterval = 100ms;
-constexpr Duration kMaxPartialWriteLatency = 20ms;
-constexpr Duration kFullWriteDuration = 1s;
-// An array that takes longer is slow.
-constexpr Duration kMaxPendingRaiseWait = 100ms;
+// The replica must get an answer before its own timeout of 1 s.
+constexpr Duration kMaxRaiseWait = 500ms;
+// Leaves room in a block for the rest of a WitnessRecord.
+constexpr uint64_t kMaxEpochLeaseSize = 3 * kKiB;
+
+Watermark make_base_watermark(uint64_t store_epoch) {
+  const uint64_t base = get_epoch_base(store_epoch);
+  return {base, {base, base}};
+}
 
 }  // namespace
 
-LunWatermarkStore::LunWatermarkStore(Runtime& runtime, std::string server_name,
-                                     std::map<LunId, Lun>& luns,
-                                     Condition& write_completed)
-    : runtime_(runtime),
-      server_name_(std::move(server_name)),
-      luns_(luns),
-      write_completed_(write_completed) {}
+Task<Result<void>> LunWatermarkStore::open_lun(BlockServerConfig server,
+                                               LunConfig lun,
+                                               ReservedArea& reserved_area) {
+  auto area =
+      std::make_unique<WitnessArea>(runtime_, reserved_area.get_label().uuid());
+  CO_RETURN_IF_ERROR(
+      co_await area->open(lun.path, server.name, server.address));
+  // A reservation can have reached only the slots.
+  reserved_area.raise_watermark(
+      make_base_watermark(get_store_epoch(area->get_watermark().claimed_term)));
+  areas_[lun.id] = std::move(area);
+  co_return {};
+}
 
 uint64_t LunWatermarkStore::get_reserved_epoch() const {
   uint64_t store_epoch = 0;
@@ -36,105 +43,115 @@ uint64_t LunWatermarkStore::get_reserved_epoch() const {
   return store_epoch;
 }
 
-Watermark LunWatermarkStore::get_watermark() const {
-  Watermark highest =
-      merge_watermarks(received_watermark_,
-                       {.claimed_term = get_epoch_base(get_reserved_epoch())});
-  for (auto& [lun_id, lun] : luns_) {
-    highest = merge_watermarks(highest,
-                               lun.get_reserved_area().get_durable_watermark());
+void LunWatermarkStore::list_epoch_leases(
+    proto::BlockServerStatus& status) const {
+  for (const auto& [lun_id, lun] : luns_) {
+    const proto::EpochLease& lease = areas_.at(lun_id)->get_epoch_lease();
+    if (lease.duration_ms() != 0) *status.add_epoch_leases() = lease;
   }
-  return highest;
 }
 
-Task<Result<Watermark>> LunWatermarkStore::raise_watermark(
-    Watermark watermark, bool allows_pending) {
-  if (get_store_epoch(watermark.claimed_term) < get_reserved_epoch()) {
+Result<LunId> LunWatermarkStore::find_lun(uint64_t uuid) const {
+  for (auto& [lun_id, lun] : luns_) {
+    if (lun.get_reserved_area().get_label().uuid() == uuid) return lun_id;
+  }
+  return make_error(ErrorCode::kNotFound, "no LUN has uuid={:016x}", uuid);
+}
+
+Watermark LunWatermarkStore::get_watermark(LunId lun_id) const {
+  const ReservedArea& reserved_area = luns_.at(lun_id).get_reserved_area();
+  Watermark watermark = areas_.at(lun_id)->get_watermark();
+  // The LUN is new as a witness, or its slots were erased.
+  if (watermark == Watermark()) {
+    watermark = reserved_area.get_durable_watermark();
+    watermark.may_lag = true;
+  }
+  return merge_watermarks(
+      watermark,
+      {.claimed_term = get_epoch_base(reserved_area.get_reserved_epoch())});
+}
+
+proto::WitnessState LunWatermarkStore::describe_witness(LunId lun_id) const {
+  const WitnessArea& area = *areas_.at(lun_id);
+  proto::WitnessState state;
+  state.set_lun_id(to_integer(lun_id));
+  state.set_uuid(luns_.at(lun_id).get_reserved_area().get_label().uuid());
+  state.set_storage_id(area.get_storage_id());
+  *state.mutable_watermark() = raft::encode_watermark(get_watermark(lun_id));
+  *state.mutable_durable_watermark() =
+      raft::encode_watermark(area.get_durable_watermark());
+  state.set_has_write_error(area.has_write_error());
+  state.set_is_stalled(area.is_stalled());
+  return state;
+}
+
+proto::BlockResponse LunWatermarkStore::raise_progress(
+    const Watermark& watermark) {
+  proto::BlockResponse response;
+  for (auto& [lun_id, lun] : luns_) {
+    ReservedArea& reserved_area = lun.get_reserved_area();
+    reserved_area.raise_watermark({watermark.claimed_term, watermark.position});
+    proto::WitnessState& state = *response.add_witnesses();
+    state = describe_witness(lun_id);
+    *state.mutable_watermark() = raft::encode_watermark(merge_watermarks(
+        get_watermark(lun_id), reserved_area.get_durable_watermark()));
+  }
+  return response;
+}
+
+Task<Result<proto::WitnessState>> LunWatermarkStore::raise_witness(
+    proto::RaiseWitness request) {
+  CO_ASSIGN_OR_RETURN(const LunId lun_id, find_lun(request.uuid()));
+  if (request.epoch_lease().ByteSizeLong() > kMaxEpochLeaseSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "epoch_lease exceeds {} bytes", kMaxEpochLeaseSize);
+  }
+  const Watermark stored = get_watermark(lun_id);
+  const Watermark raised = raft::decode_watermark(request.watermark());
+  if (get_store_epoch(raised.claimed_term) <
+      get_store_epoch(stored.claimed_term)) {
     COUNT_EVENT("block.ended_epoch_refused");
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "a restore has ended store epoch {}",
-                         get_store_epoch(watermark.claimed_term));
+    co_return describe_witness(lun_id);
   }
-  const TimePoint now = runtime_.get_time();
-  const bool is_array_slow = !is_durable(overdue_watermark_);
-  const bool is_full_write =
-      !allows_pending || now >= next_full_write_time_ ||
-      now < full_write_end_time_ ||
-      watermark.claimed_term > received_watermark_.claimed_term;
-  received_watermark_ = merge_watermarks(received_watermark_, watermark);
-  if (!is_full_write && start_writes(kCopyCount) == kCopyCount) {
-    const bool is_stored =
-        co_await wait_until_durable(watermark, now + kMaxPartialWriteLatency);
-    if (is_stored) co_return watermark;
-    full_write_end_time_ = now + kFullWriteDuration;
-  }
-  next_full_write_time_ = now + kFullWriteInterval;
-  start_writes(SIZE_MAX);
-  const Duration timeout = !allows_pending ? kMaxServerWait
-                           : is_array_slow ? Duration(0)
-                                           : kMaxPendingRaiseWait;
-  const bool is_stored = co_await wait_until_durable(watermark, now + timeout);
-  if (is_stored) co_return watermark;
-  full_write_end_time_ = now + kFullWriteDuration;
-  if (!is_array_slow) overdue_watermark_ = watermark;
-  if (allows_pending && start_writes(SIZE_MAX) > 0) {
-    COUNT_EVENT("block.watermark_pending");
-    co_return get_durable_watermark();
-  }
-  COUNT_EVENT("block.watermark_timed_out");
-  co_return make_error(
-      ErrorCode::kUnavailable, "{} could not store watermark term={} index={}",
-      server_name_, watermark.position.term, watermark.position.index);
+  WitnessArea& area = *areas_.at(lun_id);
+  const proto::EpochLease& lease = raised.claimed_term < stored.claimed_term
+                                       ? area.get_epoch_lease()
+                                       : request.epoch_lease();
+  co_await area.raise_watermark(merge_watermarks(stored, raised), lease,
+                                runtime_.get_time() + kMaxRaiseWait);
+  co_return describe_witness(lun_id);
 }
 
-size_t LunWatermarkStore::start_writes(size_t max_lun_count) {
-  size_t lun_count = 0;
+Task<Result<proto::WitnessState>> LunWatermarkStore::read_witness(
+    uint64_t uuid) {
+  CO_ASSIGN_OR_RETURN(const LunId lun_id, find_lun(uuid));
+  CO_RETURN_IF_ERROR(co_await areas_.at(lun_id)->reload_slots());
+  co_return describe_witness(lun_id);
+}
+
+Task<Result<void>> LunWatermarkStore::reserve_epoch(uint64_t store_epoch) {
+  const Watermark base = make_base_watermark(store_epoch);
+  std::vector<Task<void>> raises;
   for (auto& [lun_id, lun] : luns_) {
-    if (lun_count == max_lun_count) break;
-    ReservedArea& area = lun.get_reserved_area();
-    area.raise_watermark(received_watermark_);
-    if (!area.get_ownership().is_owned_elsewhere() && !area.has_write_error()) {
-      ++lun_count;
+    lun.get_reserved_area().raise_watermark(base);
+    WitnessArea& area = *areas_.at(lun_id);
+    raises.push_back(area.raise_watermark(
+        base, area.get_epoch_lease(), runtime_.get_time() + kMaxServerWait));
+  }
+  co_await run_all(runtime_, std::move(raises));
+  size_t failure_count = 0;
+  for (const auto& [lun_id, lun] : luns_) {
+    const WitnessArea& area = *areas_.at(lun_id);
+    if (covers_watermark(area.get_durable_watermark(), base)) continue;
+    if (++failure_count == luns_.size() ||
+        area.get_epoch_lease().duration_ms() != 0) {
+      co_return make_error(
+          ErrorCode::kUnavailable,
+          "LUN {} could not store the watermark of store epoch {}", lun_id,
+          store_epoch);
     }
   }
-  return lun_count;
-}
-
-Task<bool> LunWatermarkStore::wait_until_durable(Watermark watermark,
-                                                 TimePoint deadline) {
-  while (!is_durable(watermark)) {
-    if (runtime_.get_time() >= deadline) co_return false;
-    co_await write_completed_.wait(deadline);
-  }
-  co_return true;
-}
-
-// A LUN whose writes fail counts as already lost. So does one of another
-// server, or the store could come to depend on a server that cannot write.
-bool LunWatermarkStore::is_durable(const Watermark& watermark) const {
-  size_t copy_count = 0;
-  bool has_pending_copy = false;
-  for (auto& [lun_id, lun] : luns_) {
-    ReservedArea& area = lun.get_reserved_area();
-    if (area.get_ownership().is_owned_elsewhere()) continue;
-    if (covers_watermark(area.get_durable_watermark(), watermark)) {
-      ++copy_count;
-    } else if (!area.has_write_error()) {
-      has_pending_copy = true;
-    }
-  }
-  return copy_count >= (has_pending_copy ? kCopyCount : 1);
-}
-
-Watermark LunWatermarkStore::get_durable_watermark() const {
-  Watermark highest;
-  for (auto& [lun_id, lun] : luns_) {
-    const Watermark copy = lun.get_reserved_area().get_durable_watermark();
-    if (!covers_watermark(highest, copy) && is_durable(copy)) {
-      highest = merge_watermarks(highest, copy);
-    }
-  }
-  return highest;
+  co_return {};
 }
 
 }  // namespace arenafs::block

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <map>
-#include <string>
+#include <memory>
 
 #include "block_server/data/lun.h"
+#include "block_server/records/witness_area.h"
 #include "protocol/block.pb.h"
 
 namespace arenafs::block {
@@ -11,42 +12,36 @@ namespace arenafs::block {
 // Stores the metadata store's watermark on the LUNs of one block server.
 class LunWatermarkStore {
  public:
-  // `luns` notify `write_completed`. Both must outlive the keeper.
-  LunWatermarkStore(Runtime& runtime, std::string server_name,
-                    std::map<LunId, Lun>& luns, Condition& write_completed);
+  // `luns` must outlive the store.
+  LunWatermarkStore(Runtime& runtime, std::map<LunId, Lun>& luns)
+      : runtime_(runtime), luns_(luns) {}
+
+  // Must succeed before the LUN is added to `luns`.
+  Task<Result<void>> open_lun(BlockServerConfig server, LunConfig lun,
+                              ReservedArea& reserved_area);
 
   // Returns the highest store epoch that any LUN knows.
   uint64_t get_reserved_epoch() const;
-  // Includes the raises that are not yet durable.
-  Watermark get_watermark() const;
+  void list_epoch_leases(proto::BlockServerStatus& status) const;
 
-  // Merges `watermark` into the stored one, and waits until it is durable. With
-  // `allows_pending`, a slow array ends the wait early and without an error.
-  // Returns the greatest part that is known to be durable.
-  //
-  // Errors:
-  //   kFailedPrecondition: a restore has ended the epoch of `watermark`.
-  //   kUnavailable:        no LUN could store it.
-  Task<Result<Watermark>> raise_watermark(Watermark watermark,
-                                          bool allows_pending);
+  // These three serve the requests of block.proto. An unknown uuid is
+  // kNotFound.
+  proto::BlockResponse raise_progress(const Watermark& watermark);
+  Task<Result<proto::WitnessState>> raise_witness(proto::RaiseWitness request);
+  Task<Result<proto::WitnessState>> read_witness(uint64_t uuid);
+
+  // Raises every LUN to the base of `store_epoch`. kUnavailable unless one LUN
+  // stores that, and each that is or was a witness.
+  Task<Result<void>> reserve_epoch(uint64_t store_epoch);
 
  private:
-  // Returns the number of writes, which is `max_lun_count` if enough LUNs work.
-  size_t start_writes(size_t max_lun_count);
-  Task<bool> wait_until_durable(Watermark watermark, TimePoint deadline);
-  bool is_durable(const Watermark& watermark) const;
-  Watermark get_durable_watermark() const;
+  Result<LunId> find_lun(uint64_t uuid) const;
+  Watermark get_watermark(LunId lun_id) const;
+  proto::WitnessState describe_witness(LunId lun_id) const;
 
   Runtime& runtime_;
-  const std::string server_name_;
   std::map<LunId, Lun>& luns_;
-  Condition& write_completed_;
-  Watermark received_watermark_;
-  // The last raise that outlasted its wait. Others do not queue behind it.
-  Watermark overdue_watermark_;
-  // When a raise next goes to all LUNs, and until when each one does.
-  TimePoint next_full_write_time_{};
-  TimePoint full_write_end_time_{};
+  std::map<LunId, std::unique_ptr<WitnessArea>> areas_;
 };
 
 }  // namespace arenafs::block

@@ -20,6 +20,9 @@ class RecordFile {
   // outlive the task.
   Task<Result<void>> read_record(uint64_t offset,
                                  google::protobuf::MessageLite& message);
+  Task<Result<void>> read_blocks(uint64_t offset, MutableByteSpan destination) {
+    return file_->read(offset, destination);
+  }
   // Fails with kIoError instead of extending a truncated LUN.
   Task<Result<void>> write_record(uint64_t offset,
                                   const google::protobuf::MessageLite& message);

@@ -4,6 +4,7 @@
 //   64 KiB   LogProgress with an even sequence
 //   128 KiB  LogProgress with an odd sequence
 //   192 KiB  LunOwner
+//   256 KiB  WitnessRecord, in 16 slots of four
 //   512 KiB  RetiredNames, in consecutive records
 //   1 MiB    LunLabel, the second copy
 //   1.5 MiB  RetiredNames, the second copy
@@ -27,6 +28,8 @@ namespace arenafs::block {
 inline constexpr uint64_t kLabelOffset = 0;
 inline constexpr std::array<uint64_t, 2> kLabelOffsets = {kLabelOffset, kMiB};
 inline constexpr uint64_t kOwnerOffset = 192 * kKiB;
+inline constexpr uint64_t kWitnessAreaOffset = 256 * kKiB;
+inline constexpr uint64_t kWitnessAreaSize = 256 * kKiB;
 inline constexpr uint64_t kRetiredNamesSize = 512 * kKiB;
 inline constexpr std::array<uint64_t, 2> kRetiredNamesOffsets = {512 * kKiB,
                                                                  1536 * kKiB};

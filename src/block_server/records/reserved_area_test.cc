@@ -1,28 +1,10 @@
 #include <cstring>
 
 #include "base/checksum.h"
-#include "block_server/test_cluster.h"
+#include "block_server/records/witness_calls.h"
 
 namespace arenafs::block {
 namespace {
-
-TestCluster::PendingCall start_raise(TestCluster& cluster, uint64_t term,
-                                     uint64_t index,
-                                     uint64_t claimed_term = 0) {
-  proto::BlockRequest request;
-  request.mutable_raise_watermark()->set_claimed_term(claimed_term);
-  request.mutable_raise_watermark()->set_term(term);
-  request.mutable_raise_watermark()->set_index(index);
-  return cluster.start_call(request, {}, {Role::kMetadataServer, "store"});
-}
-
-proto::Watermark get_watermark(TestCluster& cluster) {
-  proto::BlockRequest request;
-  request.mutable_get_watermark();
-  return cluster.run_call(request, {}, {Role::kMetadataServer, "store"})
-      .get_value()
-      .message.watermark();
-}
 
 TEST(FormatTest, LargeLunIsDurableAndReportsItsGeometry) {
   TestCluster cluster;
@@ -115,14 +97,18 @@ TEST(LabelTest, EitherCopyOpensTheLunAndRestoresTheOther) {
 TEST(LabelTest, RunningServerRestoresAnErasedReservedArea) {
   TestCluster cluster;
   cluster.start_with_grant();
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 5)), Succeeds());
+  ASSERT_TRUE(raise_witness(cluster, {0, {1, 5}}));
+  proto::BlockRequest progress;
+  *progress.mutable_raise_watermark() = raft::encode_watermark({0, {1, 5}});
+  ASSERT_THAT(cluster.run_call(progress, {}, {Role::kMetadataServer, "store"}),
+              Succeeds());
   cluster.simulation.advance_clock(3s);
   for (const size_t lun_index : {0, 1}) {
     cluster.get_file(lun_index).discard(0, kReservedAreaSize);
   }
   cluster.simulation.advance_clock(10s);
   cluster.restart_server();
-  EXPECT_EQ(get_watermark(cluster).index(), 5);
+  EXPECT_EQ(read_witness(cluster).index(), 5);
 }
 
 TEST(LabelTest, RunningServerStopsWritingStorageWithAnotherLabel) {
@@ -185,16 +171,16 @@ TEST(WatermarkTest, NeverDecreasesAndDoesNotFlushData) {
   TestCluster cluster;
   const proto::Grant grant = cluster.start_with_grant();
   ASSERT_THAT(cluster.write_block(grant, 0, 'a'), Succeeds());
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 2, 5)), Succeeds());
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 9)), Succeeds());
-  EXPECT_EQ(get_watermark(cluster).index(), 5);
+  ASSERT_TRUE(raise_witness(cluster, {0, {2, 5}}));
+  ASSERT_TRUE(raise_witness(cluster, {0, {1, 9}}));
+  EXPECT_EQ(read_witness(cluster).index(), 5);
   EXPECT_FALSE(cluster.get_file().is_durable(kArenaAddress, kBlockSize));
 
   cluster.disk.get_options().write_error_probability = 1;
-  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)),
-              FailsWith(ErrorCode::kUnavailable, "could not store"));
+  EXPECT_FALSE(raise_witness(cluster, {0, {2, 6}}));
   cluster.disk.get_options().write_error_probability = 0;
-  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)), Succeeds());
+  cluster.simulation.advance_clock(1s);
+  EXPECT_TRUE(raise_witness(cluster, {0, {2, 6}}));
 }
 
 TEST(WatermarkTest, FailedWriteAtTheStartDoesNotStopTheServer) {
@@ -206,33 +192,34 @@ TEST(WatermarkTest, FailedWriteAtTheStartDoesNotStopTheServer) {
   EXPECT_THAT(cluster.run_call(make_read(grant.generation(), kArenaAddress)),
               Succeeds());
   cluster.disk.get_options().write_error_probability = 0;
-  EXPECT_THAT(cluster.finish_call(start_raise(cluster, 2, 6)), Succeeds());
+  cluster.simulation.advance_clock(1s);
+  EXPECT_TRUE(raise_witness(cluster, {0, {2, 6}}));
 }
 
 TEST(WatermarkTest, ClaimedTermAndPositionRiseIndependently) {
   TestCluster cluster;
   cluster.start_with_grant();
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 2, 5, 2)), Succeeds());
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 1, 7)), Succeeds());
+  ASSERT_TRUE(raise_witness(cluster, {2, {2, 5}}));
+  ASSERT_TRUE(raise_witness(cluster, {7, {1, 1}}));
   cluster.restart_server();
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 2, 6, 3)), Succeeds());
-  EXPECT_EQ(get_watermark(cluster).claimed_term(), 7);
-  EXPECT_EQ(get_watermark(cluster).index(), 6);
+  ASSERT_TRUE(raise_witness(cluster, {3, {2, 6}}));
+  EXPECT_EQ(read_witness(cluster).claimed_term(), 7);
+  EXPECT_EQ(read_witness(cluster).index(), 6);
 }
 
-TEST(WatermarkTest, SurvivesPowerLossAndLossOfOneLun) {
+TEST(WatermarkTest, SurvivesPowerLoss) {
   for (const uint64_t seed : get_test_seeds(/*default_seed_count=*/50)) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     TestCluster cluster(seed);
     cluster.start_with_grant();
     Random& random = cluster.simulation.get_random();
+    ASSERT_TRUE(raise_witness(cluster, {1}));
     std::vector<TestCluster::PendingCall> raises;
     for (uint64_t index = 1; index <= 20; ++index) {
-      raises.push_back(start_raise(cluster, 1, index));
+      raises.push_back(start_witness_raise(cluster, {0, {1, index}}));
       cluster.simulation.advance_clock(random.get_between(0us, 400us));
     }
     cluster.simulation.lose_power("block");
-    ASSERT_THAT(cluster.run_format(seed % 2, /*force=*/true), Succeeds());
     cluster.store.is_leader = false;
     ASSERT_THAT(cluster.start_server(), Succeeds());
     uint64_t acknowledged_index = 0;
@@ -243,27 +230,27 @@ TEST(WatermarkTest, SurvivesPowerLossAndLossOfOneLun) {
     }
     EXPECT_GT(acknowledged_index, 0);
     // This call may be the one that detects the broken connection.
-    std::ignore = cluster.finish_call(start_raise(cluster, 0, 0));
-    EXPECT_GE(get_watermark(cluster).index(), acknowledged_index);
+    std::ignore = raise_witness(cluster, {});
+    EXPECT_GE(read_witness(cluster).index(), acknowledged_index);
   }
 }
 
 TEST(WatermarkTest, TornWriteLeavesThePreviousCopy) {
   TestCluster cluster;
   cluster.start_with_grant();
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 5)), Succeeds());
+  ASSERT_TRUE(raise_witness(cluster, {0, {1, 5}}));
   std::map<std::string, uint64_t> last_offsets;
   cluster.disk.get_observer().on_write = [&](const std::string& path,
                                              uint64_t offset, auto...) {
     last_offsets[path] = offset;
   };
-  ASSERT_THAT(cluster.finish_call(start_raise(cluster, 1, 6)), Succeeds());
-  ASSERT_EQ(last_offsets.size(), 2);
+  ASSERT_TRUE(raise_witness(cluster, {0, {1, 6}}));
+  ASSERT_EQ(last_offsets.size(), 1);
   for (const auto& [path, offset] : last_offsets) {
     cluster.disk.find_file(path)->flip_bit(offset + 600);
   }
   cluster.restart_server();
-  EXPECT_EQ(get_watermark(cluster).index(), 5);
+  EXPECT_EQ(read_witness(cluster).index(), 5);
 }
 
 TEST(WatermarkTest, RegistrationReportsHighestSeenIndex) {

@@ -157,7 +157,24 @@ class Launcher {
         return make_address_error(slot.spec);
       }
     }
+    if (std::ranges::all_of(slots_, is_ready))
+      slots_.front().pending_reason = get_witness_problem();
     return {};
+  }
+
+  static bool is_ready(const Slot& slot) {
+    return slot.pending_reason.empty() && !is_paused(slot);
+  }
+
+  // The first witnesses can all be on the block server that started first.
+  std::string get_witness_problem() const {
+    const Result<std::string> output = run_subcommand(
+        layout_,
+        {"replica", "list", "--config", layout_.get_config_path(), "--json"});
+    if (output.has_error()) return output.get_error().message;
+    return nlohmann::json::parse(output.get_value()).at("are_witnesses_current")
+               ? ""
+               : "the LUNs that store the watermark have yet to change";
   }
 
   Result<void> poll_members() {

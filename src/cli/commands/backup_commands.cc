@@ -309,6 +309,9 @@ void add_backup_commands(CLI::App& app) {
                   "The replica on this machine. The others copy its state");
   restore.add_flag("--force", arguments->restore.force,
                    "Erase a replica that the directory holds");
+  restore.add_flag("--attest-stopped", arguments->restore.attests_stopped,
+                   "Every old replica that is unreachable is off, so do not "
+                   "wait for its lease");
 
   CLI::App& adopt = *group.add_subcommand(
       "adopt", "Open LUNs for the restored metadata store");

@@ -194,28 +194,6 @@ Result<proto::MaintenanceRequest> prepare_move(MaintenanceClient& client,
   return request;
 }
 
-Result<void> check_witness_remains(MaintenanceClient& client) {
-  ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
-  // Adoption gives a LUN an incarnation in the current store epoch.
-  std::set<uint64_t> store_epochs;
-  for (const proto::Lun& lun : topology.luns())
-    store_epochs.insert(get_store_epoch(lun.incarnation()));
-  if (store_epochs.size() <= 1) return {};
-  const Config& config = client.get_config();
-  for (const auto& witness : topology.group().witnesses()) {
-    for (const BlockServerConfig& server : config.block_servers) {
-      if (server.name == witness.name() && !server.luns.empty()) return {};
-    }
-  }
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "the block servers that store the watermark cannot change while a LUN "
-      "awaits `arenafs backup adopt`, and {} gives none of them a LUN. Adopt "
-      "every LUN first, or give the new server the name of a witness in "
-      "`arenafs replica list` and restart the replicas with that file",
-      config.path);
-}
-
 // Whether both the LUN's owner and its new server have a fence method.
 bool has_fence(const Target& target) {
   return !target.registration->paths().empty() &&
@@ -286,7 +264,6 @@ Result<void> move_luns(MaintenanceClient& client,
   ASSIGN_OR_RETURN(const std::vector<Target> targets,
                    find_targets(client, arguments.lun_ids));
   RETURN_IF_ERROR(check_registered(targets));
-  RETURN_IF_ERROR(check_witness_remains(client));
   std::set<std::string> silent_addresses;
   for (const Target& target : targets) {
     if (has_fence(target)) continue;

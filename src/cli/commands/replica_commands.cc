@@ -163,17 +163,41 @@ Result<void> list_replicas(AdminClient& admin_client, bool is_json) {
   }
   Json witnesses = Json::array();
   for (const auto& witness : topology.group().witnesses()) {
-    witnesses.push_back(
-        {{"name", witness.name()}, {"address", witness.address()}});
+    for (const proto::Lun& lun : topology.luns()) {
+      if (lun.uuid() != witness.uuid()) continue;
+      witnesses.push_back({{"lun_id", lun.lun_id()},
+                           {"name", lun.server_name()},
+                           {"address", lun.server_address()}});
+    }
   }
   if (is_json) {
     fmt::print("{}\n",
-               format_json({{"replicas", replicas}, {"witnesses", witnesses}}));
+               format_json({{"replicas", replicas},
+                            {"witnesses", witnesses},
+                            {"are_witnesses_current",
+                             !check_current_witnesses(topology).has_error()}}));
     return {};
   }
-  fmt::print("{}\nBlock servers that store the watermark:\n{}",
+  fmt::print("{}\nLUNs that store the watermark:\n{}",
              format_table(replicas, {"name", "address", "role", "problem"}),
-             format_table(witnesses, {"name", "address"}));
+             format_table(witnesses, {"lun_id", "name", "address"}));
+  return {};
+}
+
+Result<void> attest_lost_witnesses(MaintenanceClient& client) {
+  for (const MetadataServerConfig& server :
+       client.get_config().metadata_servers) {
+    RETURN_IF_ERROR(find_running_replica(client, server.name));
+  }
+  for (const MetadataServerConfig& server :
+       client.get_config().metadata_servers) {
+    RETURN_IF_ERROR(client.probe_replica(server.name, server.address,
+                                         /*attests_lost_witnesses=*/true));
+  }
+  RETURN_IF_ERROR(
+      client.repeat_request(make_topology_request(), check_current_witnesses));
+  fmt::print(
+      "The store has a leader. `arenafs replica list` shows its witnesses\n");
   return {};
 }
 
@@ -257,6 +281,11 @@ void add_replica_commands(CLI::App& app) {
   set_report_action(*group.add_subcommand(
                         "list", "List the replicas that the store's log names"),
                     list_replicas);
+  set_maintenance_action(
+      *group.add_subcommand("attest-lost-witnesses",
+                            "State that the LUNs that store the watermark and "
+                            "do not answer are destroyed"),
+      attest_lost_witnesses);
   require_one_subcommand(group);
 
   const auto name = std::make_shared<std::string>();

@@ -1,5 +1,7 @@
 #include "metadata_server/array/array_watermark_store.h"
 
+#include <absl/strings/match.h>
+
 #include "base/counter.h"
 #include "base/store_epoch.h"
 #include "raft/witness/watermark_message.h"
@@ -9,171 +11,226 @@ namespace arenafs::metadata_server {
 namespace {
 
 // Bounds the calls that accumulate on a block server that does not answer.
-constexpr size_t kMaxPendingRaiseCount = 16;
-// After an answer of a server with a slow array, a raise waits this long for a
-// durable copy on another.
-constexpr Duration kDurableCopyWait = 50ms;
-// A leaving witness is often dead.
-constexpr Duration kLeavingWitnessWait = 250ms;
+constexpr size_t kMaxPendingWitnessCallCount = 48;
+constexpr size_t kRaisePathCount = 2;
+// Just below raft::Timing::watermark_interval, so that no refresh is skipped.
+constexpr Duration kProgressInterval = 90ms;
+constexpr Duration kMaxListingAge = 300ms;
 
-Error add_server_name(const std::string& name, const Error& error) {
-  return make_error(error.code, "block server {}: {}", name, error.message);
+std::set<raft::WitnessId> list_all_witnesses(
+    const raft::Configuration& configuration) {
+  std::set<raft::WitnessId> witnesses;
+  for (const raft::WitnessList* list :
+       {&configuration.witnesses(), &configuration.previous_witnesses()}) {
+    for (const raft::WitnessId& witness : raft::decode_witnesses(*list))
+      witnesses.insert(witness);
+  }
+  return witnesses;
+}
+
+raft::WitnessId get_witness_id(const proto::WitnessState& state) {
+  return {state.lun_id(), state.uuid(), state.storage_id()};
 }
 
 }  // namespace
 
-struct ArrayWatermarkStore::Raise {
-  explicit Raise(Scheduler& scheduler) : finished(scheduler) {}
+struct ArrayWatermarkStore::Call {
+  Call(Scheduler& scheduler, TimePoint deadline)
+      : deadline(deadline), answered(scheduler) {}
 
-  proto::BlockRequest request;
-  TimePoint deadline;
+  const TimePoint deadline;
   size_t pending_count = 0;
-  bool is_received = false;
-  // A server has failed the raise, and holds it in memory.
-  bool has_write_failure = false;
-  // Success once any server has succeeded.
-  Result<void> result =
-      make_error(ErrorCode::kUnavailable, "no block server is answering");
-  Condition finished;
+  std::vector<raft::WitnessAnswer> answers;
+  Condition answered;
 };
 
-ArrayWatermarkStore::ArrayWatermarkStore(
-    Runtime& runtime, Credentials credentials,
-    const std::vector<BlockServerConfig>& servers)
+ArrayWatermarkStore::ArrayWatermarkStore(Runtime& runtime,
+                                         Credentials credentials,
+                                         const Config& config)
     : runtime_(runtime),
       credentials_(std::move(credentials)),
-      addresses_(servers) {}
-
-ArrayWatermarkStore::BlockServer& ArrayWatermarkStore::get_server(
-    const raft::GroupMember& witness) {
-  addresses_.forget_addresses(witness.name, witness.former_addresses);
-  const std::string& address =
-      addresses_.resolve_address(witness.name, witness.address);
-  BlockServer& server = servers_[{witness.name, address}];
-  if (server.channel == nullptr) {
-    server = {witness.name,
-              std::make_unique<Channel>(runtime_, credentials_, address)};
-  }
-  return server;
+      epoch_lease_(config.timers.store_epoch_lease),
+      directory_(config.block_servers) {
+  for (const MetadataServerConfig& replica : config.metadata_servers)
+    replica_addresses_.insert(replica.address);
 }
 
-Task<Result<void>> ArrayWatermarkStore::raise_watermark(
-    raft::Watermark watermark, std::vector<raft::GroupMember> witnesses,
-    TimePoint deadline) {
-  const auto raise = std::make_shared<Raise>(runtime_);
-  *raise->request.mutable_raise_watermark() = raft::encode_watermark(watermark);
-  raise->request.set_allows_pending_raise(true);
-  raise->request.set_sender_address(own_address_);
-  raise->deadline = deadline;
-  for (const raft::GroupMember& witness : witnesses) {
-    BlockServer& server = get_server(witness);
-    if (server.pending_raise_count == kMaxPendingRaiseCount) continue;
-    ++server.pending_raise_count;
-    ++raise->pending_count;
-    runtime_.spawn(raise_on_server(server, raise));
-  }
-  if (raise->pending_count > 0) co_await raise->finished.wait();
-  const TimePoint end_time =
-      std::min(deadline, runtime_.get_time() + kDurableCopyWait);
-  while (raise->result.has_error() && raise->pending_count > 0 &&
-         runtime_.get_time() < end_time) {
-    co_await raise->finished.wait(end_time);
-  }
-  if (raise->result.has_error() && raise->is_received) {
-    co_return Error{ErrorCode::kWouldBlock,
-                    "the array is still writing the watermark"};
-  }
-  co_return raise->result;
+// This replica's raises record only `epoch_lease_` for a restore.
+void ArrayWatermarkStore::inherit_epoch_expiry(TimePoint expiry) {
+  epoch_expiry_ = std::min(expiry, runtime_.get_time() + epoch_lease_);
 }
 
-Task<Result<raft::Watermark>> ArrayWatermarkStore::read_watermark(
-    std::vector<raft::GroupMember> witnesses, TimePoint deadline) {
-  std::vector<Task<Result<raft::Watermark>>> reads;
-  reads.reserve(witnesses.size());
-  for (const raft::GroupMember& witness : witnesses) {
-    BlockServer& server = get_server(witness);
-    const TimePoint leaving_deadline =
-        std::min(deadline, runtime_.get_time() + kLeavingWitnessWait);
-    reads.push_back(read_from_server(
-        server, witness.is_leaving ? leaving_deadline : deadline));
-  }
-  const std::vector<Result<raft::Watermark>> answers =
-      co_await collect_all(runtime_, std::move(reads));
-  raft::Watermark watermark;
-  for (size_t index = 0; index < answers.size(); ++index) {
-    const Result<raft::Watermark>& answer = answers[index];
-    // The servers that have taken over its LUNs answer for it.
-    if (answer.has_error() && witnesses[index].is_leaving) continue;
-    if (answer.has_error()) co_return answer;
-    watermark = raft::merge_watermarks(watermark, answer.get_value());
-  }
-  co_return watermark;
+void ArrayWatermarkStore::record_watermark(const raft::Watermark& watermark) {
+  highest_value_ = raft::merge_watermarks(highest_value_, watermark);
 }
 
-void ArrayWatermarkStore::record_answer(const proto::Watermark& watermark) {
-  observations_.highest =
-      raft::merge_watermarks(observations_.highest.value_or(raft::Watermark()),
-                             raft::decode_watermark(watermark));
-}
-
-Task<void> ArrayWatermarkStore::raise_on_server(BlockServer& server,
-                                                std::shared_ptr<Raise> raise) {
-  const TimePoint start_time = runtime_.get_time();
-  const auto reply = co_await server.channel->call<proto::BlockResponse>(
-      ServiceId::kBlock, raise->request, raise->deadline);
-  const raft::Watermark requested =
-      raft::decode_watermark(raise->request.raise_watermark());
-  bool is_epoch_confirmed = !reply.has_error();
-  // The server's watermark tells whether a restore has ended this store epoch,
-  // or its LUNs only fail to write.
-  if (reply.has_error()) {
-    const auto stored = co_await read_from_server(server, raise->deadline);
-    is_epoch_confirmed = !stored.has_error() &&
-                         get_store_epoch(stored.get_value().claimed_term) <=
-                             get_store_epoch(requested.claimed_term);
-    raise->has_write_failure |=
-        is_epoch_confirmed &&
-        raft::covers_watermark(stored.get_value(), requested);
-  }
-  if (is_epoch_confirmed) {
-    epoch_confirmation_time_ = std::max(epoch_confirmation_time_, start_time);
-  }
-  --server.pending_raise_count;
-  --raise->pending_count;
-  if (!reply.has_error()) {
-    const proto::BlockResponse& response = reply.get_value().message;
-    record_answer(response.watermark());
-    const raft::Watermark durable =
-        raft::decode_watermark(response.durable_watermark());
-    observations_.durable =
-        raft::merge_watermarks(observations_.durable, durable);
-    raise->is_received = true;
-    if (raft::covers_watermark(durable, requested)) raise->result = {};
-  } else if (raise->result.has_error()) {
-    COUNT_EVENT("metadata_server.watermark_raise_failed");
-    raise->result = add_server_name(server.name, reply.get_error());
-  }
-  if (raise->pending_count == 0 && raise->has_write_failure &&
-      !raise->is_received) {
-    write_failure_time_ = std::max(write_failure_time_, start_time);
-  }
-  if (raise->is_received || raise->pending_count == 0) {
-    raise->finished.notify_all();
+void ArrayWatermarkStore::attest_lost_witnesses(
+    const raft::Configuration& configuration) {
+  for (const raft::WitnessId& witness : list_all_witnesses(configuration)) {
+    lost_uuids_.insert(witness.uuid);
   }
 }
 
-Task<Result<raft::Watermark>> ArrayWatermarkStore::read_from_server(
-    BlockServer& server, TimePoint deadline) {
+// A renamed server can have the address of its predecessor, and is listed once.
+std::vector<ArrayWatermarkStore::BlockServer*>
+ArrayWatermarkStore::list_servers() {
+  std::vector<BlockServer*> servers;
+  for (const auto& [name, address] : directory_.list_addresses()) {
+    if (std::ranges::count(servers, address, &BlockServer::address) > 0)
+      continue;
+    BlockServer& server = servers_[{name, address}];
+    if (server.channel == nullptr) {
+      server = {name, address,
+                std::make_unique<Channel>(runtime_, credentials_, address)};
+    }
+    servers.push_back(&server);
+  }
+  return servers;
+}
+
+// Returns all of `servers` unless one is known to have a working path.
+std::vector<ArrayWatermarkStore::BlockServer*>
+ArrayWatermarkStore::choose_paths(
+    const raft::WitnessId& witness,
+    const std::vector<BlockServer*>& servers) const {
+  std::vector<BlockServer*> paths;
+  for (BlockServer* server : servers) {
+    if (paths.size() < kRaisePathCount &&
+        server->writable_luns.contains(witness) &&
+        server->listing_time + kMaxListingAge > runtime_.get_time()) {
+      paths.push_back(server);
+    }
+  }
+  return paths.empty() ? servers : paths;
+}
+
+proto::BlockRequest ArrayWatermarkStore::make_request(
+    const raft::Configuration& configuration,
+    const std::optional<raft::Watermark>& raised_value) const {
   proto::BlockRequest request;
-  request.mutable_get_watermark();
-  const auto reply = co_await server.channel->call<proto::BlockResponse>(
-      ServiceId::kBlock, request, deadline);
-  if (reply.has_error()) {
-    co_return add_server_name(server.name, reply.get_error());
+  if (!raised_value) return request;
+  proto::RaiseWitness& raise = *request.mutable_raise_witness();
+  *raise.mutable_watermark() = raft::encode_watermark(*raised_value);
+  proto::EpochLease& lease = *raise.mutable_epoch_lease();
+  lease.set_duration_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(epoch_lease_).count());
+  std::set<std::string> addresses = replica_addresses_;
+  for (const auto& replica : configuration.replicas()) {
+    if (!replica.name().empty()) addresses.insert(replica.address());
   }
-  const proto::Watermark& watermark = reply.get_value().message.watermark();
-  record_answer(watermark);
-  co_return raft::decode_watermark(watermark);
+  lease.mutable_replica_addresses()->Add(addresses.begin(), addresses.end());
+  return request;
+}
+
+Task<raft::WatermarkResponse> ArrayWatermarkStore::call_witnesses(
+    raft::ConfigurationPointer configuration,
+    std::optional<raft::Watermark> raised_value, TimePoint deadline) {
+  const std::vector<BlockServer*> servers = list_servers();
+  const std::set<raft::WitnessId> witnesses =
+      list_all_witnesses(*configuration);
+  const raft::Watermark value = raised_value.value_or(raft::Watermark());
+  if (runtime_.get_time() >= next_progress_time_) {
+    next_progress_time_ = runtime_.get_time() + kProgressInterval;
+    // Until the group has witnesses, the progress can still refute its log.
+    const raft::Watermark progress =
+        witnesses.empty() ? raft::Watermark() : value;
+    for (BlockServer* server : servers)
+      runtime_.spawn(raise_progress(*server, progress, deadline));
+  }
+
+  const auto call = std::make_shared<Call>(runtime_, deadline);
+  proto::BlockRequest request = make_request(*configuration, raised_value);
+  for (const raft::WitnessId& witness : witnesses) {
+    if (raised_value) {
+      request.mutable_raise_witness()->set_uuid(witness.uuid);
+    } else {
+      request.set_read_witness_uuid(witness.uuid);
+    }
+    for (BlockServer* server : choose_paths(witness, servers)) {
+      ++call->pending_count;
+      runtime_.spawn(call_witness(*server, request, call));
+    }
+    if (is_attested_lost(witness.uuid)) {
+      call->answers.push_back(
+          {{witness.lun_id, witness.uuid, ~witness.storage_id}, value});
+    }
+  }
+  while (true) {
+    raft::WatermarkResponse response = raft::evaluate_answers(
+        *configuration, call->answers, raised_value.has_value());
+    response.highest_value = highest_value_;
+    if (call->pending_count == 0 ||
+        (response.quorum_value &&
+         raft::covers_watermark(*response.quorum_value, value))) {
+      co_return response;
+    }
+    co_await call->answered.wait();
+  }
+}
+
+Task<Result<proto::BlockResponse>> ArrayWatermarkStore::call_server(
+    BlockServer& server, const proto::BlockRequest& request,
+    TimePoint deadline) {
+  if (server.pending_call_count == kMaxPendingWitnessCallCount) {
+    co_return make_error(ErrorCode::kBusy, "{} does not answer", server.name);
+  }
+  ++server.pending_call_count;
+  auto reply = co_await server.channel->call<proto::BlockResponse>(
+      ServiceId::kBlock, request, deadline);
+  --server.pending_call_count;
+  if (!reply.has_error()) co_return std::move(reply.get_value().message);
+  if (!reply.has_error(ErrorCode::kNotFound)) {
+    COUNT_EVENT("metadata_server.watermark_raise_failed");
+    server.writable_luns.clear();
+  }
+  if (absl::StrContains(reply.get_error().message, "cannot connect")) {
+    directory_.record_connection_failure(server.name, server.address);
+  }
+  co_return reply.get_error();
+}
+
+Task<void> ArrayWatermarkStore::raise_progress(BlockServer& server,
+                                               raft::Watermark watermark,
+                                               TimePoint deadline) {
+  proto::BlockRequest request;
+  *request.mutable_raise_watermark() = raft::encode_watermark(watermark);
+  request.set_sender_address(own_address_);
+  const auto response = co_await call_server(server, request, deadline);
+  if (response.has_error()) co_return;
+  server.listing_time = runtime_.get_time();
+  server.writable_luns.clear();
+  for (const proto::WitnessState& state : response.get_value().witnesses()) {
+    ListedLun& lun = listed_luns_[get_witness_id(state)];
+    lun.watermark = raft::merge_watermarks(
+        lun.watermark, raft::decode_watermark(state.watermark()));
+    if (state.has_write_error() || state.is_stalled()) continue;
+    lun.writable_times[server.name] = server.listing_time;
+    server.writable_luns.insert(get_witness_id(state));
+  }
+}
+
+Task<void> ArrayWatermarkStore::call_witness(BlockServer& server,
+                                             proto::BlockRequest request,
+                                             std::shared_ptr<Call> call) {
+  const TimePoint start_time = runtime_.get_time();
+  const auto response = co_await call_server(server, request, call->deadline);
+  --call->pending_count;
+  call->answered.notify_all();
+  if (response.has_error() || response.get_value().witnesses().empty())
+    co_return;
+  const proto::WitnessState& state = response.get_value().witnesses(0);
+  raft::Watermark value = raft::decode_watermark(state.watermark());
+  record_watermark(value);
+  if (request.has_raise_witness()) {
+    if (get_store_epoch(highest_value_.claimed_term) <=
+        get_store_epoch(request.raise_witness().watermark().claimed_term())) {
+      epoch_expiry_ = std::max(epoch_expiry_, start_time + epoch_lease_);
+    }
+    if (state.has_write_error()) co_return;
+    value = raft::decode_watermark(state.durable_watermark());
+    lost_uuids_.erase(state.uuid());
+  }
+  call->answers.push_back({get_witness_id(state), value});
 }
 
 }  // namespace arenafs::metadata_server

@@ -2,69 +2,98 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
-#include "config/address_overrides.h"
-#include "config/config.h"
+#include "metadata_server/array/block_server_directory.h"
 #include "net/channel.h"
 #include "protocol/block.pb.h"
 #include "raft/witness/watermark_store.h"
 
 namespace arenafs::metadata_server {
 
-// Keeps the Raft watermark on the block servers. Must outlive the tasks of
-// `runtime`, because a raise continues on the slower servers after it returns.
+// Reaches the witnesses through whichever block servers have a path to them.
+// Must outlive the tasks of `runtime`, because a call continues on the slower
+// servers after it returns.
 class ArrayWatermarkStore final : public raft::WatermarkStore {
  public:
-  // `servers` supplies AddressOverrides.
-  ArrayWatermarkStore(Runtime& runtime, Credentials credentials,
-                      const std::vector<BlockServerConfig>& servers);
+  // What the block servers have listed for one LUN, witness or not.
+  struct ListedLun {
+    raft::Watermark watermark;
+    // By server name: when it last listed the LUN as writable.
+    std::map<std::string, TimePoint> writable_times;
+  };
 
-  // Each raise tells the block servers this address of its replica.
+  ArrayWatermarkStore(Runtime& runtime, Credentials credentials,
+                      const Config& config);
+
+  // The block servers learn this address of the replica.
   void set_own_address(std::string address) {
     own_address_ = std::move(address);
   }
+  BlockServerDirectory& get_directory() { return directory_; }
 
-  Task<Result<void>> raise_watermark(raft::Watermark watermark,
-                                     std::vector<raft::GroupMember> witnesses,
-                                     TimePoint deadline) override;
-  Task<Result<raft::Watermark>> read_watermark(
-      std::vector<raft::GroupMember> witnesses, TimePoint deadline) override;
-  raft::WatermarkObservations get_observations() const override {
-    return observations_;
+  Task<raft::WatermarkResponse> call_witnesses(
+      raft::ConfigurationPointer configuration,
+      std::optional<raft::Watermark> raised_value, TimePoint deadline) override;
+
+  TimePoint get_epoch_expiry() const override { return epoch_expiry_; }
+  void inherit_epoch_expiry(TimePoint expiry) override;
+
+  const std::map<raft::WitnessId, ListedLun>& get_listed_luns() const {
+    return listed_luns_;
   }
-  // Returns the start of the last raise that has found a block server in its
-  // store epoch. No restore had reserved a later epoch on all of them by then.
-  TimePoint get_epoch_confirmation_time() const {
-    return epoch_confirmation_time_;
+  // Merges `watermark` into the highest value of every later response.
+  void record_watermark(const raft::Watermark& watermark);
+
+  // Lets each witness of `configuration` count as its own copy, until it
+  // answers.
+  void attest_lost_witnesses(const raft::Configuration& configuration);
+  bool is_attested_lost(uint64_t uuid) const {
+    return lost_uuids_.contains(uuid);
   }
-  // Returns the start of the last raise that no block server can store, and
-  // that one holds in memory because the writes to its LUNs fail.
-  TimePoint get_write_failure_time() const { return write_failure_time_; }
 
  private:
   struct BlockServer {
     std::string name;
+    std::string address;
     std::unique_ptr<Channel> channel;
-    size_t pending_raise_count = 0;
+    size_t pending_call_count = 0;
+    // From its last listing. Cleared when a call fails.
+    std::set<raft::WitnessId> writable_luns;
+    TimePoint listing_time = TimePoint::min();
   };
-  struct Raise;
+  struct Call;
 
-  BlockServer& get_server(const raft::GroupMember& witness);
-  void record_answer(const proto::Watermark& watermark);
-  Task<void> raise_on_server(BlockServer& server, std::shared_ptr<Raise> raise);
-  Task<Result<raft::Watermark>> read_from_server(BlockServer& server,
-                                                 TimePoint deadline);
+  std::vector<BlockServer*> list_servers();
+  std::vector<BlockServer*> choose_paths(
+      const raft::WitnessId& witness,
+      const std::vector<BlockServer*>& servers) const;
+  proto::BlockRequest make_request(
+      const raft::Configuration& configuration,
+      const std::optional<raft::Watermark>& raised_value) const;
+  Task<Result<proto::BlockResponse>> call_server(
+      BlockServer& server, const proto::BlockRequest& request,
+      TimePoint deadline);
+  Task<void> raise_progress(BlockServer& server, raft::Watermark watermark,
+                            TimePoint deadline);
+  Task<void> call_witness(BlockServer& server, proto::BlockRequest request,
+                          std::shared_ptr<Call> call);
 
   Runtime& runtime_;
-  Credentials credentials_;
+  const Credentials credentials_;
+  const Duration epoch_lease_;
   std::string own_address_;
-  AddressOverrides addresses_;
+  // Those that the configuration file lists.
+  std::set<std::string> replica_addresses_;
+  BlockServerDirectory directory_;
   // By name and address.
   std::map<std::pair<std::string, std::string>, BlockServer> servers_;
-  raft::WatermarkObservations observations_;
-  TimePoint epoch_confirmation_time_ = TimePoint::min();
-  TimePoint write_failure_time_ = TimePoint::min();
+  std::map<raft::WitnessId, ListedLun> listed_luns_;
+  std::set<uint64_t> lost_uuids_;
+  raft::Watermark highest_value_;
+  TimePoint next_progress_time_ = TimePoint::min();
+  TimePoint epoch_expiry_ = TimePoint::min();
 };
 
 }  // namespace arenafs::metadata_server

@@ -11,73 +11,76 @@ namespace {
 class ArrayWatermarkStoreTest : public testing::Test {
  protected:
   ArrayWatermarkStoreTest() {
-    std::vector<BlockServerConfig> servers;
+    Config config;
     for (const std::string name : {"first", "second"}) {
-      servers.push_back({.name = name, .address = name + ":1"});
-      witnesses_.push_back({name, name + ":1"});
+      config.block_servers.push_back({.name = name, .address = name + ":1"});
+      const uint64_t uuid = config.block_servers.size();
+      configuration_->add_witnesses()->set_uuid(uuid);
       SimulatedProcess& block = simulation_.start_process(name);
-      block.create_object<WatermarkServer>(block, Key{}, "volume", name + ":1");
+      block.create_object<WatermarkServer>(block, Key{}, "volume", name + ":1",
+                                           uuid);
     }
     store_ = &process_.create_object<ArrayWatermarkStore>(
         process_,
         derive_credentials(Key{}, "volume", {Role::kMetadataServer, "meta"}),
-        servers);
+        config);
   }
 
-  Result<void> raise_watermark(raft::Watermark watermark) {
-    return simulation_.run_task(
-        process_, store_->raise_watermark(watermark, witnesses_,
-                                          process_.get_time() + 1s));
+  std::optional<raft::Watermark> call_witnesses(
+      std::optional<raft::Watermark> value) {
+    return simulation_
+        .run_task(process_, store_->call_witnesses(configuration_, value,
+                                                   process_.get_time() + 1s))
+        .quorum_value;
   }
-  Result<raft::Watermark> read_watermark() {
-    return simulation_.run_task(
-        process_, store_->read_watermark(witnesses_, process_.get_time() + 1s));
+  bool raise_watermark(raft::Watermark value) {
+    return call_witnesses(value).has_value();
+  }
+  std::optional<raft::Watermark> read_watermark() {
+    return call_witnesses(std::nullopt);
   }
 
-  std::vector<raft::GroupMember> witnesses_;
+  std::shared_ptr<raft::Configuration> configuration_ =
+      std::make_shared<raft::Configuration>();
   Simulation simulation_;
   SimulatedProcess& process_ = simulation_.start_process("meta");
   ArrayWatermarkStore* store_ = nullptr;
 };
 
-TEST_F(ArrayWatermarkStoreTest, RaiseNeedsOneServerAndReadMergesAll) {
+TEST_F(ArrayWatermarkStoreTest, RaiseNeedsOneOfTwoWitnessesAndReadMergesBoth) {
   SimulatedNetwork& network = simulation_.get_network();
   network.isolate_machine("first");
-  ASSERT_FALSE(raise_watermark({5, {2, 10}}).has_error());
+  ASSERT_TRUE(raise_watermark({5, {2, 10}}));
   EXPECT_LT(simulation_.get_time(), 100ms);
-  EXPECT_TRUE(read_watermark().has_error());
+  EXPECT_FALSE(read_watermark());
 
   network.isolate_machine("second");
-  EXPECT_TRUE(raise_watermark({1, {1, 1}}).has_error());
+  EXPECT_FALSE(raise_watermark({1, {1, 1}}));
   simulation_.advance_clock(10s);
 
   network.reconnect_machine("first");
-  ASSERT_FALSE(raise_watermark({3, {3, 20}}).has_error());
+  ASSERT_TRUE(raise_watermark({3, {3, 20}}));
   simulation_.advance_clock(10s);
   network.heal();
-  EXPECT_EQ(read_watermark().get_value(), (raft::Watermark{5, {3, 20}}));
-}
-
-TEST_F(ArrayWatermarkStoreTest, ReadUsesALeavingServerOnlyIfItAnswers) {
-  SimulatedNetwork& network = simulation_.get_network();
-  network.isolate_machine("second");
-  ASSERT_FALSE(raise_watermark({5, {2, 10}}).has_error());
-  simulation_.advance_clock(10s);
-  network.heal();
-  witnesses_[0].is_leaving = true;
-  EXPECT_EQ(read_watermark().get_value(), (raft::Watermark{5, {2, 10}}));
-  network.isolate_machine("first");
-  EXPECT_FALSE(read_watermark().has_error());
+  EXPECT_EQ(read_watermark(), (raft::Watermark{5, {3, 20}}));
 }
 
 TEST_F(ArrayWatermarkStoreTest, FormerAddressInTheFileIsNoOverride) {
   simulation_.get_network().isolate_machine("first");
   SimulatedProcess& moved = simulation_.start_process("moved");
   moved.create_object<WatermarkServer>(moved, Key{}, "volume", "moved:1");
-  witnesses_[0].address = "moved:1";
-  EXPECT_TRUE(read_watermark().has_error());
-  witnesses_[0].former_addresses = {"first:1"};
-  EXPECT_FALSE(read_watermark().has_error());
+  store_->get_directory().record_registration("first", "moved:1", {});
+  EXPECT_FALSE(read_watermark());
+  store_->get_directory().record_registration("first", "moved:1", {"first:1"});
+  EXPECT_TRUE(read_watermark());
+}
+
+TEST_F(ArrayWatermarkStoreTest, AnnouncedServerAnswersForAWitness) {
+  simulation_.get_network().isolate_machine("first");
+  SimulatedProcess& other = simulation_.start_process("other");
+  other.create_object<WatermarkServer>(other, Key{}, "volume", "other:1");
+  store_->get_directory().record_announcement("other", "other:1");
+  EXPECT_TRUE(read_watermark());
 }
 
 }  // namespace

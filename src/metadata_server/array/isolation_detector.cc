@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "metadata_server/array/array_watermark_store.h"
 #include "net/channel.h"
 #include "protocol/limits.h"
 
@@ -61,19 +62,19 @@ std::optional<size_t> count_remaining_mounts(const LeaderTerm& term,
 
 // Returns the number of block servers that send requests, unless all do.
 std::optional<size_t> count_remaining_block_servers(const LeaderTerm& term) {
-  const auto& witnesses = term.replica.get_configuration().witnesses();
   const auto is_silent = [&](TimePoint request_time) {
     return term.health.get_healthy_duration(
                request_time, term.runtime.get_time()) >= kBlockServerSilence;
   };
   const auto& request_times = term.block_server_request_times;
-  const bool has_silent_witness =
-      std::any_of(witnesses.begin(), witnesses.end(), [&](const auto& witness) {
-        const auto entry = request_times.find(witness.name());
-        return is_silent(entry == request_times.end() ? TimePoint::min()
-                                                      : entry->second);
-      });
-  if (!has_silent_witness) return std::nullopt;
+  bool has_silent_server = false;
+  for (const auto& [name, address] :
+       term.watermark_store.get_directory().list_addresses()) {
+    const auto entry = request_times.find(name);
+    has_silent_server |= is_silent(
+        entry == request_times.end() ? TimePoint::min() : entry->second);
+  }
+  if (!has_silent_server) return std::nullopt;
   return std::count_if(
       request_times.begin(), request_times.end(),
       [&](const auto& entry) { return !is_silent(entry.second); });

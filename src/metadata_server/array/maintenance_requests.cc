@@ -1,50 +1,14 @@
-#include <spdlog/spdlog.h>
-
 #include <map>
 
 #include "metadata/members.h"
 #include "metadata/space.h"
 #include "metadata_server/array/path_requests.h"
+#include "metadata_server/array/witness_updates.h"
 #include "metadata_server/requests/requests.h"
 #include "raft/core/membership_change.h"
 
 namespace arenafs::metadata_server {
 namespace {
-
-constexpr Duration kWitnessUpdateInterval = 200ms;
-
-// A founding block server that has not registered a LUN yet stays a witness,
-// so others are removed only after a move.
-raft::ChangeStep plan_witness_update(const LeaderTerm& term) {
-  std::map<std::string, const metadata::LunRow*> latest_luns;
-  bool has_moved_lun = false;
-  for (const auto& [lun_id, lun] : term.state.get_state()->luns.get_rows()) {
-    // Its row names the server that it had at the time of the backup, so any
-    // witness can still store the watermark on it.
-    if (lun.awaits_adoption) return std::optional<raft::Configuration>();
-    const metadata::LunRow*& latest = latest_luns[lun.server_name];
-    if (latest == nullptr || latest->incarnation < lun.incarnation)
-      latest = &lun;
-    has_moved_lun |= lun.has_moved;
-  }
-  std::vector<raft::GroupMember> servers;
-  servers.reserve(latest_luns.size());
-  for (const auto& [name, lun] : latest_luns)
-    servers.push_back({name, lun->server_address});
-  return raft::plan_witness_change(term.replica.get_configuration(), servers,
-                                   has_moved_lun);
-}
-
-Task<Result<void>> perform_step(LeaderTerm& term, raft::ChangeStep step) {
-  CO_ASSIGN_OR_RETURN(std::optional<raft::Configuration> successor,
-                      std::move(step));
-  if (!successor) co_return {};
-  const std::string description = successor->ShortDebugString();
-  CO_RETURN_IF_ERROR(
-      co_await term.replica.change_configuration(std::move(*successor)));
-  spdlog::info("changing the group to {}", description);
-  co_return {};
-}
 
 proto::Topology describe_topology(const LeaderTerm& term) {
   proto::Topology topology;
@@ -63,9 +27,7 @@ proto::Topology describe_topology(const LeaderTerm& term) {
       (*topology.mutable_replica_problems())[group.replicas(index).name()] =
           problem;
   }
-  const raft::ChangeStep witness_step = plan_witness_update(term);
-  topology.set_are_witnesses_current(!witness_step.has_error() &&
-                                     !witness_step.get_value());
+  topology.set_are_witnesses_current(are_witnesses_current(term));
 
   const std::shared_ptr<const metadata::State> state = term.state.get_state();
   for (const auto& [lun_id, lun] : state->luns.get_rows()) {
@@ -147,14 +109,14 @@ Task<Result<void>> perform_request(LeaderTerm& term,
       const raft::GroupMember member{request.add_replica().name(),
                                      request.add_replica().address()};
       if (member.name.empty() || member.address.empty()) break;
-      co_return co_await perform_step(
+      co_return co_await perform_change_step(
           term, raft::plan_replica_addition(group, member));
     }
     case Request::kRemoveReplica:
       if (request.remove_replica() == term.replica.get_status().leader_name) {
         co_return transfer_leadership(term, "");
       }
-      co_return co_await perform_step(
+      co_return co_await perform_change_step(
           term, raft::plan_replica_removal(group, request.remove_replica()));
     case Request::kChangeLunRoute:
       co_return co_await change_lun_route(term, request.change_lun_route());
@@ -196,17 +158,6 @@ Task<Response> serve_maintenance(LeaderTerm& term,
   proto::MetadataResponse response;
   *response.mutable_topology() = describe_topology(term);
   co_return response;
-}
-
-Task<void> run_witness_updates(std::shared_ptr<LeaderTerm> term) {
-  while (!check_leadership(*term).has_error()) {
-    // A refused step is repeated, and the topology reports it as pending.
-    if (term->replica.is_configuration_stable() ||
-        raft::is_witness_transition(term->replica.get_configuration())) {
-      std::ignore = co_await perform_step(*term, plan_witness_update(*term));
-    }
-    co_await term->runtime.sleep_for(kWitnessUpdateInterval);
-  }
 }
 
 }  // namespace arenafs::metadata_server

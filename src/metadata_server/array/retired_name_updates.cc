@@ -1,10 +1,10 @@
 #include "metadata_server/array/retired_name_updates.h"
 
 #include "metadata/members.h"
+#include "metadata_server/array/array_watermark_store.h"
 #include "net/channel.h"
 #include "protocol/block.pb.h"
 #include "protocol/limits.h"
-#include "raft/core/configuration.h"
 
 namespace arenafs::metadata_server {
 namespace {
@@ -17,17 +17,17 @@ using Names = std::set<std::string>;
 struct ListVersion {
   Names names;
   uint64_t log_index;
-  std::set<std::string> acknowledging_witnesses;
+  std::set<std::string> acknowledging_servers;
 };
 
 struct Updates {
   // Null at first: the LUNs can hold any list of an earlier term.
   std::shared_ptr<ListVersion> version;
-  std::set<std::string> pending_witnesses;
+  std::set<std::string> pending_servers;
 };
 
 Task<void> store_names(std::shared_ptr<LeaderTerm> term,
-                       Credentials credentials, std::string witness_name,
+                       Credentials credentials, std::string server_name,
                        std::string address, std::shared_ptr<Updates> updates,
                        std::shared_ptr<ListVersion> version) {
   proto::BlockRequest request;
@@ -38,17 +38,16 @@ Task<void> store_names(std::shared_ptr<LeaderTerm> term,
   const auto reply = co_await channel.call<proto::BlockResponse>(
       ServiceId::kBlock, request,
       term->runtime.get_time() + term->timers.operation_timeout);
-  updates->pending_witnesses.erase(witness_name);
+  updates->pending_servers.erase(server_name);
   if (reply.has_error() || version != updates->version) co_return;
-  version->acknowledging_witnesses.insert(witness_name);
+  version->acknowledging_servers.insert(server_name);
   term->stored_retired_names = version->names;
 }
 
 }  // namespace
 
 Task<void> run_retired_name_updates(std::shared_ptr<LeaderTerm> term,
-                                    Credentials credentials,
-                                    AddressOverrides addresses) {
+                                    Credentials credentials) {
   const auto updates = std::make_shared<Updates>();
   std::shared_ptr<ListVersion>& version = updates->version;
   while (term->is_active()) {
@@ -58,18 +57,14 @@ Task<void> run_retired_name_updates(std::shared_ptr<LeaderTerm> term,
           ListVersion{std::move(names), term->state.get_applied_index()});
       term->stored_retired_names.reset();
     }
-    for (const raft::GroupMember& witness : raft::list_witnesses(
-             term->replica.get_configuration(), /*is_raise=*/true)) {
-      addresses.forget_addresses(witness.name, witness.former_addresses);
-      const std::string address =
-          addresses.resolve_address(witness.name, witness.address);
-      if (version->acknowledging_witnesses.contains(witness.name) ||
-          !term->replica.is_log_verified() ||
-          !updates->pending_witnesses.insert(witness.name).second) {
+    for (const auto& [name, address] :
+         term->watermark_store.get_directory().list_addresses()) {
+      if (version->acknowledging_servers.contains(name) ||
+          !updates->pending_servers.insert(name).second) {
         continue;
       }
-      term->runtime.spawn(store_names(term, credentials, witness.name, address,
-                                      updates, version));
+      term->runtime.spawn(
+          store_names(term, credentials, name, address, updates, version));
     }
     co_await term->runtime.sleep_for(kUpdateInterval);
   }

@@ -30,12 +30,11 @@ void CacheCoherence::mark_synchronized(Generation generation) {
 }
 
 BarrierPointer CacheCoherence::apply_changes(
-    std::span<const CacheKey> changed_keys, std::span<const CacheKey> read_keys,
-    BarrierPointer durability_barrier) {
+    std::span<const CacheKey> changed_keys,
+    std::span<const CacheKey> read_keys) {
   const KeyDigestList changed = compute_digests(changed_keys);
   for (const KeyDigest& key : changed) sessions_.prefetch_key(key);
   BarrierList barriers;
-  if (durability_barrier) barriers.push_back(std::move(durability_barrier));
   collect_barriers(changed, barriers);
   collect_barriers(compute_digests(read_keys), barriers);
   if (std::ranges::count(read_keys, metadata::make_wildcard_key()) > 0) {

@@ -26,11 +26,9 @@ class CacheCoherence {
   // Records that the member holds no cache lease from an earlier term.
   void mark_synchronized(Generation generation);
 
-  // Recalls the keys that a command changed, and returns its barrier, which
-  // also waits for `durability_barrier`. That is null or unsettled.
+  // Recalls the keys that a command changed, and returns its barrier.
   BarrierPointer apply_changes(std::span<const metadata::CacheKey> changed_keys,
-                               std::span<const metadata::CacheKey> read_keys,
-                               BarrierPointer durability_barrier = nullptr);
+                               std::span<const metadata::CacheKey> read_keys);
   // Recalls keys that a command is expected to change. That command inherits
   // the wait.
   void recall_early(std::span<const metadata::CacheKey> keys);

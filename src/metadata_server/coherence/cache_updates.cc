@@ -60,8 +60,7 @@ void prefetch_keys(LeaderTerm& term, Generation generation, uint64_t session_id,
     metadata::QueryOutcome outcome = term.state.run_query(query);
     const KeyDigestList digests = compute_digests(outcome.read_keys);
     record_query_outcome(term, query, outcome, digests);
-    if (outcome.result.has_error() || term.coherence.has_barrier(digests) ||
-        !term.watermark_waits.are_inherited_keys_visible(digests)) {
+    if (outcome.result.has_error() || term.coherence.has_barrier(digests)) {
       continue;
     }
     proto::QueryResult& result = outcome.result.get_value();

@@ -74,7 +74,7 @@ bool DirectMutations::try_propose(ServerCall& call) {
   auto& request = *Arena::CreateMessage<proto::MetadataRequest>(&arena);
   if (parse_message(call.get_message(), request).has_error()) return false;
   const Generation generation{request.mutation().generation()};
-  if (!is_plain(request.mutation()) ||
+  if (!is_plain(request.mutation()) || !has_epoch_lease(term_) ||
       updates_time_of_leased_file(term_, request.mutation()) ||
       !list_entering_inodes(term_, request.mutation()).empty() ||
       !is_admissible(term_, call.get_principal(), generation)) {

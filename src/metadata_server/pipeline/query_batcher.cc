@@ -72,7 +72,6 @@ bool record_result(LeaderTerm& term, const Principal& principal,
   const proto::Query& request = query.request;
   if (!is_admissible(term, principal, Generation{request.generation()}) ||
       needs_confirmation(term, request) || is_open_refused(term, request) ||
-      !term.watermark_waits.are_inherited_keys_visible(query.digests) ||
       term.coherence.has_barrier(query.digests)) {
     return false;
   }

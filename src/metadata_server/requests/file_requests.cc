@@ -46,8 +46,7 @@ Task<Result<void>> wait_for_lock(LeaderTerm& term, Generation generation,
 
 // Waits for what delays every query alike.
 Task<Result<void>> wait_until_readable(LeaderTerm& term) {
-  CO_RETURN_IF_ERROR(
-      co_await term.watermark_waits.wait_for_epoch_confirmation());
+  CO_RETURN_IF_ERROR(co_await wait_for_epoch_lease(term));
   const Semaphore::Permit permit =
       co_await term.admission.acquire_query_permit();
   COUNT_EVENT("metadata_server.query_confirmed");
@@ -208,8 +207,6 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   if (BarrierPointer barrier = term.coherence.get_barrier(outcome.read_keys)) {
     CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(std::move(barrier)));
   }
-  CO_RETURN_IF_ERROR(co_await term.watermark_waits.wait_for_inherited_keys(
-      compute_digests(outcome.read_keys), request.has_test_lock()));
   if (!outcome.result.has_error()) {
     prefetch_keys(term, generation, request.session_id(),
                   request.prefetched_keys(),
@@ -220,6 +217,9 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
 
 Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   const Generation generation{request.generation()};
+  if (needs_epoch_lease(request) && !has_epoch_lease(term)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_epoch_lease(term));
+  }
   const PendingUpdate update = begin_cache_update(term, request);
   CO_RETURN_IF_ERROR(check_lease(term, generation));
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,

@@ -157,7 +157,7 @@ Task<Response> serve_renew(LeaderTerm& term, const proto::Renew& request) {
   proto::Renewed& renewed = *response.mutable_renewed();
   const LeaseDurations leases = get_grantable_leases(term.state, term.timers);
   renewed.set_membership_lease_ns(leases.membership.count());
-  const TimePoint epoch_expiry = term.watermark_waits.get_epoch_expiry();
+  const TimePoint epoch_expiry = get_epoch_expiry(term);
   renewed.set_epoch_lease_ns((std::max(epoch_expiry, now) - now).count());
   // No cache lease may outlast the store epoch. A very short one would only
   // cause more renewals.

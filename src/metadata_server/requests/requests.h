@@ -84,9 +84,6 @@ Task<Response> serve_inspect(LeaderTerm& term,
 
 Task<Response> serve_maintenance(LeaderTerm& term,
                                  const proto::MaintenanceRequest& request);
-// Keeps the witnesses of the Raft group equal to the block servers that serve
-// LUNs, until the term ends.
-Task<void> run_witness_updates(std::shared_ptr<LeaderTerm> term);
 
 // Administrators: quota_requests.cc.
 

@@ -177,8 +177,9 @@ class ClusterFixture : public testing::Test {
       // The lock of the crashed process lasts until its disk calls end.
       simulation_.advance_clock(50ms);
     }
-    auto& server =
-        process.create_object<MetadataServer>(process, config_, name, key_);
+    auto& server = process.create_object<MetadataServer>(
+        process, config_, name, key_,
+        MetadataServerOptions{.witnesses = {{.uuid = 1}}});
     simulation_.run_task(process, server.start()).get_value();
   }
 

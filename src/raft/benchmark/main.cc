@@ -79,18 +79,17 @@ class BenchmarkNode final : public Application, public WatermarkStore {
     runtime_.run(start_and_wait());
   }
 
-  Task<Result<void>> raise_watermark(Watermark /*watermark*/,
-                                     std::vector<GroupMember> /*witnesses*/,
-                                     TimePoint deadline) override {
+  // Only the first election of a new group reads the watermark.
+  Task<WatermarkResponse> call_witnesses(ConfigurationPointer /*configuration*/,
+                                         std::optional<Watermark> raised_value,
+                                         TimePoint deadline) override {
     const wire::Position request;
-    CO_RETURN_IF_ERROR(co_await watermark_channel_.call<wire::Position>(
-        ServiceId::kBlock, request, deadline));
-    co_return {};
-  }
-  // Only the first election of a new group reads it.
-  Task<Result<Watermark>> read_watermark(std::vector<GroupMember> /*witnesses*/,
-                                         TimePoint /*deadline*/) override {
-    co_return Watermark();
+    const auto reply = co_await watermark_channel_.call<wire::Position>(
+        ServiceId::kBlock, request, deadline);
+    WatermarkResponse response;
+    if (!reply.has_error())
+      response.quorum_value = raised_value.value_or(Watermark());
+    co_return response;
   }
 
   void apply_command(LogPosition /*position*/,
@@ -172,6 +171,7 @@ class BenchmarkNode final : public Application, public WatermarkStore {
 
 void run_replica(Settings& settings, size_t index) {
   ReplicaOptions options{.volume_id = kVolumeId, .name = std::to_string(index)};
+  options.witnesses = {{.uuid = 1}};
   options.directory = settings.directory + "/" + options.name;
   for (size_t member = 0; member < kMemberCount; ++member) {
     options.members.push_back(

@@ -10,21 +10,15 @@ Committer::Committer(CoreState& state, Followers& followers)
     : state_(state),
       followers_(followers),
       first_index_(state.log.get_last().index),
-      received_index_(first_index_ - 1),
-      raised_index_(received_index_) {}
+      raised_index_(first_index_ - 1) {}
 
 void Committer::advance_state() {
-  commit_witnessed_entries();
-  if (allows_unanimous_quorum(state_.get_configuration())) {
-    commit_unanimous_entries();
-  }
-  if (state_.now >= request_time_) request_watermark();
+  commit_raised_entries();
+  if (can_omit_raise(state_.get_configuration())) commit_unanimous_entries();
+  request_raise();
 }
 
-TimePoint Committer::get_next_deadline() const {
-  const TimePoint deadline = std::max(request_time_, refresh_time_);
-  return deadline > state_.now ? deadline : kNoDeadline;
-}
+TimePoint Committer::get_next_deadline() const { return next_raise_time_; }
 
 void Committer::commit_through(uint64_t index) {
   if (index >= first_index_) {
@@ -32,85 +26,96 @@ void Committer::commit_through(uint64_t index) {
   }
 }
 
-uint64_t Committer::get_witnessed_index(const Witness& witness) const {
-  const uint64_t held_index = followers_.get_quorum_value(
-      state_.get_majority(), [&](const Progress& progress) {
-        return progress.answered_round >= witness.round ? progress.match_index
+void Committer::commit_raised_entries() {
+  for (const DurableRaise& raise : durable_raises_) {
+    const uint64_t held_index = followers_.get_quorum_value(
+        raise.needs_every_voter ? state_.voter_count : state_.get_majority(),
+        [&](const Progress& progress) {
+          return progress.answered_round >= raise.round ? progress.match_index
                                                         : 0;
-      });
-  return std::min(held_index, witness.index);
-}
-
-void Committer::commit_witnessed_entries() {
-  for (const Witness& witness : witnesses_) {
-    commit_through(get_witnessed_index(witness));
+        });
+    commit_through(std::min(held_index, raise.index));
   }
-  while (!witnesses_.empty() &&
-         witnesses_.front().index <= state_.commit_index) {
-    witnesses_.pop_front();
-  }
+  std::erase_if(durable_raises_, [this](const DurableRaise& raise) {
+    return raise.index <= state_.commit_index;
+  });
 }
 
 void Committer::commit_unanimous_entries() {
   const uint64_t unanimous_index =
       followers_.get_quorum_value(state_.voter_count, &Progress::match_index);
   if (unanimous_index <= state_.commit_index) return;
-  if (state_.unverified_position ||
-      (silence_start_time_ &&
-       state_.now - *silence_start_time_ >= state_.timing.election_timeout)) {
-    COUNT_EVENT("raft.committed_without_watermark");
-    commit_through(unanimous_index);
-    return;
-  }
-  commit_through(
-      std::min(unanimous_index, get_witnessed_index(pending_witness_)));
-  if (pending_witness_.index <= state_.commit_index &&
-      received_index_ > std::max(state_.commit_index, raised_index_)) {
-    pending_witness_ = {received_index_, followers_.request_round()};
-  }
+  COUNT_EVENT("raft.committed_without_watermark");
+  commit_through(unanimous_index);
 }
 
-void Committer::request_watermark() {
-  std::optional<Watermark> raised_value;
-  // A raise would overwrite the position that can refute an unverified log.
-  if (!state_.unverified_position) {
-    const uint64_t index =
-        std::max({state_.commit_index, received_index_,
-                  followers_.get_quorum_value(state_.get_majority(),
-                                              &Progress::match_index)});
-    if (index < first_index_ ||
-        (index == received_index_ && state_.now < refresh_time_)) {
-      return;
-    }
-    if (index > state_.commit_index) {
-      COUNT_EVENT("raft.watermark_raised_for_commit");
-    }
-    raised_value = Watermark{state_.term, {state_.term, index}};
-    if (!silence_start_time_) silence_start_time_ = state_.now;
+TimePoint Committer::schedule_raise(uint64_t majority_index) {
+  if (majority_index <= std::max(state_.commit_index, raised_index_)) {
+    return refresh_time_;
   }
-  request_time_ = kNoDeadline;
-  state_.add_watermark_request(raised_value);
+  if (!can_omit_raise(state_.get_configuration())) return state_.now;
+  if (awaited_index_ <= state_.commit_index) {
+    awaited_index_ = majority_index;
+    last_voter_deadline_ = state_.now + state_.timing.last_voter_timeout;
+  }
+  return std::min(refresh_time_, last_voter_deadline_);
+}
+
+void Committer::request_raise() {
+  next_raise_time_ = kNoDeadline;
+  const uint64_t index =
+      std::max({state_.commit_index, raised_index_,
+                followers_.get_quorum_value(state_.get_majority(),
+                                            &Progress::match_index)});
+  if (index < first_index_) return;
+  const TimePoint raise_time = std::max(retry_time_, schedule_raise(index));
+  if (raise_start_time_) return;
+  if (state_.now < raise_time) {
+    next_raise_time_ = raise_time;
+    return;
+  }
+  if (index > state_.commit_index) {
+    COUNT_EVENT("raft.watermark_raised_for_commit");
+  }
+  raise_start_time_ = state_.now;
+  const bool may_lag =
+      state_.configurations.get_configuration(index)->may_lag();
+  state_.add_watermark_request(
+      Watermark{state_.term, {state_.term, index}, may_lag});
 }
 
 void Committer::complete_watermark_request(const WatermarkRequest& request,
                                            const WatermarkResponse& response) {
-  request_time_ = state_.now;
-  if (request.raised_value && (response.stored_value || response.is_pending)) {
-    silence_start_time_.reset();
-    received_index_ = request.raised_value->position.index;
-    refresh_time_ =
-        state_.now + (response.is_pending ? kPendingRaiseInterval
-                                          : state_.timing.watermark_interval);
-  } else if (request.raised_value || state_.unverified_position) {
-    request_time_ += state_.timing.heartbeat_interval;
+  const TimePoint start_time = *std::exchange(raise_start_time_, std::nullopt);
+  refresh_time_ = start_time + state_.timing.watermark_interval;
+  if (response.quorum_value &&
+      covers_watermark(*response.quorum_value, *request.raised_value)) {
+    successful_raise_time_ = start_time;
+  } else {
+    retry_time_ = start_time + state_.timing.heartbeat_interval;
+    record_durable_raise(request, response.fallback_value,
+                         /*needs_every_voter=*/true);
   }
-  if (!request.raised_value) return;
-  const LogPosition durable =
-      response.stored_value.value_or(response.observations.durable).position;
-  if (durable.term != state_.term || durable.index <= raised_index_) return;
-  raised_index_ = std::min(durable.index, request.raised_value->position.index);
-  if (raised_index_ > state_.commit_index) {
-    witnesses_.push_back({raised_index_, followers_.request_round()});
+  record_durable_raise(request, response.quorum_value,
+                       /*needs_every_voter=*/false);
+}
+
+void Committer::record_durable_raise(const WatermarkRequest& request,
+                                     const std::optional<Watermark>& value,
+                                     bool needs_every_voter) {
+  if (!value || value->position.term != state_.term) return;
+  const uint64_t index =
+      std::min(value->position.index, request.raised_value->position.index);
+  if (index <= raised_index_) return;
+  if (!needs_every_voter) {
+    raised_index_ = index;
+  } else if (!durable_raises_.empty() &&
+             index <= durable_raises_.back().index) {
+    return;
+  }
+  if (index > state_.commit_index) {
+    durable_raises_.push_back(
+        {index, followers_.request_round(), needs_every_voter});
   }
 }
 

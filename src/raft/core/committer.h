@@ -15,11 +15,9 @@ namespace arenafs::raft {
 // 3. A majority of its holders has answered a round that began after step 2,
 //    so any election without them reads the watermark after step 2.
 //
-// An entry that every voter holds needs the watermark only against a rollback
-// of a majority, so the array delays it for a bounded time. On a slow array,
-// the memory of a witness suffices for step 2. While no witness answers, steps
-// 2 and 3 are omitted. Neither applies during a change of the replicas, so the
-// watermark reveals the change to a candidate with an earlier configuration.
+// If can_omit_raise(), it is also committed once every voter holds it. The
+// watermark then follows in the background, and tells candidates that it may
+// lag.
 class Committer {
  public:
   // The leader's first entry is the last of the log.
@@ -27,37 +25,47 @@ class Committer {
 
   void advance_state();
   TimePoint get_next_deadline() const;
-  uint64_t get_raised_index() const { return raised_index_; }
+  // Returns the start of the last raise that a quorum has stored entirely.
+  TimePoint get_successful_raise_time() const { return successful_raise_time_; }
+  // Makes the next raise due at once.
+  void request_refresh() { refresh_time_ = state_.now; }
   void complete_watermark_request(const WatermarkRequest& request,
                                   const WatermarkResponse& response);
 
  private:
-  struct Witness {
+  struct DurableRaise {
     uint64_t index = 0;
     uint64_t round = 0;
+    // See WatermarkResponse::fallback_value.
+    bool needs_every_voter = false;
   };
 
   void commit_through(uint64_t index);
-  uint64_t get_witnessed_index(const Witness& witness) const;
-  void commit_witnessed_entries();
+  void commit_raised_entries();
   void commit_unanimous_entries();
-  void request_watermark();
+  TimePoint schedule_raise(uint64_t majority_index);
+  void request_raise();
+  void record_durable_raise(const WatermarkRequest& request,
+                            const std::optional<Watermark>& value,
+                            bool needs_every_voter);
 
   CoreState& state_;
   Followers& followers_;
   uint64_t first_index_;
-  // The durable raises that wait for step 3, and a pending one.
-  std::deque<Witness> witnesses_;
-  Witness pending_witness_;
-  // The last index that a witness has received, and that it holds durably.
-  uint64_t received_index_;
+  // Those that wait for step 3.
+  std::deque<DurableRaise> durable_raises_;
+  // The last index that a quorum of the witnesses holds.
   uint64_t raised_index_;
-  // The start of the first request since a witness last accepted a raise.
-  std::optional<TimePoint> silence_start_time_;
-  // The earliest next request. kNoDeadline while one is in flight.
-  TimePoint request_time_{};
-  // When a raise is due without a new entry.
+  // An entry that a majority holds, and the end of its wait for the others.
+  uint64_t awaited_index_ = 0;
+  TimePoint last_voter_deadline_{};
+  // The start of the raise in flight.
+  std::optional<TimePoint> raise_start_time_;
+  TimePoint successful_raise_time_{};
+  // The earliest, the latest and the scheduled start of the next raise.
+  TimePoint retry_time_{};
   TimePoint refresh_time_{};
+  TimePoint next_raise_time_ = kNoDeadline;
 };
 
 }  // namespace arenafs::raft

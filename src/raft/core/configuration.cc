@@ -14,8 +14,7 @@ constexpr uint64_t kMaxConfigurationSize = 256 * kKiB;
 }  // namespace
 
 Configuration make_founding_configuration(
-    std::vector<GroupMember> members,
-    const std::vector<GroupMember>& witnesses) {
+    std::vector<GroupMember> members, const std::vector<WitnessId>& witnesses) {
   Configuration configuration;
   std::ranges::sort(members, {}, &GroupMember::name);
   for (const GroupMember& member : members) {
@@ -23,11 +22,7 @@ Configuration make_founding_configuration(
     replica.set_name(member.name);
     replica.set_address(member.address);
   }
-  for (const GroupMember& server : witnesses) {
-    Configuration::Witness& witness = *configuration.add_witnesses();
-    witness.set_name(server.name);
-    witness.set_address(server.address);
-  }
+  *configuration.mutable_witnesses() = encode_witnesses(witnesses);
   return configuration;
 }
 
@@ -46,33 +41,16 @@ void record_removed_server(Configuration& configuration,
 Configuration complete_transition(Configuration configuration) {
   configuration.set_version(configuration.version() + 1);
   configuration.set_is_transitional(false);
-  google::protobuf::RepeatedPtrField<Configuration::Witness> witnesses;
-  witnesses.Swap(configuration.mutable_witnesses());
-  for (Configuration::Witness& witness : witnesses) {
-    if (witness.state() == Configuration::Witness::LEAVING) {
-      for (const std::string& address : witness.former_addresses()) {
-        record_removed_server(configuration, witness.name(), address);
-      }
-      record_removed_server(configuration, witness.name(), witness.address());
-      continue;
-    }
-    witness.set_state(Configuration::Witness::ACTIVE);
-    *configuration.add_witnesses() = std::move(witness);
-  }
+  if (configuration.ends_lag()) configuration.clear_may_lag();
+  configuration.clear_ends_lag();
+  configuration.clear_keeps_voters();
+  configuration.clear_previous_witnesses();
   return configuration;
 }
 
-bool is_witness_transition(const Configuration& configuration) {
-  return configuration.is_transitional() &&
-         std::ranges::any_of(
-             configuration.witnesses(), [](const auto& witness) {
-               return witness.state() != Configuration::Witness::ACTIVE;
-             });
-}
-
-bool allows_unanimous_quorum(const Configuration& configuration) {
-  return !configuration.is_transitional() ||
-         is_witness_transition(configuration);
+bool can_omit_raise(const Configuration& configuration) {
+  return configuration.witnesses().empty() ||
+         (configuration.may_lag() && !configuration.is_transitional());
 }
 
 bool is_well_formed(const Configuration& configuration) {
@@ -119,19 +97,23 @@ std::optional<size_t> find_member(const Configuration& configuration,
   return std::nullopt;
 }
 
-std::vector<GroupMember> list_witnesses(const Configuration& configuration,
-                                        bool is_raise) {
-  std::vector<GroupMember> witnesses;
-  for (const Configuration::Witness& witness : configuration.witnesses()) {
-    if (!is_raise || witness.state() == Configuration::Witness::ACTIVE) {
-      const auto& former_addresses = witness.former_addresses();
-      witnesses.push_back({witness.name(),
-                           witness.address(),
-                           {former_addresses.begin(), former_addresses.end()},
-                           witness.state() == Configuration::Witness::LEAVING});
-    }
+std::vector<WitnessId> decode_witnesses(const WitnessList& witnesses) {
+  std::vector<WitnessId> ids;
+  for (const Configuration::Witness& witness : witnesses) {
+    ids.push_back({witness.lun_id(), witness.uuid(), witness.storage_id()});
   }
-  return witnesses;
+  return ids;
+}
+
+WitnessList encode_witnesses(const std::vector<WitnessId>& witnesses) {
+  WitnessList list;
+  for (const WitnessId& id : witnesses) {
+    Configuration::Witness& witness = *list.Add();
+    witness.set_lun_id(id.lun_id);
+    witness.set_uuid(id.uuid);
+    witness.set_storage_id(id.storage_id);
+  }
+  return list;
 }
 
 void ConfigurationHistory::add_configuration(

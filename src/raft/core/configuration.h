@@ -16,20 +16,17 @@ namespace arenafs::raft {
 inline constexpr size_t kMaxMemberCount = 7;
 
 using Configuration = proto::GroupConfiguration;
+using WitnessList = google::protobuf::RepeatedPtrField<Configuration::Witness>;
 using ConfigurationPointer = std::shared_ptr<const Configuration>;
 
 // The members are indexed in the order of their names.
 Configuration make_founding_configuration(
-    std::vector<GroupMember> members,
-    const std::vector<GroupMember>& witnesses);
+    std::vector<GroupMember> members, const std::vector<WitnessId>& witnesses);
 // Returns the successor of a transitional configuration.
 Configuration complete_transition(Configuration configuration);
-// Whether it is transitional and adds or removes a witness. Its replicas are
-// then those of a committed, settled configuration.
-bool is_witness_transition(const Configuration& configuration);
-// Whether the answers of all voters can replace the watermark in a commit or an
-// election. They cannot while the voters may be changing.
-bool allows_unanimous_quorum(const Configuration& configuration);
+// Whether all voters together commit an entry, or claim a term, without a
+// raise.
+bool can_omit_raise(const Configuration& configuration);
 
 // Whether it has a voter, and a bounded number of members with distinct names.
 bool is_well_formed(const Configuration& configuration);
@@ -45,9 +42,8 @@ std::optional<size_t> find_member(const Configuration& configuration,
 void record_removed_server(Configuration& configuration,
                            const std::string& name, const std::string& address);
 
-// Returns the witnesses on which a raise counts, or those that a read needs.
-std::vector<GroupMember> list_witnesses(const Configuration& configuration,
-                                        bool is_raise);
+std::vector<WitnessId> decode_witnesses(const WitnessList& witnesses);
+WitnessList encode_witnesses(const std::vector<WitnessId>& witnesses);
 
 // The configurations of a snapshot and of the log that continues it.
 class ConfigurationHistory {

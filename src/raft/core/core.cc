@@ -22,8 +22,7 @@ Core::Core(const CoreOptions& options, StoredState stored_state, TimePoint now)
              .configurations = std::move(stored_state.configurations),
              .term = stored_state.term,
              .durable_term = stored_state.term,
-             .commit_index = stored_state.snapshot_position.index,
-             .unverified_position = stored_state.unverified_position},
+             .commit_index = stored_state.snapshot_position.index},
       random_(options.incarnation),
       last_real_time_(now),
       applied_index_(state_.commit_index) {
@@ -59,7 +58,8 @@ std::string Core::get_recovery_reason() const {
         "a restore has ended store epoch {}: waiting for a restored replica",
         get_store_epoch(state_.log.get_last().term));
   }
-  if (!state_.self.is_recovering && !state_.has_lost_entries()) {
+  if (!state_.self.is_recovering &&
+      !(leader_name_.empty() && state_.is_behind_watermark())) {
     if (!is_replaying_ || !is_apply_lagging_) return "";
     return fmt::format("applying the log: index={} of {}", applied_index_,
                        state_.commit_index);
@@ -71,8 +71,7 @@ std::string Core::get_recovery_reason() const {
   if (!leader_name_.empty()) {
     return "waiting for the leader to confirm a majority without this replica";
   }
-  const LogPosition last =
-      state_.unverified_position.value_or(state_.log.get_last());
+  const LogPosition last = state_.log.get_last();
   const LogPosition required = state_.watermark.position;
   if (state_.is_behind_watermark()) {
     return fmt::format(
@@ -197,10 +196,6 @@ void Core::advance_election() {
   wait_reason_ = election_->get_wait_reason();
   if (election_->get_phase() == Election::Phase::kWon) {
     COUNT_EVENT("raft.election_won");
-    if (!election_->is_log_verified() && !state_.unverified_position) {
-      COUNT_EVENT("raft.election_unverified");
-      state_.unverified_position = state_.log.get_last();
-    }
     leadership_.emplace(state_, election_->get_quorum());
     election_.reset();
     leader_name_ = state_.name;
@@ -310,10 +305,6 @@ void Core::handle_leader_request(const std::string& sender_name,
                                  wire::Response& response) {
   record_contact(sender_name);
   leader_name_ = sender_name;
-  // A request that the leader sent before its verification can arrive after it.
-  if (followed_term_ != state_.term || !request.has_unverified_position()) {
-    state_.unverified_position = decode_unverified_position(request);
-  }
   followed_term_ = state_.term;
   response.set_outcome(wire::Response::ACCEPTED);
   if (request.has_append()) handle_append(*request.mutable_append(), response);
@@ -403,16 +394,13 @@ void Core::handle_response(const PeerRequest& request,
 
 void Core::record_watermark(const Watermark& watermark) {
   state_.watermark = merge_watermarks(state_.watermark, watermark);
-  state_.has_witness_answered = true;
   const uint64_t store_epoch = get_store_epoch(state_.watermark.claimed_term);
   if (store_epoch > get_store_epoch(state_.term)) {
     COUNT_EVENT("raft.store_epoch_ended");
     become_follower(get_epoch_base(store_epoch));
-  } else if (!state_.has_lost_entries()) {
-    state_.unverified_position.reset();
   }
   if (leadership_ && (state_.watermark.claimed_term > state_.term ||
-                      state_.has_lost_entries())) {
+                      state_.is_behind_watermark())) {
     COUNT_EVENT("raft.leader_deposed_by_watermark");
     become_follower(state_.term);
   }
@@ -420,10 +408,7 @@ void Core::record_watermark(const Watermark& watermark) {
 
 void Core::complete_watermark_request(const WatermarkRequest& request,
                                       const WatermarkResponse& response) {
-  if (response.observations.highest) {
-    record_watermark(*response.observations.highest);
-  }
-  if (response.stored_value) record_watermark(*response.stored_value);
+  record_watermark(response.highest_value);
   if (request.activity_id != state_.activity_id) return;
   if (election_) {
     election_->complete_watermark_request(request, response);
@@ -441,7 +426,6 @@ bool Core::needs_write() const {
 wire::LogRecord Core::begin_write() {
   wire::LogRecord record;
   record.set_term(written_term_ = state_.term);
-  encode_unverified_position(state_.unverified_position, record);
   state_.log.begin_write(*record.mutable_batch());
   state_.configurations.annotate_entries(*record.mutable_batch());
   state_.write_start_time = state_.now;

@@ -16,7 +16,7 @@ struct CoreOptions {
   // See ReplicaOptions.
   std::string name;
   std::vector<GroupMember> members;
-  std::vector<GroupMember> witnesses;
+  std::vector<WitnessId> witnesses;
   // Random and not zero. It also seeds the election timeouts.
   uint64_t incarnation = 1;
   uint64_t log_cache_size = UINT64_MAX / 2;

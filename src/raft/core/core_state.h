@@ -8,7 +8,7 @@
 
 #include "raft/core/log.h"
 #include "raft/options.h"
-#include "raft/witness/watermark.h"
+#include "raft/witness/witness_quorum.h"
 
 namespace arenafs::raft {
 
@@ -39,17 +39,6 @@ struct WatermarkRequest {
   std::optional<Watermark> raised_value;
 };
 
-struct WatermarkResponse {
-  // The value that was read or durably raised, or empty on failure.
-  std::optional<Watermark> stored_value;
-  // A witness holds the raised value in memory, and is still writing it.
-  bool is_pending = false;
-  WatermarkObservations observations;
-};
-
-// A pending raise is repeated at this interval until it is durable.
-inline constexpr Duration kPendingRaiseInterval = 10ms;
-
 struct Outbox {
   std::vector<PeerRequest> peer_requests;
   std::vector<WatermarkRequest> watermark_requests;
@@ -70,13 +59,8 @@ struct CoreState {
   bool is_disk_stalled() const {
     return write_start_time && now - *write_start_time >= timing.stall_timeout;
   }
-  // Whether the watermark shows that an unverified election has lost entries.
-  bool has_lost_entries() const {
-    return unverified_position && watermark.position > *unverified_position &&
-           !log.matches(watermark.position);
-  }
   bool is_behind_watermark() const {
-    return log.get_last() < watermark.position || has_lost_entries();
+    return log.get_last() < watermark.position;
   }
   bool is_voter(size_t member_index) const {
     return raft::is_voter(get_configuration(), member_index);
@@ -118,7 +102,6 @@ struct CoreState {
     request.message.set_commit_index(commit_index);
     request.message.set_configuration_version(get_configuration().version());
     request.message.set_receiver_name(request.get_member().name());
-    encode_unverified_position(unverified_position, request.message);
     return request;
   }
 
@@ -135,11 +118,6 @@ struct CoreState {
   uint64_t term;
   uint64_t durable_term;
   uint64_t commit_index;
-  // The end of the log that won an election of restarted replicas while no
-  // witness answered. That log can have rolled back, or belong to an ended
-  // store epoch. Followers and later leaders inherit the position, and raise no
-  // watermark position until a witness has answered and has not refuted it.
-  std::optional<LogPosition> unverified_position;
 
   // From the latest configuration. A non-member has the index kMaxMemberCount.
   size_t voter_count = 0;
@@ -155,7 +133,6 @@ struct CoreState {
   uint64_t voted_term = 0;
   // A lower bound of the stored watermark.
   Watermark watermark;
-  bool has_witness_answered = false;
   uint64_t activity_id = 0;
   Outbox outbox;
 };

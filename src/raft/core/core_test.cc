@@ -51,7 +51,7 @@ class CoreTest : public testing::Test {
     members_[index].core =
         std::make_unique<Core>(CoreOptions{.name = make_member(index).name,
                                            .members = listed_members_,
-                                           .witnesses = {{"first", "first:1"}},
+                                           .witnesses = founding_witnesses_,
                                            .incarnation = ++incarnation_},
                                members_[index].disk, now_);
   }
@@ -70,6 +70,13 @@ class CoreTest : public testing::Test {
     return members_[leader_index].core->get_leadership()->change_configuration(
         *step.get_value());
   }
+  // A refused change of the voters clears the flag for two seconds.
+  void clear_lag_flag() {
+    if (!get_configuration(0).may_lag()) return;
+    std::ignore =
+        start_change(0, plan_replica_removal(get_configuration(0), "1"));
+    run_until_idle();
+  }
   const Configuration& get_configuration(size_t index) const {
     return members_[index].get_state().get_configuration();
   }
@@ -85,6 +92,7 @@ class CoreTest : public testing::Test {
     advance_time(200ms);
   }
   Result<void> promote_learner(size_t index) {
+    clear_lag_flag();
     Result<void> result = start_change(
         0, plan_replica_addition(get_configuration(0), make_member(index)));
     advance_time(200ms);
@@ -130,7 +138,9 @@ class CoreTest : public testing::Test {
   Watermark watermark_;
   bool is_array_available_ = true;
   bool is_array_slow_ = false;
-  bool can_read_all_witnesses_ = true;
+  // Only the fallback value of each response is set.
+  bool has_only_copies_ = false;
+  std::vector<WitnessId> founding_witnesses_ = {{.uuid = 1}};
   // Returns whether a request between connected members is delivered.
   std::function<bool(size_t sender_index, const PeerRequest&)> filter_;
 
@@ -159,7 +169,6 @@ class CoreTest : public testing::Test {
     member.disk.term = core.get_state().durable_term;
     member.disk.terms = core.get_state().log.get_terms();
     member.disk.configurations = core.get_state().configurations;
-    member.disk.unverified_position = core.get_state().unverified_position;
     member.disk.is_incomplete = core.get_state().self.is_incomplete;
     return true;
   }
@@ -171,14 +180,11 @@ class CoreTest : public testing::Test {
     }
     WatermarkResponse response;
     if (is_array_available_) {
-      const Watermark value = request.raised_value.value_or(watermark_);
-      watermark_ = merge_watermarks(watermark_, value);
-      response.observations.highest = watermark_;
-      response.is_pending = is_array_slow_ && request.raised_value;
-      if (!response.is_pending &&
-          (request.raised_value || can_read_all_witnesses_)) {
-        response.stored_value = value;
+      if (request.raised_value && !is_array_slow_) {
+        watermark_ = merge_watermarks(watermark_, *request.raised_value);
       }
+      response = {watermark_, watermark_, watermark_};
+      if (has_only_copies_) response.quorum_value.reset();
     }
     member.core->complete_watermark_request(request, response);
   }
@@ -209,6 +215,7 @@ class CoreTest : public testing::Test {
 };
 
 TEST_F(CoreTest, FullGroupElectsAndCommitsWithoutWatermark) {
+  founding_witnesses_.clear();
   is_array_available_ = false;
   for (const size_t member_count : {1, 3, 5}) {
     members_.clear();
@@ -218,11 +225,12 @@ TEST_F(CoreTest, FullGroupElectsAndCommitsWithoutWatermark) {
   }
 }
 
-TEST_F(CoreTest, LaggingMemberDelaysNoCommit) {
+TEST_F(CoreTest, LaggingMemberDelaysCommitByTwoMilliseconds) {
   create_led_group(3);
   members_[2].is_disk_stalled = true;
   for (int count = 0; count < 2; ++count) {
     const uint64_t index = propose_command(0);
+    advance_time(2ms);
     EXPECT_EQ(get_commit_index(0), index);
     EXPECT_EQ(watermark_.position.index, index);
   }
@@ -250,15 +258,96 @@ TEST_F(CoreTest, RollbackOfMajorityRightAfterCommitWaitsForTheThirdCopy) {
   }
 }
 
-TEST_F(CoreTest, SilentWitnessesDelayFullGroupOnce) {
+TEST_F(CoreTest, SilentWitnessesDoNotDelayFullGroup) {
   create_led_group(3);
   is_array_available_ = false;
+  // No transition starts, since it could not end.
+  members_[2].is_connected = false;
+  advance_time(1s);
+  members_[2].is_connected = true;
+  advance_time(100ms);
   const uint64_t index = propose_command(0);
-  advance_time(499ms);
+  EXPECT_EQ(get_commit_index(0), index);
+}
+
+TEST_F(CoreTest, GroupOfOneDoesNotCommitWithoutWatermark) {
+  create_led_group(1);
+  is_array_available_ = false;
+  const uint64_t index = propose_command(0);
+  advance_time(2s);
   EXPECT_LT(get_commit_index(0), index);
-  advance_time(1ms);
+}
+
+TEST_F(CoreTest, GroupWithoutWitnessesNeedsEveryVoter) {
+  founding_witnesses_.clear();
+  create_led_group(3);
+  members_[0].is_connected = false;
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+}
+
+TEST_F(CoreTest, RestartAfterTotalPowerLossAcceptsAnEmptyThirdReplica) {
+  create_led_group(3);
+  members_[2].is_connected = false;
+  roll_back_member(2, {.is_incomplete = true});
+  for (const size_t member : {0, 1}) start_member(member);
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+  members_[2].is_connected = true;
+  advance_time(2s);
+  EXPECT_TRUE(find_connected_leader());
+}
+
+TEST_F(CoreTest, FlagIsClearWhileAVoterIsDown) {
+  create_led_group(3);
+  members_[2].is_connected = false;
+  advance_time(100ms);
+  EXPECT_FALSE(watermark_.may_lag);
+  for (const size_t member : {0, 1}) start_member(member);
+  advance_time(1s);
+  EXPECT_TRUE(find_connected_leader());
+  members_[2].is_connected = true;
+  advance_time(1s);
+  EXPECT_TRUE(watermark_.may_lag);
+}
+
+TEST_F(CoreTest, FlagReachesTheWatermarkBeforeACommitOmitsTheRaise) {
+  create_led_group(3);
+  members_[2].is_connected = false;
+  advance_time(100ms);
+  members_[2].is_connected = true;
+  filter_ = [this](size_t, const PeerRequest& request) {
+    is_array_available_ &= !request.configuration->is_transitional();
+    return true;
+  };
+  advance_time(1s);
+  ASSERT_TRUE(get_configuration(0).may_lag());
+  ASSERT_FALSE(watermark_.may_lag);
+  const uint64_t index = propose_command(0);
+  advance_time(1s);
+  EXPECT_LT(get_commit_index(0), index);
+}
+
+TEST_F(CoreTest, CopiesOfWitnessesCountOnlyWithEveryVoter) {
+  has_only_copies_ = true;
+  create_led_group(3);
+  const uint64_t index = propose_command(0);
+  advance_time(100ms);
+  members_[2].is_connected = false;
   propose_command(0);
-  EXPECT_EQ(get_commit_index(0), index + 1);
+  advance_time(1s);
+  EXPECT_EQ(get_commit_index(0), index);
+  for (const size_t member : {0, 1}) start_member(member);
+  advance_time(10s);
+  EXPECT_FALSE(find_connected_leader());
+}
+
+TEST_F(CoreTest, VotersChangeOnlyWhileTheFlagIsClear) {
+  create_led_group(3);
+  EXPECT_TRUE(start_change(0, plan_replica_removal(get_configuration(0), "2"))
+                  .has_error(ErrorCode::kBusy));
+  advance_time(100ms);
+  EXPECT_FALSE(watermark_.may_lag);
 }
 
 TEST_F(CoreTest, PendingRaiseNeitherElectsNorCommitsForMajority) {
@@ -272,11 +361,11 @@ TEST_F(CoreTest, PendingRaiseNeitherElectsNorCommitsForMajority) {
   members_[2].is_connected = true;
   members_[0].is_connected = false;
   advance_time(2s);
-  const uint64_t term = watermark_.claimed_term;
+  const uint64_t term = members_[1].get_state().term;
   advance_time(10s);
   EXPECT_FALSE(find_connected_leader());
   is_array_slow_ = false;
-  advance_time(20ms);
+  advance_time(60ms);
   ASSERT_TRUE(find_connected_leader());
   EXPECT_EQ(watermark_.position.term, term);
 }
@@ -285,34 +374,30 @@ TEST_F(CoreTest, VoteOfEveryMemberDoesNotOverrideOneWitness) {
   create_led_group(3);
   const StoredState old_disk = members_[0].disk;
   propose_command(0);
-  can_read_all_witnesses_ = false;
+  advance_time(100ms);
+  has_only_copies_ = true;
   for (const size_t member : {0, 1, 2}) roll_back_member(member, old_disk);
   advance_time(10s);
   EXPECT_FALSE(find_connected_leader());
 }
 
-TEST_F(CoreTest, FirstWitnessRefutesUnverifiedLogAfterFurtherElections) {
+TEST_F(CoreTest, RestartedGroupWaitsForTheWitnesses) {
   for (const bool rolls_back : {false, true}) {
     members_.clear();
     watermark_ = {};
     create_led_group(3);
     const StoredState old_disk = members_[0].disk;
-    for (int count = 0; count < 10; ++count) propose_command(0);
-    const Watermark old_watermark = watermark_;
+    propose_command(0);
+    advance_time(100ms);
     is_array_available_ = false;
     for (const size_t member : {0, 1, 2}) {
-      if (rolls_back) members_[member].disk = old_disk;
+      roll_back_member(member, rolls_back ? old_disk : members_[member].disk);
     }
-    for (int count = 0; count < 2; ++count) {
-      for (const size_t member : {0, 1, 2}) start_member(member);
-      advance_time(2s);
-      ASSERT_TRUE(find_connected_leader());
-      ASSERT_TRUE(members_[0].get_state().unverified_position);
-    }
+    advance_time(10s);
+    EXPECT_FALSE(find_connected_leader());
     is_array_available_ = true;
     advance_time(10s);
     EXPECT_EQ(find_connected_leader().has_value(), !rolls_back);
-    EXPECT_EQ(watermark_.position == old_watermark.position, rolls_back);
     EXPECT_EQ(members_[1].core->get_recovery_reason().empty(), !rolls_back);
   }
 }
@@ -334,6 +419,7 @@ TEST_F(CoreTest, RestoreEndsIdleGroupForGood) {
 
 TEST_F(CoreTest, MajorityDoesNotCommitWithoutWatermark) {
   create_led_group(3);
+  clear_lag_flag();
   members_[2].is_connected = false;
   is_array_available_ = false;
   const uint64_t index = propose_command(0);
@@ -347,6 +433,7 @@ TEST_F(CoreTest, MajorityDoesNotCommitWithoutWatermark) {
 
 TEST_F(CoreTest, RolledBackMajorityWaitsForTheOnlyCopy) {
   create_led_group(3);
+  clear_lag_flag();
   const StoredState old_disk = members_[1].disk;
   members_[2].is_connected = false;
   const uint64_t index = propose_command(0);
@@ -369,6 +456,7 @@ TEST_F(CoreTest, RolledBackMajorityWaitsForTheOnlyCopy) {
 
 TEST_F(CoreTest, LateRaiseDoesNotCommitForDeposedLeader) {
   create_led_group(3);
+  clear_lag_flag();
   const StoredState old_disk = members_[1].disk;
   members_[2].is_connected = false;
   members_[0].holds_watermark_requests = true;
@@ -391,6 +479,7 @@ TEST_F(CoreTest, LateRaiseDoesNotCommitForDeposedLeader) {
 
 TEST_F(CoreTest, ForgottenVoteDoesNotElectLeaderInLowerTerm) {
   create_led_group(3);
+  clear_lag_flag();
   const StoredState old_disk = members_[1].disk;
   // Member 2 wins the vote of member 1 and replicates nothing.
   members_[0].is_connected = false;
@@ -564,6 +653,7 @@ TEST_F(CoreTest, ChangeIsRefusedWithoutAvailableMajorityAndDuringAnother) {
 // Member 1 could roll back, and elect a leader with the removed member.
 TEST_F(CoreTest, ChangeDoesNotCommitWithoutWatermark) {
   create_led_group(3);
+  clear_lag_flag();
   is_array_available_ = false;
   start_change(0, plan_replica_removal(get_configuration(0), "2")).get_value();
   const uint64_t index = propose_command(0);
@@ -577,6 +667,7 @@ TEST_F(CoreTest, ChangeDoesNotCommitWithoutWatermark) {
 
 TEST_F(CoreTest, UncommittedRemovalAllowsNoElectionWithoutWatermark) {
   create_led_group(3);
+  clear_lag_flag();
   const StoredState old_disk = members_[1].disk;
   members_[0].is_connected = false;
   start_change(0, plan_replica_removal(get_configuration(0), "2")).get_value();
@@ -586,7 +677,8 @@ TEST_F(CoreTest, UncommittedRemovalAllowsNoElectionWithoutWatermark) {
   // Members 0 and 1 are all voters in the log of member 0, and lack a term.
   members_[0].is_connected = true;
   members_[2].is_connected = false;
-  is_array_available_ = false;
+  has_only_copies_ = true;
+  watermark_ = {};
   listed_members_.pop_back();
   start_member(0);
   roll_back_member(1, old_disk);
@@ -613,78 +705,19 @@ TEST_F(CoreTest, FounderThatRollsBackDoesNotLeadAlone) {
   }
 }
 
-TEST_F(CoreTest, WitnessIsReadBeforeItIsRaisedAndUntilItsRemovalIsCommitted) {
-  create_led_group(3);
-  const auto list_names = [&](bool is_raise) {
-    std::string names;
-    for (const GroupMember& witness :
-         list_witnesses(get_configuration(0), is_raise))
-      names += witness.name + " ";
-    return names;
-  };
-  const GroupMember second{"second", "second:1"};
-  start_change(0, plan_witness_change(get_configuration(0), {second}, false))
-      .get_value();
-  EXPECT_EQ(list_names(/*is_raise=*/true), "first ");
-  EXPECT_EQ(list_names(/*is_raise=*/false), "first second ");
-  advance_time(100ms);
-  start_change(0, plan_witness_change(get_configuration(0), {second}, true))
-      .get_value();
-  EXPECT_EQ(list_names(/*is_raise=*/true), "second ");
-  EXPECT_EQ(list_names(/*is_raise=*/false), "first second ");
-  advance_time(100ms);
-  EXPECT_EQ(list_names(/*is_raise=*/false), "second ");
-}
-
-TEST_F(CoreTest, WitnessTransitionCommitsButDoesNotEndWithoutWatermark) {
+TEST_F(CoreTest, WitnessTransitionKeepsBothSetsUntilItIsRaised) {
   create_led_group(3);
   is_array_available_ = false;
-  start_change(0, plan_witness_change(get_configuration(0),
-                                      {{"second", "second:1"}}, false))
+  start_change(0, plan_witness_change(get_configuration(0), {{.uuid = 2}}))
       .get_value();
-  const uint64_t index = propose_command(0);
   advance_time(1s);
-  EXPECT_EQ(get_commit_index(0), index);
-  EXPECT_TRUE(is_witness_transition(get_configuration(0)));
-  EXPECT_TRUE(start_change(0, plan_replica_removal(get_configuration(0), "2"))
-                  .has_error(ErrorCode::kBusy));
-
+  EXPECT_EQ(decode_witnesses(get_configuration(0).previous_witnesses()),
+            founding_witnesses_);
   for (const size_t member_index : {0, 1, 2}) start_member(member_index);
-  advance_time(3s);
-  ASSERT_TRUE(find_connected_leader());
-  EXPECT_TRUE(is_witness_transition(get_configuration(0)));
   is_array_available_ = true;
   advance_time(1s);
   EXPECT_FALSE(get_configuration(0).is_transitional());
-}
-
-TEST_F(CoreTest, WitnessTransitionIsAmendedAfterItsActiveWitnessIsReplaced) {
-  create_led_group(3);
-  is_array_available_ = false;
-  // Returns the names of the witnesses on which a raise then counts.
-  const auto change_witnesses = [&](const std::vector<GroupMember>& servers) {
-    start_change(0, plan_witness_change(get_configuration(0), servers, true))
-        .get_value();
-    advance_time(1s);
-    EXPECT_FALSE(
-        plan_witness_change(get_configuration(0), servers, true).get_value());
-    std::string names;
-    for (const GroupMember& witness :
-         list_witnesses(get_configuration(0), /*is_raise=*/true))
-      names += witness.name + " ";
-    return names;
-  };
-  const GroupMember first{"first", "first:1"};
-  const GroupMember second{"second", "second:1"};
-  const GroupMember third{"third", "third:1"};
-  EXPECT_EQ(change_witnesses({first, second}), "first ");
-  EXPECT_EQ(change_witnesses({first, second, third}), "first ");
-  EXPECT_EQ(change_witnesses({second}), "second ");
-  EXPECT_EQ(change_witnesses({first, second}), "second ");
-  is_array_available_ = true;
-  advance_time(1s);
-  EXPECT_FALSE(get_configuration(0).is_transitional());
-  EXPECT_EQ(get_configuration(0).witnesses_size(), 2);
+  EXPECT_EQ(get_configuration(0).previous_witnesses_size(), 0);
 }
 
 TEST_F(CoreTest, AppendsInFlightAreBounded) {

@@ -53,15 +53,13 @@ bool Election::is_collecting_votes() const {
   return phase_ != Phase::kPreVote && state_.durable_term >= term_;
 }
 
-bool Election::is_log_verified() const {
-  return state_.has_witness_answered ||
-         count_votes(exclude_votes(quorum_, &Voter::is_recovering)) > 0;
-}
-
 std::string_view Election::get_wait_reason() const {
   if (has_watermark_failed_) {
-    return "waiting for the block servers' watermark, or for the votes of all "
-           "replicas";
+    return "waiting for the block servers of the LUNs that store the watermark";
+  }
+  if (needs_every_voter_) {
+    return "waiting for every replica, because an absent one can hold the only "
+           "copy of an entry: start it, with an empty directory if necessary";
   }
   if (count_votes(exclude_votes(votes_, &Voter::is_incomplete)) == 0) {
     return kIncompleteWaitReason;
@@ -122,8 +120,8 @@ void Election::advance_vote() {
   if (!is_validated_) return;
   claim_deadline_ = std::min(claim_deadline_,
                              state_.now + state_.timing.election_timeout / 2);
-  if (is_claimed_ || (is_unanimous() && (has_watermark_failed_ ||
-                                         state_.now >= claim_deadline_))) {
+  if (is_claimed_ || can_replace_claim()) {
+    if (!is_claimed_) quorum_ = votes_;
     quorum_[state_.self_index] = state_.self;
     enter_phase(Phase::kConfirm);
   } else {
@@ -131,45 +129,72 @@ void Election::advance_vote() {
   }
 }
 
-// A transitional configuration can be uncommitted, and one without a replica of
-// the configuration file can come from a rollback. Other voters can then exist.
-bool Election::is_unanimous() const {
+bool Election::can_replace_claim() const {
+  const Configuration& configuration = state_.get_configuration();
+  const bool has_waited = configuration.witnesses().empty() ||
+                          has_watermark_failed_ ||
+                          state_.now >= claim_deadline_;
+  return is_unanimous(votes_) &&
+         (has_fallback_claim_ || (has_waited && can_omit_raise(configuration)));
+}
+
+// A change of the voters can be uncommitted, and a configuration without a
+// replica of the configuration file can come from a rollback. Other voters can
+// then exist.
+bool Election::is_unanimous(const Votes& votes) const {
   const Configuration& configuration = state_.get_configuration();
   const auto has_voted = [&](const GroupMember& member) {
     const std::optional<size_t> index = find_member(configuration, member.name);
-    return index && votes_[*index];
+    // Without witnesses, no other quorum could finish the addition of a
+    // learner.
+    return index && (votes[*index] || configuration.witnesses().empty());
   };
-  return count_votes(votes_) == state_.voter_count &&
-         allows_unanimous_quorum(configuration) &&
+  const bool has_fixed_voters = !configuration.is_transitional() ||
+                                configuration.keeps_voters() ||
+                                configuration.witnesses().empty();
+  return count_votes(votes) == state_.voter_count && has_fixed_voters &&
          std::ranges::all_of(state_.listed_members, has_voted);
 }
 
 bool Election::validate_votes() {
+  if (state_.get_configuration().witnesses().empty()) {
+    needs_every_voter_ = !is_unanimous(votes_);
+    return !needs_every_voter_ &&
+           is_eligible_quorum(votes_, state_.voter_count);
+  }
   const size_t majority = state_.get_majority();
   Votes recovered_votes = exclude_votes(votes_, &Voter::is_recovering);
   if (count_votes(recovered_votes) >= majority) {
     quorum_ = std::move(recovered_votes);
     return true;
   }
-  // A server that has replaced its LUNs with new ones answers with no claimed
-  // term, also if other witnesses have succeeded it.
-  const bool is_watermark_missing =
-      state_.watermark.claimed_term == 0 && state_.log.get_last().term > 0;
-  if (has_read_watermark_ && (!is_watermark_missing || is_unanimous())) {
+  if (is_read_sufficient_) return true;
+  if (is_eligible_quorum(votes_, majority) && state_.now >= read_time_) {
+    quorum_ = votes_;
+    request_watermark(std::nullopt);
+  }
+  return false;
+}
+
+bool Election::validate_read(const WatermarkResponse& response) {
+  if (response.quorum_value) {
+    // Every voter has held the entries that the watermark lacks.
+    needs_every_voter_ =
+        state_.watermark.may_lag && count_votes(quorum_) < state_.voter_count &&
+        count_votes(exclude_votes(quorum_, &Voter::is_recovering)) == 0;
+    if (needs_every_voter_) {
+      COUNT_EVENT("raft.election_awaited_every_voter");
+      return false;
+    }
     COUNT_EVENT("raft.election_validated_by_watermark");
     return true;
   }
   // The most complete log of all wins, unless a majority may have lost entries.
-  if (has_watermark_failed_ && is_unanimous() &&
-      count_votes(exclude_votes(votes_, &Voter::is_incomplete)) >
-          state_.voter_count - majority) {
+  if (response.fallback_value && is_unanimous(quorum_) &&
+      count_votes(exclude_votes(quorum_, &Voter::is_incomplete)) >
+          state_.voter_count - state_.get_majority()) {
     COUNT_EVENT("raft.election_validated_by_all_votes");
-    quorum_ = votes_;
     return true;
-  }
-  if (is_eligible_quorum(votes_, majority) && state_.now >= read_time_) {
-    quorum_ = votes_;
-    request_watermark(std::nullopt);
   }
   return false;
 }
@@ -183,19 +208,24 @@ void Election::request_watermark(std::optional<Watermark> raised_value) {
 
 void Election::complete_watermark_request(const WatermarkRequest& request,
                                           const WatermarkResponse& response) {
-  if (response.stored_value) {
-    (request.raised_value ? is_claimed_ : has_read_watermark_) = true;
+  has_watermark_failed_ = !response.quorum_value;
+  const TimePoint retry_time = state_.now + state_.timing.heartbeat_interval;
+  if (!request.raised_value) {
+    read_time_ = retry_time;
+    if (!is_validated_) is_read_sufficient_ = validate_read(response);
     return;
   }
-  // Another election would only queue its claim behind this one.
-  if (response.is_pending) {
+  claim_time_ = retry_time;
+  const auto has_claim = [this](const std::optional<Watermark>& value) {
+    return value && value->claimed_term >= term_;
+  };
+  is_claimed_ = has_claim(response.quorum_value);
+  has_fallback_claim_ = has_claim(response.fallback_value);
+  // The array is slow. Another election would queue its claim behind this one.
+  if ((response.quorum_value && !is_claimed_) ||
+      (response.fallback_value && !has_fallback_claim_)) {
     deadline_ = compute_vote_deadline();
-    claim_time_ = state_.now + kPendingRaiseInterval;
-    return;
   }
-  has_watermark_failed_ = true;
-  (request.raised_value ? claim_time_ : read_time_) =
-      state_.now + state_.timing.heartbeat_interval;
 }
 
 bool Election::has_lost_majority() const {

@@ -19,11 +19,11 @@ using Votes = std::vector<std::optional<Voter>>;
 //
 // 1. Collect durable votes.
 // 2. Validate them. A majority of recovered voters is enough. Otherwise the
-//    watermark is read, since a voter may have forgotten terms and entries.
+//    watermark is read, since a voter may have forgotten terms and entries. If
+//    it may lag, one recovered voter or every voter is needed too.
 // 3. Claim the term in the watermark, so that forgotten votes cannot elect a
-//    later leader in this term or a lower one. If every voter of a settled
-//    configuration has voted, only a rollback of a majority needs the claim,
-//    and the array delays the election for a bounded time.
+//    later leader in this term or a lower one. If every voter has voted and
+//    can_omit_raise(), the array delays the election for a bounded time.
 // 4. Ask the same incarnations for their votes again, which proves that none
 //    forgot its vote before the claim was stored.
 class Election {
@@ -39,8 +39,6 @@ class Election {
   bool is_collecting_votes() const;
   // The voters that elected this replica, once the phase is kWon.
   const Votes& get_quorum() const { return quorum_; }
-  // Whether a witness or a recovered voter vouches for the winner's log.
-  bool is_log_verified() const;
   std::string_view get_wait_reason() const;
 
   // Evaluates the responses and timers, and emits the requests that are due.
@@ -63,8 +61,10 @@ class Election {
   void enter_term();
   void advance_vote();
   TimePoint compute_vote_deadline() const;
-  bool is_unanimous() const;
+  bool is_unanimous(const Votes& votes) const;
   bool validate_votes();
+  bool validate_read(const WatermarkResponse& response);
+  bool can_replace_claim() const;
   void request_watermark(std::optional<Watermark> raised_value);
   bool has_lost_majority() const;
   void send_requests();
@@ -79,9 +79,12 @@ class Election {
   // The voters at the start of the watermark read, then the validated ones.
   Votes quorum_;
   bool is_validated_ = false;
-  bool has_read_watermark_ = false;
+  bool is_read_sufficient_ = false;
+  bool needs_every_voter_ = false;
   bool has_watermark_failed_ = false;
   bool is_claimed_ = false;
+  // See WatermarkResponse::fallback_value.
+  bool has_fallback_claim_ = false;
   // kNoDeadline while a request is in flight.
   TimePoint read_time_{};
   TimePoint claim_time_{};

@@ -22,6 +22,13 @@ uint64_t append_first_entry(CoreState& state) {
   return state.log.get_last().index;
 }
 
+bool has_same_voters(const Configuration& left, const Configuration& right) {
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
+    if (is_voter(left, index) != is_voter(right, index)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Leadership::Leadership(CoreState& state, const Votes& quorum)
@@ -50,10 +57,16 @@ bool Leadership::must_step_down() const {
 }
 
 bool Leadership::is_healthy() const {
-  return !state_.unverified_position &&
-         get_quorum_silence() <= state_.timing.election_timeout / 2 &&
+  return get_quorum_silence() <= state_.timing.election_timeout / 2 &&
          followers_.get_confirmed_round() >= resume_round_ &&
          state_.now - commit_time_ < state_.timing.stall_timeout;
+}
+
+bool Leadership::lacks_witnesses() const {
+  const TimePoint raise_time =
+      std::max(start_time_, committer_.get_successful_raise_time());
+  return state_.now - raise_time >= 3 * state_.timing.stall_timeout &&
+         (has_failed_voter() || !can_omit_raise(state_.get_configuration()));
 }
 
 Result<LogPosition> Leadership::append_command(std::string command) {
@@ -107,19 +120,6 @@ bool Leadership::is_configuration_stable() const {
          state_.commit_index >= get_configuration_index();
 }
 
-// The active witnesses can fail before one has stored the transition, which
-// then ends only after they are replaced.
-bool Leadership::can_amend_transition(const Configuration& successor) const {
-  const Configuration& configuration = state_.get_configuration();
-  return is_witness_transition(configuration) &&
-         state_.commit_index >= get_configuration_index() &&
-         std::ranges::equal(configuration.replicas(), successor.replicas(),
-                            [](const auto& left, const auto& right) {
-                              return left.SerializeAsString() ==
-                                     right.SerializeAsString();
-                            });
-}
-
 std::string Leadership::get_member_problem(size_t member_index) const {
   if (member_index == state_.self_index) return "";
   const Followers::Progress& progress = followers_.get_progress(member_index);
@@ -163,18 +163,86 @@ Result<void> Leadership::check_successor(const Configuration& successor) const {
 }
 
 Result<void> Leadership::change_configuration(Configuration successor) {
-  if (transfer_ ||
-      !(is_configuration_stable() || can_amend_transition(successor)) ||
+  if (transfer_ || !is_configuration_stable() ||
       successor.version() != state_.get_configuration().version()) {
     return Error{ErrorCode::kBusy,
                  "another change of the replicas or the leader is in progress"};
   }
   RETURN_IF_ERROR(check_successor(successor));
+  const bool changes_voters =
+      !has_same_voters(successor, state_.get_configuration());
+  // "Every voter" must mean the same to each candidate that reads `may_lag`.
+  if (changes_voters && successor.may_lag()) {
+    voter_change_deadline_ = state_.now + 2 * state_.timing.stall_timeout;
+    begin_lag_transition();
+    return Error{ErrorCode::kBusy,
+                 "the watermark must reach the log before the voters change"};
+  }
   COUNT_EVENT("raft.configuration_changed");
+  if (changes_voters) voter_change_deadline_ = {};
+  begin_transition(std::move(successor));
+  return {};
+}
+
+void Leadership::begin_transition(Configuration successor) {
   successor.set_version(successor.version() + 1);
   successor.set_is_transitional(true);
+  successor.set_keeps_voters(
+      has_same_voters(successor, state_.get_configuration()));
   append_configuration(successor);
-  return {};
+}
+
+// The transitional entry can be lost, so it has `may_lag` in both directions.
+void Leadership::begin_lag_transition() {
+  COUNT_EVENT("raft.lag_flag_changed");
+  Configuration successor = state_.get_configuration();
+  successor.set_ends_lag(successor.may_lag());
+  successor.set_may_lag(true);
+  begin_transition(std::move(successor));
+  lag_mismatch_time_ = kNoDeadline;
+}
+
+// The only voter of a group would lose entries in each rollback.
+bool Leadership::can_start_lag() const {
+  const Configuration& configuration = state_.get_configuration();
+  if (configuration.may_lag() || configuration.witnesses().empty())
+    return false;
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
+    if (state_.is_voter(index) && !get_member_problem(index).empty())
+      return false;
+  }
+  return state_.voter_count > 1;
+}
+
+bool Leadership::has_failed_voter() const {
+  for (size_t index = 0; index < kMaxMemberCount; ++index) {
+    const Followers::Progress& progress = followers_.get_progress(index);
+    // A heartbeat fails after one election timeout.
+    if (state_.is_voter(index) &&
+        (!progress.is_reachable || progress.is_disk_stalled)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Leadership::update_lag_flag() {
+  if (!is_configuration_stable() && state_.now < voter_change_deadline_) {
+    voter_change_deadline_ = state_.now + 2 * state_.timing.stall_timeout;
+  }
+  const bool must_change =
+      state_.get_configuration().may_lag()
+          ? has_failed_voter()
+          : state_.now >= voter_change_deadline_ && can_start_lag();
+  if (!must_change || !is_configuration_stable() || transfer_) {
+    lag_mismatch_time_ = kNoDeadline;
+  } else if (lag_mismatch_time_ == kNoDeadline) {
+    lag_mismatch_time_ = state_.now;
+    committer_.request_refresh();
+  } else if (committer_.get_successful_raise_time() >= lag_mismatch_time_) {
+    // On a failed array, the transition would outlast the voter's return.
+    begin_lag_transition();
+  }
 }
 
 void Leadership::append_configuration(const Configuration& configuration) {
@@ -190,13 +258,11 @@ void Leadership::advance_state() {
       state_.commit_index == state_.log.get_last().index) {
     commit_time_ = state_.now;
   }
-  // A candidate with the earlier configuration reads no joining witness, so a
-  // raise counts on one only after an active witness has stored the change.
   if (state_.get_configuration().is_transitional() && !transfer_ &&
-      std::min(state_.commit_index, committer_.get_raised_index()) >=
-          get_configuration_index()) {
+      state_.commit_index >= get_configuration_index()) {
     append_configuration(complete_transition(state_.get_configuration()));
   }
+  update_lag_flag();
   handle_stalled_disk();
   advance_transfer();
   followers_.send_requests();

@@ -21,6 +21,8 @@ class Leadership {
   Committer& get_committer() { return committer_; }
   bool must_step_down() const;
   bool is_healthy() const;
+  // Whether commits need raises, and none has succeeded for several timeouts.
+  bool lacks_witnesses() const;
 
   // Returns kNotLeader during a transfer.
   Result<LogPosition> append_command(std::string command);
@@ -30,12 +32,14 @@ class Leadership {
   // Whether the latest configuration is committed and not transitional, and an
   // entry of this term is committed. Only then can the replicas change.
   bool is_configuration_stable() const;
+  // Whether all voters have caught up, and `may_lag` is not yet set.
+  bool can_start_lag() const;
   // Returns why the member is unreachable, stalled or behind, or nothing.
   std::string get_member_problem(size_t member_index) const;
   // Appends `successor`, which must be the latest configuration with at most
-  // one voter added or removed, and must keep this replica and an active
-  // witness. It must not change both the replicas and the witnesses. For the
-  // errors, see Replica::change_configuration().
+  // one voter added or removed, and must keep this replica. It must not
+  // change both the replicas and the witnesses. For the errors, see
+  // Replica::change_configuration().
   Result<void> change_configuration(Configuration successor);
   // The leader is unhealthy until a majority has answered again.
   void record_pause() { resume_round_ = followers_.request_round(); }
@@ -55,7 +59,10 @@ class Leadership {
   bool is_transfer_candidate(size_t member_index) const;
   // The first entry of this term to which the latest configuration applies.
   uint64_t get_configuration_index() const;
-  bool can_amend_transition(const Configuration& successor) const;
+  bool has_failed_voter() const;
+  void update_lag_flag();
+  void begin_lag_transition();
+  void begin_transition(Configuration successor);
   Result<void> check_successor(const Configuration& successor) const;
   void append_configuration(const Configuration& configuration);
   void handle_stalled_disk();
@@ -67,8 +74,13 @@ class Leadership {
   Committer committer_;
   std::optional<Transfer> transfer_;
   uint64_t resume_round_ = 0;
+  const TimePoint start_time_ = state_.now;
   // When the commit index last advanced or had nothing to wait for.
   TimePoint commit_time_;
+  // Since when `may_lag` has had the wrong value, or kNoDeadline.
+  TimePoint lag_mismatch_time_ = kNoDeadline;
+  // Until then, `may_lag` stays clear for a change of the voters.
+  TimePoint voter_change_deadline_{};
   // An entry appended while the disk was stalled, or zero.
   uint64_t probe_index_ = 0;
   TimePoint handover_time_ = kNoDeadline;

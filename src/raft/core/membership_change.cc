@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/limits.h"
-
 namespace arenafs::raft {
 namespace {
 
@@ -21,8 +19,8 @@ ChangeStep make_step(Configuration successor) {
 ChangeStep make_no_step() { return std::optional<Configuration>(); }
 
 // A process can still have such an address in its configuration file.
-template <typename Server>
-void add_former_addresses(const Configuration& configuration, Server& server) {
+void add_former_addresses(const Configuration& configuration,
+                          Configuration::Replica& server) {
   for (const auto& removed : configuration.removed_servers()) {
     if (removed.name() == server.name()) {
       server.add_former_addresses(removed.address());
@@ -76,51 +74,15 @@ ChangeStep plan_replica_removal(Configuration configuration,
 }
 
 ChangeStep plan_witness_change(Configuration configuration,
-                               const std::vector<GroupMember>& servers,
-                               bool removes_others) {
-  auto& witnesses = *configuration.mutable_witnesses();
-  const auto is_obsolete = [&](const Configuration::Witness& witness) {
-    return removes_others && !servers.empty() &&
-           std::ranges::count(servers, witness.name(), &GroupMember::name) == 0;
-  };
-  // Without one, the LUNs that hold the watermark have all moved to `servers`.
-  const bool keeps_active_witness =
-      std::ranges::any_of(witnesses, [&](const auto& witness) {
-        return witness.state() == Configuration::Witness::ACTIVE &&
-               !is_obsolete(witness);
-      });
-  const auto initial_state = keeps_active_witness
-                                 ? Configuration::Witness::JOINING
-                                 : Configuration::Witness::ACTIVE;
-  bool has_changed = false;
-  for (const GroupMember& server : servers) {
-    const auto known = std::find_if(
-        witnesses.begin(), witnesses.end(),
-        [&](const auto& witness) { return witness.name() == server.name; });
-    const bool is_new = known == witnesses.end();
-    Configuration::Witness& witness = is_new ? *witnesses.Add() : *known;
-    if (is_new || witness.state() != Configuration::Witness::ACTIVE) {
-      has_changed |= witness.state() != initial_state;
-      witness.set_state(initial_state);
-    }
-    if (!is_new && witness.address() == server.address) continue;
-    if (!is_new) witness.add_former_addresses(witness.address());
-    if (witness.former_addresses_size() > kMaxFormerAddressCount) {
-      witness.mutable_former_addresses()->DeleteSubrange(0, 1);
-    }
-    witness.set_name(server.name);
-    witness.set_address(server.address);
-    if (is_new) add_former_addresses(configuration, witness);
-    has_changed = true;
+                               std::vector<WitnessId> witnesses) {
+  std::ranges::sort(witnesses);
+  if (witnesses.empty() ||
+      witnesses == decode_witnesses(configuration.witnesses())) {
+    return make_no_step();
   }
-  for (Configuration::Witness& witness : witnesses) {
-    if (is_obsolete(witness) &&
-        witness.state() != Configuration::Witness::LEAVING) {
-      witness.set_state(Configuration::Witness::LEAVING);
-      has_changed = true;
-    }
-  }
-  return has_changed ? make_step(std::move(configuration)) : make_no_step();
+  *configuration.mutable_previous_witnesses() = configuration.witnesses();
+  *configuration.mutable_witnesses() = encode_witnesses(witnesses);
+  return make_step(std::move(configuration));
 }
 
 }  // namespace arenafs::raft

@@ -19,11 +19,8 @@ ChangeStep plan_replica_addition(Configuration configuration,
 ChangeStep plan_replica_removal(Configuration configuration,
                                 const std::string& name);
 
-// Adds each of `servers` as a witness, or updates its address. With
-// `removes_others`, also removes the other witnesses, unless `servers` is
-// empty. `configuration` is settled, or a transition of the witnesses.
+// Replaces the witnesses with `witnesses`, unless that is empty.
 ChangeStep plan_witness_change(Configuration configuration,
-                               const std::vector<GroupMember>& servers,
-                               bool removes_others);
+                               std::vector<WitnessId> witnesses);
 
 }  // namespace arenafs::raft

@@ -17,20 +17,6 @@ inline void encode_position(LogPosition position, wire::Position& destination) {
   destination.set_index(position.index);
 }
 
-// For a Request or a LogRecord.
-template <typename Message>
-std::optional<LogPosition> decode_unverified_position(const Message& message) {
-  if (!message.has_unverified_position()) return std::nullopt;
-  return decode_position(message.unverified_position());
-}
-
-template <typename Message>
-void encode_unverified_position(std::optional<LogPosition> position,
-                                Message& message) {
-  if (position)
-    encode_position(*position, *message.mutable_unverified_position());
-}
-
 // Returns the index of the last entry, or of `previous` if there is none.
 inline uint64_t get_last_index(const wire::EntryBatch& batch) {
   return batch.previous().index() + batch.entries_size();

@@ -88,7 +88,6 @@ uint64_t get_padded_size(ByteSpan bytes) {
 
 void replay_record(const wire::LogRecord& record, StoredState& state) {
   state.term = std::max(state.term, record.term());
-  state.unverified_position = decode_unverified_position(record);
   const LogPosition previous = decode_position(record.batch().previous());
   if (state.terms.contains(previous)) {
     state.terms.truncate_after(previous.index);

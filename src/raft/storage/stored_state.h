@@ -16,8 +16,6 @@ struct StoredState {
   ConfigurationHistory configurations;
   // Empty without a snapshot, and for one that a restore has written.
   std::optional<Configuration> snapshot_configuration;
-  // See CoreState.
-  std::optional<LogPosition> unverified_position;
 };
 
 }  // namespace arenafs::raft

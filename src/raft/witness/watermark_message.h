@@ -7,7 +7,9 @@
 namespace arenafs::raft {
 
 inline Watermark decode_watermark(const proto::Watermark& message) {
-  return {message.claimed_term(), {message.term(), message.index()}};
+  return {message.claimed_term(),
+          {message.term(), message.index()},
+          message.may_lag()};
 }
 
 inline proto::Watermark encode_watermark(const Watermark& watermark) {
@@ -15,6 +17,7 @@ inline proto::Watermark encode_watermark(const Watermark& watermark) {
   message.set_claimed_term(watermark.claimed_term);
   message.set_term(watermark.position.term);
   message.set_index(watermark.position.index);
+  message.set_may_lag(watermark.may_lag);
   return message;
 }
 

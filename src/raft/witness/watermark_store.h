@@ -1,9 +1,7 @@
 #pragma once
 
-#include "base/result.h"
 #include "base/units.h"
-#include "raft/options.h"
-#include "raft/witness/watermark.h"
+#include "raft/witness/witness_quorum.h"
 #include "runtime/task.h"
 
 namespace arenafs::raft {
@@ -15,18 +13,17 @@ class WatermarkStore {
  public:
   virtual ~WatermarkStore() = default;
 
-  // Succeeds as soon as any one of `witnesses` has durably merged `watermark`
-  // into its own. It is on the commit path, so it must not wait for the others.
-  // kWouldBlock if a witness holds it in memory, and is still writing it.
-  virtual Task<Result<void>> raise_watermark(Watermark watermark,
-                                             std::vector<GroupMember> witnesses,
-                                             TimePoint deadline) = 0;
+  // Merges `raised_value` into the watermark of the witnesses of
+  // `configuration`, or reads it if that is empty. A raise is on the commit
+  // path, so it must return as soon as a quorum holds the value.
+  virtual Task<WatermarkResponse> call_witnesses(
+      ConfigurationPointer configuration, std::optional<Watermark> raised_value,
+      TimePoint deadline) = 0;
 
-  // Succeeds only if each of `witnesses` answers, and merges the answers.
-  virtual Task<Result<Watermark>> read_watermark(
-      std::vector<GroupMember> witnesses, TimePoint deadline) = 0;
-
-  virtual WatermarkObservations get_observations() const { return {}; }
+  // Returns the time before which no restored store can start.
+  virtual TimePoint get_epoch_expiry() const { return TimePoint::min(); }
+  // Replaces that time with the leader's, so that the lease outlasts its term.
+  virtual void inherit_epoch_expiry(TimePoint /*expiry*/) {}
 };
 
 }  // namespace arenafs::raft

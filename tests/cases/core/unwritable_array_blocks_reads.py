@@ -1,4 +1,4 @@
-"""While no LUN accepts writes, a failed mkdir makes the files beside it unreadable, a deletion
+"""While no LUN accepts writes, a mkdir makes the files beside it unreadable, a deletion
 frees nothing, and `wait-healthy` passes (P1, K10, S17, O6). The control leaves the mutations out.
 """
 
@@ -23,9 +23,11 @@ def run_case():
             inode_count = cluster.get_status()["inode_count"]
             mutations = [try_call((a / "shot").mkdir), try_call((b / "scratch").unlink)]
             reads = [get_read_outcome(mount / "frame", DATA) for mount in (a, b)]
+            wait_until(lambda: "watermark" in cluster.run_command("status", check=False).stdout,
+                       "a background raise failed")
             health = cluster.run_command("wait-healthy", "--timeout", "1s", check=False)
             print(f"mutations: {mutations}; reads: {reads}; wait-healthy: {health.stderr}")
-            if "ok" in mutations or reads != ["ok", "ok"] or "watermark" not in health.stderr:
+            if set(mutations + reads) != {"ok"} or "watermark" not in health.stderr:
                 return True
             wait_until(lambda: cluster.get_status()["inode_count"] == inode_count,
                        "the deleted file was reclaimed")

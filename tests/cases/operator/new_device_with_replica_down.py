@@ -1,13 +1,14 @@
-"""While one replica is down, the only block server stops cleanly and returns with another device
-for its LUNs. The store then commits nothing more. The control keeps the devices.
+"""While one replica is down, the only block server returns with copies of its LUNs. The originals
+could still validate a log without later entries, so commits must wait. `status` must say why, and
+they must resume with that replica, and then no longer need it. The control keeps the devices.
 """
 
 import os
 import signal
 import subprocess
-import time
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from harness import wait_until
 
 
 def run_case():
@@ -18,22 +19,29 @@ def run_case():
         cluster.config_path.write_text(config_text.replace("127.0.0.1", "localhost"))
         cluster.start()
         leader_name = cluster.get_leader()
-        cluster.kill(next(name for name in cluster.get_names("metadata-") if name != leader_name))
+        follower_name = next(name for name in cluster.get_names("metadata-") if name != leader_name)
+        cluster.kill(follower_name)
         cluster.kill("block-0", signal_number=signal.SIGTERM)
         for path in [] if IS_CONTROL else cluster.get_lun_paths():
             subprocess.run(["cp", "--sparse=always", path, f"{path}.new"], check=True)
             os.rename(f"{path}.new", path)
         cluster.start_process("block-0")
-        time.sleep(10)
-        run_and_print(cluster, "status")
-        creator = cluster.start_child("mkdir", cluster.get_mount_path(0) / "shot")
-        try:
-            outcome = f"exit code {creator.wait(15)}"
-        except subprocess.TimeoutExpired:
-            outcome = "no result after 15 s"
-        print(f"mkdir: {outcome}")
+        root = cluster.get_mount_path(0)
+        creator = cluster.start_child("mkdir", root / "shot")
+        if not IS_CONTROL:
+            wait_until(lambda: "a copy of one counts only while every replica runs"
+                       in cluster.run_command("status", check=False).stdout,
+                       "status named the cause")
+            if creator.poll() is not None:
+                print(f"mkdir ended without a witness: returncode={creator.returncode}")
+                return True
+            cluster.start_process(follower_name)
+        if creator.wait(15) != 0:
+            return True
         cluster.start()
-        return outcome != "exit code 0"
+        cluster.run_command("wait-healthy")
+        cluster.kill(follower_name)
+        return cluster.start_child("mkdir", root / "frame").wait(15) != 0
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from case_replicas import insert_watermark_proxies
 from case_setup import run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
-# The membership lease, for which a restore waits, the lag of a mapping, and a margin.
+# The store epoch lease, for which a restore waits, the lag of a mapping, and a margin.
 PARTITION_SECONDS = 6 + 1 + 2
 READER = """
 import mmap, os, sys
@@ -27,6 +27,7 @@ mapping.flush()
 
 def run_case() -> bool:
     with start_cluster(mounts=1, size="64M") as cluster:
+        cluster.set_timers(store_epoch_lease="6s")
         path = cluster.get_mount_path(0) / "frame"
         proxies = insert_watermark_proxies(cluster)
         write_file(path, b"old" + bytes(65536))

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from administration import edit_config, make_replica_entry
 from case_calls import try_call
-from case_replicas import insert_watermark_proxies
+from case_replicas import format_with_epoch_lease, insert_watermark_proxies
 from case_setup import IS_CONTROL, run_and_exit, start_cluster
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE
@@ -27,6 +27,7 @@ def repeat_stat(path):
 def run_case() -> bool:
     """--control stops the old replicas."""
     with ThreadPoolExecutor() as executor, start_cluster(mounts=1, size="64M") as cluster:
+        format_with_epoch_lease(cluster, "20s")
         root = cluster.get_mount_path(0)
         proxies = insert_watermark_proxies(cluster)
         backup_path = cluster.directory / "metadata.backup"

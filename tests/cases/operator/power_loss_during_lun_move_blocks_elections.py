@@ -1,4 +1,4 @@
-"""If the replicas lose power while `lun move --attest-off` changes the witnesses, they never elect
+"""If the replicas lose power while `lun move --attest-off` moves a witness, they never elect
 a leader again.
 """
 
@@ -13,7 +13,7 @@ from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
 
 
 def wait_for_log_text(path, offset, text):
-    """Polls without sleeping, because the change of the witnesses takes a few milliseconds."""
+    """Polls without sleeping, because the move takes a few milliseconds."""
     deadline = time.monotonic() + 20
     with open(path, "rb") as log:
         log.seek(offset)
@@ -50,7 +50,7 @@ def run_case():
                 "--attest-off",
                 dead_name,
             ]
-            log_path = cluster.directory / "log" / f"{cluster.get_leader()}.log"
+            log_path = cluster.directory / "log" / f"{new_name}.log"
             log_size = log_path.stat().st_size
             pids = [cluster.get_pid(name) for name in replica_names]
             move = cluster.start_child(
@@ -61,7 +61,7 @@ def run_case():
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
             )
-            wait_for_log_text(log_path, log_size, b"LEAVING")
+            wait_for_log_text(log_path, log_size, b" is open")
             time.sleep(delay)
             # SIGSTOP halts the three replicas at the same moment, as a power loss does.
             for pid in pids:

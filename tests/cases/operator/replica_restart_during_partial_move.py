@@ -1,22 +1,17 @@
-"""All replicas restart while the first LUN of a dead block server moves. That server is still a
-witness, so the votes of all replicas must replace the read of the watermark (N280, R19).
+"""All replicas restart while the first LUN of a dead block server moves. The election must find
+that server's witness on its successor (N280, R19).
 """
 
-import time
-
-from case_moves import is_mount_served, stall_until_killed, start_successor, start_witness_change
+from case_moves import is_mount_served, stall_until_killed, start_successor
 from case_setup import run_and_exit, run_and_print, start_cluster
 
 
 def run_case() -> bool:
     with start_cluster(mounts=1, size="256M") as cluster:
-        # The transition otherwise lasts only milliseconds.
         stall_until_killed(cluster, "block-1")
         cluster.kill("block-0")
         arguments = start_successor(cluster, 0)
-        start_witness_change(cluster, ["lun", "move", "0", "--attest-off", "block-0"])
-        # The followers store the transitional configuration.
-        time.sleep(0.5)
+        run_and_print(cluster, "lun", "move", "0", "--attest-off", "block-0", check=True)
         names = [*cluster.get_names("metadata-"), "block-1"]
         cluster.kill(*names)
         for name in names:

@@ -46,14 +46,14 @@ def run_case() -> bool:
             servers = config["block_servers"]
             servers.append(servers[0] | {"name": "block-2", "address": address, "luns": own_luns})
             servers[0]["luns"] = other_luns
-        # The replicas reach block-2 only after the move, which widens a window of 200 ms.
         proxy = Proxy(ProxyLoop(), address)
-        proxy.set_policy(BLACK_HOLE)
         proxy_path = cluster.write_config_variant("proxy.toml", {address: proxy.address})
         cluster.kill(*names, signal_number=signal.SIGTERM)
         for name in ("block-0", "block-2", *names):
             cluster.start_process(name, proxy_path if name in names else None)
         cluster.wait_until_writable(0)
+        # The replicas reach block-2 only after the move, which widens a window of 200 ms.
+        proxy.set_policy(BLACK_HOLE)
         run_and_print(cluster, "lun", "move", *lun_ids, "--timeout", "8s")
         leader = cluster.get_leader()
         lagging_name, empty_name = sorted(set(names) - {leader})

@@ -1,10 +1,10 @@
-"""The remaining block server dies while `lun move` changes the witnesses. The `lun move` that
+"""The remaining block server stalls during a `lun move`, and then dies. The `lun move` that
 replaces it must still commit, and the mounts must recover (N279, O1).
 """
 
 import signal
 
-from case_moves import is_mount_served, stall_until_killed, start_successor, start_witness_change
+from case_moves import is_mount_served, stall_until_killed, start_successor
 from case_setup import run_and_exit, run_and_print, start_cluster
 
 
@@ -12,7 +12,7 @@ def run_case() -> bool:
     with start_cluster(mounts=1, size="256M") as cluster:
         stall_until_killed(cluster, "block-1")
         cluster.kill("block-0", signal_number=signal.SIGTERM)
-        start_witness_change(cluster, start_successor(cluster, 0))
+        run_and_print(cluster, *start_successor(cluster, 0), check=True)
         cluster.kill("block-1")
         result = run_and_print(cluster, *start_successor(cluster, 1), "--timeout", "30s")
         return result.returncode != 0 or not is_mount_served(cluster)

@@ -37,7 +37,7 @@ def run_case() -> bool:
             assert reader.stdout.readline() == "old\n"
             return reader
 
-        cluster.set_timers(operation_timeout="3s")
+        cluster.set_timers(operation_timeout="3s", store_epoch_lease="6s")
         path = shutil.copy("/bin/dash", cluster.get_mount_path(0) / "dash")
         process = cluster.start_child(path, "-c", "while :; do sleep 0.1; done")
         killed_reader, *readers = map(start_reader, ("killed", "fault", "call"))

@@ -22,7 +22,7 @@ print(mapping[-1])
 
 def run_case() -> bool:
     with start_cluster(mounts=2, size="64M") as cluster:
-        cluster.set_timers(operation_timeout="3s")
+        cluster.set_timers(operation_timeout="3s", store_epoch_lease="6s")
         path, writer_path = (mount / "frame" for mount in cluster.get_mount_paths())
         with open(writer_path, "wb") as file:
             file.seek(256 * MIB)
