@@ -16,7 +16,7 @@ class CallerSet {
  public:
   explicit CallerSet(SystemRuntime& runtime) : runtime_(runtime) {}
 
-  // Ignores zero, the ID of a thread outside the daemon's PID namespace.
+  // Ignores zero, the ID in a writeback request.
   void add_thread(pid_t thread_id);
   std::vector<pid_t> list_threads() const {
     return {thread_ids_.begin(), thread_ids_.end()};

@@ -169,6 +169,14 @@ Result<Process> start_process(const ClusterLayout& layout,
   std::vector<std::string> arguments = {
       spec.command, "--config", layout.get_config_path(), "--name", spec.name};
   if (!spec.mount_point.empty()) arguments.push_back(spec.mount_point);
+  // A signal before the PID file is written would leave an unlisted process.
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
+  const absl::Cleanup restore_signals = [&] {
+    pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  };
   ASSIGN_OR_RETURN(const pid_t pid,
                    spawn_self(layout, std::move(arguments), log_descriptor,
                               log_descriptor, /*is_detached=*/true));

@@ -72,7 +72,7 @@ void ReplyWriter::stop() {
 }
 
 void ReplyWriter::observe_request(const fuse_in_header& request) {
-  // The ID is zero for a caller in another PID namespace.
+  // The ID is zero for a request without a caller.
   if (device_descriptor_ < 0 || request.pid == 0 ||
       !is_forwardable_request(request.opcode)) {
     return;
