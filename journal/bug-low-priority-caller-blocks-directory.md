@@ -46,3 +46,15 @@ caches no entries of directories. That cost was not measured.
 
 A test by a model, with one run, used `SCHED_BATCH` at nice 9 beside 12 busy processes, and renamed a directory to the absent name.
 The fix of N95 held, with a wait of 0.27 s.
+
+## Failed attempt: only the daemon's threads receive a timeout
+
+The caller got no timeout, and a thread of the daemon then looked the name up itself. The return of its `statx` proves that the timeout has started.
+The commit "Try entry timeouts for the daemon's threads only" has the code. The case of N95 passed with it, in one run, and so did the tests of the kernel cache.
+
+But `job-start` fell from 49 to 56 jobs/s to 3.0 to 3.8, in four alternating runs of 6 s with 2 mounts of 2 threads, the array on disk, and a load average of about 100 on 32 cores.
+In one pair, a job needed 93 timeouts before and 990 after, each of them now with a thread of its own. The likely causes, which were not separated: a timeout of 100 ms is used only a few times,
+and the reply to a concurrent caller resets it to zero.
+
+Timeouts of an hour would avoid the first cause, but then a changed entry must be expired by force. An earlier prototype did that with an ESTALE that makes the kernel look the name up again.
+It could not cache absent names, held replies for 2 ms against the second cause, and gave ESTALE after 5 s if a waiting caller had the directory's lock. That trades a rare delay for an error, so N95 stays.
