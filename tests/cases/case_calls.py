@@ -9,19 +9,8 @@ import struct
 import threading
 import time
 
+from c_library import LIBC
 
-libc = ctypes.CDLL(None, use_errno=True)
-libc.mmap.restype = ctypes.c_void_p
-libc.mmap.argtypes = [
-    ctypes.c_void_p,
-    ctypes.c_size_t,
-    ctypes.c_int,
-    ctypes.c_int,
-    ctypes.c_int,
-    ctypes.c_long,
-]
-libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
-libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 IO_SETUP, IO_DESTROY, IO_GETEVENTS, IO_SUBMIT = {
     "x86_64": (206, 207, 208, 209),
@@ -93,13 +82,13 @@ def fill_array(path):
 
 def punch_hole(descriptor: int, offset: int, length: int) -> int:
     """Returns the result of fallocate(2)."""
-    return libc.fallocate(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
+    return LIBC.fallocate(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
                           ctypes.c_long(offset), ctypes.c_long(length))
 
 
 def map_shared(descriptor, length):
     """The mmap module is unsuitable: it closes a duplicate of `descriptor`, which flushes."""
-    address = libc.mmap(
+    address = LIBC.mmap(
         None, length, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, 0
     )
     if address == ctypes.c_void_p(-1).value:
@@ -110,7 +99,7 @@ def map_shared(descriptor, length):
 def run_aio_request(opcode, descriptor, buffer, offset):
     """Submits one Linux AIO request, and returns its byte count or its negative errno."""
     context = ctypes.c_ulong(0)
-    if libc.syscall(IO_SETUP, 1, ctypes.byref(context)) != 0:
+    if LIBC.syscall(IO_SETUP, 1, ctypes.byref(context)) != 0:
         raise OSError(ctypes.get_errno(), "io_setup failed")
     address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
     request = ctypes.create_string_buffer(
@@ -119,15 +108,15 @@ def run_aio_request(opcode, descriptor, buffer, offset):
         )
     )
     if (
-        libc.syscall(
+        LIBC.syscall(
             IO_SUBMIT, context, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))
         )
         != 1
     ):
         raise OSError(ctypes.get_errno(), "io_submit failed")
     event = ctypes.create_string_buffer(32)
-    libc.syscall(IO_GETEVENTS, context, 1, 1, event, None)
-    libc.syscall(IO_DESTROY, context)
+    LIBC.syscall(IO_GETEVENTS, context, 1, 1, event, None)
+    LIBC.syscall(IO_DESTROY, context)
     return struct.unpack("QQqq", event.raw)[2]
 
 

@@ -38,14 +38,15 @@ def assert_correct(condition):
 def run_and_exit(function):
     """Exits with 1 if `function` raises BugReproduced, and with 2 if its set-up fails."""
     try:
-        exit_code = int(function() or 0)
+        result = function()
+        assert result is None, f"the case returned {result!r} instead of calling assert_correct"
     except BugReproduced:
         traceback.print_exc()
-        exit_code = 1
+        sys.exit(1)
     except Exception:
         traceback.print_exc()
-        exit_code = 2
-    sys.exit(exit_code)
+        sys.exit(2)
+    sys.exit(0)
 
 
 class CaseCluster(FaultCluster):

@@ -131,13 +131,15 @@ def test_open_bugs_have_a_script_and_a_known_issue():
 
 @pytest.mark.parametrize(("source", "exit_code"), [
     ("run_and_exit(lambda: assert_correct(False))", 1),
+    ("run_and_exit(lambda: True)", 2),
     ("import missing_module", 2),
     ("with start_cluster(mounts=1, size='64M') as cluster:\n"
      "    (cluster.directory / 'log/other.log').write_text('CHECK(false) failed')",
      PROCESS_CRASHED),
     ("with start_cluster(mounts=1, size='64M') as cluster:\n"
      f"    cluster.kill('block-0', signal_number={signal.SIGSEGV})",
-     PROCESS_CRASHED)], ids=["bug", "failed_import", "failed_check", "fatal_signal"])
+     PROCESS_CRASHED)],
+    ids=["bug", "returned_value", "failed_import", "failed_check", "fatal_signal"])
 def test_exit_code_identifies_failure(run_script, scratch_directory, source, exit_code):
     (scratch_directory / "script.py").write_text(f"from case_setup import *\n{source}\n")
     assert run_script(scratch_directory / "script") == exit_code

@@ -9,7 +9,8 @@ import tempfile
 
 from case_calls import read_file, write_file
 from case_faults import FaultyDisk
-from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import (IS_CONTROL, KIB, MIB, assert_correct, create_cluster_with_cleanups,
+                        run_and_exit)
 
 
 # Needs a kernel with large folios on ext4 (Linux 6.16). --control keeps the bad sector and sets
@@ -95,7 +96,7 @@ def run_case():
         print("EIO on another mount:", *unreadable_names)
     if damaged_name not in unreadable_names:
         raise RuntimeError(f"the bad sector of {damaged_name} had no effect")
-    return bool(set(unreadable_names) - set(reported_names))
+    assert_correct(not set(unreadable_names) - set(reported_names))
 
 
 if __name__ == "__main__":

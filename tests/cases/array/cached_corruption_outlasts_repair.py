@@ -7,7 +7,8 @@ import subprocess
 import time
 
 from case_calls import get_read_outcome, write_file
-from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import (IS_CONTROL, KIB, MIB, assert_correct, create_cluster_with_cleanups,
+                        run_and_exit)
 
 
 def attach_loop_device(cluster, cleanups, lun_id):
@@ -64,7 +65,7 @@ def run_case():
             "read after a restart of the cluster:",
             get_read_outcome(cluster.get_mount_path(1) / "frame", data),
         )
-    return outcomes[-1] != "ok"
+    assert_correct(outcomes[-1] == "ok")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""The start of a child process marks dropped data as reported to the writer (D7).
+"""The start of a child process marks dropped data as reported to the writer.
 
 The child closes its inherited descriptor and discards the ENOSPC. The parent has seen no error,
 but its hole punch then destroys the only copy of the record. The control starts no child.
@@ -7,13 +7,14 @@ but its hole punch then destroys the only copy of the record. The control starts
 import os
 import subprocess
 
-from case_calls import libc, punch_hole, read_file, try_call, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import punch_hole, read_file, try_call, write_file
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 RECORD_SIZE = 512 * KIB
 
 
-def run_case() -> bool:
+def run_case() -> None:
     record = os.urandom(RECORD_SIZE)
     with start_cluster(mounts=2, size="16M") as cluster:
         mount_a, mount_b = cluster.get_mount_paths()
@@ -27,9 +28,10 @@ def run_case() -> bool:
         punch_result = punch_hole(descriptor, 0, RECORD_SIZE)
         is_record_lost = record not in read_file(mount_b / "data")
         rename_result = try_call(os.rename, mount_a / "data", mount_a / "data.done")
-        libc.close(descriptor)
+        LIBC.close(descriptor)
     print(f"{punch_result=} {rename_result=} {is_record_lost=}")
-    return is_record_lost or rename_result == "ok"
+    assert_correct(not is_record_lost)
+    assert_correct(rename_result != "ok")
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import os
 from pathlib import Path
 
 from case_calls import read_file, try_call, write_file
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 FILE_SIZE = 512 * KIB
 
@@ -20,7 +20,7 @@ def publish_copy(source: int, directory: Path) -> None:
     os.rename(directory / "frame.tmp", directory / "frame")
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="16M") as cluster:
         mount_a, mount_b = cluster.get_mount_paths()
         write_file(mount_a / "frame", b"previous frame")
@@ -38,7 +38,7 @@ def run_case() -> bool:
         try_call(os.close, source)
         frame = read_file(mount_b / "frame")
     print(f"{publication_result=} {read_result=} old_byte_count={frame.count(ord('o'))}")
-    return publication_result == "ok" and frame != b"n" * FILE_SIZE
+    assert_correct(publication_result != "ok" or frame == b"n" * FILE_SIZE)
 
 
 if __name__ == "__main__":

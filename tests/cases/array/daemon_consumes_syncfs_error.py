@@ -10,8 +10,9 @@ import subprocess
 import sys
 import time
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 FRAME_SIZE = 512 * KIB
 RECLAIM_SECONDS = 3
@@ -21,7 +22,7 @@ assert os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), bytes({FRAME_SIZ
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="32M") as cluster:
         mount = cluster.get_mount_path(0)
         volume = os.statvfs(mount)
@@ -35,13 +36,13 @@ def run_case() -> bool:
         ctypes.memset(address, ord("a"), MIB)
         if not IS_CONTROL:
             os.ftruncate(descriptor, 2 * MIB)
-        libc.munmap(address, MIB)
+        LIBC.munmap(address, MIB)
         os.close(descriptor)
         time.sleep(1)
         exit_code = subprocess.run(["sync", "-f", mount]).returncode
         frame_size = os.stat(mount / "frame").st_size
     print(f"{exit_code=} {frame_size=}")
-    return exit_code == 0 and frame_size < FRAME_SIZE
+    assert_correct(exit_code != 0 or frame_size >= FRAME_SIZE)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import threading
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 
 # 768 MiB take 192 s. In general the pass lasts 24 days * deleted bytes / stored bytes.
@@ -62,7 +62,7 @@ def run_case():
             f"{time.monotonic() - start_time:.0f} s after the damage:",
             *(f"{key}={status[key]}" for key in keys),
         )
-    return status["finding_count"] == 0
+    assert_correct(status["finding_count"] != 0)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import tempfile
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import IS_CONTROL, MIB, assert_correct, create_cluster_with_cleanups, run_and_exit
 
 
 HOST_SIZE = 128 * MIB
@@ -63,7 +63,7 @@ def run_case():
             "write 20 MiB on another mount",
             lambda: write_file(cluster.get_mount_path(1) / "frame", bytes(20 * MIB)),
         )
-    return not is_writable
+    assert_correct(is_writable)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""When 12 of the 16 LUNs of a block server hang, reads of the healthy ones fail too (P1, K11)."""
+"""When 12 of the 16 LUNs of a block server hang, reads of the healthy ones fail too (P1)."""
 
 import os
 import threading
@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from administration import edit_config
 from case_calls import get_read_outcome, write_file
 from case_faults import FaultyDisk
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 LUN_COUNT = 16
 HUNG_COUNT = 4 if IS_CONTROL else 12
@@ -66,7 +66,7 @@ def run_case():
             cluster.stop()
             for disk in disks:
                 disk.unmount()
-        return outcome != "ok"
+        assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from case_calls import read_file, write_file
-from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import ARENAFS, IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
 def count_readable_files(cluster, contents):
@@ -50,7 +50,7 @@ def run_case():
         print(f"the restart exited with {restart.returncode}", *restart.stderr.splitlines()[-1:])
         readable_count = count_readable_files(cluster, contents)
         print(f"{readable_count} of {len(contents)} files are readable")
-    return not any(exit_codes.values()) and readable_count < len(contents)
+    assert_correct(any(exit_codes.values()) or readable_count >= len(contents))
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import os
 import time
 
 from case_calls import get_read_outcome, read_file, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -51,7 +51,7 @@ def run_case():
             "read after a restart of the cluster:",
             get_read_outcome(cluster.get_mount_path(1) / "frame", data),
         )
-    return outcomes[-1] != "ok"
+    assert_correct(outcomes[-1] == "ok")
 
 
 if __name__ == "__main__":

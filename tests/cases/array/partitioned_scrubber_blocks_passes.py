@@ -9,7 +9,8 @@ import time
 
 import tcp_proxy
 from case_calls import read_file, write_file
-from case_setup import ARENAFS, IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import (ARENAFS, IS_CONTROL, MIB, assert_correct, create_cluster_with_cleanups,
+                        run_and_exit)
 
 
 TIMEOUT_SECONDS = 75
@@ -70,7 +71,7 @@ def run_case():
         )
         exit_code = cluster.run_command("fsck", check=False).returncode
         print(f"`fsck`, which needs every LUN, exited with {exit_code}")
-    return status["finding_count"] == 0
+    assert_correct(status["finding_count"] != 0)
 
 
 if __name__ == "__main__":

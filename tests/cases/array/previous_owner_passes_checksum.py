@@ -6,7 +6,7 @@ import os
 import time
 
 from case_calls import read_file, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 
 PAYLOAD_SIZE = 5000
@@ -68,11 +68,11 @@ def run_case():
             actual = read_file(cluster.get_mount_path(1) / name)
         except OSError as error:
             print(f"read failed: {error.strerror}")
-            return False
+            return
         print(
             f"read returned {len(actual)} bytes that start with {actual[:13]}; expected {data[:13]}"
         )
-        return actual != data
+        assert_correct(actual == data)
 
 
 if __name__ == "__main__":

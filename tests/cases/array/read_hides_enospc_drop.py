@@ -7,7 +7,7 @@ import os
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 
 RECORD_SIZE = 512 * KIB
@@ -31,7 +31,7 @@ def run_case():
             data = os.pread(descriptor, RECORD_SIZE, 0)
         except OSError as error:
             print(f"the application saw an error: {error.strerror}")
-            return False
+            return
         finally:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
@@ -39,7 +39,7 @@ def run_case():
             f"pread of the same descriptor returned {data.count(b'n')} new and"
             f" {data.count(b'o')} old bytes"
         )
-        return data != b"n" * RECORD_SIZE
+        assert_correct(data == b"n" * RECORD_SIZE)
 
 
 if __name__ == "__main__":

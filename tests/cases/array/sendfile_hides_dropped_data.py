@@ -8,12 +8,12 @@ import mmap
 import os
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 FILE_SIZE = 512 * KIB
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="16M") as cluster:
         path = cluster.get_mount_path(0) / "work"
         write_file(path, b"o" * FILE_SIZE)
@@ -30,7 +30,8 @@ def run_case() -> bool:
         results = [try_call(os.pread, writer, 1, FILE_SIZE - 1), try_call(os.fsync, writer),
                    try_call(os.close, writer)]
     print(f"{result=} {results=}")
-    return "ok" in results or (IS_CONTROL and result == "ok")
+    assert_correct("ok" not in results)
+    assert_correct(not IS_CONTROL or result != "ok")
 
 
 if __name__ == "__main__":

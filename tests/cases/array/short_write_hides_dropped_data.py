@@ -1,4 +1,4 @@
-"""A hole punch succeeds after ENOSPC has dropped bytes that a short write had counted (D7).
+"""A hole punch succeeds after ENOSPC has dropped bytes that a short write had counted.
 
 The job copies its record to a higher offset, and then punches the original. The last buffer of the
 write is a mapping on a paused mount, so the first buffer is dropped during the call. The control's
@@ -9,14 +9,15 @@ import mmap
 import os
 import threading
 
-from case_calls import libc, punch_hole, read_file, write_file
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import punch_hole, read_file, write_file
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 RECORD_SIZE = 512 * KIB
 PAUSE_SECONDS = 2.5
 
 
-def run_case() -> bool:
+def run_case() -> None:
     record = os.urandom(RECORD_SIZE)
     with start_cluster(mounts=2, size="16M") as cluster:
         mount_a, mount_b = cluster.get_mount_paths()
@@ -36,9 +37,10 @@ def run_case() -> bool:
         result = punch_hole(descriptor, 0, RECORD_SIZE)
         is_record_lost = record not in read_file(mount_b / "data")
         repeated_result = punch_hole(descriptor, 0, RECORD_SIZE)
-        libc.close(descriptor)
+        LIBC.close(descriptor)
     print(f"{written_size=} {result=} {repeated_result=} {is_record_lost=}")
-    return is_record_lost or repeated_result != 0
+    assert_correct(not is_record_lost)
+    assert_correct(repeated_result == 0)
 
 
 if __name__ == "__main__":

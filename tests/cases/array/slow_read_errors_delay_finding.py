@@ -8,7 +8,7 @@ import time
 
 from case_calls import write_file
 from case_faults import FaultyDisk
-from case_setup import MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import MIB, BugReproduced, create_cluster_with_cleanups, run_and_exit
 from harness import wait_until
 
 BAD_LENGTH = 2 * MIB
@@ -53,11 +53,10 @@ def run_case():
             wait_until(count_damaged_bytes, "the area had a finding", WAIT_SECONDS)
         except AssertionError as error:
             print(error)
-            return True
+            raise BugReproduced
         finally:
             disk.delay_seconds = 0
         wait_until(lambda: count_damaged_bytes() == bad_length, "the finding covered the area")
-    return False
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import time
 
 from case_calls import read_file, write_file
 from case_faults import FaultyDisk
-from case_setup import IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import IS_CONTROL, MIB, assert_correct, create_cluster_with_cleanups, run_and_exit
 
 
 # A disk with error recovery control gives up on a sector after 7 s.
@@ -62,7 +62,7 @@ def run_case():
             sep="\n",
         )
     # Without a failed job, the scrubber is only slow.
-    return status["finding_count"] == 0 and bool(failures)
+    assert_correct(status["finding_count"] != 0 or not failures)
 
 
 if __name__ == "__main__":

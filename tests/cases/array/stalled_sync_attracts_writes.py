@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from case_calls import read_file
-from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import ARENAFS, IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
 FILE_SIZE = 1024 * MIB
@@ -70,7 +70,7 @@ def run_case():
         )
         log = read_file(cluster.directory / "log/mount-0.log").decode()
         print(*[line for line in log.splitlines() if "lun_id=0 takes" in line][:4], sep="\n")
-    return sum(stall for stall in stalls if stall > 1) > MAX_STALL_SECONDS
+    assert_correct(sum(stall for stall in stalls if stall > 1) <= MAX_STALL_SECONDS)
 
 
 if __name__ == "__main__":

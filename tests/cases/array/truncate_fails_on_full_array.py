@@ -6,7 +6,7 @@ import contextlib
 import os
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, BugReproduced, run_and_exit, start_cluster
 
 
 def run_case():
@@ -23,10 +23,9 @@ def run_case():
         try:
             os.truncate(path, 0)
             print("truncate succeeded")
-            return False
         except OSError as error:
             print(f"truncate failed: {error.strerror}; size={os.stat(path).st_size}")
-            return True
+            raise BugReproduced
         finally:
             with contextlib.suppress(OSError):
                 os.close(descriptor)

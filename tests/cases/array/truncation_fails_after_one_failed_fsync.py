@@ -1,4 +1,4 @@
-"""After one fsync has returned ENOSPC for mapped stores, each ftruncate still fails (D7).
+"""After one fsync has returned ENOSPC for mapped stores, each ftruncate still fails.
 
 The kernel fails that fsync without a request. The control calls fsync twice.
 """
@@ -6,11 +6,12 @@ The kernel fails that fsync without a request. The control calls fsync twice.
 import ctypes
 import os
 
-from case_calls import libc, map_shared, try_call, write_file
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, try_call, write_file
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="32M") as cluster:
         mount = cluster.get_mount_path(0)
         write_file(mount / "cache", bytes(8 * MIB))
@@ -20,12 +21,12 @@ def run_case() -> bool:
         address = map_shared(descriptor, MIB)
         ctypes.memset(address, ord("b"), 512 * KIB)
         for _ in range(2 if IS_CONTROL else 1):
-            assert libc.fsync(descriptor) == -1
-        libc.munmap(address, MIB)
+            assert LIBC.fsync(descriptor) == -1
+        LIBC.munmap(address, MIB)
         results = [try_call(os.ftruncate, descriptor, 2 * MIB) for _ in range(3)]
-        libc.close(descriptor)
+        LIBC.close(descriptor)
     print(f"{results=}")
-    return results[-1] != "ok"
+    assert_correct(results[-1] == "ok")
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import signal
 import sys
 import time
 
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, BugReproduced, assert_correct, run_and_exit, start_cluster
 
 
 # With --long, the sixth pause makes write fail, after about 3 minutes. --control reopens the file
@@ -52,11 +52,11 @@ def run_case():
                 time.sleep(1)
         except OSError as error:
             print(f"pause {len(stalls) + 1}: write failed: {error.strerror}")
-            return True
+            raise BugReproduced
         finally:
             with contextlib.suppress(OSError):
                 os.close(descriptor)
-    return max(stalls) > MAX_STALL_SECONDS
+    assert_correct(max(stalls) <= MAX_STALL_SECONDS)
 
 
 if __name__ == "__main__":

@@ -2,18 +2,16 @@
 closed (P1).
 """
 
-import ctypes
 import fcntl
 import mmap
 import os
 import time
 
 from case_calls import run_aio_request
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
-libc = ctypes.CDLL(None, use_errno=True)
 
 
 DATA_SIZE = 65536
@@ -37,7 +35,7 @@ def run_case():
         f"5 s after B's close, preadv returned {synchronous_count} and the AIO read"
         f" {asynchronous_count} of {DATA_SIZE} bytes"
     )
-    return asynchronous_count != DATA_SIZE
+    assert_correct(asynchronous_count == DATA_SIZE)
 
 
 if __name__ == "__main__":

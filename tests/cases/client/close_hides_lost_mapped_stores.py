@@ -5,8 +5,9 @@
 import ctypes
 import os
 
-from case_calls import libc, map_shared, read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 from harness import run_arenafs
 
 
@@ -28,16 +29,16 @@ def run_case():
         ctypes.memset(writer_address, 7, FILE_SIZE)
         # The viewer stores nothing, and ends first.
         if viewer_address:
-            libc.munmap(viewer_address, FILE_SIZE)
-        viewer_result = libc.close(viewer)
-        libc.munmap(writer_address, FILE_SIZE)
-        writer_result = libc.close(writer)
+            LIBC.munmap(viewer_address, FILE_SIZE)
+        viewer_result = LIBC.close(viewer)
+        LIBC.munmap(writer_address, FILE_SIZE)
+        writer_result = LIBC.close(writer)
         stored_count = read_file(mount_b + "/shot/frame").count(7)
     print(
         f"close of the viewer returned {viewer_result}; close of the writer returned"
         f" {writer_result}; stored bytes on B: {stored_count} of {FILE_SIZE}"
     )
-    return writer_result == 0 and stored_count != FILE_SIZE
+    assert_correct(writer_result != 0 or stored_count == FILE_SIZE)
 
 
 if __name__ == "__main__":

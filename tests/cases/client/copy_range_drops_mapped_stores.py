@@ -8,7 +8,7 @@ import signal
 import time
 
 from case_calls import read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 PAGE_SIZE = 4096
@@ -50,7 +50,7 @@ def run_case():
             0
         )
     print(f"stores that are missing on B after msync and close: {lost_count} of {STORE_COUNT}")
-    return lost_count > 0
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

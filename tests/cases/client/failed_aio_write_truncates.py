@@ -2,19 +2,18 @@
 closed data (P1).
 """
 
-import ctypes
 import mmap
 import os
 import signal
 import threading
 
+from c_library import LIBC
 from case_calls import read_file, run_aio_request
 from case_faults import signal_block_servers
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
-libc = ctypes.CDLL(None, use_errno=True)
 
 
 CONFIRMED_DATA = b"x" * (1 << 20)
@@ -55,7 +54,7 @@ def run_case():
                 timer.start()
                 result = fail_write(descriptor, 0)
                 timer.join()
-            libc.close(descriptor)
+            LIBC.close(descriptor)
             content = read_file(f"{mount_b}/{cause}")
             is_intact = content[CONFIRMED_OFFSET:] == CONFIRMED_DATA
             print(
@@ -63,7 +62,7 @@ def run_case():
                 f"{CONFIRMED_OFFSET + len(CONFIRMED_DATA)}; B's data is intact: {is_intact}"
             )
             has_loss |= not is_intact
-    return has_loss
+    assert_correct(not has_loss)
 
 
 if __name__ == "__main__":

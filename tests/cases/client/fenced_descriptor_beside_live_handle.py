@@ -1,7 +1,12 @@
 """As fenced_descriptor_of_hidden_caller, while the file has a descriptor that is not fenced."""
 
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 from fenced_descriptor_of_hidden_caller import can_change_mode
 
+
+def run_case():
+    assert_correct(not can_change_mode(has_live_handle=True))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: can_change_mode(has_live_handle=True))
+    run_and_exit(run_case)

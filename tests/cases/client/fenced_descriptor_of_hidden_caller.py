@@ -3,7 +3,7 @@
 import os
 
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 from file_agent import FileAgent
 
 
@@ -27,5 +27,9 @@ def can_change_mode(has_live_handle: bool) -> bool:
     return error_number == 0
 
 
+def run_case():
+    assert_correct(not can_change_mode(has_live_handle=False))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: can_change_mode(has_live_handle=False))
+    run_and_exit(run_case)

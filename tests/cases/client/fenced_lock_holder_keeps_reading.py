@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from case_calls import read_file
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
@@ -39,7 +39,7 @@ def run_case():
             second_half = errno.errorcode[error.errno]
         os.close(holder)
     print(f"two reads under one LOCK_SH returned {first_half} and {second_half}")
-    return second_half != "EIO"
+    assert_correct(second_half == "EIO")
 
 
 if __name__ == "__main__":

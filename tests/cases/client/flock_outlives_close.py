@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import Policy
 
 
@@ -35,5 +35,9 @@ def is_lock_refused(stall_seconds: float, must_unlock: bool = False) -> bool:
     return bool(outcome != "ok")
 
 
+def run_case():
+    assert_correct(not is_lock_refused(stall_seconds=0, must_unlock=IS_CONTROL))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: is_lock_refused(stall_seconds=0, must_unlock=IS_CONTROL))
+    run_and_exit(run_case)

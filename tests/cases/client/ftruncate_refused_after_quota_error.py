@@ -6,12 +6,12 @@ import ctypes
 import errno
 import os
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 from harness import run_arenafs
 
 
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
-libc = ctypes.CDLL(None, use_errno=True)
 
 
 def get_errno(result):
@@ -33,18 +33,19 @@ def run_case():
                 raise
         descriptor = os.open(mount_a + "/shot/log", os.O_WRONLY) if IS_CONTROL else os.dup(writer)
         punch_errno = get_errno(
-            libc.fallocate(
+            LIBC.fallocate(
                 descriptor,
                 FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE,
                 ctypes.c_long(0),
                 ctypes.c_long(4096),
             )
         )
-        truncate_errno = get_errno(libc.ftruncate(descriptor, ctypes.c_long(0)))
-        libc.close(descriptor)
-        libc.close(writer)
+        truncate_errno = get_errno(LIBC.ftruncate(descriptor, ctypes.c_long(0)))
+        LIBC.close(descriptor)
+        LIBC.close(writer)
     print(f"errno of the hole punching: {punch_errno}; errno of ftruncate to 0: {truncate_errno}")
-    return punch_errno != 0 or truncate_errno != 0
+    assert_correct(punch_errno == 0)
+    assert_correct(truncate_errno == 0)
 
 
 if __name__ == "__main__":

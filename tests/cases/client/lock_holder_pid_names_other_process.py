@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 import sys
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_cluster
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 # Runs with a boot ID of its own, which stands for a node. Prints the holder that a child process
 # finds, after it has tried to take the lock itself.
@@ -28,7 +28,7 @@ daemon.wait()
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """The control has only the holder's node."""
     expected_ids = []
     reported_ids = []
@@ -50,7 +50,7 @@ def run_case() -> bool:
             expected_ids.append(0 if index else node.pid)
             reported_ids.append(int(node.stdout.readline()))
     print(f"l_pid on each node: {reported_ids}, expected {expected_ids}")
-    return reported_ids != expected_ids
+    assert_correct(reported_ids == expected_ids)
 
 
 if __name__ == "__main__":

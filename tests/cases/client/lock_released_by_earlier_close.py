@@ -7,8 +7,9 @@ import fcntl
 import os
 import time
 
-from case_calls import libc, map_shared
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 PAGE_SIZE = 4096
@@ -31,7 +32,7 @@ def run_case():
             os.close(first)
             if not IS_CONTROL:
                 os.pwrite(writer, b"update", 0)
-            libc.munmap(address, PAGE_SIZE)
+            LIBC.munmap(address, PAGE_SIZE)
 
             # The kernel reuses the freed struct file, whose address is the lock owner.
             second = os.open(mount_a + "/file", os.O_RDWR)
@@ -45,7 +46,7 @@ def run_case():
         os.close(competitor)
         os.close(writer)
     print(f"rounds in which A and B both held LOCK_EX: {violation_count} of {ROUND_COUNT}")
-    return violation_count > 0
+    assert_correct(violation_count == 0)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import signal
 import time
 
 from case_calls import read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 PAGE_SIZE = 4096
@@ -60,7 +60,7 @@ def run_case():
         f"records that are zeros on B after fsync and close: {lost_count} of"
         f" {FILE_COUNT * RECORD_COUNT}"
     )
-    return lost_count > 0
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

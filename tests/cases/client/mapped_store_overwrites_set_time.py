@@ -5,8 +5,9 @@ written.
 import ctypes
 import os
 
-from case_calls import libc, map_shared
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 PAGE_SIZE = 4096
@@ -22,13 +23,13 @@ def run_case():
         address = map_shared(descriptor, PAGE_SIZE)
         ctypes.memset(address, 7, PAGE_SIZE)
         if IS_CONTROL:
-            libc.msync(address, PAGE_SIZE, MS_SYNC)
+            LIBC.msync(address, PAGE_SIZE, MS_SYNC)
         os.utime(descriptor, (EXPECTED_TIME, EXPECTED_TIME))
-        libc.munmap(address, PAGE_SIZE)
+        LIBC.munmap(address, PAGE_SIZE)
         os.close(descriptor)
         actual_time = int(os.stat(mount_b + "/copy").st_mtime)
     print(f"st_mtime={actual_time}, expected {EXPECTED_TIME}")
-    return actual_time != EXPECTED_TIME
+    assert_correct(actual_time == EXPECTED_TIME)
 
 
 if __name__ == "__main__":

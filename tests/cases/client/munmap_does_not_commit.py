@@ -4,8 +4,9 @@ import ctypes
 import os
 import time
 
-from case_calls import libc, map_shared, read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 PAGE_SIZE = 4096
@@ -24,14 +25,14 @@ def run_case():
             if IS_CONTROL:
                 os.close(descriptor)
             ctypes.memset(address, ord("n"), PAGE_SIZE)
-            libc.munmap(address, PAGE_SIZE)
+            LIBC.munmap(address, PAGE_SIZE)
             # Kernels before 6.16 finish the writeback a moment after munmap.
             time.sleep(0.3)
             stale_count += read_file(f"{mount_b}/{index}") != b"n" * PAGE_SIZE
             if not IS_CONTROL:
                 os.close(descriptor)
     print(f"stale reads on B 0.3 s after munmap on A: {stale_count} of {ROUND_COUNT}")
-    return stale_count > 0
+    assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

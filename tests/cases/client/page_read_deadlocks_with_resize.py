@@ -8,8 +8,9 @@ import random
 import resource
 import time
 
-from case_calls import libc, map_shared, read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 OLD_SIZE = 4000
@@ -47,7 +48,7 @@ def run_round(path_a, path_b):
         if USES_WRITE:
             return int(os.pwrite(descriptor, b"y" * 20, OLD_SIZE) != 20)
         return int(
-            libc.fallocate(descriptor, FALLOC_FL_ZERO_RANGE, ctypes.c_long(0), ctypes.c_long(10))
+            LIBC.fallocate(descriptor, FALLOC_FL_ZERO_RANGE, ctypes.c_long(0), ctypes.c_long(10))
             != 0
         )
 
@@ -58,7 +59,7 @@ def run_round(path_a, path_b):
     ]
     exit_codes = [os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) for pid in pids]
     duration = time.monotonic() - start_time
-    libc.munmap(address, OLD_SIZE)
+    LIBC.munmap(address, OLD_SIZE)
     os.close(descriptor)
     return duration, exit_codes
 
@@ -77,7 +78,8 @@ def run_case():
         f"round {round_count} took {duration:.1f} s; exit codes of the load and the change:"
         f" {exit_codes}; page reads that failed with EIO: {error_count}"
     )
-    return error_count > 0 or exit_codes != [0, 0]
+    assert_correct(error_count == 0)
+    assert_correct(exit_codes == [0, 0])
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import signal
 import time
 
 from case_calls import read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 TILE_SIZE = 512 << 10
@@ -75,7 +75,7 @@ def run_case():
                 f" close: {damaged_count} of {FRAME_COUNT}"
             )
             has_loss |= damaged_count > 0
-    return has_loss
+    assert_correct(not has_loss)
 
 
 if __name__ == "__main__":

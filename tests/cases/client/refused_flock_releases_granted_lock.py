@@ -1,5 +1,5 @@
 """A refused flock releases the lock that a concurrent call on the same open file description was
-granted, so two mounts hold LOCK_EX, with no fault (D10).
+granted, so two mounts hold LOCK_EX, with no fault.
 
 The control makes one call at a time. --blocking omits LOCK_NB on A.
 """
@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 ROUND_COUNT = 150
 THREAD_COUNT = 1 if IS_CONTROL else 2
@@ -43,7 +43,7 @@ def run_case():
         os.close(shared)
         os.close(competitor)
     print(f"rounds in which A and B both held LOCK_EX: {violation_count} of {ROUND_COUNT}")
-    return violation_count > 0
+    assert_correct(violation_count == 0)
 
 
 if __name__ == "__main__":

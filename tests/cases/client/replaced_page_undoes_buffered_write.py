@@ -9,8 +9,9 @@ import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import FaultCluster
 from harness import wait_until
 
@@ -23,7 +24,7 @@ WRITES = {"leading": (2 * PAGE_SIZE, 100, PAGE_SIZE), "last": (2 * PAGE_SIZE, 10
 
 def drop_pages(direct_descriptor: int) -> None:
     """A mapping of a direct handle drops every page."""
-    libc.munmap(libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, direct_descriptor, 0), 1)
+    LIBC.munmap(LIBC.mmap(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, direct_descriptor, 0), 1)
 
 
 def is_write_lost(cluster: FaultCluster, name: str) -> bool:
@@ -35,7 +36,7 @@ def is_write_lost(cluster: FaultCluster, name: str) -> bool:
     descriptor, direct_descriptor = (os.open(a / name, flags)
                                      for flags in (os.O_RDWR, os.O_RDONLY | os.O_DIRECT))
     address = map_shared(descriptor, size)
-    libc.madvise(ctypes.c_void_p(address), size, mmap.MADV_RANDOM)
+    LIBC.madvise(ctypes.c_void_p(address), size, mmap.MADV_RANDOM)
     ctypes.string_at(address, size)
     if name == "locked":
         drop_pages(direct_descriptor)
@@ -53,7 +54,7 @@ def is_write_lost(cluster: FaultCluster, name: str) -> bool:
     held_path.unlink()
     slow_path.unlink(missing_ok=True)
     ctypes.memset(address, ord("s"), 1)
-    libc.munmap(address, size)
+    LIBC.munmap(address, size)
     os.close(direct_descriptor)
     os.close(descriptor)
     expected_data[offset:offset + length], expected_data[0] = b"w" * length, ord("s")
@@ -62,11 +63,11 @@ def is_write_lost(cluster: FaultCluster, name: str) -> bool:
     return data != expected_data
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="64M") as cluster:
         cluster.preload_library("libwrite_delay.so", ["mount-0"], ARENAFS_BASELINE_KERNEL="1",
                                 ARENAFS_WRITE_DELAY=str(cluster.directory))
-        return sum(is_write_lost(cluster, name) for name in WRITES) > 0
+        assert_correct(sum(is_write_lost(cluster, name) for name in WRITES) == 0)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 DURATION = 15
@@ -65,7 +65,7 @@ def run_case():
         f"sendfile calls that returned zeros: {wrong_count} of {call_count}; most zeros in one:"
         f" {max_zero_count}"
     )
-    return wrong_count > 0
+    assert_correct(wrong_count == 0)
 
 
 if __name__ == "__main__":

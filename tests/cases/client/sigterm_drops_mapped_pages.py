@@ -8,8 +8,9 @@ import signal
 import subprocess
 import time
 
-from case_calls import libc, map_shared, read_file
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 FILE_SIZE = 1 << 20
@@ -55,7 +56,7 @@ def run_case():
             time.sleep(5)
             daemon.terminate()
             exit_code = daemon.wait(70)
-            libc.munmap(address, FILE_SIZE)
+            LIBC.munmap(address, FILE_SIZE)
         finally:
             daemon.kill()
             subprocess.run(["umount", "-l", mount_point], stderr=subprocess.DEVNULL)
@@ -68,7 +69,7 @@ def run_case():
         f"exit code of the mount: {exit_code}; stored bytes on B: {stored_count} of {FILE_SIZE}; "
         f"events lists the file: {is_listed}"
     )
-    return stored_count != FILE_SIZE and (exit_code == 0 or not is_listed)
+    assert_correct(stored_count == FILE_SIZE or (exit_code != 0 and is_listed))
 
 
 if __name__ == "__main__":

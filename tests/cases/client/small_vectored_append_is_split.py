@@ -5,7 +5,7 @@ import threading
 import time
 
 from case_calls import read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 BUFFER_SIZE = 100
@@ -43,7 +43,7 @@ def run_case():
         for offset in range(0, len(content), RECORD_SIZE)
     )
     print(f"records with bytes of both mounts: {mixed_count} of {2 * RECORD_COUNT}")
-    return mixed_count > 0
+    assert_correct(mixed_count == 0)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import threading
 import time
 
 from case_calls import read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 RECORD_SIZE = 3 << 20
@@ -39,7 +39,7 @@ def run_case():
         f"A's append of {RECORD_SIZE} bytes took {end_time - start_time:.2f} s, and ended"
         f" {overlap:.2f} s after the start of B's; B's byte is at offset {offset}"
     )
-    return offset not in (0, RECORD_SIZE) and overlap < 2
+    assert_correct(offset in (0, RECORD_SIZE) or overlap >= 2)
 
 
 if __name__ == "__main__":

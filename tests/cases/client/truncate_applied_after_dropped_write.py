@@ -7,8 +7,9 @@ import os
 import threading
 import time
 
+from c_library import LIBC
 from case_calls import read_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, HOLD
 
 
@@ -16,7 +17,6 @@ OLD_CONTENT = b"obsolete" * 512 + b"retained" * 512
 NEW_CONTENT = b"retained" * 512
 # Longer than the 6 s that a writer has for a commit when another mount waits.
 OUTAGE_DURATION = 9
-libc = ctypes.CDLL(None, use_errno=True)
 
 
 def run_case():
@@ -38,8 +38,8 @@ def run_case():
         competitor = threading.Thread(target=os.posix_fallocate, args=(other, 0, 1))
         competitor.start()
         time.sleep(OUTAGE_DURATION + 5 if IS_CONTROL else 1)
-        truncate_result = libc.ftruncate(writer, ctypes.c_long(len(NEW_CONTENT)))
-        close_result = libc.close(writer)
+        truncate_result = LIBC.ftruncate(writer, ctypes.c_long(len(NEW_CONTENT)))
+        close_result = LIBC.close(writer)
         timer.join()
         competitor.join()
         os.close(other)
@@ -50,7 +50,7 @@ def run_case():
         f" the retained records exist: {b'retained' in content}; the file is a prefix of the"
         f" changes: {is_prefix}"
     )
-    return not is_prefix
+    assert_correct(is_prefix)
 
 
 if __name__ == "__main__":

@@ -5,17 +5,17 @@ import mmap
 import os
 import struct
 
+from c_library import LIBC
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 
 ROUND_COUNT = 20
-libc = ctypes.CDLL(None)
 
 
 def append_with_io_uring(descriptor, data):
     parameters = ctypes.create_string_buffer(120)
-    ring = libc.syscall(425, 1, parameters)
+    ring = LIBC.syscall(425, 1, parameters)
     tail_offset, cqes_offset = (
         struct.unpack_from("I", parameters, offset)[0] for offset in (44, 100)
     )
@@ -36,7 +36,7 @@ def append_with_io_uring(descriptor, data):
             os.RWF_APPEND,
         )
         struct.pack_into("I", rings, tail_offset, 1)
-        libc.syscall(426, ring, 1, 1, 1, 0, 0)
+        LIBC.syscall(426, ring, 1, 1, 1, 0, 0)
         assert struct.unpack_from("i", rings, cqes_offset + 8)[0] == len(data)
     os.close(ring)
 
@@ -68,7 +68,7 @@ def run_case():
         )
         lost_count += count_lost_records(a, b, "io_uring", append_with_io_uring)
     print(f"lost records: {lost_count}")
-    return lost_count > 0
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

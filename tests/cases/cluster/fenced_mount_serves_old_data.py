@@ -3,7 +3,6 @@
 P3 promises an error within 6 s, and docs/posix.md current data within about 1 s.
 """
 
-import ctypes
 import errno
 import json
 import mmap
@@ -11,8 +10,9 @@ import os
 import subprocess
 import time
 
+from c_library import LIBC
 from case_faults import Proxy, restart_mount
-from case_setup import ARENAFS, IS_LOCAL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_LOCAL, assert_correct, run_and_exit, start_mounts
 
 
 def read_with_sendfile(descriptor):
@@ -61,14 +61,13 @@ def run_case():
         proxy.is_connected.set()
         time.sleep(2)
         mapping.close()
-        libc = ctypes.CDLL(None)
-        libc.close(descriptor)
+        LIBC.close(descriptor)
     stale_count = list(results.values()).count(b"old")
     print(results)
     print(
         f"calls that returned overwritten data 20 s after the partition began: {stale_count} of 3"
     )
-    return stale_count > 0
+    assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

@@ -2,12 +2,12 @@
 (P1).
 """
 
-import ctypes
 import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_LOCAL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import ARENAFS, IS_LOCAL, assert_correct, run_and_exit, start_mounts
 
 
 def run_case():
@@ -26,13 +26,12 @@ def run_case():
         os.write(writer, b"data")
         fence.communicate(b"\n")
         time.sleep(4)
-        libc = ctypes.CDLL(None)
-        result = libc.fsync(reader)
+        result = LIBC.fsync(reader)
         size = os.stat(b + "/file").st_size
-        print(f"close of the writer returned {libc.close(writer)}")
-        libc.close(reader)
+        print(f"close of the writer returned {LIBC.close(writer)}")
+        LIBC.close(reader)
     print(f"fsync returned {result}; bytes on B: {size} of 4")
-    return result == 0 and size != 4
+    assert_correct(result != 0 or size == 4)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from harness import TIMEOUT_SECONDS
 
 # Half of operation_timeout.
@@ -34,7 +34,7 @@ def ignores_sigkill(process: subprocess.Popen[str]) -> bool:
     return False
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, block_servers=1, size="64M") as cluster:
         (cluster.get_mount_path(0) / "frame").write_text("pixels")
         cluster.kill("block-0")
@@ -56,7 +56,8 @@ def run_case() -> bool:
         cluster.start()
         outputs = [reader.communicate(timeout=TIMEOUT_SECONDS)[0] for reader in other_readers]
         print(f"{is_ignored=} {outputs=}")
-        return is_ignored or outputs != ["6 pixels\n"] * 2
+        assert_correct(not is_ignored)
+        assert_correct(outputs == ["6 pixels\n"] * 2)
 
 
 if __name__ == "__main__":

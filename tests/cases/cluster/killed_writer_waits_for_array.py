@@ -2,11 +2,11 @@
 
 import time
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from killed_reader_waits_for_array import ignores_sigkill
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, block_servers=1, size="64M") as cluster:
         path = cluster.get_mount_path(0) / "frame"
         path.write_text("pixels")
@@ -16,7 +16,7 @@ def run_case() -> bool:
         time.sleep(1)
         is_ignored = ignores_sigkill(writer)
         cluster.start()
-        return is_ignored
+        assert_correct(not is_ignored)
 
 
 if __name__ == "__main__":

@@ -10,11 +10,8 @@ import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_LOCAL, run_and_exit, start_mounts
-
-
-libc = ctypes.CDLL(None)
-libc.mmap.restype = ctypes.c_void_p
+from c_library import LIBC
+from case_setup import ARENAFS, IS_LOCAL, assert_correct, run_and_exit, start_mounts
 
 
 def write_through_mapping(a, b, name):
@@ -22,14 +19,14 @@ def write_through_mapping(a, b, name):
     descriptor = os.open(f"{a}/{name}", os.O_RDWR)
     if name == "with_lock":
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
-    address = libc.mmap(None, ctypes.c_size_t(4096), 3, 1, descriptor, ctypes.c_long(0))
+    address = LIBC.mmap(None, ctypes.c_size_t(4096), 3, 1, descriptor, ctypes.c_long(0))
     ctypes.memmove(address, b"new", 3)
     if name == "with_lock":
         fcntl.lockf(descriptor, fcntl.LOCK_UN)
-    results = [libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(4096))]
+    results = [LIBC.munmap(ctypes.c_void_p(address), ctypes.c_size_t(4096))]
     if name == "with_reader":
-        libc.close(os.open(f"{a}/{name}", os.O_RDONLY))
-    results.append(libc.close(descriptor))
+        LIBC.close(os.open(f"{a}/{name}", os.O_RDONLY))
+    results.append(LIBC.close(descriptor))
     time.sleep(2)
     with open(f"{b}/{name}", "rb") as file:
         content = file.read(3)
@@ -51,9 +48,9 @@ def run_case():
             time.sleep(4)
         lost_count = sum(write_through_mapping(a, b, name) for name in names)
         for descriptor in idle_descriptors:
-            libc.close(descriptor)
+            LIBC.close(descriptor)
     print(f"files that lost data after a successful close: {lost_count} of 3")
-    return lost_count > 0
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

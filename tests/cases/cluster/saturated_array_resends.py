@@ -10,7 +10,7 @@ import threading
 import time
 
 from case_faults import Proxy, restart_mount
-from case_setup import IS_LOCAL, run_and_exit, start_mounts
+from case_setup import IS_LOCAL, assert_correct, run_and_exit, start_mounts
 
 
 FILE_COUNT, FILE_MIB, RATE_MIB = [int(value) for value in sys.argv[1:] if value.isdigit()] or (
@@ -56,7 +56,8 @@ def run_case():
         f"{duration:.1f} s, ideal {FILE_COUNT * FILE_MIB / RATE_MIB:.1f} s; failed files:"
         f" {len(errors)} of {FILE_COUNT}; bytes sent per byte written: {ratio:.2f}"
     )
-    return bool(errors) or ratio > 1.2
+    assert_correct(not errors)
+    assert_correct(ratio <= 1.2)
 
 
 if __name__ == "__main__":

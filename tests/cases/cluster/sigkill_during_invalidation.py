@@ -3,7 +3,6 @@ Needs root.
 """
 
 import contextlib
-import ctypes
 import glob
 import os
 import signal
@@ -11,7 +10,8 @@ import subprocess
 import sys
 import time
 
-from case_setup import run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, HOLD
 
 
@@ -55,11 +55,11 @@ def run_case():
         time.sleep(20)
         blocked_count = len(list_blocked_threads(daemon_pid))
         print(f"reader hangs={reader.poll() is None}, new stat hangs={caller.poll() is None}")
-        ctypes.CDLL(None).umount2(a.encode(), 1)  # MNT_FORCE aborts the connection.
+        LIBC.umount2(a.encode(), 1)  # MNT_FORCE aborts the connection.
         reader.wait()
         caller.wait()
     print(f"daemon threads in state D 20 s after SIGKILL: {blocked_count}")
-    return blocked_count > 0
+    assert_correct(blocked_count == 0)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import struct
 import subprocess
 import time
 
-from case_setup import run_and_exit, start_mounts
+from case_setup import assert_correct, run_and_exit, start_mounts
 
 
 ACL_NAME = "system.posix_acl_access"
@@ -64,7 +64,7 @@ def run_case():
             os.close(descriptor)
             subprocess.run(["umount", directory + "/bind"])
     print(f"stale results: {stale_count} of 10")
-    return stale_count > 0
+    assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

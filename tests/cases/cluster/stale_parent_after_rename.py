@@ -4,7 +4,7 @@ import errno
 import os
 import time
 
-from case_setup import run_and_exit, start_mounts
+from case_setup import assert_correct, run_and_exit, start_mounts
 
 
 def run_case():
@@ -31,7 +31,7 @@ def run_case():
             results[f"valid rename gave {errno.errorcode[error.errno]}"] = True
     print(results)
     print(f"stale results: {sum(results.values())} of 3")
-    return any(results.values())
+    assert_correct(not any(results.values()))
 
 
 if __name__ == "__main__":

@@ -9,19 +9,18 @@ import fcntl
 import os
 import time
 
-from case_setup import run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import assert_correct, run_and_exit, start_mounts
 
 
 SIZE = 1 << 20
-libc = ctypes.CDLL(None)
-libc.mmap.restype = ctypes.c_void_p
 
 
 def read_mapping(descriptor):
     """Returns 1 if the last byte is readable, and 0 after SIGBUS. mmap.mmap would call fstat."""
     pid = os.fork()
     if pid == 0:
-        address = libc.mmap(None, ctypes.c_size_t(SIZE), 1, 1, descriptor, ctypes.c_long(0))
+        address = LIBC.mmap(None, ctypes.c_size_t(SIZE), 1, 1, descriptor, ctypes.c_long(0))
         os._exit(ctypes.string_at(address + SIZE - 1, 1) != b"x")
     return int(os.waitpid(pid, 0)[1] == 0)
 
@@ -51,7 +50,7 @@ def run_case():
         "calls with SIGBUS or end of file 10 s after B's close:"
         f" {sorted(stale_names)} {len(stale_names)} of 4"
     )
-    return bool(stale_names)
+    assert_correct(not stale_names)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import os
 import threading
 import time
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, HOLD
 
 
@@ -44,7 +44,7 @@ def run_case():
         for thread in threads:
             thread.join()
     print(f"stat of the root during an array outage of {OUTAGE_SECONDS} s: {duration:.3f} s")
-    return duration > 3
+    assert_correct(duration <= 3)
 
 
 if __name__ == "__main__":

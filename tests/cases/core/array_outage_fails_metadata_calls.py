@@ -1,14 +1,14 @@
-"""While no block server answers, mkdir and stat give EIO although every replica is healthy (R11).
-The control pauses only one of the two block servers.
+"""While no block server answers, mkdir and stat give EIO although every replica is healthy. The
+control pauses only one of the two block servers.
 """
 
 import os
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         # Exceeds membership_lease, after which the leader answers no query.
         cluster.set_timers(operation_timeout="7s")
@@ -17,7 +17,7 @@ def run_case() -> bool:
         with cluster.pause_processes(*cluster.get_names("block-")[IS_CONTROL:]):
             outcomes = [try_call(os.mkdir, mount / "shot"), try_call(os.stat, mount / "frame")]
     print(f"{outcomes=}")
-    return outcomes != ["ok", "ok"]
+    assert_correct(outcomes == ["ok", "ok"])
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import time
 
 import tcp_proxy
 from case_faults import create_proxies
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -55,7 +55,8 @@ def run_case():
             ]
         )
         group.set_policy(tcp_proxy.FORWARD)
-        return bool(errors) or exit_code == 0
+        assert_correct(not errors)
+        assert_correct(exit_code != 0)
 
 
 if __name__ == "__main__":

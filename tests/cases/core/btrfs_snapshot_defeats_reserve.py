@@ -1,5 +1,5 @@
 """After a Btrfs snapshot of the LUNs' subvolume, mutations give EIO on a full file system, because
-the snapshot shares the blocks of the reserve (N288).
+the snapshot shares the blocks of the reserve.
 """
 
 from case_setup import run_and_exit

@@ -7,7 +7,7 @@ import os
 import time
 
 from case_calls import read_file, try_call, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 TILE = b"t" * KIB
@@ -47,7 +47,7 @@ def run_case():
         size = len(read_file(b / "frame"))
         print(f"rename: {rename_outcome}, fsync: {sync_outcome}, "
               f"frame has {size} of {len(good_frame)} bytes")
-        return size != len(good_frame)
+        assert_correct(size == len(good_frame))
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import time
 
 import tcp_proxy
 from case_faults import create_proxies
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def measure_latency(directory):
@@ -46,7 +46,7 @@ def run_case():
             f"healthy mount: median {latency_before:.1f} ms before the partition and "
             f"{latency_after:.1f} ms after; grants_recalled={recall_count} on an empty array"
         )
-        return recall_count > 0
+        assert_correct(recall_count == 0)
 
 
 if __name__ == "__main__":

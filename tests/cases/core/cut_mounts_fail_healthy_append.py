@@ -7,7 +7,7 @@ import time
 
 import tcp_proxy
 from case_faults import create_proxies
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 CUT_MOUNT_COUNT = 11
@@ -38,7 +38,7 @@ def run_case():
         print(f"the healthy mount's append {outcome} after {time.monotonic() - start_time:.1f} s")
         group.set_policy(tcp_proxy.FORWARD)
         time.sleep(1)
-        return outcome != "succeeded"
+        assert_correct(outcome == "succeeded")
 
 
 if __name__ == "__main__":

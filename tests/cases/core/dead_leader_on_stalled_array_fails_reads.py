@@ -6,10 +6,10 @@ import os
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="256M") as cluster:
         cluster.set_timers(operation_timeout="7s")
         cluster.enable_disk_stalls("block-0", "block-1")
@@ -25,7 +25,7 @@ def run_case() -> bool:
             time.sleep(8)
             outcome = try_call(os.pread, file.fileno(), 1, 0)
     print(f"pread: {outcome}")
-    return outcome != "ok"
+    assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

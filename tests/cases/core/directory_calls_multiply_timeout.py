@@ -1,13 +1,13 @@
-"""While the array is paused, concurrent calls in one directory time out in turn (N258, R20)."""
+"""While the array is paused, concurrent calls in one directory time out in turn."""
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 TIMEOUT_SECONDS = 10
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """The control gives each call its own directory."""
     with start_cluster(mounts=1, size="64M") as cluster:
         cluster.set_timers(operation_timeout=f"{TIMEOUT_SECONDS}s")
@@ -19,7 +19,7 @@ def run_case() -> bool:
             calls = [executor.submit(path.touch, exist_ok=False) for path in paths]
             waiting_count = len(wait(calls, 1.5 * TIMEOUT_SECONDS).not_done)
     print(f"{waiting_count=}")
-    return waiting_count > 0
+    assert_correct(waiting_count == 0)
 
 
 if __name__ == "__main__":

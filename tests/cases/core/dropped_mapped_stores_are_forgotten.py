@@ -7,8 +7,9 @@ import os
 import subprocess
 import time
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_setup import ARENAFS, IS_CONTROL, KIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
+from case_setup import ARENAFS, IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 SIZE = 64 * KIB
 
@@ -33,14 +34,14 @@ def run_case():
         fence.communicate("\n")
         assert fence.returncode == 0
         cluster.wait_until_writable(0)
-        libc.munmap(address, SIZE)
+        LIBC.munmap(address, SIZE)
         # The exit of a process discards this result.
         print(f"close: {try_call(os.close, descriptor)}")
         time.sleep(0.5)
         outcome = try_call(os.rename, a / "frame.tmp", a / "frame")
         zero_count = read_file(b / "frame").count(0)
         print(f"rename: {outcome}, {zero_count} of the frame's {SIZE} bytes are zero")
-        return zero_count > 0
+        assert_correct(zero_count == 0)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 from case_calls import fill_array
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 ROUND_COUNT = 6
@@ -44,7 +44,7 @@ def run_case():
             f"{failure_count} of {ROUND_COUNT} writes of 1,000 bytes gave ENOSPC after the "
             "deletion of 4 MiB had returned"
         )
-        return failure_count > 0
+        assert_correct(failure_count == 0)
 
 
 if __name__ == "__main__":

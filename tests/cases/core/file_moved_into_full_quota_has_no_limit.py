@@ -3,7 +3,7 @@
 import contextlib
 import os
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -24,7 +24,7 @@ def run_case():
                 os.close(descriptor)
         usage = cluster.run_json_command("quota", "show", root / "show")[0]
         print(f"used_bytes={usage['used_bytes']} byte_limit={usage['byte_limit']}")
-        return usage["used_bytes"] > usage["byte_limit"] + (49 << 20)
+        assert_correct(usage["used_bytes"] <= usage["byte_limit"] + (49 << 20))
 
 
 if __name__ == "__main__":

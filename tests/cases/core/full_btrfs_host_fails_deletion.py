@@ -1,5 +1,5 @@
-"""After sparse LUN files have filled a Btrfs file system, unlink gives EIO (K9, S17). A block
-server that starts there keeps its LUNs closed (N205). The control uses ext4.
+"""After sparse LUN files have filled a Btrfs file system, unlink gives EIO. A block server that
+starts there keeps its LUNs closed (N205). The control uses ext4.
 """
 
 import os
@@ -9,13 +9,13 @@ import time
 from pathlib import Path
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import IS_CONTROL, MIB, assert_correct, create_cluster_with_cleanups, run_and_exit
 
 HOST_SIZE = 512 * MIB
 LOG_WRITER = 'while :; do dd if=/dev/zero bs=4k >>"$0"; sleep 0.1; done'
 
 
-def run_case(has_reserve: bool = True, has_snapshot: bool = False) -> bool:
+def run_case(has_reserve: bool = True, has_snapshot: bool = False) -> None:
     with create_cluster_with_cleanups() as (cluster, cleanups):
         image = cleanups.enter_context(tempfile.NamedTemporaryFile())
         image.truncate(HOST_SIZE)
@@ -60,7 +60,7 @@ def run_case(has_reserve: bool = True, has_snapshot: bool = False) -> bool:
         log_writer.terminate()
         log_writer.wait()
     print(f"mkdir and unlink: {outcomes}")
-    return set(outcomes) != {"ok"}
+    assert_correct(set(outcomes) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """If a mount dies while it truncates a fragmented file, the file has size 0 but keeps most of its
-data allocated and charged to its quota, until somebody writes it again (Q4, Q7, S13).
+data allocated and charged to its quota, until somebody writes it again.
 """
 
 import os
@@ -7,7 +7,8 @@ import threading
 import time
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, MIB, TRIGGER_NOT_REACHED, run_and_exit, start_cluster
+from case_setup import (IS_CONTROL, MIB, TRIGGER_NOT_REACHED, assert_correct, run_and_exit,
+                        start_cluster)
 
 SLICE_COUNT = 40000
 STRIDE = 512
@@ -49,7 +50,7 @@ def run_case():
         cluster.kill("mount-0")
         thread.join()
         if outcomes == ["ok"] and not IS_CONTROL:
-            return TRIGGER_NOT_REACHED
+            raise SystemExit(TRIGGER_NOT_REACHED)
         cluster.wait_for_confirmed_fences(["mount-0"])
         deadline = time.monotonic() + 20
         while os.stat(b / "file").st_blocks > 0 and time.monotonic() < deadline:
@@ -57,7 +58,7 @@ def run_case():
         status = os.stat(b / "file")
         outcome = try_call(write_file, b / "frame", bytes(29 * MIB))
         print(f"st_size={status.st_size} st_blocks={status.st_blocks}; writing 29 MiB: {outcome}")
-        return outcome != "ok"
+        assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

@@ -1,11 +1,10 @@
-"""A leader that no mount reaches keeps leading if no mount holds a lease, so none can join (R13).
-"""
+"""A leader that no mount reaches keeps leading if no mount holds a lease, so none can join."""
 
 import os
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 
@@ -23,7 +22,7 @@ def run_case():
         outcomes = [try_call(os.utime, path) for path in cluster.get_mount_paths()]
         print(f"utime after 15 s: {outcomes}; leader: {leader}, then {cluster.get_leader()}")
         proxies.set_policy(FORWARD)
-        return outcomes != ["ok", "ok"]
+        assert_correct(outcomes == ["ok", "ok"])
 
 
 if __name__ == "__main__":

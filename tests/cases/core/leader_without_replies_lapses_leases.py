@@ -1,5 +1,5 @@
 """If only the leader's replies to the mounts are lost, it hands over too late, and a call on an
-idle mount fails with EIO (R13).
+idle mount fails with EIO.
 """
 
 import os
@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import sleep_until
 from tcp_proxy import BLACK_HOLE, FORWARD, Direction
 
@@ -39,7 +39,7 @@ def run_case():
             )
         print(f"utime after {time.monotonic() - start_time:.1f} s: {outcomes}")
         proxy.set_policy(FORWARD)
-        return outcomes != ["ok"] * MOUNT_COUNT
+        assert_correct(outcomes == ["ok"] * MOUNT_COUNT)
 
 
 if __name__ == "__main__":

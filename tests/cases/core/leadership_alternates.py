@@ -1,16 +1,16 @@
 """If a block server reaches only one replica and the mounts only the others, the leadership
-alternates for ever, and the mounts are served only in part of each cycle (R13).
+alternates for ever, and the mounts are served only in part of each cycle.
 """
 
 import signal
 import time
 
 from case_calls import MutationProbe
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD, Proxy, ProxyGroup, ProxyLoop
 
 
-def run_case(duration_seconds: int = 30) -> bool:
+def run_case(duration_seconds: int = 30) -> None:
     """--control leaves the block server connected."""
     with start_cluster(mounts=2, size="1G") as cluster:
         loop = ProxyLoop()
@@ -33,7 +33,7 @@ def run_case(duration_seconds: int = 30) -> bool:
                     for name in cluster.get_names("metadata-"))
         print(f"{count} handovers in {duration_seconds} s")
         ProxyGroup([*proxies, mount_proxy]).set_policy(FORWARD)
-        return count > 2
+        assert_correct(count <= 2)
 
 
 if __name__ == "__main__":

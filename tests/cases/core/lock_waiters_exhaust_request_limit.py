@@ -8,7 +8,7 @@ import statistics
 import threading
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 WAITER_COUNT = 3500 if IS_CONTROL else 5000
@@ -49,7 +49,7 @@ def run_case():
         for thread in threads:
             thread.join(max(0, start_time + 20 - time.monotonic()))
         print(f"{sum(thread.is_alive() for thread in threads)} waiters remain")
-        return statistics.median(durations) > 0.1
+        assert_correct(statistics.median(durations) <= 0.1)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import threading
 import time
 
 from case_calls import fill_array
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 MOUNT_COUNT, SHARING_MOUNT_COUNT, SECONDS = 60, 6, 20
@@ -56,7 +56,7 @@ def run_case():
                 if event["path"] == "/log"
             ]
         )
-        return "EIO" in errors
+        assert_correct("EIO" not in errors)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """After two replicas have moved to new addresses, the first still uses the old address of the
-second. The failure of the third then stops the store, although a majority runs (O2, O9, C1).
+second. The failure of the third then stops the store, although a majority runs.
 """
 
 import os
@@ -8,7 +8,7 @@ import time
 
 from administration import choose_address, edit_config, pop_server
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def replace_replica(cluster, old_name, new_name, host_number):
@@ -44,7 +44,7 @@ def run_case():
         print(f"15 s after the loss of one replica: mkdir: {outcome}, leader={status['leader']}")
         print([(server["name"], server["state"], server["problem"])
                for server in status["metadata_servers"]])
-        return outcome != "ok"
+        assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

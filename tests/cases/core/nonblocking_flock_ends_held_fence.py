@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -49,7 +49,8 @@ os.close(descriptor)
         contents = (cluster.get_mount_path(3) / "job").read_bytes()
         print(f"holder exit_code={holder.returncode}, contents={contents}")
         print([(event["member"], event["cause"]) for event in cluster.get_events()])
-        return contents != b"accepted" or holder.returncode != 0
+        assert_correct(contents == b"accepted")
+        assert_correct(holder.returncode == 0)
 
 
 if __name__ == "__main__":

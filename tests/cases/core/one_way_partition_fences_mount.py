@@ -1,4 +1,4 @@
-"""A partition of 3.8 s that drops only a mount's packets to the store fences the mount (R1).
+"""A partition of 3.8 s that drops only a mount's packets to the store fences the mount.
 
 --control drops packets for 2.5 s.
 """
@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import read_file, try_call
 from case_faults import Proxy
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from core.short_partition_lapses_lease import DroppingProxy, insert_dropping_proxy
 from fault_cluster import sleep_until
 
@@ -46,9 +46,8 @@ def run_case():
             contents = read_file(b / f"log-{index}")
             print(f"write, fsync and close: {outcomes}; contents: {contents}; "
                   f"fences: {[fence['cause'] for fence in cluster.get_fences()]}")
-            if set(outcomes) != {"ok"} or contents != b"accepted":
-                return True
-        return False
+            assert_correct(set(outcomes) == {"ok"})
+            assert_correct(contents == b"accepted")
 
 
 if __name__ == "__main__":

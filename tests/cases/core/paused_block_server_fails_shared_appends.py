@@ -4,7 +4,7 @@ import errno
 import threading
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 MOUNT_COUNT = 60
@@ -40,7 +40,7 @@ def run_case():
         cluster.pause("block-0")
         append_on_all_mounts("block-0 paused")
         cluster.resume("block-0")
-        return bool(errors)
+        assert_correct(not errors)
 
 
 if __name__ == "__main__":

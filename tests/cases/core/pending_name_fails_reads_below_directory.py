@@ -1,14 +1,14 @@
-"""While the array's writes stall, a pending mkdir makes paths through its parent give EIO (N300).
-The control creates the name in a directory outside the path.
+"""While the array's writes stall, a pending mkdir makes paths through its parent give EIO. The
+control creates the name in a directory outside the path.
 """
 
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="256M") as cluster:
         cluster.set_timers(operation_timeout="7s")
         cluster.enable_disk_stalls("block-0", "block-1")
@@ -21,7 +21,7 @@ def run_case() -> bool:
             time.sleep(2)
             outcome = try_call((reader_mount / "shot/frame").read_bytes)
     print(f"read: {outcome}")
-    return outcome != "ok"
+    assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

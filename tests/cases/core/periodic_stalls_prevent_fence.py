@@ -7,7 +7,7 @@ import threading
 import time
 
 from case_faults import enable_log_stalls
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 STALL_SECONDS, RUNNING_SECONDS, TIMEOUT_SECONDS = 2.5, 3.5, 40
@@ -56,7 +56,7 @@ def run_case():
         os.close(waiter)
         with contextlib.suppress(OSError):
             os.close(holder)
-        return not is_locked
+        assert_correct(is_locked)
 
 
 if __name__ == "__main__":

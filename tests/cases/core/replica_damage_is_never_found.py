@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import harness
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def flip_bit(path, offset):
@@ -47,7 +47,7 @@ def run_case():
             cluster.start_process(name)
         result = cluster.run_command("wait-healthy", "--timeout", "10s", check=False)
         print(f"after a restart, wait-healthy: exit_code={result.returncode}\n{result.stderr}")
-        return result.returncode != 0 if IS_CONTROL else not is_reported
+        assert_correct(not (result.returncode != 0 if IS_CONTROL else not is_reported))
 
 
 if __name__ == "__main__":

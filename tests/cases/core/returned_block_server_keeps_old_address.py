@@ -1,5 +1,5 @@
 """After the LUNs have moved to a temporary block server and back to the old name at a new address,
-the followers still use the old address. A killed leader is then never replaced (O2, R12).
+the followers still use the old address. A killed leader is then never replaced.
 """
 
 import os
@@ -8,7 +8,7 @@ import time
 
 from administration import choose_address, edit_config
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def move_luns(cluster, new_name, host_number):
@@ -36,7 +36,7 @@ def run_case():
         print(f"15 s after the loss of the leader: mkdir: {outcome}, leader={status['leader']}")
         print([(server["name"], server["state"], server["problem"])
                for server in status["metadata_servers"]])
-        return outcome != "ok"
+        assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from case_calls import try_call
 from case_faults import insert_write_protection
 from case_replicas import copy_majority, roll_back_majority
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 
@@ -31,7 +31,7 @@ def run_case():
         time.sleep(4)
         cluster.start()
         cluster.wait_until_writable(1)
-        return not (b / "shot").exists()
+        assert_correct((b / "shot").exists())
 
 
 if __name__ == "__main__":

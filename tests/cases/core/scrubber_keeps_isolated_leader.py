@@ -5,7 +5,7 @@ import signal
 import time
 
 import tcp_proxy
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -33,7 +33,7 @@ def run_case():
         print(f"after 15 s, mkdir {outcome}; leader: {leader}, then {cluster.get_leader()}")
         print([(event["member"], event["cause"]) for event in cluster.get_events()])
         proxy.set_policy(tcp_proxy.FORWARD)
-        return outcome != "succeeded"
+        assert_correct(outcome == "succeeded")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
-"""A partition of 3.8 s drops a mount's accepted write if another mount appends to the file (R1).
-The control drops packets for 2.5 s.
+"""A partition of 3.8 s drops a mount's accepted write if another mount appends to the file. The
+control drops packets for 2.5 s.
 """
 
 import os
@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import read_file, try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from core.short_partition_lapses_lease import insert_dropping_proxy
 from fault_cluster import sleep_until
 
@@ -37,7 +37,8 @@ def run_case():
                     try_call(os.close, other_writer)]
         contents = read_file(b / "log")
         print(f"fsync, append and closes: {outcomes}; contents: {contents}")
-        return set(outcomes) != {"ok"} or contents != b"A1 A2 B1 "
+        assert_correct(set(outcomes) == {"ok"})
+        assert_correct(contents == b"A1 A2 B1 ")
 
 
 if __name__ == "__main__":

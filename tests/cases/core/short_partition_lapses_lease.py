@@ -1,5 +1,5 @@
 """Dropped packets lapse the lease of an idle mount in less than 4 s, because it must reconnect
-afterwards (R1). The control drops them for 2.5 s.
+afterwards. The control drops them for 2.5 s.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
 from case_faults import Proxy
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import sleep_until
 
 PARTITION_SECONDS = 2.5 if IS_CONTROL else 3.9
@@ -77,7 +77,7 @@ def run_case():
             proxy.set_dropping(False)
         outcomes = [call.result() for call in calls]
         print(f"utime after {time.monotonic() - start_time:.2f} s: {outcomes}")
-        return set(outcomes) != {"ok"}
+        assert_correct(set(outcomes) == {"ok"})
 
 
 if __name__ == "__main__":

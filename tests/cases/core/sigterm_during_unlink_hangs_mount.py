@@ -1,4 +1,4 @@
-"""After SIGTERM during the unlink of an open file's hard link, the daemon does not exit (E21, R20).
+"""After SIGTERM during the unlink of an open file's hard link, the daemon does not exit.
 
 --control unlinks files that have one name.
 """
@@ -10,7 +10,7 @@ import signal
 import time
 from pathlib import Path
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 EXIT_TIMEOUT_SECONDS = 65
 ATTEMPT_COUNT = 3
@@ -28,7 +28,7 @@ def publish_files(directory: Path) -> None:
                 os.unlink("temporary")
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="256M") as cluster:
         for attempt_index in range(ATTEMPT_COUNT):
             workers = []
@@ -46,11 +46,10 @@ def run_case() -> bool:
             if cluster.is_running("mount-0"):
                 print(f"attempt_index={attempt_index}: no exit in {EXIT_TIMEOUT_SECONDS} s")
                 cluster.kill("mount-0")
-                return True
+                raise BugReproduced
             for worker in workers:
                 worker.join()
             cluster.start()
-    return False
 
 
 if __name__ == "__main__":

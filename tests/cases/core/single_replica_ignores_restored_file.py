@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -25,7 +25,7 @@ def run_case():
         cluster.start_process("metadata-0")
         result = cluster.run_command("wait-healthy", "--timeout", "10s", check=False)
         print(f"wait-healthy: exit_code={result.returncode}\n{result.stderr}")
-        return result.returncode != 0
+        assert_correct(result.returncode == 0)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import tcp_proxy
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 TIMEOUT_SECONDS = 45
@@ -47,7 +47,7 @@ def run_case():
         array_links.set_policy(tcp_proxy.FORWARD)
         store_links.set_policy(tcp_proxy.FORWARD)
         time.sleep(3)
-        return exit_code != 0
+        assert_correct(exit_code == 0)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,12 @@
 """On a mount that is cut off from the array, stat of a compacted file with an uncommitted write
-waits for the array and then fails with EIO (R11).
+waits for the array and then fails with EIO.
 """
 
 import os
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 TILE = b"t" * KIB
@@ -31,7 +31,7 @@ def run_case():
         print(f"stat: {outcome} after {time.monotonic() - start_time:.1f} s")
         array.set_policy(FORWARD)
         try_call(os.close, descriptor)
-        return outcome != "ok"
+        assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

@@ -1,12 +1,12 @@
 """While the file system under one LUN is full, a truncation of uncommitted data fails every
-writable descriptor of the file with ENOSPC, although the other LUNs take writes (K9, S16).
+writable descriptor of the file with ENOSPC, although the other LUNs take writes.
 """
 
 import os
 import subprocess
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import IS_CONTROL, MIB, assert_correct, create_cluster_with_cleanups, run_and_exit
 
 
 def move_lun_to_tmpfs(cluster, cleanups, size):
@@ -38,7 +38,7 @@ def run_case():
             "new file": try_call(write_file, cluster.get_mount_path(0) / "other", bytes(100 * MIB)),
         }
         print(outcomes)
-        return set(outcomes.values()) != {"ok"}
+        assert_correct(set(outcomes.values()) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """An unlock succeeds although the write that it protects was dropped before it, without a fence.
-The next holder of the lock reads the old bytes (D4).
+The next holder of the lock reads the old bytes.
 """
 
 import fcntl
@@ -7,7 +7,7 @@ import os
 import time
 
 from case_calls import read_file, try_call, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 
@@ -32,7 +32,7 @@ def run_case():
         outcome = try_call(fcntl.lockf, descriptor, fcntl.LOCK_UN, 3, 0)
         contents = read_file(b)
         print(f"unlock: {outcome}, contents={contents}, close: {try_call(os.close, descriptor)}")
-        return outcome == "ok" and not contents.startswith(b"new")
+        assert_correct(outcome != "ok" or contents.startswith(b"new"))
 
 
 if __name__ == "__main__":

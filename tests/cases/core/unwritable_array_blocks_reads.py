@@ -1,10 +1,10 @@
-"""While no LUN accepts writes, a mkdir makes the files beside it unreadable, a deletion
-frees nothing, and `wait-healthy` passes (P1, K10, S17, O6). The control leaves the mutations out.
+"""While no LUN accepts writes, a mkdir makes the files beside it unreadable, a deletion frees
+nothing, and `wait-healthy` passes (P1). The control leaves the mutations out.
 """
 
 from case_calls import get_read_outcome, try_call, write_file
 from case_faults import insert_write_protection
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 DATA = b"pixels" * 1000
@@ -19,7 +19,8 @@ def run_case():
         with insert_write_protection(cluster) as is_protected:
             is_protected.set()
             if IS_CONTROL:
-                return get_read_outcome(b / "frame", DATA) != "ok"
+                assert_correct(get_read_outcome(b / "frame", DATA) == "ok")
+                return
             inode_count = cluster.get_status()["inode_count"]
             mutations = [try_call((a / "shot").mkdir), try_call((b / "scratch").unlink)]
             reads = [get_read_outcome(mount / "frame", DATA) for mount in (a, b)]
@@ -27,14 +28,14 @@ def run_case():
                        "a background raise failed")
             health = cluster.run_command("wait-healthy", "--timeout", "1s", check=False)
             print(f"mutations: {mutations}; reads: {reads}; wait-healthy: {health.stderr}")
-            if set(mutations + reads) != {"ok"} or "watermark" not in health.stderr:
-                return True
+            assert_correct(set(mutations + reads) == {"ok"})
+            assert_correct("watermark" in health.stderr)
             wait_until(lambda: cluster.get_status()["inode_count"] == inode_count,
                        "the deleted file was reclaimed")
             is_protected.clear()
             cluster.run_command("wait-healthy")
             write_file(a / "later", DATA)
-            return get_read_outcome(b / "later", DATA) != "ok"
+            assert_correct(get_read_outcome(b / "later", DATA) == "ok")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """While every replica's disk stalls, the close of a file with a record lock waits for twice
-operation_timeout (R14, R20).
+operation_timeout.
 """
 
 import fcntl
@@ -7,7 +7,7 @@ import os
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 TIMEOUT_SECONDS = 7
 
@@ -28,7 +28,7 @@ def run_case():
             outcome = try_call(os.close, descriptor)
             seconds = time.monotonic() - start_time
         print(f"close: {outcome} after {seconds:.1f} s")
-        return seconds > TIMEOUT_SECONDS + 2
+        assert_correct(seconds <= TIMEOUT_SECONDS + 2)
 
 
 if __name__ == "__main__":

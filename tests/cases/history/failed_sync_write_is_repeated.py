@@ -7,7 +7,7 @@ import signal
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def signal_replicas(directory, signal_number):
@@ -41,7 +41,7 @@ def run_case():
     print(
         f"write: {first_result}; retry: {retry_result}; close: {close_result}; B reads {contents}"
     )
-    return int(first_result != "ok" and "ok" in (retry_result, close_result))
+    assert_correct(first_result == "ok" or "ok" not in (retry_result, close_result))
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from case_calls import try_call
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def run_case():
@@ -35,7 +35,7 @@ def run_case():
             f"mtime={status.st_mtime:.0f} writer={os.getxattr(b + '/frame', 'user.writer')}"
         )
     # A failed close shows that the descriptor belongs to the fenced generation.
-    return int(close_result != "ok" and "ok" in results.values())
+    assert_correct(close_result == "ok" or "ok" not in results.values())
 
 
 if __name__ == "__main__":

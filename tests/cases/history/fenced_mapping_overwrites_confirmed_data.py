@@ -9,13 +9,8 @@ import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
-
-
-LIBC = ctypes.CDLL(None, use_errno=True)
-LIBC.mmap.restype = ctypes.c_void_p
-LIBC.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
-LIBC.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
+from c_library import LIBC
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def map_file(path):
@@ -78,7 +73,7 @@ def run_case():
         f"{old_result} to the fenced job and {new_result} to the new one"
     )
     print(f"B reads {prefix}, expected b'owner-B'")
-    return int(prefix != b"owner-B")
+    assert_correct(prefix == b"owner-B")
 
 
 if __name__ == "__main__":

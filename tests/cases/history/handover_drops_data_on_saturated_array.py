@@ -1,5 +1,5 @@
 """On a saturated array, A's commit waits for the watermark for over 6 s. B's append then revokes
-A's write lease, and A drops accepted records whose uploads have completed (R17).
+A's write lease, and A drops accepted records whose uploads have completed.
 """
 
 import os
@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 DISK_BYTES_PER_SECOND = MIB
 RECORD_COUNT = 3
@@ -43,7 +43,8 @@ def run_case():
             append_record(b / "log")
         contents = (b / "log").read_bytes()
         print(f"close: {outcome} after {seconds:.1f} s; contents={contents}")
-        return outcome != "ok" or contents != b"A" * RECORD_COUNT + b"B"
+        assert_correct(outcome == "ok")
+        assert_correct(contents == b"A" * RECORD_COUNT + b"B")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """While one of two block servers is paused for 12 s, B's write revokes A's write lease, because A's
-page writeback waits for a read. A loses its mapped store, and fsync gives EIO (R16).
+page writeback waits for a read. A loses its mapped store, and fsync gives EIO.
 """
 
 import mmap
@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 FILE_SIZE = 16 * MIB
 STORE_OFFSET = 6 * MIB
@@ -51,7 +51,8 @@ def run_case():
         try_call(os.close, descriptor)
         value = chr(b.read_bytes()[STORE_OFFSET])
         print(f"fsync: {sync.result()}; stored byte={value!r}; fences={cluster.get_fences()}")
-        return sync.result() != "ok" or value != "A"
+        assert_correct(sync.result() == "ok")
+        assert_correct(value == "A")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ EIO, although its data fits.
 import os
 import time
 
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
 def write_file(path, size):
@@ -44,7 +44,7 @@ def run_case():
             f"writing {size // MIB} MiB with {free_size // MIB} MiB free: {result} after "
             f"{time.monotonic() - start_time:.1f} s"
         )
-    return int(result != "ok")
+    assert_correct(result == "ok")
 
 
 if __name__ == "__main__":

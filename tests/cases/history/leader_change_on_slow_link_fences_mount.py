@@ -1,15 +1,15 @@
-"""A crash of the leader fences a live mount whose lossless link has a round trip of 2.2 s (R10).
+"""A crash of the leader fences a live mount whose lossless link has a round trip of 2.2 s.
 
 The control leaves out the crash.
 """
 
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, Policy
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="256M") as cluster:
         network = cluster.insert_proxies([0])
         network.store.set_policy(Policy(delay_seconds=1.1))
@@ -27,7 +27,7 @@ def run_case() -> bool:
         fences = [(event["member"], event["cause"]) for event in cluster.get_fences()]
         network.store.set_policy(FORWARD)
         print(f"fences: {fences} after {index + 1} rounds")
-        return bool(fences)
+        assert_correct(not fences)
 
 
 if __name__ == "__main__":

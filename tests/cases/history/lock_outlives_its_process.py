@@ -12,7 +12,7 @@ import time
 import tomllib
 
 import tcp_proxy
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 OPERATION_TIMEOUT_SECONDS = 10
@@ -112,7 +112,8 @@ def run_case():
         if lock_seconds is not None
         else f"the lock is still held {WAIT_SECONDS} s after the job's exit"
     )
-    return int(close_seconds > 1.5 * OPERATION_TIMEOUT_SECONDS or lock_seconds is None)
+    assert_correct(close_seconds <= 1.5 * OPERATION_TIMEOUT_SECONDS)
+    assert_correct(lock_seconds is not None)
 
 
 if __name__ == "__main__":

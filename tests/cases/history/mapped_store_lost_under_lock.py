@@ -6,16 +6,12 @@ import mmap
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 MS_SYNC = 4
 # Python's mmap module calls fstat, which refreshes the kernel's size.
-LIBC = ctypes.CDLL(None, use_errno=True)
-LIBC.mmap.restype = ctypes.c_void_p
-LIBC.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
-LIBC.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
-LIBC.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 
 
 def append_record(path):
@@ -43,7 +39,7 @@ def run_case():
         ctypes.memmove(address + 100, b"new", 3)
         if LIBC.msync(address, 200, MS_SYNC) != 0:
             print(f"msync reported errno={ctypes.get_errno()}")
-            return 0
+            return
         os.fsync(descriptor)
         fcntl.lockf(descriptor, fcntl.LOCK_UN)
         LIBC.munmap(address, 200)
@@ -55,7 +51,7 @@ def run_case():
             with open(root + "/table", "rb") as file:
                 values.append(file.read()[100:103])
     print(f"msync, fsync and close succeeded; A and B read {values}, expected b'new'")
-    return int(values != [b"new", b"new"])
+    assert_correct(values == [b"new", b"new"])
 
 
 if __name__ == "__main__":

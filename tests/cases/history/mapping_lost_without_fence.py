@@ -9,14 +9,11 @@ import signal
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 FILE_SIZE = 2 * mmap.PAGESIZE
-LIBC = ctypes.CDLL(None, use_errno=True)
-LIBC.mmap.restype = ctypes.c_void_p
-LIBC.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
-LIBC.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 
 
 def signal_replicas(directory, signal_number):
@@ -76,7 +73,7 @@ def run_case():
         f"{[event['kind'] for event in events]}"
     )
     print(f"munmap and close of the first job returned {results}; B reads {prefix}")
-    return int(results == [0, 0] and prefix != b"new")
+    assert_correct(results != [0, 0] or prefix == b"new")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """A write that waits for a deleted file's quota does not hand over its write lease. While three
-other mounts are paused, the lease is revoked, and the healthy mount drops the write (R9, R17).
+other mounts are paused, the lease is revoked, and the healthy mount drops the write.
 """
 
 import os
@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 RECORD = b"A" * (64 * KIB)
 
@@ -39,7 +39,8 @@ def run_case():
             append_record(b / "log", b"B")
         size = (b / "log").stat().st_size
         print(f"append on A: {append.result()}; size={size}; fences={cluster.get_fences()}")
-        return append.result() != "ok" or size != len(RECORD) + 1
+        assert_correct(append.result() == "ok")
+        assert_correct(size == len(RECORD) + 1)
 
 
 if __name__ == "__main__":

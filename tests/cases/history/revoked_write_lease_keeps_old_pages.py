@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, run_json_command, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_json_command, start_mounts
 
 
 PAUSED_MOUNT_NAMES = ["mount-0", "mount-2", "mount-3"]
@@ -77,7 +77,7 @@ def run_case():
         events = run_json_command(directory, "events")
     print("events:", [(event["kind"], event["member"], event["cause"]) for event in events])
     print(f"10 s after the resume, under a lock, A reads {results}; expected b'end'")
-    return int(any(value != b"end" for value in results.values()))
+    assert_correct(not any(value != b"end" for value in results.values()))
 
 
 if __name__ == "__main__":

@@ -10,7 +10,8 @@ import time
 import tomllib
 
 import tcp_proxy
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, run_json_command, start_mounts
+from case_setup import (ARENAFS, IS_CONTROL, assert_correct, run_and_exit, run_json_command,
+                        start_mounts)
 
 
 FAULT_SECONDS = 20
@@ -93,7 +94,7 @@ def count_fences(reply_delay_seconds, kills_leader):
 
 def run_case():
     variants = [(1.2, False), (0.3, True)] if IS_CONTROL else [(2.2, False), (1.2, True)]
-    return int(sum(count_fences(*variant) for variant in variants) > 0)
+    assert_correct(sum(count_fences(*variant) for variant in variants) == 0)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, BugReproduced, run_and_exit, start_mounts
 
 
 # The retry record of the rename takes 6 bytes per ancestor, and a snapshot chunk may have 4 MiB.
@@ -151,16 +151,16 @@ def run_scenario(directory):
     for name in dead_replicas:
         print(name, *read_log_lines(directory, name, "CHECK("))
     if not dead_replicas:
-        return 0
+        return
     subprocess.run([ARENAFS, "cluster", "up", directory], capture_output=True, timeout=90)
     time.sleep(8)
     print(f"dead replicas 8 s after a restart: {list_dead_replicas(directory)}")
-    return 1
+    raise BugReproduced
 
 
 def run_case():
     with start_mounts("--size", "256M", mount_count=BUILD_MOUNT_COUNT + 1) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,8 @@ import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import (ARENAFS, IS_CONTROL, BugReproduced, assert_correct, run_and_exit,
+                        start_mounts)
 
 
 # --control uses a path of half the length.
@@ -40,15 +41,15 @@ def run_scenario(directory):
     result = subprocess.run([ARENAFS, "events", "--json", *config], capture_output=True, text=True)
     if result.returncode != 0:
         print(f"events exited with {result.returncode}: {result.stderr.strip()}")
-        return 1
+        raise BugReproduced
     events = json.loads(result.stdout)
     print(f"events listed {len(events)} events; the last has kind={events[-1]['kind']}")
-    return int(events[-1]["kind"] != "fence")
+    assert_correct(events[-1]["kind"] == "fence")
 
 
 def run_case():
     with start_mounts("--size", "256M", mount_count=2) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

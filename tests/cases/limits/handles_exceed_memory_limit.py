@@ -6,7 +6,7 @@ import contextlib
 import os
 import resource
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 STREAM_COUNT = 4000
@@ -36,7 +36,7 @@ def run_scenario(directory):
                 next(stream)
         growth_mib = get_resident_mib(directory) - initial_mib
     print(f"the mount grew by {growth_mib} MiB with memory_limit={MEMORY_LIMIT_MIB} MiB")
-    return int(growth_mib > 2 * MEMORY_LIMIT_MIB)
+    assert_correct(growth_mib <= 2 * MEMORY_LIMIT_MIB)
 
 
 def run_case():
@@ -44,7 +44,7 @@ def run_case():
         directory,
         *_,
     ):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

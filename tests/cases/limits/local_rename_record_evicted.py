@@ -8,7 +8,7 @@ import fcntl
 import os
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 # --control renames 5,000 directories, whose records all fit in NodeTable::moves_.
@@ -69,13 +69,13 @@ def run_scenario(directory):
     actual = observe_project(project)
     os.close(holder)
     print("after: ", actual)
-    return int(actual != expected)
+    assert_correct(actual == expected)
 
 
 def run_case():
     with start_mounts("--size", "256M", mount_count=1) as (directory, *_):
         try:
-            return run_scenario(directory)
+            run_scenario(directory)
         finally:
             os.chdir("/")
             subprocess.run(["umount", directory + "/mnt/0/project/scratch"], capture_output=True)

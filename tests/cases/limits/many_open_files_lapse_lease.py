@@ -8,7 +8,7 @@ import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 WORKER_COUNT = 400
@@ -87,14 +87,15 @@ def run_scenario(directory):
         f"failed calls: {sum(error_counts)}; fences: {fence_count}; "
         f"accepted bytes: {sum(accepted_sizes)}; stored bytes: {stored_bytes}"
     )
-    return int(sum(error_counts) > 0 or fence_count > 0)
+    assert_correct(sum(error_counts) == 0)
+    assert_correct(fence_count == 0)
 
 
 def run_case():
     with start_mounts(
         "--size", "2G", mount_count=2, memory_limit="8GiB" if IS_CONTROL else None
     ) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

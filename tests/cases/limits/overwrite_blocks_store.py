@@ -7,7 +7,7 @@ import multiprocessing
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 # Each slice has one byte. Each replica needs about 1.4 GiB of memory.
@@ -64,7 +64,7 @@ def run_scenario(directory):
     builder.start()
     builder.join()
     if builder.exitcode != 0:
-        return 2
+        raise RuntimeError("a child process of the set-up failed")
     time.sleep(2)
     initial_term_count = count_terms(directory)
     writer = multiprocessing.Process(target=overwrite_file, args=(a + "/file",))
@@ -87,12 +87,13 @@ def run_scenario(directory):
         f"mkdir on B: {error_count} of {call_count} calls failed, the longest took"
         f" {max_duration:.1f} s; elections: {election_count}"
     )
-    return int(error_count > 0 or max_duration > MAX_STALL_SECONDS)
+    assert_correct(error_count == 0)
+    assert_correct(max_duration <= MAX_STALL_SECONDS)
 
 
 def run_case():
     with start_mounts("--size", "1G", mount_count=2) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 import os
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 MAX_ERASED_SLICE_COUNT = 32768
 SLICE_COUNT = 1000 if IS_CONTROL else 2 * MAX_ERASED_SLICE_COUNT + 1000
@@ -23,7 +23,7 @@ def run_case():
         counters = cluster.get_server(cluster.get_leader())["counters"]
         command_count = counters.get("metadata.commit_step_applied", 1)
     print(f"{command_count} commands erased {SLICE_COUNT} slices")
-    return SLICE_COUNT > command_count * MAX_ERASED_SLICE_COUNT
+    assert_correct(SLICE_COUNT <= command_count * MAX_ERASED_SLICE_COUNT)
 
 
 if __name__ == "__main__":

@@ -6,14 +6,14 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 
 DIRECTORY_COUNT = 32
 FILE_COUNT = 600
 QUOTA_COUNT = 100
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         def create_links(directory_index: int) -> None:
             directory = source / str(directory_index)
@@ -31,7 +31,7 @@ def run_case() -> bool:
             list(executor.map(create_links, range(DIRECTORY_COUNT)))
         initial_count = cluster.get_counter("metadata_server.term_started")
         print("rename:", try_call(source.rename, target / "moved"))
-        return cluster.get_counter("metadata_server.term_started") != initial_count
+        assert_correct(cluster.get_counter("metadata_server.term_started") == initial_count)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import json
 import os
 import subprocess
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, BugReproduced, run_and_exit, start_mounts
 
 
 def write_file(path, size):
@@ -47,14 +47,13 @@ def run_scenario(directory):
         if error.errno != errno.EDQUOT:
             raise
         print("replacing 1000 bytes with 500 bytes gave EDQUOT")
-        return 1
+        raise BugReproduced
     print(f"the rename succeeded: used_bytes={get_used_bytes(mount + '/show')}")
-    return 0
 
 
 def run_case():
     with start_mounts("--size", "256M", mount_count=1) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import signal
 import threading
 import time
 
-from case_setup import TRIGGER_NOT_REACHED, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, assert_correct, run_and_exit, start_mounts
 
 
 WORKER_COUNT = 48
@@ -97,19 +97,18 @@ def run_scenario(directory):
         f"failed workers: {failure_count} of {WORKER_COUNT}; errno:"
         f" {sorted({number for _, number in outcomes})}; longest futimens: {max_duration:.1f} s"
     )
-    if failure_count > 0 or max_duration > 10:
-        return 1
+    assert_correct(failure_count == 0)
+    assert_correct(max_duration <= 10)
     if not reached_limit and not IS_CONTROL:
         # No failure, because it depends on the machine's speed. sigterm_with_many_open_files
         # reaches the limit at any speed.
         print(f"mount A never completed {RETRY_RECORD_LIMIT} calls in {PAUSE_SECONDS} s")
-        return TRIGGER_NOT_REACHED
-    return 0
+        raise SystemExit(TRIGGER_NOT_REACHED)
 
 
 def run_case():
     with start_mounts("--size", "256M", mount_count=2) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import multiprocessing
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 # Compaction leaves slices of this length alone.
@@ -62,13 +62,14 @@ def run_scenario(directory):
     os.close(descriptor)
     print(f"with a writer: {outcome} after {duration:.2f} s")
     if writer.exitcode != 0:
-        return 2
-    return int(isinstance(outcome, OSError) or duration > 5)
+        raise RuntimeError("a child process of the set-up failed")
+    assert_correct(not isinstance(outcome, OSError))
+    assert_correct(duration <= 5)
 
 
 def run_case():
     with start_mounts("--size", "1G", mount_count=2) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

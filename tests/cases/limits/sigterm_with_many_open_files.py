@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 # --control stays below kMaxRetryRecordsPerMember, which is 16,384.
@@ -70,12 +70,13 @@ def run_scenario(directory):
     )
     print(f"mount A exited after {duration:.1f} s, with the log line: {last_line}")
     print(f"files without their data on B: {empty_count} of {FILE_COUNT}")
-    return int(empty_count > 0 or duration > 50)
+    assert_correct(empty_count == 0)
+    assert_correct(duration <= 50)
 
 
 def run_case():
     with start_mounts("--size", "1G", mount_count=2) as (directory, *_):
-        return run_scenario(directory)
+        run_scenario(directory)
 
 
 if __name__ == "__main__":

@@ -9,8 +9,9 @@ import os
 from collections.abc import Callable
 from multiprocessing.synchronize import Event
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER_SIZE = 8
 RECORD = b"r" * 200
@@ -41,7 +42,7 @@ def poll_file(path: str, stop_requested: Event, make_call: Callable[[int], objec
 
 
 def start_writeback(descriptor):
-    libc.sync_file_range(descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE)
+    LIBC.sync_file_range(descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE)
 
 
 def count_lost_records(path_a: str, path_b: str, make_call: Callable[[int], object]) -> int:
@@ -71,12 +72,12 @@ def count_lost_records(path_a: str, path_b: str, make_call: Callable[[int], obje
     return lost_count
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         lost_counts = {name: count_lost_records(f"{mount_a}/{name}", f"{mount_b}/{name}", call)
                        for name, call in CALLS.items()}
     print(f"lost_counts={lost_counts}")
-    return any(lost_counts.values())
+    assert_correct(not any(lost_counts.values()))
 
 
 if __name__ == "__main__":

@@ -5,8 +5,9 @@ import fcntl
 import os
 from collections.abc import Callable
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER_SIZE = 100
 RECORD = b"b" * 1000
@@ -30,18 +31,18 @@ def count_zeroed_bytes(path_a: str, path_b: str, make_call: Callable[[int], None
         os.fstat(descriptor)
     ctypes.memmove(address, b"done", 4)
     make_call(descriptor)
-    libc.munmap(address, HEADER_SIZE)
+    LIBC.munmap(address, HEADER_SIZE)
     os.close(descriptor)
     return read_file(path_b)[HEADER_SIZE:HEADER_SIZE + len(RECORD)].count(0)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         zero_counts = {
             name: [count_zeroed_bytes(f"{mount_a}/{name}{index}", f"{mount_b}/{name}{index}", call)
                    for index in range(5)] for name, call in CALLS.items()}
     print(f"zero_counts={zero_counts}")
-    return any(map(any, zero_counts.values()))
+    assert_correct(not any(map(any, zero_counts.values())))
 
 
 if __name__ == "__main__":

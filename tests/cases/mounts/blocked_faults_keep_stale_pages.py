@@ -10,8 +10,9 @@ import os
 import threading
 import time
 
-from case_calls import libc, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, HOLD
 
 TEXTURE_COUNT = 8 if IS_CONTROL else 96
@@ -58,7 +59,7 @@ def run_case():
             os.truncate(path, TEXTURE_SIZE)
             descriptor = os.open(path, os.O_RDONLY)
             addresses.append(
-                libc.mmap(None, TEXTURE_SIZE, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, 0))
+                LIBC.mmap(None, TEXTURE_SIZE, mmap.PROT_READ, mmap.MAP_PRIVATE, descriptor, 0))
             os.close(descriptor)
             load_byte(addresses[-1])
         write_file(b / "status", b"old".ljust(STATUS_SIZE))
@@ -77,9 +78,9 @@ def run_case():
         network.store.set_policy(FORWARD)
         loader.join()
         for address in addresses:
-            libc.munmap(address, TEXTURE_SIZE)
-        libc.close(status)
-    return outcome == b"old"
+            LIBC.munmap(address, TEXTURE_SIZE)
+        LIBC.close(status)
+    assert_correct(outcome != b"old")
 
 
 if __name__ == "__main__":

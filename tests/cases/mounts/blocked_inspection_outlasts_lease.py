@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from case_calls import try_call, write_file
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from fault_cluster import MEMBERSHIP_LEASE_SECONDS, FaultCluster
 from harness import wait_until
 
@@ -32,7 +32,7 @@ def get_sendfile_outcome(cluster: FaultCluster, source: int, begin_trigger: Call
     return outcome
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         stall_path = cluster.directory / "stall"
         cluster.preload_library("libinspection_stall.so", ["mount-0"],
@@ -40,7 +40,7 @@ def run_case() -> bool:
         source = open_clip(cluster)
         outcome = get_sendfile_outcome(cluster, source, stall_path.touch, stall_path.unlink)
         os.close(source)
-    return outcome in ("blocked", "ok")
+    assert_correct(outcome not in ("blocked", "ok"))
 
 
 if __name__ == "__main__":

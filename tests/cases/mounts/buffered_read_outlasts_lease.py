@@ -1,5 +1,5 @@
 """Before Linux 6.6, a read that is waiting when the lease lapses waits for up to 60 s more, instead
-of failing within one lease period (P3, R2).
+of failing within one lease period (P3).
 """
 
 import os
@@ -7,7 +7,7 @@ import threading
 import time
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 from fault_cluster import MEMBERSHIP_LEASE_SECONDS
 from tcp_proxy import BLACK_HOLE, FORWARD
 
@@ -36,7 +36,7 @@ def run_case():
         paths.array.set_policy(FORWARD)
         thread.join()
         try_call(os.close, descriptor)
-        return is_waiting
+        assert_correct(not is_waiting)
 
 
 if __name__ == "__main__":

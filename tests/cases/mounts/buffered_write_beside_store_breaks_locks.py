@@ -1,4 +1,4 @@
-"""Before Linux 6.6, a record under its byte-range lock has an old value (P1, D6, D10).
+"""Before Linux 6.6, a record under its byte-range lock has an old value (P1).
 
 Processes on two mounts update records of one page, some with pwrite and some through a mapping.
 The control uses only the mapping.
@@ -13,7 +13,7 @@ import time
 import traceback
 
 from case_calls import map_shared, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 FILE_COUNT, PROCESS_COUNT, RECORD_COUNT, PAGE_SIZE = 6, 4, 6, 4096
 DURATION_SECONDS = 10
@@ -63,7 +63,7 @@ def run_case():
                             for index in range(PROCESS_COUNT)]
         statuses = [os.waitpid(process_id, 0)[1] for process_id in process_ids]
     assert not any(statuses), f"a process has failed: statuses={statuses}"
-    return stop_flag[0]
+    assert_correct(not stop_flag[0])
 
 
 if __name__ == "__main__":

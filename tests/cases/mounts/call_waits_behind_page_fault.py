@@ -10,14 +10,14 @@ import os
 import time
 
 from blocked_inspection_outlasts_lease import get_sendfile_outcome, open_clip
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         source = open_clip(cluster)
-        address = libc.mmap(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, source, 0)
+        address = LIBC.mmap(None, 1, mmap.PROT_READ, mmap.MAP_PRIVATE, source, 0)
         reader = multiprocessing.Process(target=ctypes.string_at,
                                          args=(address, 0 if IS_CONTROL else 1))
 
@@ -27,10 +27,11 @@ def run_case() -> bool:
 
         outcome = get_sendfile_outcome(cluster, source, start_reader, lambda: None)
         reader.join()
-        libc.munmap(address, 1)
+        LIBC.munmap(address, 1)
         os.close(source)
     print(f"exit code of the faulting process: {reader.exitcode}")
-    return outcome in ("blocked", "ok") or reader.exitcode != 0
+    assert_correct(outcome not in ("blocked", "ok"))
+    assert_correct(reader.exitcode == 0)
 
 
 if __name__ == "__main__":

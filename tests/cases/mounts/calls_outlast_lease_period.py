@@ -6,8 +6,9 @@ import ctypes
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_setup import MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
+from case_setup import MIB, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 # Above 3/16 of memory_limit.
@@ -16,7 +17,7 @@ MAPPING_SIZE = 16 * MIB
 TIMEOUT_SECONDS = 25
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="256M") as cluster:
         cluster.add_config_table("mount", memory_limit="64M")
         a, b = cluster.get_mount_paths()
@@ -34,12 +35,14 @@ def run_case() -> bool:
             outcomes = [call.result() if call.done() else "blocked" for call in calls]
         for index in (0, 1):
             cluster.wait_until_writable(index)
-        libc.munmap(address, MAPPING_SIZE)
+        LIBC.munmap(address, MAPPING_SIZE)
         close_outcome = try_call(os.close, target)
         os.close(source)
         lost_count = MAPPING_SIZE - read_file(b / "image").count(7)
     print(f"sendfile and fsync: {outcomes}; close: {close_outcome}; lost bytes: {lost_count}")
-    return "blocked" in outcomes or "ok" in outcomes or lost_count > 0
+    assert_correct("blocked" not in outcomes)
+    assert_correct("ok" not in outcomes)
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

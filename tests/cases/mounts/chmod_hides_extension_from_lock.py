@@ -1,4 +1,4 @@
-"""A mapped read under a lock gets SIGBUS below the size that another mount has set (D6).
+"""A mapped read under a lock gets SIGBUS below the size that another mount has set.
 
 A process of low priority repeats fchmod, so its reply is the first to carry the new size, and
 the kernel applies that late. The control runs no fchmod.
@@ -13,7 +13,7 @@ import signal
 import time
 
 from case_calls import map_shared, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 MAPPING_SIZE = 1 << 28
@@ -73,7 +73,7 @@ def run_case():
                 process.join()
     print(f"exit code of the reader: {reader.exitcode}")
     assert reader.exitcode in (0, -signal.SIGBUS)
-    return reader.exitcode != 0
+    assert_correct(reader.exitcode == 0)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """A container's RWF_APPEND write gives EINTR many times in a row while B appends, if another thread
-on its mount closes a duplicate of the descriptor (D1). The control closes nothing.
+on its mount closes a duplicate of the descriptor. The control closes nothing.
 """
 
 import ctypes
@@ -8,15 +8,15 @@ import os
 import threading
 import time
 
+from c_library import LIBC
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 
 # The time for which the write lease waits for the retry after a close.
 RETRY_TIMEOUT_SECONDS = 0.1
 
 
-def run_case() -> bool:
-    libc = ctypes.CDLL(None, use_errno=True)
+def run_case() -> None:
     with start_cluster_for_container(mounts=2, size="256M") as cluster:
         path_a, path_b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(path_a, os.O_WRONLY | os.O_CREAT)
@@ -42,7 +42,7 @@ def run_case() -> bool:
         start_time = time.monotonic()
         while time.monotonic() < end_time:
             previous_start_time, start_time = start_time, time.monotonic()
-            if libc.pwritev2(descriptor, vector, 1, ctypes.c_long(0), os.RWF_APPEND) == 1:
+            if LIBC.pwritev2(descriptor, vector, 1, ctypes.c_long(0), os.RWF_APPEND) == 1:
                 retry_counts.append(0)
                 time.sleep(0.05)
             else:
@@ -56,7 +56,8 @@ def run_case() -> bool:
         os.close(descriptor)
     print(f"{len(retry_counts)=} {max(retry_counts)=} {early_failure_count=}")
     # Only a retry that is delayed beyond RETRY_TIMEOUT_SECONDS may fail again.
-    return early_failure_count > 0 or max(retry_counts) > 4
+    assert_correct(early_failure_count == 0)
+    assert_correct(max(retry_counts) <= 4)
 
 
 if __name__ == "__main__":

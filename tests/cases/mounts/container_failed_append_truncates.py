@@ -1,7 +1,12 @@
 """As failed_io_uring_append_truncates, after a getxattr of security.capability (P1)."""
 
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 from failed_io_uring_append_truncates import is_data_lost
 
+
+def run_case():
+    assert_correct(not is_data_lost(reads_capability=True))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(reads_capability=True))
+    run_and_exit(run_case)

@@ -10,7 +10,7 @@ import struct
 
 from case_calls import read_file, try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 
@@ -41,5 +41,9 @@ def is_data_lost(has_intermediate_size: bool, is_renamed: bool = False,
     return bool(content != b"record of B")
 
 
+def run_case():
+    assert_correct(not is_data_lost(has_intermediate_size=False))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(has_intermediate_size=False))
+    run_and_exit(run_case)

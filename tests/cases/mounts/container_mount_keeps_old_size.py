@@ -1,13 +1,14 @@
-"""After B's append, a container's mapped store under a lock is lost (P1, D6)."""
+"""After B's append, a container's mapped store under a lock is lost (P1)."""
 
 import ctypes
 import fcntl
 import os
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 OLD_RECORD, NEW_RECORD, UPDATE = b"1" * 100, b"2" * 100, b"3" * 100
 MAPPING_SIZE = 4096
@@ -29,7 +30,7 @@ def is_store_kept(a, b):
     fcntl.lockf(descriptor, fcntl.LOCK_EX)
     ctypes.memmove(address + len(OLD_RECORD), UPDATE, len(UPDATE))
     os.fsync(descriptor)
-    libc.munmap(address, MAPPING_SIZE)
+    LIBC.munmap(address, MAPPING_SIZE)
     os.close(descriptor)
     return read_file(b) == OLD_RECORD + UPDATE
 
@@ -38,7 +39,7 @@ def run_case():
     with start_cluster_for_container(mounts=2) as cluster:
         is_kept = is_store_kept(*(path / "table" for path in cluster.get_mount_paths()))
     print(f"B reads the synced store: {is_kept}")
-    return not is_kept
+    assert_correct(is_kept)
 
 
 if __name__ == "__main__":

@@ -1,11 +1,11 @@
-"""A container's overwrites of a file that another mount has extended give ESTALE (D1)."""
+"""A container's overwrites of a file that another mount has extended give ESTALE."""
 
 import os
 import subprocess
 
 from case_calls import try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 
 def run_sql(mount, statement):
@@ -33,7 +33,8 @@ def run_case():
         assert not run_sql(mount_b, "insert into shots values (randomblob(9000))")
         errors = [run_sql(mount_a, "update shots set data = randomblob(9000)") for _ in range(3)]
         print(f"three SQLite updates: {errors}")
-    return any(errors) or "Stale file handle" in results
+    assert_correct(not any(errors))
+    assert_correct("Stale file handle" not in results)
 
 
 if __name__ == "__main__":

@@ -8,9 +8,10 @@ import os
 import subprocess
 import sys
 
-from case_calls import libc, write_file
+from c_library import LIBC
+from case_calls import write_file
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, KIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit
 from failed_io_uring_append_truncates import write_with_io_uring
 
 PROGRAM = """
@@ -24,7 +25,7 @@ while not select.select([0], [], [], 0)[0]:
 ROUND_COUNT = 40
 
 
-def run_case() -> bool:
+def run_case() -> None:
     loss_count = 0
     with start_cluster_for_container(mounts=2, size="256M") as cluster:
         a, b = (mount / "logs/render.log" for mount in cluster.get_mount_paths())
@@ -39,13 +40,13 @@ def run_case() -> bool:
             descriptor = os.open(a, os.O_WRONLY | os.O_APPEND)
             write_file(b, b"b" * size)
             result = write_with_io_uring(descriptor, bytes(64 * KIB))
-            libc.close(descriptor)
+            LIBC.close(descriptor)
             assert result == -errno.EDQUOT, f"the append returned result={result}"
             loss_count += b.stat().st_size != size
         for reader in readers:
             reader.communicate()
     print(f"{loss_count} of {ROUND_COUNT} failed appends erased bytes that B had closed")
-    return loss_count > 0
+    assert_correct(loss_count == 0)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""The daemon's own open breaks a program's write lease, which sends it SIGIO (D1).
+"""The daemon's own open breaks a program's write lease, which sends it SIGIO.
 
 No other process opens the file. The control loads no page, so the daemon needs no writeback.
 """
@@ -8,8 +8,9 @@ import fcntl
 import os
 import signal
 
-from case_calls import libc, map_shared
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 FILE_SIZE = 4096
 
@@ -25,7 +26,7 @@ def is_lease_broken(mount):
         ctypes.string_at(address, 1)
     fcntl.lockf(descriptor, fcntl.LOCK_EX)
     fcntl.lockf(descriptor, fcntl.LOCK_UN)
-    libc.munmap(address, FILE_SIZE)
+    LIBC.munmap(address, FILE_SIZE)
     os.close(descriptor)
     has_signal = bool(received_signals)
     print(f"SIGIO after the holder's own unlock: {has_signal}")
@@ -34,7 +35,7 @@ def is_lease_broken(mount):
 
 def run_case():
     with start_mounts("--size", "256M", mount_count=1) as (_, mount):
-        return is_lease_broken(mount)
+        assert_correct(not is_lease_broken(mount))
 
 
 if __name__ == "__main__":

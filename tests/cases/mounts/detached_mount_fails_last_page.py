@@ -4,13 +4,14 @@ import ctypes
 import os
 import subprocess
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_mounts
 
 FILE_SIZE = 64 * KIB
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M") as (_, a, b):
         write_file(a + "/table", b"x" * FILE_SIZE)
         descriptor = os.open(a + "/table", os.O_RDWR)
@@ -23,9 +24,9 @@ def run_case() -> bool:
         if reader_pid == 0:
             os._exit(ctypes.string_at(address, 100) != b"x" * 100)
         exit_code = os.waitstatus_to_exitcode(os.waitpid(reader_pid, 0)[1])
-        libc.munmap(address, FILE_SIZE)
+        LIBC.munmap(address, FILE_SIZE)
     print(f"exit code of the reader (-7 for SIGBUS): {exit_code}")
-    return exit_code != 0
+    assert_correct(exit_code == 0)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Before Linux 6.6, an AIO read into a mapping of the same file succeeds and is lost (P1, D15).
+"""Before Linux 6.6, an AIO read into a mapping of the same file succeeds and is lost (P1).
 
 The caller holds a write lease, or with --lazy the mount is lazily unmounted.
 The control has neither.
@@ -11,15 +11,16 @@ import subprocess
 import sys
 import time
 
-from case_calls import libc, map_shared, read_file, run_aio_request, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, run_aio_request, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 IOCB_CMD_PREAD = 0
 LENGTH = 8192
 MS_SYNC = 4
 
 
-def run_case() -> bool:
+def run_case() -> None:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         write_file(mount_b + "/table", b"." * LENGTH + b"S" * LENGTH)
@@ -37,13 +38,13 @@ def run_case() -> bool:
                 fcntl.fcntl(source, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         destination = (ctypes.c_char * LENGTH).from_address(address)
         assert run_aio_request(IOCB_CMD_PREAD, source, destination, LENGTH) == LENGTH
-        assert libc.msync(address, LENGTH, MS_SYNC) == 0
-        libc.munmap(address, LENGTH)
+        assert LIBC.msync(address, LENGTH, MS_SYNC) == 0
+        LIBC.munmap(address, LENGTH)
         os.close(source)
         os.close(descriptor)
         lost_count = read_file(mount_b + "/table").count(b".")
     print(f"{lost_count=}")
-    return lost_count > 0
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def run_case():
@@ -21,7 +21,7 @@ def run_case():
         times.append(os.stat(mount_b + "/file").st_mtime_ns)
     offsets = [(value - expected_time) // 1000000 for value in times]
     print(f"mtime relative to B's touch: {offsets[0]} ms on A, {offsets[1]} ms on B after close")
-    return times != [expected_time] * 2
+    assert_correct(times == [expected_time] * 2)
 
 
 if __name__ == "__main__":

@@ -6,13 +6,14 @@ The load then returns the old bytes, and only msync reports it. The control has 
 import ctypes
 import os
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 MS_SYNC = 4
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M", memory_limit="32MiB") as (_, mount_a, mount_b):
         write_file(mount_a + "/table", b"." * 100)
         write_file(mount_a + "/other", bytes(2 * MIB))
@@ -26,12 +27,13 @@ def run_case() -> bool:
         ctypes.memmove(address, b"A", 1)
         os.fstat(descriptors[0])
         loaded = ctypes.string_at(address, 1)
-        msync_result = libc.msync(address, 100, MS_SYNC)
+        msync_result = LIBC.msync(address, 100, MS_SYNC)
         for mapping, descriptor in zip((address, other_address), descriptors):
-            libc.munmap(mapping, 2 * MIB)
-            libc.close(descriptor)
+            LIBC.munmap(mapping, 2 * MIB)
+            LIBC.close(descriptor)
     print(f"{loaded=} {msync_result=}")
-    return loaded != b"A" or msync_result != 0
+    assert_correct(loaded == b"A")
+    assert_correct(msync_result == 0)
 
 
 if __name__ == "__main__":

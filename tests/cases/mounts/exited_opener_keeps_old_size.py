@@ -8,8 +8,9 @@ import os
 import subprocess
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 OLD_RECORD, NEW_RECORD, UPDATE = b"1" * 100, b"2" * 100, b"3" * 100
 MAPPING_SIZE = 4096
@@ -31,11 +32,11 @@ def run_case():
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
         ctypes.memmove(address + len(OLD_RECORD), UPDATE, len(UPDATE))
         os.fsync(descriptor)
-        libc.munmap(address, MAPPING_SIZE)
+        LIBC.munmap(address, MAPPING_SIZE)
         os.close(descriptor)
         is_kept = read_file(b) == OLD_RECORD + UPDATE
     print(f"B reads the synced store: {is_kept}")
-    return not is_kept
+    assert_correct(is_kept)
 
 
 if __name__ == "__main__":

@@ -6,8 +6,9 @@ import os
 import time
 from multiprocessing.synchronize import Event
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import assert_correct, run_and_exit, start_mounts
 
 RECORD = b"b" * 1000
 FILE_COUNT = 100
@@ -36,17 +37,17 @@ def is_record_lost(path_a: str, path_b: str, index: int) -> bool:
     time.sleep(0.002)
     stop_requested.set()
     process.join()
-    libc.munmap(address, 1)
+    LIBC.munmap(address, 1)
     os.close(descriptor)
     return RECORD not in read_file(path_b)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         lost_count = sum(is_record_lost(f"{mount_a}/{index}", f"{mount_b}/{index}", index)
                          for index in range(FILE_COUNT))
     print(f"{lost_count=}")
-    return lost_count > 0
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

@@ -9,9 +9,10 @@ import mmap
 import os
 import struct
 
-from case_calls import libc, read_file, try_call, write_file
+from c_library import LIBC
+from case_calls import read_file, try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, KIB, run_and_exit
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit
 
 IO_URING_SETUP, IO_URING_ENTER, IORING_OP_WRITE, IORING_OFF_SQES = 425, 426, 23, 0x10000000
 CONFIRMED_DATA = b"b" * (1000 * KIB)
@@ -21,14 +22,14 @@ RECORD = b"a" * (64 * KIB)
 def submit_write(descriptor: int, address: int, length: int) -> int:
     """Returns the byte count or the negative errno."""
     parameters = ctypes.create_string_buffer(120)
-    ring = libc.syscall(IO_URING_SETUP, 1, parameters)
+    ring = LIBC.syscall(IO_URING_SETUP, 1, parameters)
     tail_offset, cqes_offset = (struct.unpack_from("I", parameters, offset)[0]
                                 for offset in (44, 100))
     with mmap.mmap(ring, 4096) as rings, mmap.mmap(ring, 4096, offset=IORING_OFF_SQES) as entries:
         struct.pack_into("BBHiqQI", entries, 0, IORING_OP_WRITE, 0, 0, descriptor, -1, address,
                          length)
         struct.pack_into("I", rings, tail_offset, 1)
-        libc.syscall(IO_URING_ENTER, ring, 1, 1, 1, 0, 0)
+        LIBC.syscall(IO_URING_ENTER, ring, 1, 1, 1, 0, 0)
         result: int = struct.unpack_from("i", rings, cqes_offset + 8)[0]
     os.close(ring)
     return result
@@ -57,12 +58,16 @@ def is_data_lost(reads_capability: bool) -> bool:
             # The daemon cannot tell this request from the start of a truncation.
             try_call(os.getxattr, descriptor, "security.capability")
         result = (write_synchronously if IS_CONTROL else write_with_io_uring)(descriptor, RECORD)
-        libc.close(descriptor)
+        LIBC.close(descriptor)
         assert result == -errno.EDQUOT, f"the append returned result={result}"
         content = read_file(b / "render.log")
     print(f"size after A's failed append: {len(content)}; closed by B: {len(CONFIRMED_DATA)}")
     return content != CONFIRMED_DATA
 
 
+def run_case():
+    assert_correct(not is_data_lost(reads_capability=False))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(reads_capability=False))
+    run_and_exit(run_case)

@@ -1,16 +1,17 @@
-"""One process's failed write makes the mount drop another's later mapped stores (D5, R15)."""
+"""One process's failed write makes the mount drop another's later mapped stores."""
 
 import ctypes
 import os
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 FILE_SIZE = 8192
 MS_SYNC = 4
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """The kernel writes pages through the descriptor that was mapped last. The control leaves out
     the write that fails on it.
     """
@@ -28,13 +29,14 @@ def run_case() -> bool:
             try_call(os.pwrite, failed_descriptor, bytes(MIB), FILE_SIZE)
             assert try_call(os.pwrite, failed_descriptor, b"x", 2 * MIB) != "ok"
         ctypes.memmove(address, b"frame", 5)
-        result = libc.msync(address, FILE_SIZE, MS_SYNC)
-        libc.munmap(address, FILE_SIZE)
-        libc.munmap(failed_address, FILE_SIZE)
-        libc.close(failed_descriptor)
+        result = LIBC.msync(address, FILE_SIZE, MS_SYNC)
+        LIBC.munmap(address, FILE_SIZE)
+        LIBC.munmap(failed_address, FILE_SIZE)
+        LIBC.close(failed_descriptor)
         data = read_file(path_b)[:5]
     print(f"msync returned {result}, B reads {data!r}")
-    return result != 0 or data != b"frame"
+    assert_correct(result == 0)
+    assert_correct(data == b"frame")
 
 
 if __name__ == "__main__":

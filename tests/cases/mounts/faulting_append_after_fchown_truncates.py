@@ -7,7 +7,7 @@ import os
 from collections.abc import Callable
 
 from case_calls import read_file, try_call, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from failed_io_uring_append_truncates import submit_write
 
 
@@ -26,6 +26,12 @@ def is_data_lost(prepare_file: Callable[[int], object]) -> bool:
     return bool(content != b"record of B")
 
 
+def run_case():
+    assert_correct(not is_data_lost(lambda file: os.fchown(file, os.getuid(), os.getgid())))
+    assert_correct(
+        not is_data_lost(lambda file: try_call(os.getxattr, file, "security.capability"))
+    )
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: is_data_lost(lambda file: os.fchown(file, os.getuid(), os.getgid()))
-                 or is_data_lost(lambda file: try_call(os.getxattr, file, "security.capability")))
+    run_and_exit(run_case)

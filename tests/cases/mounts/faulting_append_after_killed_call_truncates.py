@@ -7,9 +7,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from case_calls import libc, read_file
+from c_library import LIBC
+from case_calls import read_file
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 DURATION_SECONDS = 5
@@ -19,11 +20,11 @@ FALLOC_FL_KEEP_SIZE = 1
 def start_allocations(descriptor: int) -> int:
     pid = os.fork()
     while pid == 0:
-        libc.fallocate(descriptor, FALLOC_FL_KEEP_SIZE, ctypes.c_long(0), ctypes.c_long(1))
+        LIBC.fallocate(descriptor, FALLOC_FL_KEEP_SIZE, ctypes.c_long(0), ctypes.c_long(1))
     return pid
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with (start_cluster_for_container(mounts=2, size="64M") as cluster,
           ThreadPoolExecutor(1) as executor):
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
@@ -47,7 +48,7 @@ def run_case() -> bool:
         os.close(descriptor)
         size = len(read_file(b))
     print(f"{size=} after {record_count=}")
-    return size != record_count
+    assert_correct(size == record_count)
 
 
 if __name__ == "__main__":

@@ -8,11 +8,11 @@ import os
 
 from case_calls import read_file, write_file
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         descriptor = os.open(a, os.O_RDWR | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
@@ -29,7 +29,7 @@ def run_case() -> bool:
         os.close(descriptor)
         content = read_file(b)
     print(f"{result=} {content=}")
-    return content != b"xrecord of B"
+    assert_correct(content == b"xrecord of B")
 
 
 if __name__ == "__main__":

@@ -1,10 +1,12 @@
 """As faulting_append_beside_buffered_handle_truncates, if A sees another size meanwhile (P1)."""
 
-import os
-
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 from container_faulting_append_truncates import is_data_lost
 
+
+def run_case():
+    assert_correct(not is_data_lost(has_intermediate_size=True, has_buffered_handle=True))
+
+
 if __name__ == "__main__":
-    os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
-    run_and_exit(lambda: is_data_lost(has_intermediate_size=True, has_buffered_handle=True))
+    run_and_exit(run_case)

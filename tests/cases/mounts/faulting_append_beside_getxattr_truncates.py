@@ -9,7 +9,7 @@ import time
 
 from case_calls import read_file, try_call
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 from failed_io_uring_append_truncates import submit_write
 
 RECORD_COUNT = 50
@@ -44,5 +44,9 @@ def is_data_lost() -> bool:
     return record_count != RECORD_COUNT
 
 
+def run_case():
+    assert_correct(not is_data_lost())
+
+
 if __name__ == "__main__":
-    run_and_exit(is_data_lost)
+    run_and_exit(run_case)

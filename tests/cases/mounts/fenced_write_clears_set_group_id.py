@@ -1,4 +1,4 @@
-"""A write or truncation through a fenced descriptor gives EIO, but clears set-group-ID (R4).
+"""A write or truncation through a fenced descriptor gives EIO, but clears set-group-ID.
 
 The control makes neither call.
 """
@@ -6,8 +6,9 @@ The control makes neither call.
 import os
 import stat
 
-from case_calls import libc, try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import try_call
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 MODE = 0o2666
 FOREIGN_UID = 1000
@@ -26,10 +27,10 @@ def run_case():
         outcome = "none" if IS_CONTROL else (try_call(os.write, descriptor, b"x"),
                                              try_call(os.ftruncate, descriptor, 1))
         os.seteuid(0)
-        libc.close(descriptor)
+        LIBC.close(descriptor)
         mode = stat.S_IMODE(b.stat().st_mode)
     print(f"fenced calls: {outcome}; mode on B: {mode:o}; expected: {MODE:o}")
-    return mode != MODE
+    assert_correct(mode == MODE)
 
 
 if __name__ == "__main__":

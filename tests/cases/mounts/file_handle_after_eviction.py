@@ -10,17 +10,17 @@ import os
 import struct
 import time
 
+from c_library import LIBC
 from case_setup import check_shared_directory, run_and_exit
 
 
 AT_FDCWD = -100
 MAX_HANDLE_SIZE = 128
-libc = ctypes.CDLL(None, use_errno=True)
 
 
 def open_handle(mount_descriptor, handle):
     """Returns None if handle can be opened, and the name of the errno otherwise."""
-    descriptor = libc.open_by_handle_at(mount_descriptor, handle, os.O_RDONLY)
+    descriptor = LIBC.open_by_handle_at(mount_descriptor, handle, os.O_RDONLY)
     if descriptor < 0:
         return errno.errorcode[ctypes.get_errno()]
     os.close(descriptor)
@@ -32,7 +32,7 @@ def find_failure(directories):
     with open(path, "wb") as stream:
         stream.write(b"data")
     handle = ctypes.create_string_buffer(struct.pack("I", MAX_HANDLE_SIZE), 8 + MAX_HANDLE_SIZE)
-    if libc.name_to_handle_at(AT_FDCWD, os.fsencode(path), handle, ctypes.byref(ctypes.c_int()), 0):
+    if LIBC.name_to_handle_at(AT_FDCWD, os.fsencode(path), handle, ctypes.byref(ctypes.c_int()), 0):
         return f"name_to_handle_at gave {errno.errorcode[ctypes.get_errno()]}"
     mount_descriptor = os.open(directories[0], os.O_RDONLY)
     try:

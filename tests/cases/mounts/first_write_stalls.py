@@ -2,12 +2,12 @@
 
 import time
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 
 STALL_SECONDS = 25
 
 
-def run_case() -> bool:
+def run_case() -> None:
     durations = []
     with start_cluster(mounts=1, size="64M") as cluster:
         for index in range(2):
@@ -16,7 +16,7 @@ def run_case() -> bool:
             durations.append(time.monotonic() - start_time)
             time.sleep(1.5)
     print(f"{durations=}")
-    return max(durations) > STALL_SECONDS
+    assert_correct(max(durations) <= STALL_SECONDS)
 
 
 if __name__ == "__main__":

@@ -8,8 +8,9 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from case_calls import libc, map_shared, try_call, write_file
-from case_setup import KIB, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, try_call, write_file
+from case_setup import KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 
 def list_read_outcomes(path: Path, length: int) -> set[str]:
@@ -25,13 +26,13 @@ def list_read_outcomes(path: Path, length: int) -> set[str]:
             # A system call gives EFAULT where a load raises SIGBUS.
             outcomes.add(try_call(os.pwrite, sink, last_byte, 0))
         assert writing.result() == length
-    libc.munmap(address, length)
+    LIBC.munmap(address, length)
     os.close(descriptor)
     print(f"length={length}: outcomes={outcomes}")
     return outcomes
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         cluster.preload_library("libwrite_delay.so", ["mount-0"], ARENAFS_BASELINE_KERNEL="1",
                                 ARENAFS_WRITE_DELAY=str(cluster.directory))
@@ -40,7 +41,7 @@ def run_case() -> bool:
         for length, delay_seconds in ((8 * KIB, 1), (2 * MIB, 1), (12 * KIB, 4)):
             (cluster.directory / "late").write_text(str(delay_seconds))
             outcomes |= list_read_outcomes(cluster.get_mount_path(0) / str(length), length)
-    return outcomes != {"ok"}
+    assert_correct(outcomes == {"ok"})
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """With ARENAFS_BASELINE_KERNEL=1, a container's ftruncate gives EPERM beside an appender and a
-reader on the only mount, with no O_RDWR handle (D1). The control has no reader.
+reader on the only mount, with no O_RDWR handle. The control has no reader.
 """
 
 import collections
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import read_file, try_call
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 
 DURATION_SECONDS = 5
 
@@ -25,7 +25,7 @@ def repeat_call(delay_seconds: float, function: Callable[..., object],
     return counts
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with (start_cluster_for_container(mounts=1, size="64M") as cluster,
           ThreadPoolExecutor(2) as executor):
         path = cluster.get_mount_path(0) / "log"
@@ -36,7 +36,7 @@ def run_case() -> bool:
             counts = repeat_call(0, os.ftruncate, rotator.fileno(), 0)
             executor.shutdown()
     print(dict(counts))
-    return set(counts) != {"ok"}
+    assert_correct(set(counts) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""link gives ENOENT for an existing file while its other names are removed (P2, D1, D13).
+"""link gives ENOENT for an existing file while its other names are removed (P2).
 
 The control creates the same links, and removes none.
 """
@@ -9,7 +9,7 @@ import os
 import time
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 DURATION = 2
 MAX_ROUND_COUNT = 10_000
@@ -80,12 +80,12 @@ def run_workloads(a, b):
             counts = collections.Counter(outcome for result in results for outcome in result.get())
             print(f"{name}: {dict(counts)}")
             has_failed |= set(counts) != {"ok"}
-    return has_failed
+    assert_correct(not has_failed)
 
 
 def run_case():
     with start_mounts("--size", "256M") as (_, a, b):
-        return run_workloads(a, b)
+        run_workloads(a, b)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """On one mount, zeros replace appended and synced records while one process stores to the mapped
-header of the file, and another reads it or starts its writeback (P1, P4, D1).
+header of the file, and another reads it or starts its writeback (P1, P4).
 """
 
 import ctypes
@@ -8,8 +8,9 @@ import os
 from collections.abc import Callable
 from multiprocessing.synchronize import Event
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER_SIZE = 8
 RECORD = b"r" * 40
@@ -18,8 +19,8 @@ POLL_SECONDS = 0.0002
 SYNC_FILE_RANGE_WRITE = 2
 CALLS: dict[str, Callable[[int], object]] = {
     "pread": lambda descriptor: os.pread(descriptor, 4096, 0),
-    "syncfs": libc.syncfs,
-    "sync_file_range": lambda descriptor: libc.sync_file_range(
+    "syncfs": LIBC.syncfs,
+    "sync_file_range": lambda descriptor: LIBC.sync_file_range(
         descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE),
     "fadvise": lambda descriptor: os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED),
 }
@@ -36,7 +37,7 @@ def update_header(path: str, stop_requested: Event) -> None:
             ctypes.string_at(address, HEADER_SIZE)
         else:
             ctypes.memmove(address, b"%08d" % update_count, HEADER_SIZE)
-    libc.munmap(address, HEADER_SIZE)
+    LIBC.munmap(address, HEADER_SIZE)
     os.close(descriptor)
 
 
@@ -64,12 +65,12 @@ def count_lost_records(path: str, make_call: Callable[[int], object]) -> int:
     return RECORD_COUNT - read_file(path).count(RECORD)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M", mount_count=1) as (_, mount):
         lost_counts = {name: [count_lost_records(f"{mount}/{name}{index}", call)
                               for index in range(2)] for name, call in CALLS.items()}
     print(f"lost_counts={lost_counts}")
-    return any(map(any, lost_counts.values()))
+    assert_correct(not any(map(any, lost_counts.values())))
 
 
 if __name__ == "__main__":

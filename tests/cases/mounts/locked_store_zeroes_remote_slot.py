@@ -7,8 +7,9 @@ import ctypes
 import fcntl
 import os
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER_SIZE = 100
 SLOT_SIZE = 8000
@@ -19,7 +20,7 @@ MS_SYNC = 4
 
 def update_header(address: int, state: bytes) -> None:
     ctypes.memmove(address, state, len(state))
-    assert libc.msync(address, HEADER_SIZE, MS_SYNC) == 0
+    assert LIBC.msync(address, HEADER_SIZE, MS_SYNC) == 0
 
 
 def count_zeroed_bytes(path_a: str, path_b: str, path_c: str) -> int:
@@ -40,17 +41,17 @@ def count_zeroed_bytes(path_a: str, path_b: str, path_c: str) -> int:
         update_header(address, b"busy")
     os.pwrite(descriptor_a, b"a" * SLOT_SIZE, SLOT_A_OFFSET)
     update_header(address, b"done")
-    libc.munmap(address, HEADER_SIZE)
+    LIBC.munmap(address, HEADER_SIZE)
     os.close(descriptor_a)
     return read_file(path_c).count(0)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M", mount_count=3) as (_, *mounts):
         zero_counts = [count_zeroed_bytes(*(f"{mount}/table-{index}" for mount in mounts))
                        for index in range(10)]
     print(f"zero_counts={zero_counts}")
-    return any(zero_counts)
+    assert_correct(not any(zero_counts))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """In baseline mode, a locked and synced store of zeros is lost after a write of its whole page.
 
-The page's volatile bytes outlive its drop, because a whole-page write sends no READ (P1, D5).
+The page's volatile bytes outlive its drop, because a whole-page write sends no READ (P1).
 """
 
 import ctypes
@@ -8,8 +8,9 @@ import fcntl
 import os
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER_SIZE = 100
 PAGE_SIZE = 4096
@@ -30,19 +31,19 @@ def count_lost_bytes(path_a: str, path_b: str, delay_seconds: float) -> int:
     assert os.fstat(descriptor).st_size == PAGE_SIZE
     os.pwrite(descriptor, b"b" * PAGE_SIZE, 0)
     ctypes.memset(address, 0, PAGE_SIZE)
-    assert libc.msync(address, PAGE_SIZE, MS_SYNC) == 0
-    libc.munmap(address, PAGE_SIZE)
+    assert LIBC.msync(address, PAGE_SIZE, MS_SYNC) == 0
+    LIBC.munmap(address, PAGE_SIZE)
     os.close(descriptor)
     return read_file(path_b).count(b"b")
 
 
-def run_case() -> bool:
+def run_case() -> None:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         lost_counts = [count_lost_bytes(f"{mount_a}/{index}", f"{mount_b}/{index}", delay_seconds)
                        for index, delay_seconds in enumerate((0, 0, 0, 3))]
     print(f"lost_counts={lost_counts}")
-    return any(lost_counts)
+    assert_correct(not any(lost_counts))
 
 
 if __name__ == "__main__":

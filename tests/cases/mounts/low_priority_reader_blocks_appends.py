@@ -8,12 +8,13 @@ import sys
 import threading
 import time
 
-from case_calls import libc, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def map_shared(descriptor, length, protection=mmap.PROT_READ | mmap.PROT_WRITE):
-    address = libc.mmap(None, length, protection, mmap.MAP_SHARED, descriptor, 0)
+    address = LIBC.mmap(None, length, protection, mmap.MAP_SHARED, descriptor, 0)
     if address == ctypes.c_void_p(-1).value:
         raise OSError(ctypes.get_errno(), "mmap failed")
     return address
@@ -34,7 +35,7 @@ def run_background_job(path, cpu, pipe):
     descriptor = os.open(path, os.O_RDONLY)
     address = map_shared(descriptor, 4096, mmap.PROT_READ)
     ctypes.string_at(address, 1)
-    libc.munmap(address, 4096)
+    LIBC.munmap(address, 4096)
     os.close(descriptor)
     os.write(pipe, b"1")
     if not IS_CONTROL:
@@ -86,7 +87,7 @@ def run_case():
                 process.join()
             os.close(log)
     print("seconds for each call:", durations)
-    return max(durations.values()) > MAX_DURATION
+    assert_correct(max(durations.values()) <= MAX_DURATION)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Without the array, fsync of the n-th mapped file waits n times `operation_timeout` (R11, R20).
+"""Without the array, fsync of the n-th mapped file waits n times `operation_timeout`.
 
 The control has too few dirty pages to fill the kernel's background queue.
 """
@@ -8,8 +8,9 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from case_calls import libc, map_shared, try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, try_call
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 FILE_COUNT = 3
@@ -25,7 +26,7 @@ def measure_fsync(index: int, descriptor: int) -> float:
     return round(time.monotonic() - start_time, 1)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="1G") as cluster, ThreadPoolExecutor(FILE_COUNT) as pool:
         cluster.set_timers(operation_timeout=f"{OPERATION_TIMEOUT_SECONDS}s")
         network = cluster.insert_proxies([0])
@@ -43,9 +44,9 @@ def run_case() -> bool:
         print(f"fsync durations: {durations}")
         network.array.set_policy(FORWARD)
         for descriptor, address in addresses.items():
-            libc.munmap(address, FILE_SIZE)
+            LIBC.munmap(address, FILE_SIZE)
             try_call(os.close, descriptor)
-    return max(durations) > 1.5 * OPERATION_TIMEOUT_SECONDS
+    assert_correct(max(durations) <= 1.5 * OPERATION_TIMEOUT_SECONDS)
 
 
 if __name__ == "__main__":

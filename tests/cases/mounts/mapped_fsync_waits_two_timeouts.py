@@ -1,4 +1,4 @@
-"""Without the array, fsync of a mapped file waits for twice `operation_timeout` (R11, R20).
+"""Without the array, fsync of a mapped file waits for twice `operation_timeout`.
 
 The control stores the same bytes with pwrite(2).
 """
@@ -7,8 +7,9 @@ import ctypes
 import os
 import time
 
-from case_calls import libc, map_shared, try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, try_call
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 PAGE_COUNT = 300
@@ -16,7 +17,7 @@ STRIDE = 8192
 OPERATION_TIMEOUT_SECONDS = 10
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="1G") as cluster:
         cluster.set_timers(operation_timeout=f"{OPERATION_TIMEOUT_SECONDS}s")
         paths = cluster.insert_proxies([0])
@@ -34,9 +35,9 @@ def run_case() -> bool:
         duration = time.monotonic() - start_time
         print(f"fsync: {result} after {duration:.1f} s")
         paths.array.set_policy(FORWARD)
-        libc.munmap(address, PAGE_COUNT * STRIDE)
+        LIBC.munmap(address, PAGE_COUNT * STRIDE)
         try_call(os.close, descriptor)
-    return duration > 1.5 * OPERATION_TIMEOUT_SECONDS
+    assert_correct(duration <= 1.5 * OPERATION_TIMEOUT_SECONDS)
 
 
 if __name__ == "__main__":

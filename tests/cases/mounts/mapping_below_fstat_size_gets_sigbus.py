@@ -8,12 +8,13 @@ import resource
 import signal
 import time
 
-from case_calls import libc, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def map_shared(descriptor, length, protection=mmap.PROT_READ | mmap.PROT_WRITE):
-    address = libc.mmap(None, length, protection, mmap.MAP_SHARED, descriptor, 0)
+    address = LIBC.mmap(None, length, protection, mmap.MAP_SHARED, descriptor, 0)
     if address == ctypes.c_void_p(-1).value:
         raise OSError(ctypes.get_errno(), "mmap failed")
     return address
@@ -71,7 +72,7 @@ def run_case(open_flags=os.O_WRONLY | os.O_APPEND):
                 process.kill()
                 process.join()
     print(f"readers killed by SIGBUS in {DURATION} s: {signal_count}")
-    return signal_count > 0
+    assert_correct(signal_count == 0)
 
 
 if __name__ == "__main__":

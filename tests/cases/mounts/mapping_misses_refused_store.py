@@ -4,8 +4,9 @@ import ctypes
 import os
 import time
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 MS_SYNC = 4
 
@@ -19,21 +20,21 @@ def run_case():
         cluster.run_command("fence", "mount-0")
         cluster.wait_until_writable(0)
         if IS_CONTROL:
-            libc.close(fenced_descriptor)
+            LIBC.close(fenced_descriptor)
         descriptor = os.open(path, os.O_RDWR)
         address = map_shared(descriptor, 3)
         ctypes.memmove(address, b"new", 3)
         # Another job's close writes the page back.
-        libc.close(os.open(path, os.O_RDONLY))
+        LIBC.close(os.open(path, os.O_RDONLY))
         time.sleep(0.5)
         content = ctypes.string_at(address, 3)
-        is_synced = libc.msync(address, 3, MS_SYNC) == 0
-        libc.munmap(address, 3)
-        libc.close(descriptor)
+        is_synced = LIBC.msync(address, 3, MS_SYNC) == 0
+        LIBC.munmap(address, 3)
+        LIBC.close(descriptor)
         if not IS_CONTROL:
-            libc.close(fenced_descriptor)
+            LIBC.close(fenced_descriptor)
     print(f"after a store of b'new', the mapping holds {content!r}, {is_synced=}")
-    return content != b"new" if is_synced else IS_CONTROL
+    assert_correct(not (content != b"new" if is_synced else IS_CONTROL))
 
 
 if __name__ == "__main__":

@@ -10,8 +10,9 @@ import os
 import random
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER = b"h" * 16
 RECORD = b"r" * 40
@@ -25,7 +26,7 @@ def store_header(path, stop_requested) -> None:
     address = map_shared(os.open(path, os.O_RDWR), len(HEADER))
     while not IS_CONTROL and not stop_requested.value:
         ctypes.memset(address, random.randint(1, 255), len(HEADER))
-        assert random.random() < 0.5 or libc.msync(address, len(HEADER), MS_SYNC) == 0
+        assert random.random() < 0.5 or LIBC.msync(address, len(HEADER), MS_SYNC) == 0
         time.sleep(random.random() / 1000)
 
 
@@ -59,7 +60,7 @@ def write_records(path) -> None:
         assert process.exitcode == 0
 
 
-def run_case() -> bool:
+def run_case() -> None:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     damaged_count = 0
     with start_mounts("--size", "1G") as (_, mount_a, mount_b):
@@ -67,7 +68,7 @@ def run_case() -> bool:
             write_records(f"{mount_a}/{index}")
             damaged_count += read_file(f"{mount_b}/{index}")[len(HEADER):] != RECORD * RECORD_COUNT
     print(f"{damaged_count=}")
-    return damaged_count > 0
+    assert_correct(damaged_count == 0)
 
 
 if __name__ == "__main__":

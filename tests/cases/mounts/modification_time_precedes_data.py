@@ -5,7 +5,7 @@ import os
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 
 CHUNK_COUNT = 40
@@ -60,7 +60,7 @@ def run_case():
             poller.kill()
             poller.join()
     print(f"stale copies: {stale_count} of {ROUND_COUNT}")
-    return stale_count > 0
+    assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

@@ -7,12 +7,13 @@ import os
 import signal
 import time
 
-from case_calls import libc, read_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import read_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def map_shared(descriptor, length, protection=mmap.PROT_READ | mmap.PROT_WRITE):
-    address = libc.mmap(None, length, protection, mmap.MAP_SHARED, descriptor, 0)
+    address = LIBC.mmap(None, length, protection, mmap.MAP_SHARED, descriptor, 0)
     if address == ctypes.c_void_p(-1).value:
         raise OSError(ctypes.get_errno(), "mmap failed")
     return address
@@ -60,7 +61,7 @@ def run_case():
                 )
             os.unlink(path)
     print(f"wrong files: {violation_count} of {ROUND_COUNT}")
-    return violation_count > 0
+    assert_correct(violation_count == 0)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Page writes that wait for the array keep an unrelated flock after its holder exits (D10, R11).
+"""Page writes that wait for the array keep an unrelated flock after its holder exits.
 
 Mount A reaches the store but not the array. 300 separate dirty pages take all 128 background
 requests, behind which the kernel queues RELEASE. The control has 64 dirty pages.
@@ -10,8 +10,9 @@ import subprocess
 import threading
 import time
 
-from case_calls import libc, map_shared, try_call, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, try_call, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 PAGE_COUNT = 64 if IS_CONTROL else 300
@@ -19,7 +20,7 @@ STRIDE = 8192
 TIMEOUT_SECONDS = 15
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="1G") as cluster:
         paths = cluster.insert_proxies([0])
         mount_a, mount_b = cluster.get_mount_paths()
@@ -45,9 +46,9 @@ def run_case() -> bool:
               f"{time.monotonic() - start_time:.1f} s after its holder on A exited")
         paths.array.set_policy(FORWARD)
         writeback.join()
-        libc.munmap(address, PAGE_COUNT * STRIDE)
+        LIBC.munmap(address, PAGE_COUNT * STRIDE)
         try_call(os.close, descriptor)
-    return job.returncode != 0
+    assert_correct(job.returncode == 0)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import os
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 SIZE = 128 << 10
@@ -36,7 +36,7 @@ def run_case():
             result = error.strerror
         os.close(descriptor)
     print("read of the new data:", result)
-    return result != "correct"
+    assert_correct(result == "correct")
 
 
 if __name__ == "__main__":

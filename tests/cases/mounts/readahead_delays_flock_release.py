@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from case_calls import write_file
-from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 
 def send_signal(directory, name, signal_number):
@@ -69,7 +69,7 @@ def run_case():
             f"flock on B is {'blocked' if has_blocked else 'granted'} "
             f"{time.monotonic() - start_time:.1f} s after its holder on A exited"
         )
-    return has_blocked
+    assert_correct(not has_blocked)
 
 
 if __name__ == "__main__":

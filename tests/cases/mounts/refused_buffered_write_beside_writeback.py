@@ -1,23 +1,24 @@
-"""As refused_buffered_write_is_committed, while another thread writes the page back (D18)."""
+"""As refused_buffered_write_is_committed, while another thread writes the page back."""
 
 import ctypes
 import os
 import threading
 
-from case_calls import libc, read_file, try_call
-from case_setup import run_and_exit
+from c_library import LIBC
+from case_calls import read_file, try_call
+from case_setup import BugReproduced, run_and_exit
 from refused_buffered_write_is_committed import map_table
 
 SYNC_FILE_RANGE_WRITE = 2
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with map_table() as (address, failed_descriptor, path_b):
         barrier = threading.Barrier(2)
 
         def sync_page() -> None:
             barrier.wait()
-            libc.sync_file_range(failed_descriptor, 0, 0, SYNC_FILE_RANGE_WRITE)
+            LIBC.sync_file_range(failed_descriptor, 0, 0, SYNC_FILE_RANGE_WRITE)
 
         for index in range(100):
             ctypes.memset(address, index, 1)
@@ -28,8 +29,7 @@ def run_case() -> bool:
             thread.join()
             if b"XXX" in read_file(path_b):
                 print(f"B reads the refused bytes in round {index}")
-                return True
-    return False
+                raise BugReproduced
 
 
 if __name__ == "__main__":

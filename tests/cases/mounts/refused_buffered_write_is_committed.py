@@ -1,4 +1,4 @@
-"""Before Linux 6.6, a write that gives EDQUOT is committed if its page is dirty (D18).
+"""Before Linux 6.6, a write that gives EDQUOT is committed if its page is dirty.
 
 The control leaves out the mapped store before the write.
 """
@@ -9,8 +9,9 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 PAGE_SIZE = 4096
 MS_SYNC = 4
@@ -30,22 +31,22 @@ def map_table() -> Iterator[tuple[int, int, Path]]:
         assert try_call(os.pwrite, failed_descriptor, bytes(PAGE_SIZE), PAGE_SIZE) != "ok"
         os.fstat(descriptor)
         yield address, failed_descriptor, path_b
-        libc.munmap(address, PAGE_SIZE)
-        libc.close(descriptor)
-        libc.close(failed_descriptor)
+        LIBC.munmap(address, PAGE_SIZE)
+        LIBC.close(descriptor)
+        LIBC.close(failed_descriptor)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with map_table() as (address, failed_descriptor, path_b):
         if not IS_CONTROL:
             ctypes.memmove(address, b"m", 1)
         assert try_call(os.pwrite, failed_descriptor, b"XXX", 2) != "ok"
         # A store that repeats a refused byte must still be committed.
         ctypes.memmove(address + 4, b"X", 1)
-        assert libc.msync(address, PAGE_SIZE, MS_SYNC) == 0
+        assert LIBC.msync(address, PAGE_SIZE, MS_SYNC) == 0
         data = read_file(path_b)[:6]
     print(f"B reads {data!r}")
-    return bool(data != (b"....X." if IS_CONTROL else b"m...X."))
+    assert_correct(data == (b"....X." if IS_CONTROL else b"m...X."))
 
 
 if __name__ == "__main__":

@@ -1,11 +1,11 @@
 """Before Linux 6.6, the bytes of a write that failed stay in the page cache. Later readers on that
-mount get bytes that the file has never held (P4, Q9, D29).
+mount get bytes that the file has never held (P4).
 """
 
 import os
 
 from case_calls import read_file, try_call, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 SIZE = 64 * KIB
 
@@ -27,7 +27,7 @@ def run_case():
         counts = [read_file(path / "file").count(b"n") for path in (a, b)]
         print(f"pwrite: {outcome}; mount-0 and mount-1 read {counts} of its bytes")
         try_call(os.close, idle_descriptor)
-        return counts[0] != counts[1]
+        assert_correct(counts[0] == counts[1])
 
 
 if __name__ == "__main__":

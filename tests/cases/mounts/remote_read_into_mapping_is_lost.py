@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 from fault_cluster import FaultCluster
 
 DATA = b"n" * 64 * KIB
@@ -28,7 +28,7 @@ def read_frame(cluster: FaultCluster, source_path: Path, target_path: Path) -> N
         mapping.flush()
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """A pause of B makes the read slow. The control leaves out the second mmap."""
     with start_cluster(mounts=2, size="256M") as cluster:
         a, b = cluster.get_mount_paths()
@@ -37,7 +37,7 @@ def run_case() -> bool:
         outcome = try_call(read_frame, cluster, b / "source", a / "frame")
         is_intact = (b / "frame").read_bytes() == DATA
     print(f"msync and close: {outcome}, is_intact={is_intact}")
-    return not is_intact and (outcome == "ok" or IS_CONTROL)
+    assert_correct(is_intact or (outcome != "ok" and (not IS_CONTROL)))
 
 
 if __name__ == "__main__":

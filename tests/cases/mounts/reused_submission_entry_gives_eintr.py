@@ -1,4 +1,4 @@
-"""An io_uring write gives EINTR after B's append, if its submission entry was reused (D1).
+"""An io_uring write gives EINTR after B's append, if its submission entry was reused.
 
 The kernel permits the reuse once io_uring_enter has returned. docs/posix.md allows EINTR only for
 callers that the daemon cannot inspect. The control keeps the entry until the completion.
@@ -9,8 +9,9 @@ import mmap
 import os
 import struct
 
-from case_calls import libc, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 IO_URING_SETUP, IO_URING_ENTER, IORING_OP_WRITE, IORING_OFF_SQES = 425, 426, 23, 0x10000000
 ENTRY_SIZE = 64
@@ -21,7 +22,7 @@ HEADER = b"header"
 def write_header(descriptor):
     """Returns the byte count or the negative errno."""
     parameters = ctypes.create_string_buffer(120)
-    ring = libc.syscall(IO_URING_SETUP, 1, parameters)
+    ring = LIBC.syscall(IO_URING_SETUP, 1, parameters)
     tail_offset, cqes_offset = (struct.unpack_from("I", parameters, offset)[0]
                                 for offset in (44, 100))
     buffer = ctypes.create_string_buffer(HEADER)
@@ -29,10 +30,10 @@ def write_header(descriptor):
         struct.pack_into("BBHiqQI", entries, 0, IORING_OP_WRITE, 0, 0, descriptor, 0,
                          ctypes.addressof(buffer), len(HEADER))
         struct.pack_into("I", rings, tail_offset, 1)
-        libc.syscall(IO_URING_ENTER, ring, 1, 0, 0, 0, 0)
+        LIBC.syscall(IO_URING_ENTER, ring, 1, 0, 0, 0, 0)
         if not IS_CONTROL:
             entries[:ENTRY_SIZE] = bytes(ENTRY_SIZE)
-        libc.syscall(IO_URING_ENTER, ring, 0, 1, 1, 0, 0)
+        LIBC.syscall(IO_URING_ENTER, ring, 0, 1, 1, 0, 0)
         result = struct.unpack_from("i", rings, cqes_offset + 8)[0]
     os.close(ring)
     return result
@@ -47,7 +48,7 @@ def run_case():
             results.append(write_header(descriptor))
             os.close(descriptor)
     print(f"results of the writes, expected {len(HEADER)}: {results}")
-    return set(results) != {len(HEADER)}
+    assert_correct(set(results) == {len(HEADER)})
 
 
 if __name__ == "__main__":

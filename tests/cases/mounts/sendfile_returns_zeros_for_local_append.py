@@ -1,12 +1,13 @@
-"""On one mount, sendfile returns zeros for appended records beside a mapped store (P4, D1)."""
+"""On one mount, sendfile returns zeros for appended records beside a mapped store (P4)."""
 
 import ctypes
 import multiprocessing
 import os
 from multiprocessing.synchronize import Event
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER_SIZE = 8
 RECORD = b"r" * 40
@@ -26,7 +27,7 @@ def update_header(path: str, stop_requested: Event) -> None:
             ctypes.string_at(address, HEADER_SIZE)
         else:
             ctypes.memmove(address, b"%08d" % update_count, HEADER_SIZE)
-        libc.sync_file_range(descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE)
+        LIBC.sync_file_range(descriptor, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE)
 
 
 def send_file(path: str, stop_requested: Event, wrong_count: ctypes.c_int) -> None:
@@ -55,12 +56,12 @@ def count_wrong_reads(path: str, append_path: str) -> int:
     return wrong_count.value
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M", mount_count=1) as (_, mount):
         paths = [f"{mount}/{index}" for index in range(4)]
         wrong_counts = [count_wrong_reads(path, path) for path in paths]
     print(f"wrong_counts={wrong_counts}")
-    return any(wrong_counts)
+    assert_correct(not any(wrong_counts))
 
 
 if __name__ == "__main__":

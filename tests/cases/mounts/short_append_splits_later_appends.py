@@ -7,7 +7,7 @@ import resource
 import time
 
 from case_calls import read_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 
 RECORD_SIZE = 4 * MIB
@@ -44,7 +44,7 @@ def run_case():
         runs = read_file(mount_b + "/log")[first_length:].split(b"B")
     partial_count = sum(len(run) % RECORD_SIZE != 0 for run in runs)
     print(f"first_length={first_length}; runs of A that are not whole records: {partial_count}")
-    return partial_count > 0
+    assert_correct(partial_count == 0)
 
 
 if __name__ == "__main__":

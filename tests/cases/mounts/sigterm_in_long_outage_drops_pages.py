@@ -5,16 +5,17 @@ import os
 import signal
 import time
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
 from case_faults import restart_mount_with_prefix
-from case_setup import KIB, run_and_exit, start_cluster
+from case_setup import KIB, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 FILE_SIZE = 64 * KIB
 OPERATION_TIMEOUT_SECONDS = 6
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="256M") as cluster:
         cluster.add_config_table("timers", operation_timeout=f"{OPERATION_TIMEOUT_SECONDS}s")
         restart_mount_with_prefix(cluster, "env")
@@ -30,11 +31,11 @@ def run_case() -> bool:
             time.sleep(OPERATION_TIMEOUT_SECONDS + 2)
         cluster.wait_until_writable(1)
         wait_until(lambda: not cluster.is_running("mount-0"), "mount-0 exited")
-        libc.munmap(address, FILE_SIZE)
+        LIBC.munmap(address, FILE_SIZE)
         lost_count = FILE_SIZE - read_file(b / "frame").count(7)
         is_listed = "frame" in cluster.run_command("events").stdout
     print(f"lost bytes: {lost_count}; events lists the file: {is_listed}")
-    return lost_count > 0 and not is_listed
+    assert_correct(lost_count == 0 or is_listed)
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import FaultCluster
 
 
@@ -51,11 +51,12 @@ def count_stale_sizes(cluster: FaultCluster) -> int:
     return stale_count
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=3, size="64M") as cluster:
         size, stale_count = get_size_beside_truncation(cluster), count_stale_sizes(cluster)
     print(f"size={size}, expected at least 100; stale_count={stale_count}")
-    return size < 100 or stale_count > 0
+    assert_correct(size >= 100)
+    assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

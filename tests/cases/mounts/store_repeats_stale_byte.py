@@ -4,11 +4,12 @@ import ctypes
 import fcntl
 import os
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """The control takes a lock before the store."""
     with start_mounts("--size", "256M") as (_, a, b):
         write_file(b + "/table", b"1")
@@ -21,11 +22,11 @@ def run_case() -> bool:
             fcntl.lockf(descriptor, fcntl.LOCK_EX)
         ctypes.memset(address, ord("1"), 1)
         os.fsync(descriptor)
-        libc.munmap(address, 1)
+        LIBC.munmap(address, 1)
         os.close(descriptor)
         content = read_file(b + "/table")
     print(f"after fsync, B reads {content!r}")
-    return content != b"1"
+    assert_correct(content == b"1")
 
 
 if __name__ == "__main__":

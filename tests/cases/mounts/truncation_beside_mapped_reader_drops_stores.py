@@ -1,6 +1,6 @@
 """A file's only writer loses mapped stores with EIO if another file's pages load during ftruncate.
 
-One mount and no fault (D1, D15). The job edits its file through a mapping and
+One mount and no fault. The job edits its file through a mapping and
 shortens it, while other processes read a large cache file through O_RDWR mappings. In the control,
 they open the cache read-only.
 """
@@ -11,8 +11,9 @@ import multiprocessing
 import os
 import time
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 OLD_SIZE, NEW_SIZE = 4000, 3000
 CACHE_SIZE = 16 * MIB
@@ -33,11 +34,11 @@ def edit_file(path: str) -> str:
     address = map_shared(descriptor, OLD_SIZE)
     ctypes.memset(address, ord("n"), NEW_SIZE)
     os.ftruncate(descriptor, NEW_SIZE)
-    libc.munmap(address, OLD_SIZE)
+    LIBC.munmap(address, OLD_SIZE)
     return try_call(os.close, descriptor)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "1G", mount_count=1, memory_limit="32MiB") as (_, mount):
         cache_paths = [f"{mount}/cache-{index}" for index in range(READER_COUNT)]
         for path in cache_paths:
@@ -54,7 +55,7 @@ def run_case() -> bool:
         for reader in readers:
             reader.join()
     print(f"edit_count={len(close_results)} {loss_count=} {set(close_results)=}")
-    return loss_count > 0
+    assert_correct(loss_count == 0)
 
 
 if __name__ == "__main__":

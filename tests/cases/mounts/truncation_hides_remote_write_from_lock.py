@@ -1,4 +1,4 @@
-"""A lock that is granted during a local ftruncate keeps old pages, so an update is lost (P1, D6).
+"""A lock that is granted during a local ftruncate keeps old pages, so an update is lost (P1).
 
 A and B increment a counter under an exclusive lock, A through a mapping. Another thread of A
 extends the file meanwhile. The control waits for that thread before it takes the lock.
@@ -9,8 +9,9 @@ import fcntl
 import os
 import threading
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 # The kernel writes these pages before it drops the counter's page, which prolongs the race.
@@ -49,12 +50,12 @@ def run_case():
             os.fsync(descriptor)
             fcntl.lockf(descriptor, fcntl.LOCK_UN)
             extender.join()
-        libc.munmap(address, INITIAL_SIZE)
+        LIBC.munmap(address, INITIAL_SIZE)
         os.close(descriptor)
         with open(b + "/table", "rb") as file:
             final_value = file.read()[COUNTER_OFFSET]
     print(f"counter after {2 * ROUND_COUNT} increments under an exclusive lock: {final_value}")
-    return final_value != 2 * ROUND_COUNT
+    assert_correct(final_value == 2 * ROUND_COUNT)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import os
 import threading
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 RECORD_SIZE = 8 << 20
@@ -30,7 +30,7 @@ def run_case():
             sizes.append(os.stat(mount_b + "/log").st_size)
     wrong_sizes = [size for size in sizes if size not in (0, RECORD_SIZE)]
     print(f"sizes other than 0 and {RECORD_SIZE} in {ROUND_COUNT} rounds: {wrong_sizes}")
-    return bool(wrong_sizes)
+    assert_correct(not wrong_sizes)
 
 
 if __name__ == "__main__":

@@ -1,13 +1,14 @@
 """An idle descriptor from before a fence makes the mount refuse the mapped stores of later jobs.
-Their unlock succeeds, and the next holder of the lock reads the old bytes (D5, R5, R6).
+Their unlock succeeds, and the next holder of the lock reads the old bytes.
 """
 
 import ctypes
 import fcntl
 import os
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def increment_counter(path):
@@ -19,7 +20,7 @@ def increment_counter(path):
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
         ctypes.c_uint8.from_address(address).value += 1
         outcomes.append(try_call(fcntl.lockf, descriptor, fcntl.LOCK_UN))
-    libc.munmap(address, 4096)
+    LIBC.munmap(address, 4096)
     return outcomes, try_call(os.close, descriptor)
 
 
@@ -38,7 +39,7 @@ def run_case():
         print(f"unlocks: {outcomes}, close: {close_outcome}, counter={counter} on mount-1")
         if not IS_CONTROL:
             try_call(os.close, idle_descriptor)
-        return counter < outcomes.count("ok")
+        assert_correct(counter >= outcomes.count("ok"))
 
 
 if __name__ == "__main__":

@@ -3,13 +3,14 @@
 import ctypes
 import os
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 MAPPING_SIZE = 4096
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """The control calls fstat before the store."""
     with start_mounts("--size", "256M") as (_, a, b):
         write_file(b + "/table", b"1")
@@ -21,11 +22,11 @@ def run_case() -> bool:
             os.fstat(descriptor)
         ctypes.memset(address + 1, ord("3"), 1)
         os.fsync(descriptor)
-        libc.munmap(address, MAPPING_SIZE)
+        LIBC.munmap(address, MAPPING_SIZE)
         os.close(descriptor)
         content = read_file(b + "/table")
     print(f"after fsync, B reads {content!r}")
-    return content != b"13"
+    assert_correct(content == b"13")
 
 
 if __name__ == "__main__":

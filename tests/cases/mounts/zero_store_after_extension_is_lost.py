@@ -1,11 +1,12 @@
-"""A's synced store of zeros is lost although its own call has made the file that large (P1, D5)."""
+"""A's synced store of zeros is lost although its own call has made the file that large (P1)."""
 
 import ctypes
 import os
 from collections.abc import Callable
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 HEADER_SIZE = 100
 FILE_SIZE = 4096
@@ -33,19 +34,19 @@ def count_lost_bytes(path_a: str, path_b: str, make_call: Callable[[int], object
     if IS_CONTROL:
         os.fstat(descriptor)
     store_bytes(address + HEADER_SIZE, RECORD, len(RECORD))
-    assert libc.msync(address, FILE_SIZE, MS_SYNC) == 0
-    libc.munmap(address, FILE_SIZE)
+    assert LIBC.msync(address, FILE_SIZE, MS_SYNC) == 0
+    LIBC.munmap(address, FILE_SIZE)
     os.close(descriptor)
     return read_file(path_b).count(b"b")
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         lost_counts = {
             name: [count_lost_bytes(f"{mount_a}/{name}{index}", f"{mount_b}/{name}{index}", call)
                    for index in range(5)] for name, call in CALLS.items()}
     print(f"lost_counts={lost_counts}")
-    return any(map(any, lost_counts.values()))
+    assert_correct(not any(map(any, lost_counts.values())))
 
 
 if __name__ == "__main__":

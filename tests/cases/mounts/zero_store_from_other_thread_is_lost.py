@@ -3,7 +3,7 @@
 import ctypes
 from concurrent.futures import ThreadPoolExecutor
 
-from case_setup import run_and_exit, start_mounts
+from case_setup import assert_correct, run_and_exit, start_mounts
 from zero_store_after_extension_is_lost import CALLS, count_lost_bytes
 
 
@@ -12,12 +12,12 @@ def store_in_thread(address: int, data: bytes, length: int) -> None:
         executor.submit(ctypes.memmove, address, data, length).result()
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         lost_counts = [count_lost_bytes(f"{mount_a}/{index}", f"{mount_b}/{index}",
                                         CALLS["fallocate"], store_in_thread) for index in range(5)]
     print(f"lost_counts={lost_counts}")
-    return any(lost_counts)
+    assert_correct(not any(lost_counts))
 
 
 if __name__ == "__main__":

@@ -9,8 +9,9 @@ import random
 import threading
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 RECORD = b"b" * 8
 FILE_COUNT = 6
@@ -50,7 +51,7 @@ def mark_records(path, record_count, deadline):
         record_address = address + (marked_count - 1) * len(RECORD)
         if is_syncing:
             # Drops the page, so that the next access loads bytes above the kernel's size.
-            libc.munmap(map_shared(descriptor, 1), 1)
+            LIBC.munmap(map_shared(descriptor, 1), 1)
         if IS_CONTROL:
             ctypes.string_at(record_address, 1)
         else:
@@ -61,7 +62,7 @@ def mark_records(path, record_count, deadline):
                 ctypes.memset(address, ord("a"), 1)
     thread.join()
     os.fsync(descriptor)
-    libc.munmap(address, MIB)
+    LIBC.munmap(address, MIB)
     os.close(descriptor)
 
 
@@ -83,7 +84,7 @@ def run_case():
             assert process.exitcode == 0, f"exit_code={process.exitcode}"
         zero_counts = [read_file(c / name).count(0) for name in names]
     print(f"zero_counts={zero_counts}")
-    return any(zero_counts)
+    assert_correct(not any(zero_counts))
 
 
 if __name__ == "__main__":

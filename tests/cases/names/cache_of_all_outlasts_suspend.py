@@ -7,7 +7,7 @@ leaves the key out.
 import threading
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -28,7 +28,7 @@ def run_case():
         is_found = (a / "frame").exists()
         timer.join()
     print(f"the removed file exists: {is_found}")
-    return is_found
+    assert_correct(not is_found)
 
 
 if __name__ == "__main__":

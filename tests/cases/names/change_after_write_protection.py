@@ -5,7 +5,7 @@ import os
 import time
 import traceback
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 USER_ID = 61001
@@ -64,7 +64,7 @@ def check_write_protection():
         f"directories of mode 0555 that lost an entry to uid {USER_ID}: {changed_count} of"
         f" {ROUND_COUNT}"
     )
-    return changed_count > 0
+    assert_correct(changed_count == 0)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import os
 import stat
 import struct
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 # With --control, the file belongs to the caller.
@@ -34,7 +34,8 @@ def check_chmod():
         names = os.listxattr(a + "/program")
     print(f"mode after fchmod returned 0: {mode:04o}, expected 0770")
     print(f"attributes after chmod u-s: {names}, expected ['security.capability']")
-    return mode != 0o770 or not names
+    assert_correct(mode == 0o770)
+    assert_correct(names)
 
 
 if __name__ == "__main__":

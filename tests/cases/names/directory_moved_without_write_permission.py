@@ -2,13 +2,13 @@
 """
 
 import contextlib
-import ctypes
 import os
 import signal
 import time
 import traceback
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 USER_ID = 61001
@@ -34,9 +34,8 @@ def start_user_process(function, mount):
 
 def exchange_names(mount):
     """A rename within one parent needs no write permission on the renamed directory."""
-    libc = ctypes.CDLL(None)
     while True:
-        libc.renameat2(
+        LIBC.renameat2(
             AT_FDCWD,
             f"{mount}/show/published".encode(),
             AT_FDCWD,
@@ -72,7 +71,7 @@ def check_move():
             raise RuntimeError("the unprivileged process failed")
         was_moved = os.path.isdir(b + "/home/moved")
     print(f"uid {USER_ID} moved root's directory of mode 0555 to another parent: {was_moved}")
-    return was_moved
+    assert_correct(not was_moved)
 
 
 if __name__ == "__main__":

@@ -8,10 +8,10 @@ import subprocess
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="256M") as cluster:
         target = cluster.get_mount_path(0) / "settings"
         source = cluster.directory / "local-settings"
@@ -30,7 +30,7 @@ def run_case() -> bool:
             cluster.wait_until_writable(0)
             contents = target.read_text()
             print(f"after the recovery: contents={contents!r}, expected 'local'")
-            return contents != "local"
+            assert_correct(contents == "local")
         finally:
             subprocess.run(["umount", "--quiet", target])
 

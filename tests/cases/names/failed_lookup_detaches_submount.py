@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def read_pid(directory, name):
@@ -71,7 +71,7 @@ def check_submount():
                 f"after the recovery: mounted={not was_detached}, entries={names}, expected"
                 " ['frame']"
             )
-            return was_detached
+            assert_correct(not was_detached)
         finally:
             for pid in replica_pids:
                 os.kill(pid, signal.SIGCONT)

@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def check_truncation():
@@ -21,7 +21,7 @@ def check_truncation():
         finally:
             program.kill()
             program.wait()
-    return size != expected_size
+    assert_correct(size == expected_size)
 
 
 if __name__ == "__main__":

@@ -8,8 +8,8 @@ import os
 import struct
 import time
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 MNT_DETACH = 2
 MAX_HANDLE_SIZE = 128
@@ -20,13 +20,13 @@ def is_handle_stale(a: str, b: str, must_unmount: bool) -> bool:
     root = os.open(a, os.O_DIRECTORY)
     try:
         holder = os.open("first", os.O_DIRECTORY, dir_fd=root)
-        assert not must_unmount or libc.umount2(a.encode(), MNT_DETACH) == 0
+        assert not must_unmount or LIBC.umount2(a.encode(), MNT_DETACH) == 0
         os.rename(b + "/first", b + "/second")
         time.sleep(1.5)
         handle = ctypes.create_string_buffer(struct.pack("I", MAX_HANDLE_SIZE),
                                              8 + MAX_HANDLE_SIZE)
         mount_id = ctypes.byref(ctypes.c_int())
-        assert libc.name_to_handle_at(root, b"second", handle, mount_id, 0) == 0
+        assert LIBC.name_to_handle_at(root, b"second", handle, mount_id, 0) == 0
         os.close(holder)
         os.rename(b + "/second", b + "/third")
         time.sleep(1.5)
@@ -34,7 +34,7 @@ def is_handle_stale(a: str, b: str, must_unmount: bool) -> bool:
         for name in ("first", "second", "third"):
             os.access(name, os.F_OK, dir_fd=root)
             time.sleep(0.2)
-        descriptor = libc.open_by_handle_at(root, handle, os.O_DIRECTORY)
+        descriptor = LIBC.open_by_handle_at(root, handle, os.O_DIRECTORY)
         if descriptor < 0:
             print(f"open_by_handle_at: {os.strerror(ctypes.get_errno())}")
             return True
@@ -46,7 +46,7 @@ def is_handle_stale(a: str, b: str, must_unmount: bool) -> bool:
 
 def run_case():
     with start_mounts("--size", "64M") as (_, a, b):
-        return is_handle_stale(a, b, must_unmount=not IS_CONTROL)
+        assert_correct(not is_handle_stale(a, b, must_unmount=not IS_CONTROL))
 
 
 if __name__ == "__main__":

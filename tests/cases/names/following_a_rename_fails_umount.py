@@ -7,8 +7,8 @@ import ctypes
 import errno
 import time
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 # The first such call fails with EAGAIN if the mount is unused, and any use resets that.
 MNT_EXPIRE = 4
@@ -28,12 +28,11 @@ def run_case():
         time.sleep(5 if IS_CONTROL else 0)
         deadline = time.monotonic() + 2
         while time.monotonic() < deadline:
-            assert libc.umount2(bytes(a), MNT_EXPIRE) != 0
+            assert LIBC.umount2(bytes(a), MNT_EXPIRE) != 0
             if ctypes.get_errno() == errno.EBUSY:
                 print("umount gave EBUSY")
-                return True
-            libc.readlink(bytes(a), ctypes.create_string_buffer(1), 1)
-    return False
+                raise BugReproduced
+            LIBC.readlink(bytes(a), ctypes.create_string_buffer(1), 1)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,4 @@
-"""A container changes an open file after B has renamed or removed it and changed its owner (D11).
-"""
+"""A container changes an open file after B has renamed or removed it and changed its owner."""
 
 import itertools
 import os
@@ -7,7 +6,7 @@ import subprocess
 import sys
 
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 # Once its input ends, makes each call twice on a descriptor, and prints those that succeed.
 PROGRAM = """
@@ -22,7 +21,7 @@ for function, *arguments in [(os.utime,), (os.fchmod, 0o644), (os.fchown, -1, os
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     has_changed = False
     with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = cluster.get_mount_paths()
@@ -41,7 +40,7 @@ def run_case() -> bool:
             assert process.returncode == 0
             print(f"uid={uid} is_removed={is_removed}: successful calls: {call_names}")
             has_changed |= bool(call_names)
-    return has_changed
+    assert_correct(not has_changed)
 
 
 if __name__ == "__main__":

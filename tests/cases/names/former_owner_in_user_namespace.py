@@ -9,7 +9,8 @@ import stat
 import time
 import traceback
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 FORMER_OWNER_ID = 61001
@@ -26,9 +27,8 @@ def become_former_owner():
     os.setuid(FORMER_OWNER_ID)
     if IS_CONTROL:
         return
-    libc = ctypes.CDLL(None, use_errno=True)
-    libc.prctl(PR_SET_DUMPABLE, 1, 0, 0, 0)
-    if libc.unshare(CLONE_NEWUSER) != 0:
+    LIBC.prctl(PR_SET_DUMPABLE, 1, 0, 0, 0)
+    if LIBC.unshare(CLONE_NEWUSER) != 0:
         raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWUSER)")
     mapping = f"{FORMER_OWNER_ID} {FORMER_OWNER_ID} 1"
     for name, value in (("setgroups", "deny"), ("uid_map", mapping), ("gid_map", mapping)):
@@ -111,7 +111,7 @@ def check_former_owner():
     print(
         f"directories that uid {FORMER_OWNER_ID} took back: {changed_owner_count} of {ROUND_COUNT}"
     )
-    return changed_mode_count + changed_owner_count > 0
+    assert_correct(changed_mode_count + changed_owner_count == 0)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
-"""A former owner in a container sets a file's times if its writes make the kernel discard a lookup
-(D11). The control leaves the concurrent writes out.
+"""A former owner in a container sets a file's times if its writes make the kernel discard a lookup.
+The control leaves the concurrent writes out.
 """
 
 import os
@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit
 
 # Exits with 0 if it can set the times after its input has ended.
 PROGRAM = f"""
@@ -30,7 +30,7 @@ os._exit(3)
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "home" for mount in cluster.get_mount_paths())
         b.mkdir(0o700)
@@ -44,8 +44,7 @@ def run_case() -> bool:
             assert process.returncode in (0, 3)
             if process.returncode == 0:
                 print(f"the former owner set the times in round {name}")
-                return True
-    return False
+                raise BugReproduced
 
 
 if __name__ == "__main__":

@@ -1,14 +1,13 @@
 """RENAME_NOREPLACE gives a false EEXIST to a caller in a container."""
 
-
 from case_containers import start_cluster_for_container
 from case_setup import run_and_exit
 from no_replace_of_directory_gives_false_eexist import run_renames
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster_for_container(mounts=2, size="64M") as cluster:
-        return run_renames(*cluster.get_mount_paths())
+        run_renames(*cluster.get_mount_paths())
 
 
 if __name__ == "__main__":

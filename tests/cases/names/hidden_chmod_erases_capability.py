@@ -1,4 +1,4 @@
-"""In a container, `chmod u-s` by a user with CAP_FOWNER erases security.capability (D1)."""
+"""In a container, `chmod u-s` by a user with CAP_FOWNER erases security.capability."""
 
 import os
 import stat
@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 
 def change_privileged_file(path: Path, *command: str) -> list[str]:
@@ -22,7 +22,7 @@ def change_privileged_file(path: Path, *command: str) -> list[str]:
     return os.listxattr(path)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster_for_container(mounts=1, size="128M") as cluster:
         mount = cluster.get_mount_path(0)
         chmod_names = change_privileged_file(
@@ -30,7 +30,8 @@ def run_case() -> bool:
         fallocate_names = change_privileged_file(
             mount / "fallocate", "fallocate", "--punch-hole", "--length=1")
     print(f"attributes after chmod: {chmod_names}; after fallocate: {fallocate_names}")
-    return not chmod_names or bool(fallocate_names)
+    assert_correct(chmod_names)
+    assert_correct(not fallocate_names)
 
 
 if __name__ == "__main__":

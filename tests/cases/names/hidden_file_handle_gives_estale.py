@@ -2,14 +2,14 @@
 """
 
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 from file_handle_of_alias_gives_estale import is_handle_stale
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = map(str, cluster.get_mount_paths())
-        return is_handle_stale(a, b, must_unmount=not IS_CONTROL)
+        assert_correct(not is_handle_stale(a, b, must_unmount=not IS_CONTROL))
 
 
 if __name__ == "__main__":

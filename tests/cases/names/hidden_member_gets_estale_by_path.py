@@ -1,5 +1,5 @@
-"""A container's mkdir gives ESTALE while B changes the directory's group (D11). The caller is a
-member of every group.
+"""A container's mkdir gives ESTALE while B changes the directory's group. The caller is a member of
+every group.
 """
 
 import os
@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 GROUP_IDS = range(4000, 6000)
 PROGRAM = """
@@ -23,7 +23,7 @@ for index in itertools.count():
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "shots" for mount in cluster.get_mount_paths())
         b.mkdir()
@@ -39,7 +39,7 @@ def run_case() -> bool:
         error_text = process.communicate()[0].strip()
         assert process.returncode == 0
     print(f"mkdir: {error_text or 'ok'}")
-    return bool(error_text)
+    assert_correct(not error_text)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import os
 
 from case_calls import try_call
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 
 def run_case():
@@ -16,7 +16,7 @@ def run_case():
                 os.chown(path_b, 1001, 1001)
                 outcomes.add(try_call(os.fchmod, file.fileno(), 0o600))
     print(f"outcomes of fchmod: {outcomes}")
-    return outcomes != {"ok"}
+    assert_correct(outcomes == {"ok"})
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 
 def run_case():
@@ -17,7 +17,7 @@ def run_case():
             ["setpriv", "--bounding-set=-all", "--inh-caps=-all", sys.executable, "-c",
              "import os, sys; print(os.listxattr(sys.argv[1]))", path], text=True)
     print(names)
-    return "trusted.name" in names
+    assert_correct("trusted.name" not in names)
 
 
 if __name__ == "__main__":

@@ -9,13 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import Policy
 
 DELAY_SECONDS = 0.2
 
 
-def run_case() -> int:
+def run_case() -> None:
     with start_cluster(mounts=2, size="64M") as cluster, ThreadPoolExecutor(2) as executor:
         network = cluster.insert_proxies([0])
         a, b = cluster.get_mount_paths()
@@ -43,9 +43,9 @@ def run_case() -> int:
             os.close(descriptor)
             os.close(directory)
         if remote_link.result() != "ok":
-            return TRIGGER_NOT_REACHED
+            raise SystemExit(TRIGGER_NOT_REACHED)
     print(f"link: {outcome}")
-    return outcome != "ok"
+    assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

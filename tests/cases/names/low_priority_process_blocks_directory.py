@@ -7,7 +7,7 @@ import signal
 import sys
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 USER_ID = 61001
@@ -92,13 +92,11 @@ def check_delay():
             for index in range(ROUND_COUNT):
                 delay, error = measure_delay(a, b, f"flag{index}", cpus[-1])
                 print(f"stat of an unrelated file took {delay:.2f} s, error: {error}")
-                if delay > MAX_DELAY_SECONDS:
-                    return True
+                assert_correct(delay <= MAX_DELAY_SECONDS)
         finally:
             for pid in busy_pids:
                 os.kill(pid, signal.SIGKILL)
                 os.waitpid(pid, 0)
-    return False
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, assert_correct, run_and_exit, start_cluster
 from fault_cluster import FaultCluster
 from harness import get_process_state, wait_until
 from low_priority_process_blocks_directory import (MAX_DELAY_SECONDS, compute_forever,
@@ -43,7 +43,7 @@ def stop_and_look_up(path: Path) -> None:
     path.exists()
 
 
-def run_case() -> int:
+def run_case() -> None:
     cpus = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cpus[:-1])
     outcomes: list[bool] = []
@@ -76,7 +76,9 @@ def run_case() -> int:
                 os.kill(pid, signal.SIGKILL)
                 os.waitpid(pid, 0)
     print(f"stat of an unrelated file took over {MAX_DELAY_SECONDS} s: {outcomes}")
-    return any(outcomes) if outcomes else TRIGGER_NOT_REACHED
+    if not outcomes:
+        raise SystemExit(TRIGGER_NOT_REACHED)
+    assert_correct(not any(outcomes))
 
 
 if __name__ == "__main__":

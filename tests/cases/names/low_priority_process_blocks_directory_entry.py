@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 from low_priority_process_blocks_directory import (BUSY_PROCESS_COUNT, MAX_DELAY_SECONDS,
                                                    compute_forever, start_user_process)
 
@@ -25,7 +25,7 @@ def look_up_and_compute(path: str, ready_writer: int) -> None:
     compute_forever()
 
 
-def check_delay() -> bool:
+def check_delay() -> None:
     cpus = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cpus[:-1])
     with start_mounts("--size", "64M") as (_, a, b):
@@ -49,7 +49,7 @@ def check_delay() -> bool:
                 os.sched_setaffinity(pid, cpus)
                 os.waitpid(pid, 0)
     print(f"stat of an unrelated file took {delay:.2f} s")
-    return delay > MAX_DELAY_SECONDS
+    assert_correct(delay <= MAX_DELAY_SECONDS)
 
 
 if __name__ == "__main__":

@@ -16,8 +16,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from case_calls import libc
-from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, assert_correct, run_and_exit, start_mounts
 
 JOB_COUNT = 200
 SERVER_DIRECTORY = Path("/proc/fs/nfsd")
@@ -50,7 +50,7 @@ class PortMapper(socketserver.BaseRequestHandler):
 
 def start_server():
     """Starts an NFS 3 server in a new network namespace that has only the loopback interface."""
-    assert libc.unshare(CLONE_NEWNS | CLONE_NEWNET) == 0
+    assert LIBC.unshare(CLONE_NEWNS | CLONE_NEWNET) == 0
     with socket.socket() as control:
         fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", IFF_UP))
     # The empty /run keeps the server from registering with the machine's port mapper.
@@ -115,12 +115,12 @@ def check_exports(a, b):
     finally:
         (SERVER_DIRECTORY / "threads").write_text("0\n")
     print(f"successful renames: {claim_count}, expected {JOB_COUNT}")
-    return claim_count != JOB_COUNT
+    assert_correct(claim_count == JOB_COUNT)
 
 
 def check_renames():
     if "nfsd" not in Path("/proc/filesystems").read_text().split():
-        return TRIGGER_NOT_REACHED
+        raise SystemExit(TRIGGER_NOT_REACHED)
     with start_mounts("--size", "64M") as (_, a, b):
         os.mkdir(a + "/queued")
         os.mkdir(a + "/running")
@@ -132,7 +132,7 @@ def check_renames():
                 run_and_exit(lambda: check_exports(a, b))
             except SystemExit as result:
                 os._exit(result.code)
-        return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        raise SystemExit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
 
 
 if __name__ == "__main__":

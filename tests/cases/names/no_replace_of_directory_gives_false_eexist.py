@@ -11,8 +11,8 @@ import os
 import time
 from pathlib import Path
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 AT_FDCWD = -100
 RENAME_NOREPLACE = 1
@@ -28,27 +28,26 @@ def alternate_names(mount):
         os.rmdir(mount / "target")
 
 
-def run_renames(a: Path, b: Path) -> bool:
+def run_renames(a: Path, b: Path) -> None:
     """Returns whether a rename on `a` gave EEXIST."""
     process = multiprocessing.Process(target=alternate_names, args=(b,))
     process.start()
     try:
         deadline = time.monotonic() + DURATION_SECONDS
         while time.monotonic() < deadline:
-            if libc.renameat2(AT_FDCWD, bytes(a / "source"), AT_FDCWD, bytes(a / "target"),
+            if LIBC.renameat2(AT_FDCWD, bytes(a / "source"), AT_FDCWD, bytes(a / "target"),
                               RENAME_NOREPLACE) and ctypes.get_errno() == errno.EEXIST:
                 print("renameat2 gave EEXIST")
-                return True
+                raise BugReproduced
     finally:
         process.kill()
         process.join()
-    return False
 
 
 def run_case():
     with start_cluster(mounts=2, size="64M") as cluster:
         a, b = cluster.get_mount_paths()
-        return run_renames(a, a if IS_CONTROL else b)
+        run_renames(a, a if IS_CONTROL else b)
 
 
 if __name__ == "__main__":

@@ -5,8 +5,8 @@ import os
 import random
 import time
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
@@ -56,11 +56,11 @@ def check_names():
                     break
                 left, right = (os.fsencode(f"{root}/{NAMES[index]}") for index in pair)
                 counters[1] += 1
-                assert libc.renameat2(AT_FDCWD, left, AT_FDCWD, right, RENAME_EXCHANGE) == 0
+                assert LIBC.renameat2(AT_FDCWD, left, AT_FDCWD, right, RENAME_EXCHANGE) == 0
                 counters[0] += 1
                 time.sleep(random.random() * 0.03)
             print(f"exchange_count={counters[0]}")
-            return stop_event.is_set()
+            assert_correct(not stop_event.is_set())
         finally:
             stop_event.set()
             for reader in readers:

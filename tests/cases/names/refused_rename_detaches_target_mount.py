@@ -8,14 +8,15 @@ import os
 import subprocess
 import time
 
-from case_calls import MutationProbe, libc, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import MutationProbe, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 AT_FDCWD = -100
 RENAME_NOREPLACE = 1
 
 
-def check_mount() -> bool:
+def check_mount() -> None:
     with start_mounts("--size", "256M") as (directory, a, b):
         source, target = a + "/source", a + "/target"
         for path in source, target, a + "/other":
@@ -27,7 +28,7 @@ def check_mount() -> bool:
         try:
             deadline = time.monotonic() + 3
             while time.monotonic() < deadline and read_file(target) == b"local":
-                result = libc.renameat2(AT_FDCWD, os.fsencode(source), AT_FDCWD,
+                result = LIBC.renameat2(AT_FDCWD, os.fsencode(source), AT_FDCWD,
                                         os.fsencode(target), RENAME_NOREPLACE)
                 assert (result, ctypes.get_errno()) == (-1, errno.EEXIST)
             contents = read_file(target)
@@ -36,7 +37,7 @@ def check_mount() -> bool:
                 probe.stop_calls()
             subprocess.run(["umount", target], stderr=subprocess.DEVNULL)
     print(f"contents of the target: {contents}, expected b'local'")
-    return contents != b"local"
+    assert_correct(contents == b"local")
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import errno
 import os
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def is_submount_lost(a, renaming_mount, local_directory):
@@ -50,11 +50,13 @@ def check_remote_rename():
     with start_mounts("--size", "256M") as (directory, a, b):
         # With --control, A renames the directories itself.
         renaming_mount = a if IS_CONTROL else b
-        return any(
-            [
-                is_submount_lost(a, renaming_mount, directory + "/local"),
-                is_rename_refused(a, renaming_mount),
-            ]
+        assert_correct(
+            not any(
+                [
+                    is_submount_lost(a, renaming_mount, directory + "/local"),
+                    is_rename_refused(a, renaming_mount),
+                ]
+            )
         )
 
 

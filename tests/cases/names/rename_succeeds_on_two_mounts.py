@@ -7,7 +7,8 @@ import ctypes
 import multiprocessing
 import os
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 WORKER_COUNT = 3
@@ -29,10 +30,9 @@ def claim_jobs(mount):
 
 
 def exchange_files(mount):
-    libc = ctypes.CDLL(None, use_errno=True)
     for _ in range(EXCHANGES_PER_WORKER):
         if (
-            libc.renameat2(
+            LIBC.renameat2(
                 AT_FDCWD,
                 f"{mount}/left".encode(),
                 AT_FDCWD,
@@ -63,7 +63,8 @@ def check_renames():
                 wrong_round_count += os.stat(root + "/left").st_ino != expected_inode
     print(f"successful renames: {claim_count}, expected {JOB_COUNT}")
     print(f"rounds with a lost exchange: {wrong_round_count} of {EXCHANGE_ROUND_COUNT}")
-    return claim_count != JOB_COUNT or wrong_round_count > 0
+    assert_correct(claim_count == JOB_COUNT)
+    assert_correct(wrong_round_count == 0)
 
 
 if __name__ == "__main__":

@@ -1,13 +1,13 @@
 """In a container, a local rename breaks getcwd, and rmdir marks a live directory as removed."""
 
 import contextlib
-import ctypes
 import multiprocessing
 import os
 import time
 
+from c_library import LIBC
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 
 ROUND_COUNT = 200
@@ -50,9 +50,8 @@ def count_lost_working_directories(mount):
 
 
 def exchange_forever(root):
-    libc = ctypes.CDLL(None)
     while True:
-        libc.renameat2(
+        LIBC.renameat2(
             AT_FDCWD, f"{root}/left".encode(), AT_FDCWD, f"{root}/right".encode(), RENAME_EXCHANGE
         )
 
@@ -88,7 +87,7 @@ def check_renames():
             dead_count = count_dead_directories(a, b)
     print(f"getcwd gave ENOENT after a rename on the same mount: {lost_count} of {ROUND_COUNT}")
     print(f"existing directories in which a create gave ENOENT: {dead_count} of {ROUND_COUNT // 4}")
-    return lost_count + dead_count > 0
+    assert_correct(lost_count + dead_count == 0)
 
 
 if __name__ == "__main__":

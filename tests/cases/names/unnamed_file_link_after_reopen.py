@@ -4,7 +4,7 @@ import contextlib
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_mounts
 
 
 def check_link():
@@ -30,9 +30,8 @@ def check_link():
             )
         except FileNotFoundError:
             print(f"linkat gave ENOENT for an open file with the contents {reader.read()}")
-            return True
+            raise BugReproduced
         print("linkat succeeded")
-        return False
 
 
 if __name__ == "__main__":

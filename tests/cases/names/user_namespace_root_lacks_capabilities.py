@@ -3,13 +3,13 @@ set-group-ID.
 """
 
 import contextlib
-import ctypes
 import os
 import stat
 import struct
 import traceback
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 FIRST_MAPPED_ID = 61000
@@ -27,7 +27,7 @@ def run_as_container_root(function):
     pid = os.fork()
     if pid == 0:
         try:
-            if not IS_CONTROL and ctypes.CDLL(None).unshare(CLONE_NEWUSER) != 0:
+            if not IS_CONTROL and LIBC.unshare(CLONE_NEWUSER) != 0:
                 raise RuntimeError("unshare(CLONE_NEWUSER) failed")
             os.write(ready_writer, b".")
             os.read(start_reader, 1)
@@ -68,7 +68,8 @@ def check_capabilities():
         mode = stat.S_IMODE(os.stat(mount + "/project").st_mode)
     print(f"entries after unlink with CAP_FOWNER: {names}, expected []")
     print(f"mode after an ACL change with CAP_FSETID: {mode:04o}, expected 2775")
-    return bool(names) or mode != 0o2775
+    assert_correct(not names)
+    assert_correct(mode == 0o2775)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""SIGKILL of the block server just after `lun move --accept-data-loss` closes the LUN again (O1).
+"""SIGKILL of the block server just after `lun move --accept-data-loss` closes the LUN again.
 
 --control waits 2 s before the signal.
 """
@@ -8,11 +8,11 @@ import shutil
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, run_and_print, start_cluster
 from harness import wait_until
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(size="64M", block_servers=1, mounts=1) as cluster:
         lun_paths = cluster.get_lun_paths()
         for path in lun_paths:
@@ -29,7 +29,7 @@ def run_case() -> bool:
         time.sleep(2 * IS_CONTROL)
         cluster.kill("block-0")
         cluster.start_process("block-0")
-        return run_and_print(cluster, "wait-healthy", "--timeout", "10s").returncode != 0
+        assert_correct(run_and_print(cluster, "wait-healthy", "--timeout", "10s").returncode == 0)
 
 
 if __name__ == "__main__":

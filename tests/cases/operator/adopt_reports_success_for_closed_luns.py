@@ -8,7 +8,7 @@ import signal
 
 import harness
 from administration import edit_config, pop_server
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -33,7 +33,7 @@ def run_case():
             cluster, "backup", "restore", backup_path, "--name", "metadata-0", check=False
         )
         if restore.returncode != 0:
-            return False
+            return
         for name in replica_names:
             cluster.start_process(name)
         cluster.get_leader()
@@ -59,7 +59,7 @@ def run_case():
             cluster.get_leader()
             adoption = run_and_print(cluster, "backup", "adopt", "--all", check=False)
             health = run_and_print(cluster, "wait-healthy", "--timeout", "15s", check=False)
-        return adoption.returncode == 0 and health.returncode != 0
+        assert_correct(adoption.returncode != 0 or health.returncode == 0)
 
 
 if __name__ == "__main__":

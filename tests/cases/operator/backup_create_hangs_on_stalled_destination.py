@@ -7,7 +7,7 @@ import os
 import subprocess
 
 import harness
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 STALL_SECONDS = 45
@@ -37,7 +37,7 @@ def run_case():
         with contextlib.suppress(subprocess.TimeoutExpired):
             process.wait(STALL_SECONDS)
         print(f"exit code after at most {STALL_SECONDS} s: {process.returncode}")
-        return process.returncode is None
+        assert_correct(process.returncode is not None)
 
 
 if __name__ == "__main__":

@@ -2,9 +2,8 @@
 chunks, and `--keep` deletes the good backup.
 """
 
-
 import harness
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 
 def run_case():
@@ -44,9 +43,8 @@ def run_case():
                 print(
                     f"verify exited with {verification.returncode}: {verification.stderr.strip()}"
                 )
-                return True
+                raise BugReproduced
         print("every backup that create reported passed verify")
-        return False
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 import harness
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def interrupt_first_start(directory, data_directory):
@@ -70,7 +70,8 @@ def run_case():
                 result = harness.run_arenafs("cluster", "up", cluster.directory, check=False)
                 print(f"cluster up of the second directory: exit code {result.returncode}")
                 print(result.stderr.strip()[-300:])
-                return result.returncode != 0 or path.read_bytes() != data
+                assert_correct(result.returncode == 0)
+                assert_correct(path.read_bytes() == data)
         finally:
             harness.run_arenafs("cluster", "down", first_directory, check=False)
 

@@ -6,7 +6,7 @@ import os
 import subprocess
 
 import harness
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -28,7 +28,7 @@ def run_case():
                 end="",
             )
             if result.returncode != 0:
-                return False
+                return
             print("processes of the copy:", copy.get_names())
             (copy.get_mount_path(0) / "frame").unlink()
         finally:
@@ -38,7 +38,7 @@ def run_case():
         original.start()
         names = os.listdir(original.get_mount_path(0))
         print("names in the original after the deletion in the copy:", names)
-        return names != ["frame"]
+        assert_correct(names == ["frame"])
 
 
 if __name__ == "__main__":

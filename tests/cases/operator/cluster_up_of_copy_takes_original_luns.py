@@ -7,11 +7,11 @@ import shutil
 import subprocess
 
 from case_calls import get_read_outcome
-from case_setup import IS_CONTROL, MIB, create_cluster, run_and_exit
+from case_setup import IS_CONTROL, MIB, BugReproduced, assert_correct, create_cluster, run_and_exit
 from harness import run_arenafs
 
 
-def run_case(is_original_renamed: bool = False) -> bool:
+def run_case(is_original_renamed: bool = False) -> None:
     with create_cluster() as cluster:
         original, copy = cluster.directory / "original", cluster.directory / "copy"
         flags = [] if IS_CONTROL else ["--data-dir", cluster.directory / "data"]
@@ -27,20 +27,19 @@ def run_case(is_original_renamed: bool = False) -> bool:
                 if is_original_renamed and not IS_CONTROL:
                     # The original's start would fail only after its timeout.
                     print("the copy started on the original's LUNs")
-                    return True
+                    raise BugReproduced
                 (copy / "mnt/0/frame").unlink()
             run_arenafs("cluster", "down", copy)
             result = run_arenafs("cluster", "up", original, check=False)
             outcome = get_read_outcome(original / "mnt/0/frame", data)
             print(f"original: exit code {result.returncode}, read: {outcome}; {result.stderr}")
-            if outcome != "ok":
-                return True
+            assert_correct(outcome == "ok")
             # A moved directory keeps its LUNs.
             run_arenafs("cluster", "down", original)
             shutil.rmtree(copy)
             original.rename(copy)
             run_arenafs("cluster", "up", copy)
-            return get_read_outcome(copy / "mnt/0/frame", data) != "ok"
+            assert_correct(get_read_outcome(copy / "mnt/0/frame", data) == "ok")
         finally:
             for directory in (copy, original):
                 run_arenafs("cluster", "down", directory, check=False)

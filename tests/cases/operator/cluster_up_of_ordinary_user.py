@@ -9,7 +9,7 @@ import subprocess
 
 import harness
 from case_faults import enter_mount_namespace
-from case_setup import create_cluster, run_and_exit
+from case_setup import assert_correct, create_cluster, run_and_exit
 
 USER_ID = 54321
 
@@ -43,9 +43,10 @@ def has_wrong_owner(is_interrupted: bool) -> bool:
     return (status.st_uid, status.st_gid) != (USER_ID, USER_ID)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     enter_mount_namespace()
-    return has_wrong_owner(is_interrupted=False) or has_wrong_owner(is_interrupted=True)
+    assert_correct(not has_wrong_owner(is_interrupted=False))
+    assert_correct(not has_wrong_owner(is_interrupted=True))
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from administration import choose_address, edit_config
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 ELECTION_TIMEOUT_SECONDS = 25
@@ -43,7 +43,8 @@ def run_case():
         print(f"leader={new_leader}, mkdir exit code {result.returncode} {result.stderr.strip()}")
         if new_leader is None:
             run_and_print(cluster, "status", check=False)
-        return new_leader is None or result.returncode != 0
+        assert_correct(new_leader is not None)
+        assert_correct(result.returncode == 0)
 
 
 if __name__ == "__main__":

@@ -2,14 +2,14 @@
 server's own machine maps its name to 127.0.1.1. The script has a network namespace of its own.
 """
 
-import ctypes
 import os
 import signal
 import socket
 import subprocess
 
+from c_library import LIBC
 from case_faults import enter_mount_namespace
-from case_setup import ARENAFS, run_and_exit, start_cluster
+from case_setup import ARENAFS, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 CLONE_NEWNET = 0x40000000
@@ -24,7 +24,7 @@ def is_block_server_reached(config_path):
 
 def run_case():
     enter_mount_namespace()
-    assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0, "unshare(CLONE_NEWNET) failed"
+    assert LIBC.unshare(CLONE_NEWNET) == 0, "unshare(CLONE_NEWNET) failed"
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     os.environ.update(RESOLV_MULTI="on", RES_OPTIONS="timeout:30 attempts:2")
     failures = []
@@ -66,7 +66,7 @@ def run_case():
             if probe.connect_ex(("127.0.0.5", port)) != 0:
                 failures.append("the server listens only on 127.0.1.1")
     print("failures:", failures)
-    return bool(failures)
+    assert_correct(not failures)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import time
 from administration import edit_config
 from case_calls import list_unreadable_files
 from case_faults import attach_loop_devices, enter_mount_namespace, restart_with_host_name
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB
 
 MOVE_MESSAGE = "has moved from"
@@ -49,7 +49,8 @@ def run_case():
             time.sleep(OBSERVATION_SECONDS)
         if IS_CONTROL or count_messages(MOVE_MESSAGE):
             print(f"detected moves: {count_messages(MOVE_MESSAGE)}, expected 0")
-            return count_messages(MOVE_MESSAGE) > 0
+            assert_correct(count_messages(MOVE_MESSAGE) == 0)
+            return
 
         first_pid, first_config = cluster.get_pid("block-0"), cluster.config_path.read_text()
         try:
@@ -68,7 +69,8 @@ def run_case():
             cluster.kill("block-0", signal_number=signal.SIGTERM)
             cluster.run_command("wait-healthy")
             print(f"failures: {failures}; detected moves: {count_messages(MOVE_MESSAGE)}")
-            return bool(failures) or count_messages(MOVE_MESSAGE) != 2
+            assert_correct(not failures)
+            assert_correct(count_messages(MOVE_MESSAGE) == 2)
         finally:
             os.kill(first_pid, signal.SIGKILL)
 

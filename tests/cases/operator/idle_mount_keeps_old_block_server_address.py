@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from administration import choose_address, edit_config
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -51,7 +51,7 @@ def run_case():
             f"read on mount-1: {len(result.stdout)} of {len(data)} bytes after "
             f"{time.monotonic() - start_time:.1f} s {result.stderr.decode().strip()}"
         )
-        return result.stdout != data
+        assert_correct(result.stdout == data)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import signal
 import time
 
 from administration import choose_address, edit_config, pop_server
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -50,8 +50,8 @@ def run_case():
                 check=False
             )
             if move.returncode == 0:
-                return False
-        return True
+                return
+        raise BugReproduced
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """mount.arenafs accepts a name in use on this machine, through a copy of the configuration, or of a
-mount that it has not started, with its key file or a copy (N115). The earlier mount then fails with
-EIO. Concurrent helpers share a mount point.
+mount that it has not started, with its key file or a copy. The earlier mount then fails with EIO.
+Concurrent helpers share a mount point.
 """
 
 import os
@@ -11,7 +11,7 @@ import time
 import harness
 from case_calls import try_call
 from case_faults import enter_mount_namespace
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -59,8 +59,8 @@ def run_case():
             outcomes = [try_call(os.mkdir, root / f"directory-{index}") for index, root
                         in enumerate((mount_points["first"], cluster.get_mount_path(0)))]
             print(f"exit codes: {exit_codes}; mkdir on the earlier mounts: {outcomes}")
-            return (exit_codes not in ([32, 32, 32, 0, 32], [32, 32, 32, 32, 0])
-                    or outcomes != ["ok", "ok"])
+            assert_correct(exit_codes in ([32, 32, 32, 0, 32], [32, 32, 32, 32, 0]))
+            assert_correct(outcomes == ["ok", "ok"])
         finally:
             for mount_point in (*mount_points.values(), mount_points["contended"]):
                 subprocess.run(["umount", "--lazy", mount_point], stderr=subprocess.DEVNULL)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import harness
 from case_faults import enter_mount_namespace
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 
 MOCKS = {
     "findmnt": f'[[ $* == *autofs* ]] && exec test "$IS_AUTOMOUNTED" = True\n'
@@ -57,7 +57,7 @@ def run_case():
                 subprocess.run(["umount", "--lazy", mount_point])
             harness.wait_until(lambda: harness.get_process_state(pid) in "XZ", f"{name} exited")
     print("failures:", failures)
-    return bool(failures)
+    assert_correct(not failures)
 
 
 if __name__ == "__main__":

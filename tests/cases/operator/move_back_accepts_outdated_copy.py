@@ -8,7 +8,7 @@ import subprocess
 
 from administration import choose_address, edit_config
 from case_calls import list_unreadable_files
-from case_setup import IS_CONTROL, MIB, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def move_luns(cluster, old_name, server):
@@ -42,10 +42,10 @@ def run_case():
         if IS_CONTROL:
             first_server["name"] = "block-2"
         if not move_luns(cluster, "block-1", first_server):
-            return False
+            return
         failures = list_unreadable_files(reader, contents)
         print(f"{len(failures)} of {len(contents)} closed files are unreadable")
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

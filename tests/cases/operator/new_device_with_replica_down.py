@@ -7,7 +7,7 @@ import os
 import signal
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 
@@ -34,14 +34,13 @@ def run_case():
                        "status named the cause")
             if creator.poll() is not None:
                 print(f"mkdir ended without a witness: returncode={creator.returncode}")
-                return True
+                raise BugReproduced
             cluster.start_process(follower_name)
-        if creator.wait(15) != 0:
-            return True
+        assert_correct(creator.wait(15) == 0)
         cluster.start()
         cluster.run_command("wait-healthy")
         cluster.kill(follower_name)
-        return cluster.start_child("mkdir", root / "frame").wait(15) != 0
+        assert_correct(cluster.start_child("mkdir", root / "frame").wait(15) == 0)
 
 
 if __name__ == "__main__":

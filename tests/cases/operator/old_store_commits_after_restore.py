@@ -8,7 +8,7 @@ import time
 
 import harness
 from administration import edit_config, make_replica_entry, pop_server
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def list_names(path):
@@ -75,7 +75,7 @@ def run_case():
         cluster.config_path, new_config_path = old_config_path, cluster.config_path
         print(f"leader of the old store: {cluster.get_status()['leader']}")
         cluster.config_path = new_config_path
-        return is_acknowledged and "approved_frame" not in restored_names
+        assert_correct(not is_acknowledged or "approved_frame" in restored_names)
 
 
 if __name__ == "__main__":

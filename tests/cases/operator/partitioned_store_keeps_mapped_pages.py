@@ -1,5 +1,5 @@
 """A mapping stays readable after the replicas have been cut off from every block server for so long
-that a restore can have replaced them (N68, D6). The access must wait, and survive the partition.
+that a restore can have replaced them. The access must wait, and survive the partition.
 """
 
 import select
@@ -9,7 +9,7 @@ import time
 
 from case_calls import write_file
 from case_replicas import insert_watermark_proxies
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 # The store epoch lease, for which a restore waits, the lag of a mapping, and a margin.
@@ -25,7 +25,7 @@ mapping.flush()
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         cluster.set_timers(store_epoch_lease="6s")
         path = cluster.get_mount_path(0) / "frame"
@@ -41,7 +41,8 @@ def run_case() -> bool:
         proxies.set_policy(FORWARD)
         output = reader.communicate(timeout=60)[0]
         print(f"{has_answered=} {output=} exit_code={reader.returncode}")
-        return has_answered or (output, reader.returncode, path.read_bytes()[-1]) != ("old\n", 0, 1)
+        assert_correct(not has_answered)
+        assert_correct((output, reader.returncode, path.read_bytes()[-1]) == ("old\n", 0, 1))
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from administration import edit_config, make_replica_entry
 from case_calls import try_call
 from case_replicas import format_with_epoch_lease, insert_watermark_proxies
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE
 
@@ -24,7 +24,7 @@ def repeat_stat(path):
     return start_times[:-1]
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control stops the old replicas."""
     with ThreadPoolExecutor() as executor, start_cluster(mounts=1, size="64M") as cluster:
         format_with_epoch_lease(cluster, "20s")
@@ -52,7 +52,8 @@ def run_case() -> bool:
         cluster.kill("mount-0")
         stale_count = sum(start_time > restore_time for start_time in stats.result())
         print(f"through the old store: mkdir={mkdir.result()} stat_count={stale_count}")
-        return mkdir.result() == "ok" or stale_count > 0
+        assert_correct(mkdir.result() != "ok")
+        assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import time
 
 import harness
 from administration import choose_address, edit_config
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, run_and_print, start_cluster
 
 
 def wait_for_log_text(path, offset, text):
@@ -77,10 +77,9 @@ def run_case():
                     " leader"
                 )
                 run_and_print(cluster, *arguments, check=False)
-                return True
+                raise BugReproduced
             cluster.run_command(*arguments)
         print(f"the store recovered in {len(delays)} attempts")
-        return False
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """While a follower is down, a block server is added, and the first one's LUNs move. That server
 later starts with a new LUN while there is no leader. Its empty watermark lets the follower and an
-empty replica elect a leader without acknowledged files (N305, P1).
+empty replica elect a leader without acknowledged files (P1).
 """
 
 import os
@@ -10,7 +10,7 @@ import time
 
 from administration import choose_address, edit_config
 from case_moves import start_successor
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from harness import wait_until
 
 
@@ -24,7 +24,7 @@ def start_with_new_lun(cluster, server: dict, lun_id: int) -> None:
     cluster.start_process(server["name"])
 
 
-def run_case(is_paused_leader: bool = False) -> bool:
+def run_case(is_paused_leader: bool = False) -> None:
     """--control leaves the former server stopped."""
     with start_cluster(mounts=1, size="256M", block_servers=1) as cluster:
         root = cluster.get_mount_path(0)
@@ -70,7 +70,7 @@ def run_case(is_paused_leader: bool = False) -> bool:
         file_names = os.listdir(root)
         run_and_print(cluster, "status")
         print(f"file_names={file_names}")
-        return "frame" not in file_names
+        assert_correct("frame" in file_names)
 
 
 if __name__ == "__main__":

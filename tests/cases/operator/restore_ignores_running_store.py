@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 from administration import edit_config, make_replica_entry
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -41,7 +41,8 @@ def run_case():
             ["timeout", "20", "cat", mount / "closed_after_the_backup"], capture_output=True
         )
         print(f"read {len(result.stdout)} of {len(data)} bytes {result.stderr.decode().strip()}")
-        return health.returncode != 0 or result.stdout != data
+        assert_correct(health.returncode == 0)
+        assert_correct(result.stdout == data)
 
 
 if __name__ == "__main__":

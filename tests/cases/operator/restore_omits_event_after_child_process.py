@@ -1,5 +1,5 @@
 """A file that is open for writing is restored without a failed_close event if a child process has
-closed a duplicate of its descriptor, or if it was synced before its first write (N113).
+closed a duplicate of its descriptor, or if it was synced before its first write.
 """
 
 import os
@@ -7,13 +7,13 @@ import subprocess
 import time
 
 from case_faults import restore_backup
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 
 # The client reports a RELEASE in the background.
 REPORT_DELAY_SECONDS = 2
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         root = cluster.get_mount_path(0)
         for name in ("truncated", "unchanged"):
@@ -37,7 +37,7 @@ def run_case() -> bool:
         event_paths = sorted(event["path"] for event in cluster.get_events()
                              if event["kind"] == "failed_close")
     print(f"failed_close events: {event_paths}")
-    return event_paths != ["/created", "/truncated", "/written"]
+    assert_correct(event_paths == ["/created", "/truncated", "/written"])
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 WRITER = """
@@ -54,7 +54,7 @@ def run_case():
             event["path"] for event in cluster.get_events() if event["kind"] == "failed_close"
         ]
         print(f"restored size: {path.stat().st_size} of 131072; failed_close events: {event_paths}")
-        return "/frame" not in event_paths
+        assert_correct("/frame" in event_paths)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,14 @@
 """A file that is open for writing is restored without a failed_close event if the backup directly
-follows the close of a duplicate of its descriptor (N206).
+follows the close of a duplicate of its descriptor.
 """
 
 import os
 
 from case_faults import restore_backup
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control lists the file with an fsync first."""
     with start_cluster(mounts=1, size="64M") as cluster:
         backup_path = cluster.directory / "metadata.backup"
@@ -19,7 +19,7 @@ def run_case() -> bool:
             # The child process of this command closes a duplicate.
             cluster.run_command("backup", "create", backup_path)
         restore_backup(cluster, backup_path)
-        return not any(event["kind"] == "failed_close" for event in cluster.get_events())
+        assert_correct(any(event["kind"] == "failed_close" for event in cluster.get_events()))
 
 
 if __name__ == "__main__":

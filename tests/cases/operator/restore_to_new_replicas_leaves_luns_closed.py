@@ -3,7 +3,7 @@
 import os
 
 from administration import choose_address, edit_config
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -27,7 +27,7 @@ def run_case():
         cluster.get_leader()
         adoption = run_and_print(cluster, "backup", "adopt", "--all", check=False)
         health = run_and_print(cluster, "wait-healthy", "--timeout", "30s", check=False)
-        return adoption.returncode == 0 and health.returncode != 0
+        assert_correct(adoption.returncode != 0 or health.returncode == 0)
 
 
 if __name__ == "__main__":

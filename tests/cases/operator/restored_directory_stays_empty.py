@@ -8,7 +8,7 @@ import time
 
 import harness
 from case_faults import restore_backup
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -39,7 +39,7 @@ def run_case():
                 f"mount-{index}: listing of shot={listings[-1]}, "
                 f"shot/frame exists={os.path.exists(mount / 'shot/frame')}"
             )
-        return listings != [["frame"], ["frame"]]
+        assert_correct(listings == [["frame"], ["frame"]])
 
 
 if __name__ == "__main__":

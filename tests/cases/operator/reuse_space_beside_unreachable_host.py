@@ -9,7 +9,7 @@ import time
 from administration import edit_config
 from case_calls import fill_volume, list_unreadable_files
 from case_faults import attach_loop_devices, enter_mount_namespace, restart_with_host_name
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
 
 
@@ -50,7 +50,7 @@ def run_case():
             os.kill(old_pid, signal.SIGKILL)
         failures = list_unreadable_files(cluster.get_mount_path(0), contents)
         print(f"{len(failures)} of {len(contents)} files are damaged: {failures}")
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ import urllib.request
 
 import harness
 from administration import choose_address, edit_config, make_replica_entry, pop_server
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def start_status_page(cluster):
@@ -81,7 +81,8 @@ def run_case():
             for server in fetch_document("/api/status")["block_servers"]
         }
         print("block servers on the status page after SIGKILL of block-2:", states)
-        return bool(missing_names) or states.get("block-2") != "unreachable"
+        assert_correct(not missing_names)
+        assert_correct(states.get("block-2") == "unreachable")
 
 
 if __name__ == "__main__":

@@ -1,15 +1,15 @@
 """A LUN moves from block-0 to block-1 after the backup, and the restore leaves block-1 out. A move
-from block-0, which has every witness, must succeed (N281, O1).
+from block-0, which has every witness, must succeed.
 """
 
 import signal
 
 from administration import edit_config
 from case_moves import is_mount_served, restore_without_last_server, start_successor
-from case_setup import run_and_exit, run_and_print, start_cluster
+from case_setup import assert_correct, run_and_exit, run_and_print, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="256M") as cluster:
         backup_path = cluster.directory / "metadata.backup"
         cluster.run_command("backup", "create", backup_path)
@@ -26,7 +26,7 @@ def run_case() -> bool:
         arguments = start_successor(cluster, 0)
         run_and_print(cluster, *arguments, check=True)
         cluster.wait_until_writable(0)
-        return not is_mount_served(cluster)
+        assert_correct(is_mount_served(cluster))
 
 
 if __name__ == "__main__":

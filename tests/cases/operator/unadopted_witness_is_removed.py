@@ -9,12 +9,12 @@ import signal
 import time
 
 from administration import edit_config, pop_server
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE, FORWARD, Proxy, ProxyLoop
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control adopts every LUN."""
     with start_cluster(mounts=1, size="256M") as cluster:
         root = cluster.get_mount_path(0)
@@ -80,7 +80,7 @@ def run_case() -> bool:
         file_names = os.listdir(root)
         run_and_print(cluster, "status")
         print(f"file_names={file_names}")
-        return "frame" not in file_names
+        assert_correct("frame" in file_names)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import os
 import subprocess
 
 from administration import edit_config
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -53,7 +53,7 @@ def run_case():
         server = cluster.get_status()["block_servers"][0]
         print({key: server[key] for key in ("name", "state", "problem", "lun_problems")})
         health = run_and_print(cluster, "wait-healthy", "--timeout", "10s", check=False)
-        return health.returncode == 0 and bool(get_lun_problems())
+        assert_correct(health.returncode != 0 or not get_lun_problems())
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ started.
 
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -22,7 +22,7 @@ def run_case():
             server["name"]: server["state"] for server in cluster.get_status()["block_servers"]
         }
         print("block servers:", states)
-        return health.returncode == 0 and set(states.values()) != {"open"}
+        assert_correct(health.returncode != 0 or set(states.values()) == {"open"})
 
 
 if __name__ == "__main__":

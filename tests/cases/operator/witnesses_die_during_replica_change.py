@@ -1,12 +1,12 @@
 """Every block server dies for good before one has stored a change of the replicas. Nothing commits
-afterwards, including the `lun move` that would replace them (N283, O1).
+afterwards, including the `lun move` that would replace them.
 """
 
 from case_moves import stall_until_killed, start_successor
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control follows the runbook, and restarts one block server before the move."""
     with start_cluster(mounts=0, size="64M") as cluster:
         stall_until_killed(cluster, "block-0", "block-1")
@@ -18,7 +18,7 @@ def run_case() -> bool:
             cluster.start_process("block-1")
         else:
             run_and_print(cluster, *start_successor(cluster, 1), "--timeout", "5s")
-        return run_and_print(cluster, *arguments, "--timeout", "15s").returncode != 0
+        assert_correct(run_and_print(cluster, *arguments, "--timeout", "15s").returncode == 0)
 
 
 if __name__ == "__main__":

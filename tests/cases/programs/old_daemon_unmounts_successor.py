@@ -7,7 +7,7 @@ import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_mounts
+from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 def wait_until_mounted(path):
@@ -57,12 +57,12 @@ def run_case(directory, a, b):
             shell.wait()
     is_visible = os.path.exists(b + "/frame")
     print(f"the new mount is still mounted: {is_mounted}; B sees the synced frame: {is_visible}")
-    return not is_visible
+    assert_correct(is_visible)
 
 
 def run_on_mounts():
     with start_mounts("--size", "512M") as paths:
-        return run_case(*paths)
+        run_case(*paths)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 FILE_COUNT = 20
@@ -34,12 +34,12 @@ def run_case(directory, a, b):
         subprocess.run([program, a + "/frames"], stdout=subprocess.PIPE, check=True).stdout
     )
     print(f"the program listed {file_count} of {FILE_COUNT} files")
-    return file_count != FILE_COUNT
+    assert_correct(file_count == FILE_COUNT)
 
 
 def run_on_mounts():
     with start_mounts("--size", "512M") as paths:
-        return run_case(*paths)
+        run_case(*paths)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ overwrites assets.
 import os
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
 # The job sees the show at $2, and its assets read-only.
@@ -50,12 +50,12 @@ def run_case(directory, a, b):
     with open(b + "/show.v2/assets/texture") as file:
         content = file.read()
     print(f"the file under the job's read-only bind mount holds {content!r}")
-    return content != "published"
+    assert_correct(content == "published")
 
 
 def run_on_mounts():
     with start_mounts("--size", "512M") as paths:
-        return run_case(*paths)
+        run_case(*paths)
 
 
 if __name__ == "__main__":

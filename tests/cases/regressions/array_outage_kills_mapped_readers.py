@@ -10,7 +10,7 @@ import sys
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 OUTAGE_SECONDS = 15
 # Reads the mapping through a page fault, or through a system call that has a pointer into it.
@@ -27,7 +27,7 @@ while not select.select([sys.stdin], [], [], 0.1)[0]:
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         def start_reader(name: str) -> subprocess.Popen[str]:
             path = cluster.get_mount_path(0) / name
@@ -51,7 +51,7 @@ def run_case() -> bool:
             reader.communicate(timeout=30)
         exit_codes = [child.poll() for child in (process, killed_reader, *readers)]
         print(f"{exit_codes=}")
-        return exit_codes != [None, -signal.SIGKILL, 0, 0]
+        assert_correct(exit_codes == [None, -signal.SIGKILL, 0, 0])
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""While one block server is paused, the open of a file that needs no array waits for it (R11, R16).
+"""While one block server is paused, the open of a file that needs no array waits for it.
 
 Faults wait in 30 files, and each of those files is opened again. These opens take all permits for
 invalidations, which every open of a file that has ever had pages now needs.
@@ -10,7 +10,7 @@ import threading
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 FILE_COUNT = 10 if IS_CONTROL else 30
 FILE_SIZE = 16 * KIB
@@ -56,7 +56,7 @@ def run_case():
         for descriptor in descriptors:
             os.close(descriptor)
     print(f"the open of an unrelated file took {seconds:.2f} s")
-    return seconds > 3
+    assert_correct(seconds <= 3)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import subprocess
 
 from case_calls import write_file
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 CAPABILITIES = "+chown,+fowner,+dac_override"
 SERVICE_PREFIX = ("setpriv", "--reuid=1000", "--regid=1000", "--clear-groups",
@@ -26,7 +26,7 @@ def run_case(commands=COMMANDS):
                                       text=True) for _ in range(2)]
             print(command, [result.stderr.split(": ")[-1].strip() or "ok" for result in results])
             failure_count += any(result.returncode != 0 for result in results)
-    return failure_count > 0
+    assert_correct(failure_count == 0)
 
 
 if __name__ == "__main__":

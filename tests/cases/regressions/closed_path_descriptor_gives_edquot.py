@@ -6,10 +6,10 @@ import os
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         outcomes = []
         for index in range(5):
@@ -23,7 +23,7 @@ def run_case() -> bool:
             os.close(descriptor)
             outcomes.append(try_call((directory / "new").write_bytes, bytes(3 * MIB)))
         print(f"writes after the close: {outcomes}")
-        return set(outcomes) != {"ok"}
+        assert_correct(set(outcomes) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -3,11 +3,11 @@
 import shutil
 import signal
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from harness import ARENAFS, list_mount_points, wait_until
 
 
-def run_case(should_copy_keys: bool = False) -> bool:
+def run_case(should_copy_keys: bool = False) -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         cluster.kill("mount-0", signal_number=signal.SIGTERM)
         paths = [cluster.directory / "exclusive" / name for name in ("first", "second")]
@@ -25,7 +25,7 @@ def run_case(should_copy_keys: bool = False) -> bool:
         wait_until(lambda: all(process.poll() is not None or list_mount_points(path)
                                for process, path in zip(processes, paths)),
                    "each command mounted or exited")
-        return sum(process.poll() is None for process in processes) != 1
+        assert_correct(sum(process.poll() is None for process in processes) == 1)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import os
 import threading
 import time
 
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 FILE_SIZE = 128 * MIB
 RECORD_SIZE = 8
@@ -43,7 +43,7 @@ def run_case():
             stale_count += send_record(a + "/clip") != record
             opener.join()
     print(f"sendfile returned the record from before B's close: {stale_count} of {ROUND_COUNT}")
-    return stale_count > 0
+    assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

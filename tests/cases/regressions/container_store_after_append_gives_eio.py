@@ -1,14 +1,15 @@
 """A container's mapped store below the old size is dropped after B's append, although both mounts
-hold a lock (D15).
+hold a lock.
 """
 
 import ctypes
 import fcntl
 import os
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 MAPPING_SIZE = 4096
 
@@ -25,11 +26,12 @@ def run_case():
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
         ctypes.memmove(address, b"HEADER", 6)
         outcome = try_call(os.fsync, descriptor)
-        libc.munmap(address, MAPPING_SIZE)
-        libc.close(descriptor)
+        LIBC.munmap(address, MAPPING_SIZE)
+        LIBC.close(descriptor)
         content = read_file(b)
     print(f"fsync: {outcome}; B reads {content}")
-    return outcome != "ok" or content != b"HEADER record"
+    assert_correct(outcome == "ok")
+    assert_correct(content == b"HEADER record")
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""In a container, a truncation beside a failing write gives EPERM (D1). One thread appends to a log
+"""In a container, a truncation beside a failing write gives EPERM. One thread appends to a log
 whose quota is exhausted, and another calls ftruncate on it.
 """
 
@@ -7,16 +7,17 @@ import os
 import threading
 import time
 
-from case_calls import libc, try_call, write_file
+from c_library import LIBC
+from case_calls import try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import KIB, MIB, run_and_exit
+from case_setup import KIB, MIB, assert_correct, run_and_exit
 
 
 def append_records(open_log, stop_requested):
     while not stop_requested.is_set():
         descriptor = open_log()
         try_call(os.write, descriptor, bytes(64 * KIB))
-        libc.close(descriptor)
+        LIBC.close(descriptor)
 
 
 def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = False,
@@ -49,10 +50,14 @@ def is_truncation_refused(has_remote_writer: bool, shares_descriptor: bool = Fal
             time.sleep(0.01)
         stop_requested.set()
         writer.join()
-        libc.close(descriptor)
+        LIBC.close(descriptor)
     print(f"outcomes of ftruncate: {dict(outcomes)}")
     return set(outcomes) != {"ok"}
 
 
+def run_case():
+    assert_correct(not is_truncation_refused(has_remote_writer=False))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: is_truncation_refused(has_remote_writer=False))
+    run_and_exit(run_case)

@@ -1,4 +1,4 @@
-"""As contended_hidden_ftruncate_gives_eperm, if a handle's writes use the page cache (D1)."""
+"""As contended_hidden_ftruncate_gives_eperm, if a handle's writes use the page cache."""
 
 import os
 

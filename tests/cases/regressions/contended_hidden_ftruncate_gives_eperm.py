@@ -1,4 +1,4 @@
-"""In a container, ftruncate gives EPERM beside another mount's resizes (D1)."""
+"""In a container, ftruncate gives EPERM beside another mount's resizes."""
 
 import collections
 import contextlib
@@ -9,7 +9,7 @@ from pathlib import Path
 
 from case_calls import try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 ROUND_COUNT = 150
 RECORD = b"x" * 100
@@ -25,7 +25,7 @@ def truncate_and_append(path: Path) -> list[str]:
     return outcomes
 
 
-def run_case(has_buffered_handle: bool = False) -> bool:
+def run_case(has_buffered_handle: bool = False) -> None:
     with start_cluster_for_container(mounts=2, size="256M") as cluster:
         paths = [mount / "log" for mount in cluster.get_mount_paths()]
         write_file(paths[0], b"")
@@ -33,7 +33,7 @@ def run_case(has_buffered_handle: bool = False) -> bool:
         with handle, ThreadPoolExecutor(4) as executor:
             counts = collections.Counter(sum(executor.map(truncate_and_append, paths * 2), []))
     print(dict(counts))
-    return set(counts) != {"ok"}
+    assert_correct(set(counts) == {"ok"})
 
 
 if __name__ == "__main__":

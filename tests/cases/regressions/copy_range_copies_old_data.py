@@ -3,7 +3,7 @@
 import os
 
 from case_calls import read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 RECORD_SIZE = 100
 RECORD_COUNT = 20
@@ -29,7 +29,7 @@ def run_case():
     stale_count = sum(archive[index * RECORD_SIZE:][:RECORD_SIZE] != make_record(index)
                       for index in range(RECORD_COUNT))
     print(f"copies with data from before B's close: {stale_count} of {RECORD_COUNT}")
-    return stale_count > 0
+    assert_correct(stale_count == 0)
 
 
 if __name__ == "__main__":

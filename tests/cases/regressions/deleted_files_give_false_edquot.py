@@ -1,5 +1,5 @@
 """Jobs that write, close and delete scratch files get EDQUOT, although their files together never
-take more than half of the quota. No fault is needed (Q7).
+take more than half of the quota. No fault is needed.
 """
 
 import collections
@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 FILE_SIZES = [2 * MIB] + [256 * KIB] * 8
 
@@ -32,7 +32,7 @@ def run_case():
         with ThreadPoolExecutor(len(FILE_SIZES)) as executor:
             outcomes = sum(executor.map(run_job, paths, FILE_SIZES), collections.Counter())
     print(f"outcomes={dict(outcomes)}")
-    return set(outcomes) != {"ok"}
+    assert_correct(set(outcomes) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import os
 import random
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 ROUND_COUNT = 600
 MAX_DELAY_SECONDS = 0.0003
@@ -42,7 +42,7 @@ def run_case():
                     outcomes[error.strerror] += 1
         reader.join()
     print(f"outcomes of ftruncate: {dict(outcomes)}")
-    return outcomes["success"] != ROUND_COUNT
+    assert_correct(outcomes["success"] == ROUND_COUNT)
 
 
 if __name__ == "__main__":

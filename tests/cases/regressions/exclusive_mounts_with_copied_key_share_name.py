@@ -1,4 +1,4 @@
-"""Two concurrent `mount --exclusive` commands with copies of one key both take its name (N115)."""
+"""Two concurrent `mount --exclusive` commands with copies of one key both take its name."""
 
 from case_setup import run_and_exit
 from concurrent_exclusive_mounts_share_name import run_case

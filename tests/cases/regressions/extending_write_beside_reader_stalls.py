@@ -1,4 +1,4 @@
-"""Before Linux 6.6, an extending write waits 1 s for the drop of a page that it has locked (D1).
+"""Before Linux 6.6, an extending write waits 1 s for the drop of a page that it has locked.
 
 That needs an earlier READ of bytes above the kernel's size, which the control leaves out.
 """
@@ -7,8 +7,9 @@ import ctypes
 import os
 import time
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 RECORD = b"r" * 1000
 FILE_COUNT = 10
@@ -23,7 +24,7 @@ def measure_write(path_a: str, path_b: str) -> float:
         file.write(RECORD)
     if not IS_CONTROL:
         ctypes.string_at(address, 1)
-    libc.munmap(address, len(RECORD))
+    LIBC.munmap(address, len(RECORD))
     # The kernel keeps only a new page locked during a write.
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
     start_time = time.monotonic()
@@ -34,14 +35,14 @@ def measure_write(path_a: str, path_b: str) -> float:
     return duration
 
 
-def run_case() -> bool:
+def run_case() -> None:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     with start_mounts("--size", "256M") as (_, mount_a, mount_b):
         durations = [measure_write(f"{mount_a}/{index}", f"{mount_b}/{index}")
                      for index in range(FILE_COUNT)]
     print("durations:", *(f"{duration:.2f}" for duration in durations))
     # A busy machine can delay any single write.
-    return sum(duration >= TIMEOUT_SECONDS for duration in durations) > FILE_COUNT // 2
+    assert_correct(sum(duration >= TIMEOUT_SECONDS for duration in durations) <= FILE_COUNT // 2)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import subprocess
 
 from case_calls import try_call
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 
 
 def run_case():
@@ -27,7 +27,7 @@ def run_case():
             job.kill()
             job.wait()
     print(outcomes)
-    return set(outcomes.values()) != {"ok"}
+    assert_correct(set(outcomes.values()) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import time
 
 from case_calls import try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import run_and_exit
+from case_setup import assert_correct, run_and_exit
 
 USER_ID = 1000
 GROUP_ID = 500
@@ -46,7 +46,7 @@ def run_case():
             time.sleep(0.03)
         outcomes = results.get(timeout=5)
     print(f"outcomes of rename: {outcomes}")
-    return set(outcomes) != {"ok"}
+    assert_correct(set(outcomes) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -1,15 +1,15 @@
-"""After a chmod on B, root's futimens in a container gives ESTALE if it follows an ftruncate (D1).
-The control leaves the chmod out.
+"""After a chmod on B, root's futimens in a container gives ESTALE if it follows an ftruncate. The
+control leaves the chmod out.
 """
 
 import os
 
 from case_calls import try_call, write_file
 from case_containers import start_cluster_for_container
-from case_setup import IS_CONTROL, run_and_exit
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster_for_container(mounts=2, size="64M") as cluster:
         a, b = (mount / "render.log" for mount in cluster.get_mount_paths())
         write_file(b, b"")
@@ -24,7 +24,7 @@ def run_case() -> bool:
         outcomes = [try_call(os.utime, descriptor) for _ in range(3)]
         os.close(descriptor)
     print(f"{outcomes=}")
-    return set(outcomes) != {"ok"}
+    assert_correct(set(outcomes) == {"ok"})
 
 
 if __name__ == "__main__":

@@ -1,11 +1,12 @@
-"""While a mount reaches no block server, hole punching hangs, although it needs none (R11)."""
+"""While a mount reaches no block server, hole punching hangs, although it needs none."""
 
 import ctypes
 import os
 import threading
 
-from case_calls import libc, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 PUNCH_HOLE_AND_KEEP_SIZE = 3
@@ -19,7 +20,7 @@ def run_case():
         write_file(path, bytes(MIB))
         descriptor = os.open(path, os.O_WRONLY)
         call = (threading.Thread(target=os.ftruncate, args=(descriptor, 0)) if IS_CONTROL else
-                threading.Thread(target=libc.fallocate, args=(
+                threading.Thread(target=LIBC.fallocate, args=(
                     descriptor, PUNCH_HOLE_AND_KEEP_SIZE, ctypes.c_long(0), ctypes.c_long(MIB))))
         array.set_policy(BLACK_HOLE)
         call.start()
@@ -29,7 +30,7 @@ def run_case():
         call.join()
         os.close(descriptor)
     print(f"is_blocked={is_blocked} after 10 s")
-    return is_blocked
+    assert_correct(not is_blocked)
 
 
 if __name__ == "__main__":

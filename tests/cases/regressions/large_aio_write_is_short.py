@@ -4,7 +4,7 @@ import mmap
 import os
 
 from case_calls import run_aio_request
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 IOCB_CMD_PWRITE = 1
 STRIPE_SIZE = 4 * MIB
@@ -25,7 +25,7 @@ def run_case():
         for descriptor in descriptors:
             os.close(descriptor)
     print(f"results of AIO writes of {STRIPE_SIZE} bytes: {results}")
-    return set(results) != {STRIPE_SIZE}
+    assert_correct(set(results) == {STRIPE_SIZE})
 
 
 if __name__ == "__main__":

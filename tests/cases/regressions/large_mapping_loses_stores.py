@@ -4,7 +4,7 @@ import mmap
 import os
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_mounts
 
 STRIDE = 512 * KIB
 PAGE_COUNT = 36_000
@@ -27,7 +27,7 @@ def run_case():
         with open(b + "/grid", "rb") as file:
             header = file.read(6)
     print(f"outcome of msync: {outcome}; the header is {header}")
-    return header != b"header"
+    assert_correct(header == b"header")
 
 
 if __name__ == "__main__":

@@ -3,10 +3,10 @@
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """The control keeps the leader."""
     with start_cluster(mounts=2, size="256M") as cluster:
         cluster.enable_disk_stalls("block-0", "block-1")
@@ -25,8 +25,7 @@ def run_case() -> bool:
                 assert os.pread(file.fileno(), 1, 0) == b"x"
             except OSError as error:
                 print(f"FAIL: pread after {time.monotonic() - start_time:.1f} s: {error}")
-                return True
-    return False
+                raise BugReproduced
 
 
 if __name__ == "__main__":

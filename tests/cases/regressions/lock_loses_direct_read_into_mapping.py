@@ -10,8 +10,9 @@ import os
 import signal
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_mounts
 
 PAGE_SIZE = 4096
 FILE_SIZE = 100 * MIB
@@ -33,8 +34,8 @@ def copy_file(source_path, target_path):
     for size in range(MIB, FILE_SIZE + 1, MIB):
         os.ftruncate(target, size)
         address = map_shared(target, size)
-        assert libc.read(source, ctypes.c_void_p(address + size - MIB), MIB) == MIB, "short read"
-        libc.munmap(address, size)
+        assert LIBC.read(source, ctypes.c_void_p(address + size - MIB), MIB) == MIB, "short read"
+        LIBC.munmap(address, size)
     os.fsync(target)
     os.close(target)
     os.close(source)
@@ -54,7 +55,7 @@ def run_case():
     wrong_count = sum(content[offset:offset + PAGE_SIZE] != data[offset:offset + PAGE_SIZE]
                       for offset in range(0, FILE_SIZE, PAGE_SIZE))
     print(f"after fsync and close, B reads {wrong_count} wrong pages of {FILE_SIZE // PAGE_SIZE}")
-    return wrong_count > 0
+    assert_correct(wrong_count == 0)
 
 
 if __name__ == "__main__":

@@ -7,8 +7,8 @@ import multiprocessing
 import os
 import time
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 AT_FDCWD = -100
 RENAME_NOREPLACE = 1
@@ -37,13 +37,13 @@ def run_case():
         os.nice(19)
         deadline = time.monotonic() + DURATION_SECONDS
         while time.monotonic() < deadline and not outcomes["EEXIST"]:
-            result = libc.renameat2(AT_FDCWD, f"{a}/source".encode(), AT_FDCWD,
+            result = LIBC.renameat2(AT_FDCWD, f"{a}/source".encode(), AT_FDCWD,
                                     f"{a}/target".encode(), RENAME_NOREPLACE)
             outcomes[errno.errorcode[ctypes.get_errno()] if result else "success"] += 1
         process.kill()
         process.join()
     print(f"outcomes of renameat2: {dict(outcomes)}")
-    return outcomes["EEXIST"] > 0
+    assert_correct(outcomes["EEXIST"] == 0)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import os
 import time
 
 from case_calls import map_shared, read_file, try_call
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 # The mount keeps 3/16 of its memory_limit, which is 12 MiB here and 96 MiB by default.
 MEMORY_LIMIT = "64MiB"
@@ -34,7 +34,8 @@ def run_case():
         lost_count = FILE_SIZE - read_file(cluster.get_mount_path(1) / "image").count(b"x")
         fence_count = len(cluster.get_fences())
     print(f"fsync after the outage: {outcome}; lost bytes: {lost_count}; fences: {fence_count}")
-    return outcome != "ok" or lost_count > 0
+    assert_correct(outcome == "ok")
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import time
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 
 OUTAGE_SECONDS = 8
 
@@ -25,7 +25,7 @@ def run_case():
             program.kill()
             program.wait()
     print(f"exit code of the program (None if it still runs, -7 for SIGBUS): {exit_code}")
-    return exit_code is not None
+    assert_correct(exit_code is None)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """After an outage of the array, one block server stays down. A page fault on its data then waits
-without a timeout, and so do the calls that need its page (R16, R20).
+without a timeout, and so do the calls that need its page.
 """
 
 import signal
@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 
-from case_setup import MIB, run_and_exit, start_cluster
+from case_setup import MIB, BugReproduced, assert_correct, run_and_exit, start_cluster
 
 OUTAGE_SECONDS = 9
 # The first page is a hole, so no cache of the mount has the last one.
@@ -20,7 +20,7 @@ print(mapping[-1])
 """
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="64M") as cluster:
         cluster.set_timers(operation_timeout="3s", store_epoch_lease="6s")
         path, writer_path = (mount / "frame" for mount in cluster.get_mount_paths())
@@ -37,9 +37,9 @@ def run_case() -> bool:
                 time.sleep(OUTAGE_SECONDS)
                 print(file=reader.stdin, flush=True)
             try:
-                return reader.wait(40) != -signal.SIGBUS
+                assert_correct(reader.wait(40) == -signal.SIGBUS)
             except subprocess.TimeoutExpired:
-                return True
+                raise BugReproduced
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""After a fence, concurrent futimens calls on many fenced descriptors deadlock the daemon (R5).
+"""After a fence, concurrent futimens calls on many fenced descriptors deadlock the daemon.
 
 Each takes one of the daemon's 64 threads, and waits for a GETLK that needs another one.
 Every file also has a reader. The control has 10 descriptors.
@@ -8,8 +8,8 @@ import os
 import threading
 import time
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 FILE_COUNT = 10 if IS_CONTROL else 300
 TIMEOUT_SECONDS = 20
@@ -23,7 +23,7 @@ def update_times(cluster):
     cluster.wait_until_writable(0)
     for path in paths:
         os.open(path, os.O_RDONLY)
-    threads = [threading.Thread(target=libc.futimens, args=(descriptor, None))
+    threads = [threading.Thread(target=LIBC.futimens, args=(descriptor, None))
                for descriptor in descriptors]
     # Makes the requests arrive together.
     with cluster.pause_processes("mount-0"):
@@ -48,11 +48,10 @@ def run_case():
                 print(f"futimens hangs; fence_count={len(cluster.get_fences())}")
                 cluster.kill("mount-0")
                 os.waitpid(process_id, 0)
-                return True
+                raise BugReproduced
             time.sleep(0.1)
         assert status[1] == 0, f"the child has ended with status={status[1]}"
     print("every futimens has returned")
-    return False
 
 
 if __name__ == "__main__":

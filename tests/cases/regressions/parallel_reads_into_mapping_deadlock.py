@@ -1,4 +1,4 @@
-"""100 threads that read into one shared mapping deadlock the daemon (R20, R10, D15).
+"""100 threads that read into one shared mapping deadlock the daemon.
 
 Each read takes one of the daemon's 64 threads, and waits for a writeback that needs another one.
 The control reads into anonymous memory.
@@ -9,8 +9,9 @@ import os
 import threading
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, KIB, BugReproduced, assert_correct, run_and_exit, start_cluster
 
 THREAD_COUNT = 100
 PART_SIZE = 256 * KIB
@@ -26,7 +27,7 @@ def copy_file(cluster, directory):
     buffer = ctypes.create_string_buffer(FILE_SIZE)
     destination = ctypes.addressof(buffer) if IS_CONTROL else address
     threads = [
-        threading.Thread(target=libc.pread, args=(
+        threading.Thread(target=LIBC.pread, args=(
             source, ctypes.c_void_p(destination + offset), ctypes.c_size_t(PART_SIZE),
             ctypes.c_long(offset)))
         for offset in range(0, FILE_SIZE, PART_SIZE)]
@@ -65,11 +66,11 @@ def run_case():
                       f"fences: {cluster.get_fences()}")
                 cluster.kill("mount-0")
                 os.waitpid(process_id, 0)
-                return True
+                raise BugReproduced
             time.sleep(0.1)
         is_equal = read_file(b / "target") == data
     print(f"the copy has ended; is_equal={is_equal}")
-    return not is_equal
+    assert_correct(is_equal)
 
 
 if __name__ == "__main__":

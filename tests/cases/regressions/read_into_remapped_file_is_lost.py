@@ -6,7 +6,7 @@ import os
 import time
 
 from case_calls import read_file, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_mounts
 
 FRAME_SIZE = 512 * KIB
 ROUND_COUNT = 150
@@ -48,7 +48,7 @@ def run_case():
             viewer.kill()
             viewer.join()
     print(f"frames with old bytes after msync, fsync and close: {damaged_count} of {ROUND_COUNT}")
-    return damaged_count > 0
+    assert_correct(damaged_count == 0)
 
 
 if __name__ == "__main__":

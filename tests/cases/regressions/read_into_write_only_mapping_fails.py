@@ -1,4 +1,4 @@
-"""A read into a shared mapping that has only PROT_WRITE gives EIO (D1, D15).
+"""A read into a shared mapping that has only PROT_WRITE gives EIO.
 
 The control adds PROT_READ.
 """
@@ -7,8 +7,9 @@ import ctypes
 import mmap
 import os
 
-from case_calls import libc, read_file, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import read_file, write_file
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_mounts
 
 SIZE = 64 * KIB
 
@@ -21,13 +22,13 @@ def run_case():
         target = os.open(a + "/target", os.O_RDWR | os.O_CREAT)
         os.ftruncate(target, SIZE)
         protection = mmap.PROT_WRITE | (mmap.PROT_READ if IS_CONTROL else 0)
-        address = libc.mmap(None, SIZE, protection, mmap.MAP_SHARED, target, 0)
-        length = libc.read(source, ctypes.c_void_p(address), SIZE)
+        address = LIBC.mmap(None, SIZE, protection, mmap.MAP_SHARED, target, 0)
+        length = LIBC.read(source, ctypes.c_void_p(address), SIZE)
         print(f"read: {length if length >= 0 else os.strerror(ctypes.get_errno())}")
-        libc.munmap(address, SIZE)
+        LIBC.munmap(address, SIZE)
         os.close(source)
         os.close(target)
-        return read_file(b + "/target") != data
+        assert_correct(read_file(b + "/target") == data)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,4 @@
-"""After ordinary power losses of the block server's host, an almost empty volume gives ENOSPC
-(S16, R16).
-"""
+"""After ordinary power losses of the block server's host, an almost empty volume gives ENOSPC."""
 
 import signal
 import uuid
@@ -8,7 +6,7 @@ import uuid
 from administration import edit_config
 from case_calls import try_call, write_file
 from case_faults import attach_loop_devices
-from case_setup import ARENAFS, IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import ARENAFS, IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 BOOT_SCRIPT = ("umount --all --lazy --no-canonicalize --types fuse.arenafs,fuseblk.arenafs; "
                'mount --bind "$1" /proc/sys/kernel/random/boot_id && shift && exec "$@"')
@@ -56,7 +54,7 @@ def run_case(uses_devices=False):
                   f"capacity_bytes={status['capacity_bytes']}")
         print(f"outcomes={outcomes}")
         process.kill()
-        return outcomes != {"ok"}
+        assert_correct(outcomes == {"ok"})
 
 
 if __name__ == "__main__":

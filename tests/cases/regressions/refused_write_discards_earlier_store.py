@@ -1,12 +1,13 @@
 """Before Linux 6.6, a write that gives EDQUOT discards an earlier mapped store to its range, and
-msync and fsync succeed (P1, D5). The control leaves out the write.
+msync and fsync succeed (P1). The control leaves out the write.
 """
 
 import ctypes
 import os
 
-from case_calls import libc, map_shared, read_file, try_call, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, try_call, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import FaultCluster
 
 FILE_SIZE = 100
@@ -24,22 +25,23 @@ def store_and_sync(cluster: FaultCluster, write_offset: int) -> tuple[bool, list
     ctypes.memmove(address, b"stored", 6)
     if not IS_CONTROL:
         assert try_call(os.pwrite, write_descriptor, b"X" * 1000, write_offset) != "ok"
-    sync_results = [libc.msync(address, FILE_SIZE, MS_SYNC) == 0, libc.fsync(descriptor) == 0]
+    sync_results = [LIBC.msync(address, FILE_SIZE, MS_SYNC) == 0, LIBC.fsync(descriptor) == 0]
     data = read_file(path_b)[:6]
-    libc.munmap(address, FILE_SIZE)
-    libc.close(descriptor)
-    libc.close(write_descriptor)
+    LIBC.munmap(address, FILE_SIZE)
+    LIBC.close(descriptor)
+    LIBC.close(write_descriptor)
     print(f"{write_offset=} {sync_results=}: B reads {data!r}")
     return data == b"stored", sync_results
 
 
-def run_case() -> bool:
+def run_case() -> None:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     with start_cluster(mounts=2, size="256M") as cluster:
         has_store, sync_results = store_and_sync(cluster, write_offset=2)
         # A write at the end of the file overwrites no store, and must not fail the mapping.
         append_result = store_and_sync(cluster, write_offset=FILE_SIZE)
-    return sync_results != [has_store, has_store] or append_result != (True, [True, True])
+    assert_correct(sync_results == [has_store, has_store])
+    assert_correct(append_result == (True, [True, True]))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """After a restore, the leader's scan compacts a file that is unchanged since the backup. Another
-restore of that backup, which is still the latest, then damages the file (A7).
+restore of that backup, which is still the latest, then damages the file.
 """
 
 import os
@@ -8,7 +8,7 @@ import time
 
 from case_calls import get_read_outcome
 from case_faults import restore_backup
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
 def get_location(cluster):
@@ -43,7 +43,7 @@ def run_case():
         restore_backup(cluster, backup_path)
         outcome = get_read_outcome(root / "frame", data[:MIB])
         print(f"read of the unchanged file: {outcome}")
-        return outcome != "ok"
+        assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

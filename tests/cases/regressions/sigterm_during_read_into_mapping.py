@@ -10,8 +10,9 @@ import os
 import signal
 import time
 
-from case_calls import libc, map_shared, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, write_file
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 PROCESS_COUNT = 8
 ROUND_COUNT = 2
@@ -25,7 +26,7 @@ def read_into_mapping(directory, index):
     address = ctypes.c_void_p(map_shared(target, MIB))
     destination = ctypes.create_string_buffer(MIB) if IS_CONTROL else address
     for offset in itertools.cycle(range(100)):
-        if libc.pread(source, destination, MIB, ctypes.c_long(offset)) < 0:
+        if LIBC.pread(source, destination, MIB, ctypes.c_long(offset)) < 0:
             return
 
 
@@ -57,10 +58,8 @@ def run_case():
                 cluster.kill("mount-0")
             for process_id in process_ids:
                 os.waitpid(process_id, 0)
-            if is_running:
-                return True
+            assert_correct(not is_running)
             cluster.start()
-    return False
 
 
 if __name__ == "__main__":

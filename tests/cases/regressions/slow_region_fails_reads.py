@@ -10,7 +10,8 @@ import time
 
 from administration import edit_config
 from case_faults import FaultyDisk
-from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import (IS_CONTROL, KIB, MIB, assert_correct, create_cluster_with_cleanups,
+                        run_and_exit)
 
 DELAY_SECONDS = 0.35 if IS_CONTROL else 3
 SLOW_READER_COUNT = 3
@@ -85,7 +86,7 @@ def run_case():
         disk.slow_ranges = ()
     print(f"last (seconds, errno) of the slow file: {slow_results[-6:]}")
     print(f"last (seconds, errno) of the intact file: {results[-6:]}")
-    return any(error_number for _, error_number in slow_results + results)
+    assert_correct(not any(error_number for _, error_number in slow_results + results))
 
 
 if __name__ == "__main__":

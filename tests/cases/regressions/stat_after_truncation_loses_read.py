@@ -7,8 +7,9 @@ import os
 import threading
 import time
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, KIB, run_and_exit, start_cluster
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
 PART_SIZE = 256 * KIB
 
@@ -19,10 +20,10 @@ def append_part(source, target, offset, run_during_read):
     ctypes.memset(address + offset, 0, PART_SIZE)
     os.fsync(target)
     reader = threading.Thread(
-        target=libc.read, args=(source, ctypes.c_void_p(address + offset), PART_SIZE))
+        target=LIBC.read, args=(source, ctypes.c_void_p(address + offset), PART_SIZE))
     run_during_read(reader)
     reader.join()
-    libc.munmap(address, offset + PART_SIZE)
+    LIBC.munmap(address, offset + PART_SIZE)
     os.fsync(target)
 
 
@@ -54,7 +55,7 @@ def run_case():
         content = read_file(b / "target")
     wrong_count = sum(left != right for left, right in zip(content, 2 * data))
     print(f"after fsync and close, B reads {wrong_count} wrong bytes")
-    return content != 2 * data
+    assert_correct(content == 2 * data)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import os
 import time
 
 from case_calls import write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 STAT_COUNT = 400
 # Bounds the hang. It is not a speed requirement.
@@ -36,7 +36,7 @@ def run_case():
         stop_requested.set()
         writer.join()
         print(f"stat returned {len(sizes)} sizes in {time.monotonic() - start_time:.1f} s")
-    return len(sizes) < STAT_COUNT
+    assert_correct(len(sizes) >= STAT_COUNT)
 
 
 if __name__ == "__main__":

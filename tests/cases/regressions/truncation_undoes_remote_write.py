@@ -3,8 +3,9 @@
 import ctypes
 import os
 
-from case_calls import libc, map_shared, read_file, write_file
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_calls import map_shared, read_file, write_file
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 FILE_SIZE = 8192
 NEW_SIZE = 3 * 4096 if IS_CONTROL else 6000
@@ -23,13 +24,13 @@ def run_case():
                 os.pwrite(file.fileno(), b"BBBB", 4200)
             os.ftruncate(descriptor, NEW_SIZE)
             os.fsync(descriptor)
-            libc.munmap(address, FILE_SIZE)
+            LIBC.munmap(address, FILE_SIZE)
             os.close(descriptor)
             data = read_file(f"{b}/{index}")
             lost_count += (data[4200:4204], data[5000:5004]) != (b"BBBB", b"AAAA")
     print(f"files that lack a write: {lost_count} of {ROUND_COUNT}; the last has "
           f"{data[4200:4204]} and {data[5000:5004]}")
-    return lost_count > 0
+    assert_correct(lost_count == 0)
 
 
 if __name__ == "__main__":

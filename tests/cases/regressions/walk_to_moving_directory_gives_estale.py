@@ -1,4 +1,4 @@
-"""While B keeps exchanging directories, a path walk through one of them gives ESTALE on A (D1).
+"""While B keeps exchanging directories, a path walk through one of them gives ESTALE on A.
 
 Every name exists throughout. A process on A renames an unrelated file; --control omits it.
 """
@@ -9,8 +9,8 @@ import os
 import random
 import time
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_mounts
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
@@ -50,9 +50,9 @@ def check_walks():
         try:
             while not stop_event.is_set() and time.monotonic() < deadline:
                 left, right = (os.fsencode(f"{b}/{name}") for name in random.sample(NAMES, 2))
-                assert libc.renameat2(AT_FDCWD, left, AT_FDCWD, right, RENAME_EXCHANGE) == 0
+                assert LIBC.renameat2(AT_FDCWD, left, AT_FDCWD, right, RENAME_EXCHANGE) == 0
                 time.sleep(random.random() * 0.01)
-            return stop_event.is_set()
+            assert_correct(not stop_event.is_set())
         finally:
             stop_event.set()
             for process in processes:

@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 MOUNT_COUNT = 30
@@ -32,7 +32,7 @@ def run_case():
             close_result = f"failed with {errno.errorcode[error.errno]}"
         fence_count = cluster.get_status()["fence_count"]
         print(f"fence_count={fence_count}; close {close_result}")
-        return fence_count > 0
+        assert_correct(fence_count == 0)
 
 
 if __name__ == "__main__":

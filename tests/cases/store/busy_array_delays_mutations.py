@@ -1,5 +1,5 @@
 """Ordinary writers on a busy array slow down every `mkdir` of another mount, because each commit
-waits in the array's queue (B1). The control has no writers.
+waits in the array's queue. The control has no writers.
 """
 
 import os
@@ -7,7 +7,7 @@ import statistics
 import threading
 import time
 
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
 def measure_median_latency(directory):
@@ -45,7 +45,7 @@ def run_case():
             stop_event.set()
             for thread in threads:
                 thread.join()
-        return busy_latency > 3 * idle_latency
+        assert_correct(busy_latency <= 3 * idle_latency)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import threading
 import time
 
 from case_calls import MutationProbe
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 COPYING_MOUNT_COUNT = 24
@@ -65,7 +65,9 @@ def run_case():
             f"{len(error_names)} of {len(threads)} threads failed with {sorted(set(error_names))}; "
             f"election_count={election_count}"
         )
-        return bool(error_names or probe.error_names) or election_count > 0
+        assert_correct(not error_names)
+        assert_correct(not probe.error_names)
+        assert_correct(election_count == 0)
 
 
 if __name__ == "__main__":

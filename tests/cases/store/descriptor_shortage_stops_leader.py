@@ -7,7 +7,7 @@ import resource
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def list_descriptors(pid):
@@ -42,7 +42,7 @@ def run_case():
 
         result = cluster.run_command("wait-healthy", "--timeout", "15s", check=False)
         print(f"wait-healthy: exit code {result.returncode}", *result.stderr.splitlines()[-1:])
-        return result.returncode != 0
+        assert_correct(result.returncode == 0)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from case_calls import try_call
 from case_replicas import insert_watermark_proxies
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 
@@ -41,7 +41,8 @@ def run_case():
         outcome = try_call(os.close, descriptor)
         contents = (b / "log").read_bytes()
         print(f"close: {outcome}; contents={contents}; fences={cluster.get_fences()}")
-        return outcome != "ok" or contents != b"A1 A2 B1 "
+        assert_correct(outcome == "ok")
+        assert_correct(contents == b"A1 A2 B1 ")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """On an idle cluster whose replicas' disks are full, the log writes of wait-healthy make the leader
-hand over to a replica that cannot write either, so reads give EIO (R14).
+hand over to a replica that cannot write either, so reads give EIO.
 
 The control runs no wait-healthy.
 """
@@ -13,10 +13,10 @@ import tempfile
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with contextlib.ExitStack() as cleanups:
         image = cleanups.enter_context(tempfile.NamedTemporaryFile())
         image.truncate(96 * MIB)
@@ -50,13 +50,11 @@ def run_case() -> bool:
             outcome = try_call((cluster.get_mount_path(1) / "frame").read_bytes)
             print(f"{call_count=} read: {outcome}")
             os.unlink(f"{host}/fill")
-            if outcome != "ok":
-                return True
+            assert_correct(outcome == "ok")
             cluster.run_command("wait-healthy")
             # Varies the space that remains in each log's last block.
             cluster.run_command("transfer-leadership", random.choice(names), check=False)
             time.sleep(1.5)
-        return False
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD, Proxy, ProxyLoop
 
 
@@ -50,7 +50,7 @@ def run_case():
             cluster.run_command("wait-healthy", "--timeout", "3s", check=False).returncode,
         )
         proxy.set_policy(FORWARD)
-        return outcome != "succeeded"
+        assert_correct(outcome == "succeeded")
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ import threading
 import time
 
 from case_calls import MutationProbe
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 # docs/posix.md allows 10,000 lock ranges per file.
@@ -77,7 +77,8 @@ def run_case():
         for waiter in waiters:
             waiter.join(max(0, end_time - time.monotonic()))
         probe.stop_calls()
-        return election_count > 0 or bool(probe.error_names)
+        assert_correct(election_count == 0)
+        assert_correct(not probe.error_names)
 
 
 if __name__ == "__main__":

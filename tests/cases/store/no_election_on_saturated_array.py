@@ -8,7 +8,7 @@ import time
 
 import harness
 from case_calls import MutationProbe
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 DISK_BYTES_PER_SECOND = 8 << 20
@@ -58,7 +58,9 @@ def run_case():
         failed_count = sum(writer.wait(90) != 0 for writer in writers)
         probe.stop_calls()
         print(f"{failed_count} of {WRITER_COUNT} cp processes failed")
-        return failed_count > 0 or bool(probe.error_names) or probe.max_seconds > 12
+        assert_correct(failed_count == 0)
+        assert_correct(not probe.error_names)
+        assert_correct(probe.max_seconds <= 12)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import time
 import urllib
 import urllib.request
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 CALL_COUNT = 2000
@@ -33,7 +33,7 @@ def run_case():
             os.path.exists(cluster.get_mount_path(0) / f"absent-{index}")
         probe_count = get_probe_count(cluster) - initial_count
         print(f"{CALL_COUNT} lookups caused {probe_count:.0f} get_replica_status requests")
-        return probe_count > CALL_COUNT / 10
+        assert_correct(probe_count <= CALL_COUNT / 10)
 
 
 if __name__ == "__main__":

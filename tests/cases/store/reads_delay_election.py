@@ -9,7 +9,8 @@ import time
 from administration import edit_config
 from case_calls import MutationProbe
 from case_faults import FaultyDisk
-from case_setup import IS_CONTROL, KIB, MIB, create_cluster_with_cleanups, run_and_exit
+from case_setup import (IS_CONTROL, KIB, MIB, assert_correct, create_cluster_with_cleanups,
+                        run_and_exit)
 
 READER_COUNT = 48
 # The device needs this long for each read of data, and serves all LUNs from one queue.
@@ -90,7 +91,7 @@ def run_case():
         stop_event.set()
         for reader in readers:
             reader.join()
-        return bool(probe.error_names)
+        assert_correct(not probe.error_names)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import threading
 import time
 
 from case_faults import enable_log_stalls
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 OPERATION_TIMEOUT_SECONDS = 60
@@ -55,7 +55,7 @@ def run_case():
             if "CHECK" in line
         ]
         print(*failures or ["no replica aborted"], sep="\n")
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

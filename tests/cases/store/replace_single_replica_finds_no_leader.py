@@ -5,7 +5,7 @@ replica.
 import socket
 
 import harness
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -34,7 +34,7 @@ def run_case():
             check=False,
         )
         print(f"exit code {result.returncode}\n{result.stdout}{result.stderr}")
-        return result.returncode != 0
+        assert_correct(result.returncode == 0)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,9 @@
 """replica remove treats a follower with a full or stalled disk as available, and all commits stop.
 """
 
-
 from case_calls import MutationProbe
 from case_faults import stall_log_disk
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -24,7 +23,8 @@ def run_case():
         if flag_path:
             flag_path.unlink()
         probe.stop_calls()
-        return bool(probe.error_names) or probe.max_seconds > 10
+        assert_correct(not probe.error_names)
+        assert_correct(probe.max_seconds <= 10)
 
 
 if __name__ == "__main__":

@@ -1,17 +1,17 @@
 """A leader that is killed and restarted at once is elected before it has replayed its log, so
-mounts wait for that replay beside two healthy followers (R12).
+mounts wait for that replay beside two healthy followers.
 
 The control restarts it after the election.
 """
 
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 ROUND_COUNT = 5
 
 
-def run_case() -> bool:
+def run_case() -> None:
     reelection_count = 0
     with start_cluster(mounts=1, size="128M") as cluster:
         for _ in range(ROUND_COUNT):
@@ -24,7 +24,7 @@ def run_case() -> bool:
             reelection_count += cluster.get_leader() == leader
     print(f"reelection_count={reelection_count} of {ROUND_COUNT}")
     # A reelection is correct if the followers get no CPU for a second.
-    return reelection_count > ROUND_COUNT // 2
+    assert_correct(reelection_count <= ROUND_COUNT // 2)
 
 
 if __name__ == "__main__":

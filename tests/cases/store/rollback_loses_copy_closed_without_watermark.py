@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from case_replicas import copy_majority, insert_watermark_proxies, roll_back_majority
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 NEW_DATA = b"new frame"
@@ -47,7 +47,7 @@ def run_case():
         cluster.wait_until_writable(1)
         contents = (b / "frame").read_bytes()
         print(f"contents={contents}")
-        return contents != NEW_DATA
+        assert_correct(contents == NEW_DATA)
 
 
 if __name__ == "__main__":

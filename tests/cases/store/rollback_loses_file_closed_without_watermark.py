@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from case_calls import list_unreadable_files
 from case_replicas import copy_majority, insert_watermark_proxies, roll_back_majority
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=2, size="64M") as cluster:
         cluster.kill("scrubber-0", signal_number=signal.SIGTERM)
         a, b = cluster.get_mount_paths()
@@ -35,7 +35,7 @@ def run_case() -> bool:
         cluster.wait_until_writable(1)
         failures = list_unreadable_files(b, {"frame": b"confirmed"})
         print(f"lost files: {failures}")
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

@@ -6,12 +6,12 @@ import time
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 from case_replicas import copy_majority, insert_watermark_proxies, roll_back_majority
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE, FORWARD
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control keeps the block servers reachable."""
     with start_cluster(mounts=2, size="64M") as cluster:
         a, b = cluster.get_mount_paths()
@@ -32,7 +32,7 @@ def run_case() -> bool:
         time.sleep(2)
         cluster.start_process(cluster.get_names("metadata-")[2])
         cluster.wait_until_writable(1)
-        return not (b / "shot").exists()
+        assert_correct((b / "shot").exists())
 
 
 if __name__ == "__main__":

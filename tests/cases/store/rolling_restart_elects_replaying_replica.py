@@ -6,7 +6,7 @@ import time
 
 import harness
 from case_calls import MutationProbe
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 SLICE_COUNT = 8192
@@ -59,7 +59,8 @@ def run_case():
                 )
         time.sleep(1)
         probe.stop_calls()
-        return bool(probe.error_names) or probe.max_seconds > 3
+        assert_correct(not probe.error_names)
+        assert_correct(probe.max_seconds <= 3)
 
 
 if __name__ == "__main__":

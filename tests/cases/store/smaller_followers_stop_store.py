@@ -2,13 +2,13 @@
 
 import errno
 
-from case_setup import MIB, run_and_exit, start_cluster
+from case_setup import MIB, assert_correct, run_and_exit, start_cluster
 from state_outgrows_memory import fill_store, restart_replicas
 
 FOLLOWER_MEMORY_LIMIT = 256 * MIB
 
 
-def run_case(first_smaller_index: int = 1, kills_smaller_leader: bool = False) -> bool:
+def run_case(first_smaller_index: int = 1, kills_smaller_leader: bool = False) -> None:
     with start_cluster(mounts=1, size="64M") as cluster:
         restart_replicas(cluster, FOLLOWER_MEMORY_LIMIT, first_smaller_index)
         cluster.run_command("wait-healthy")
@@ -24,7 +24,8 @@ def run_case(first_smaller_index: int = 1, kills_smaller_leader: bool = False) -
         error_number = fill_store(cluster.get_mount_path(0), FOLLOWER_MEMORY_LIMIT)
         print(f"the first error is {errno.errorcode.get(error_number)}")
         print(cluster.read_log("metadata-2")[-300:])
-        return error_number not in (None, errno.ENOSPC) or not cluster.is_running("metadata-2")
+        assert_correct(error_number in (None, errno.ENOSPC))
+        assert_correct(cluster.is_running("metadata-2"))
 
 
 if __name__ == "__main__":

@@ -1,9 +1,8 @@
 """transfer-leadership chooses a follower with a full or stalled disk, and mutations starve."""
 
-
 from case_calls import MutationProbe
 from case_faults import stall_log_disk
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -19,7 +18,9 @@ def run_case():
         if flag_path:
             flag_path.unlink()
         probe.stop_calls()
-        return result.returncode != 0 or bool(probe.error_names) or probe.max_seconds > 3
+        assert_correct(result.returncode == 0)
+        assert_correct(not probe.error_names)
+        assert_correct(probe.max_seconds <= 3)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 """On an idle cluster, wait-healthy accepts a follower whose disk has stalled, so the restart of the
-other follower blocks mutations (O12). In the control, a mutation precedes wait-healthy.
+other follower blocks mutations. In the control, a mutation precedes wait-healthy.
 """
 
 import os
@@ -7,10 +7,10 @@ import signal
 import time
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, size="256M") as cluster:
         cluster.set_timers(operation_timeout="10s")
         names = cluster.get_names("metadata-")
@@ -28,7 +28,7 @@ def run_case() -> bool:
                 cluster.kill(healthy, signal_number=signal.SIGTERM)
             result = try_call(os.mkdir, mount / "shot")
         print(f"wait-healthy: exit code {exit_code}; mkdir: {result}")
-        return result != "ok"
+        assert_correct(result == "ok")
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ own.
 
 import os
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -19,7 +19,7 @@ def run_case():
             offset = os.lseek(own_file.fileno(), 0, os.SEEK_CUR)
             record = os.pread(own_file.fileno(), 4, offset - 4)
         print(f"offset={offset} (expected 8); the record that ends there is {record}")
-        return offset != 8
+        assert_correct(offset == 8)
 
 
 if __name__ == "__main__":

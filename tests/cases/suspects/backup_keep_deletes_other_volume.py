@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -19,7 +19,7 @@ def run_case():
                 "backup", "create", second.directory if IS_CONTROL else directory, "--keep", 2
             )
         print(f"the only backup of the first volume exists: {first_path.exists()}")
-        return not first_path.exists()
+        assert_correct(first_path.exists())
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from case_calls import run_aio_request
 from case_faults import restart_mount_with_prefix
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB, FaultCluster
 
 IOCB_CMD_PREAD = 0
@@ -48,7 +48,7 @@ def is_damage_reported(descriptor: int, read_range: Reader, expected_data: bytes
     return False
 
 
-def run_case() -> bool:
+def run_case() -> None:
     outcomes = {}
     with start_cluster(mounts=2, size="64M") as cluster:
         data = write_damaged_frame(cluster)
@@ -62,7 +62,7 @@ def run_case() -> bool:
                         and is_damage_reported(descriptor, read_range, data))
                     os.close(descriptor)
     print(f"{outcomes=}")
-    return not all(outcomes.values())
+    assert_correct(all(outcomes.values()))
 
 
 if __name__ == "__main__":

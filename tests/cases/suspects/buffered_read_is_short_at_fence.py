@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
 SIZE = 8 * MIB
 FENCE_COUNT = 10
@@ -42,7 +42,7 @@ def change_file(path: Path, stop_requested: threading.Event) -> None:
             os.fsync(file.fileno())
 
 
-def run_case() -> bool:
+def run_case() -> None:
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"
     stop_requested = threading.Event()
     with start_cluster(mounts=2, size="64M") as cluster, ThreadPoolExecutor() as executor:
@@ -61,7 +61,7 @@ def run_case() -> bool:
         changing.result()
         lengths = sum((reading.result() for reading in readings), Counter())
     print(f"calls by result: {dict(lengths)}")
-    return set(lengths) != {SIZE}
+    assert_correct(set(lengths) == {SIZE})
 
 
 if __name__ == "__main__":

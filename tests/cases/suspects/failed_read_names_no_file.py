@@ -6,7 +6,7 @@ import json
 import time
 
 from case_calls import list_unreadable_files
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -25,7 +25,7 @@ def run_case():
             + new_log
         )
         print(f"failed reads: {failures}; events, findings and log: {records}")
-        return bool(failures) and "plate-0001" not in records
+        assert_correct(not failures or "plate-0001" in records)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from fault_cluster import MIB
 
 
@@ -40,7 +40,7 @@ def run_case():
         result = run_and_print(cluster, "fence", "mount-0")
         member = cluster.get_member("mount-0")
         print(f"mount-0: state={member['state']} arena_count={member['arena_count']}")
-        return result.returncode != 0
+        assert_correct(result.returncode == 0)
 
 
 if __name__ == "__main__":

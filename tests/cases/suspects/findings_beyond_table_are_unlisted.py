@@ -3,7 +3,7 @@
 import multiprocessing
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def write_files(directory, file_count):
@@ -38,7 +38,7 @@ def run_case():
             {finding["path"] for finding in cluster.run_json_command("scrub", "findings")}
         )
         print(f"{listed_count} of {writer_count * file_count} damaged files are listed")
-        return listed_count < writer_count * file_count
+        assert_correct(listed_count >= writer_count * file_count)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import subprocess
 
 from administration import edit_config
 from case_faults import enter_mount_namespace
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -28,12 +28,12 @@ def run_case():
         )
         try:
             if run_and_print(cluster, "format").returncode == 0:
-                return False
+                return
             changed_count = sum(path.exists() for path in cluster.get_lun_paths())
             print(f"the failed command formatted {changed_count} LUNs")
             subprocess.run(["mount", "-o", "remount,rw", disk_path], check=True)
             run_and_print(cluster, "format")
-            return changed_count > 0
+            assert_correct(changed_count == 0)
         finally:
             subprocess.run(["umount", disk_path])
 

@@ -5,7 +5,7 @@ then overwrites it.
 import os
 
 from administration import edit_config
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from fault_cluster import MIB
 
 
@@ -25,7 +25,7 @@ def run_case():
         with open(disk_path, "rb") as disk:
             is_intact = os.pread(disk.fileno(), len(data), offset) == data
         print(f"the previous data is intact: {is_intact}")
-        return not is_intact
+        assert_correct(is_intact)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import json
 
 import harness
 from administration import edit_config, make_replica_entry
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -39,7 +39,7 @@ def run_case():
                 f" {len(report['skipped_replicas'])} skipped"
             )
             is_wrong |= report["compared_replica_count"] != running_count
-        return is_wrong
+        assert_correct(not is_wrong)
 
 
 if __name__ == "__main__":

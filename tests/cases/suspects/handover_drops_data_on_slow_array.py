@@ -6,7 +6,7 @@ import os
 import subprocess
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
 
 
@@ -45,7 +45,7 @@ def run_case():
             f"accepted_size={accepted_size} size={size}"
             f" fence_count={cluster.get_status()['fence_count']}"
         )
-        return size < accepted_size
+        assert_correct(size >= accepted_size)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import contextlib
 import os
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import MIB
 
 
@@ -21,7 +21,7 @@ def run_case():
             path.unlink(missing_ok=True)
         used_bytes = cluster.run_json_command("du", "/limited")[0]["used_bytes"]
         print(f"used_bytes={used_bytes} with byte_limit={MIB}")
-        return used_bytes > MIB
+        assert_correct(used_bytes <= MIB)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import subprocess
 
 from administration import edit_config
 from case_faults import enter_mount_namespace
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -27,7 +27,9 @@ def run_case():
             check=True,
         )
         try:
-            return run_and_print(cluster, "lun", "add", 20, "--timeout", "15s").returncode != 0
+            assert_correct(
+                run_and_print(cluster, "lun", "add", 20, "--timeout", "15s").returncode == 0
+            )
         finally:
             subprocess.run(["umount", cluster.config_path])
 

@@ -9,7 +9,7 @@ import time
 
 from administration import choose_address, edit_config
 from case_calls import list_unreadable_files
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from fault_cluster import MIB
 from harness import wait_until
 
@@ -44,7 +44,7 @@ def run_case():
             run_and_print(cluster, "lun", "move", *(lun["id"] for lun in server["luns"])).returncode
             != 0
         ):
-            return False
+            return
         failures = list_unreadable_files(b, contents)
         print("after the move:", failures)
 
@@ -55,7 +55,8 @@ def run_case():
         cluster.run_command("wait-healthy")
         later_failures = list_unreadable_files(b, contents)
         print("after correcting the paths:", later_failures)
-        return bool(failures or later_failures)
+        assert_correct(not failures)
+        assert_correct(not later_failures)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import time
 from administration import edit_config
 from case_calls import fill_volume, list_unreadable_files
 from case_faults import attach_loop_devices, enter_mount_namespace, restart_with_host_name
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from fault_cluster import KIB, MIB
 
 
@@ -46,7 +46,7 @@ def run_case():
         cluster.start_process("block-0")
         if run_and_print(cluster, "wait-healthy", "--timeout", "15s").returncode != 0:
             print("the store refused the second host")
-            return False
+            return
         if not IS_CONTROL:
             assert writer.wait(60) == 0
             (cluster.get_mount_path(0) / "scratch").unlink()
@@ -68,7 +68,7 @@ def run_case():
             f"{len(failures)} of {len(contents)} files closed after the fence are damaged:"
             f" {failures}"
         )
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

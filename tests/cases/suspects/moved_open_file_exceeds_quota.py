@@ -6,10 +6,10 @@ import errno
 import os
 
 from case_calls import try_call
-from case_setup import IS_CONTROL, KIB, MIB, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """The control moves the file before its first write."""
     sizes = []
     with start_cluster(mounts=2, size="256M") as cluster:
@@ -33,7 +33,7 @@ def run_case() -> bool:
             sizes.append(os.fstat(descriptor).st_size)
             try_call(os.close, descriptor)
     print(f"sizes={sizes} with byte_limit={MIB}")
-    return sizes != [MIB] * 3
+    assert_correct(sizes == [MIB] * 3)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, HOLD
 
 
@@ -87,7 +87,8 @@ def run_case():
         )
         network.store.set_policy(FORWARD)
         network.array.set_policy(FORWARD)
-        return is_stale or write_result == "accepted"
+        assert_correct(not is_stale)
+        assert_correct(write_result != "accepted")
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import subprocess
 import sys
 import time
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 
 
 USER_ID = 65534
@@ -48,7 +48,7 @@ def run_case():
             f"{round_count} rounds: {grant_count} opens succeeded with mode 0700,"
             f" {refusal_count} failed with 0755"
         )
-        return grant_count + refusal_count > 0
+        assert_correct(grant_count + refusal_count == 0)
 
 
 if __name__ == "__main__":

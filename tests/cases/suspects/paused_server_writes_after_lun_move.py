@@ -7,7 +7,7 @@ import time
 from administration import choose_address, edit_config
 from case_calls import fill_volume, list_unreadable_files
 from case_faults import attach_loop_devices
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from fault_cluster import KIB, MIB
 from harness import wait_until
 
@@ -43,7 +43,7 @@ def run_case():
         if run_and_print(
             cluster, "lun", "move", *range(len(devices)), "--attest-off", "block-0"
         ).returncode:
-            return False
+            return
         assert writer.wait(60) == 0
         (cluster.get_mount_path(0) / "scratch").unlink()
         assert run_and_print(cluster, "fence", "mount-0").returncode == 0
@@ -58,7 +58,7 @@ def run_case():
             f"{len(failures)} of {len(contents)} files closed after the fence are damaged:"
             f" {failures}"
         )
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ that quota.
 import contextlib
 import os
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
 
 
@@ -43,7 +43,8 @@ def run_case():
             print(f"a write outside the quota: {error.strerror}")
         with contextlib.suppress(OSError):
             os.close(descriptor)
-        return used_bytes > MIB or committed_size > MIB
+        assert_correct(used_bytes <= MIB)
+        assert_correct(committed_size <= MIB)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ import multiprocessing
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
 
 
@@ -48,7 +48,7 @@ def run_case():
         print(
             f"after {time.monotonic() - start_time:.0f} s of refused writes:", list_fence_events()
         )
-        return len(list_fence_events()) < 2
+        assert_correct(len(list_fence_events()) >= 2)
 
 
 if __name__ == "__main__":

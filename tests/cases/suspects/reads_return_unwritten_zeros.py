@@ -5,7 +5,7 @@ import os
 import sys
 import time
 
-from case_setup import run_and_exit, start_cluster
+from case_setup import assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB
 
 
@@ -53,7 +53,7 @@ def run_case():
                 reader.join(20)
                 assert reader.exitcode == 0
         print(f"{wrong_count.value} reads returned zeros during {append_count} appends of 'x'")
-        return wrong_count.value > 0
+        assert_correct(wrong_count.value == 0)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,8 @@ fence (P3); it does.
 import ctypes
 import subprocess
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
 from harness import wait_until
 
@@ -17,7 +18,7 @@ def count_dirty_pages(cluster):
         statistics = (ctypes.c_uint64 * 5)()
         with open(path, "rb") as lun:
             assert (
-                ctypes.CDLL(None).syscall(
+                LIBC.syscall(
                     451, lun.fileno(), (ctypes.c_uint64 * 2)(2 * MIB, 0), statistics, 0
                 )
                 == 0
@@ -57,7 +58,7 @@ def run_case():
             f"dirty pages after the restart: {initial_count}; after the confirmed fence:"
             f" {final_count}"
         )
-        return final_count > 0
+        assert_correct(final_count == 0)
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import signal
 import time
 
 from case_calls import list_unreadable_files
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import MIB
 
 
@@ -53,7 +53,7 @@ def run_case():
         cluster.start()
         failures = list_unreadable_files(mount_path, {name: data[:MIB]})
         print(f"unchanged files that the restore damaged: {failures}")
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

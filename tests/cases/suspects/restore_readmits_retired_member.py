@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from harness import wait_until
 
 
@@ -33,7 +33,7 @@ def run_case():
             40,
         )
         print(f"the retired member has mounted the volume: {daemon.poll() is None}")
-        return daemon.poll() is None
+        assert_correct(daemon.poll() is not None)
 
 
 if __name__ == "__main__":

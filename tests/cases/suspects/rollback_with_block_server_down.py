@@ -7,7 +7,7 @@ import shutil
 import signal
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from fault_cluster import KIB
 from harness import wait_until
 
@@ -36,7 +36,7 @@ def run_case():
         status = cluster.get_status()
         if status["leader"] is None:
             print("the group waits:", status["metadata_servers"][0]["problem"])
-            return False
+            return
         cluster.start_process("block-1")
         cluster.start_process("mount-0")
         wait_until(lambda: os.path.ismount(mount_path), "mount-0 was mounted", 30)
@@ -47,7 +47,7 @@ def run_case():
         for index in range(30):
             (mount_path / f"directory-{index}").mkdir()
         run_and_print(cluster, "wait-healthy", "--timeout", "15s")
-        return bool(lost_names)
+        assert_correct(not lost_names)
 
 
 if __name__ == "__main__":

@@ -7,8 +7,8 @@ import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from case_calls import libc
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def is_sync_early(is_mapped: bool, must_kill: bool = False) -> bool:
@@ -24,18 +24,22 @@ def is_sync_early(is_mapped: bool, must_kill: bool = False) -> bool:
                     mapping[0] = 1
                 else:
                     os.write(log, bytes(2 * mmap.PAGESIZE))
-                call = executor.submit(libc.syncfs, descriptor)
+                call = executor.submit(LIBC.syncfs, descriptor)
                 wait([call], timeout=0.5)
                 if must_kill:
                     cluster.kill("mount-0")
                     call.result()
                 is_early = call.done() and call.result() == 0
             call.result()
-        libc.close(descriptor)
-        libc.close(log)
+        LIBC.close(descriptor)
+        LIBC.close(log)
     print(f"syncfs returned 0 before the commit: {is_early}")
     return bool(is_early)
 
 
+def run_case():
+    assert_correct(not is_sync_early(is_mapped=not IS_CONTROL))
+
+
 if __name__ == "__main__":
-    run_and_exit(lambda: is_sync_early(is_mapped=not IS_CONTROL))
+    run_and_exit(run_case)

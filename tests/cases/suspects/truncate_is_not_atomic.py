@@ -4,7 +4,7 @@
 import os
 import threading
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -22,7 +22,7 @@ def run_case():
             while truncation.is_alive():
                 sizes.add(os.fstat(file.fileno()).st_size)
         print(f"sizes that B saw: {sorted(sizes, reverse=True)}")
-        return len(sizes) > 2
+        assert_correct(len(sizes) <= 2)
 
 
 if __name__ == "__main__":

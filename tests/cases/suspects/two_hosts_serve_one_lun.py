@@ -9,7 +9,7 @@ import time
 from administration import edit_config
 from case_calls import list_unreadable_files
 from case_faults import attach_loop_devices, enter_mount_namespace, restart_with_host_name
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
 from harness import wait_until
 
@@ -55,7 +55,8 @@ def run_case():
                 f"{file_count} files closed on A and read on B; failures: {failures}; "
                 f"LUN reopenings: {reopening_count}"
             )
-            return bool(failures) or reopening_count > len(devices)
+            assert_correct(not failures)
+            assert_correct(reopening_count <= len(devices))
         finally:
             if not IS_CONTROL:
                 os.kill(old_pid, signal.SIGKILL)

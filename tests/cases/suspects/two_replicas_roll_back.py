@@ -8,7 +8,7 @@ import signal
 import time
 
 from case_calls import list_unreadable_files
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -42,9 +42,8 @@ def run_case():
                 run_and_print(cluster, "wait-healthy", "--timeout", "10s")
                 run_and_print(cluster, "fsck")
                 print("events:", [event["kind"] for event in cluster.get_events()])
-                return True
+                raise BugReproduced
             cluster.run_command("wait-healthy")
-        return False
 
 
 if __name__ == "__main__":

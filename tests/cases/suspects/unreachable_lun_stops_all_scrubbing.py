@@ -5,7 +5,7 @@ never reported (P4).
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import MIB
 
 
@@ -37,7 +37,7 @@ def run_case():
             f" interval of 1 s: {status['completed_pass_count'] - initial_count};"
             f" pending_lun_ids={status['pending_lun_ids']}"
         )
-        return not findings
+        assert_correct(findings)
 
 
 if __name__ == "__main__":

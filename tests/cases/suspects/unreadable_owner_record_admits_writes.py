@@ -12,7 +12,7 @@ import harness
 from administration import choose_address, edit_config
 from case_calls import fill_volume, list_unreadable_files
 from case_faults import attach_loop_devices
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from fault_cluster import KIB, MIB
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE
@@ -84,7 +84,7 @@ def run_case():
             f"{len(failures)} of {len(contents)} files closed after the fence are damaged:"
             f" {failures}"
         )
-        return bool(failures)
+        assert_correct(not failures)
 
 
 if __name__ == "__main__":

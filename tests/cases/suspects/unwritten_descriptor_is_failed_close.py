@@ -2,11 +2,11 @@
 wrote.
 """
 
-import ctypes
 import os
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from c_library import LIBC
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 def run_case():
@@ -17,14 +17,14 @@ def run_case():
         cluster.run_command("fence", "mount-0")
         time.sleep(3)
         cluster.wait_until_writable(0)
-        result = ctypes.CDLL(None).close(descriptor)
+        result = LIBC.close(descriptor)
         time.sleep(1)
         paths = [event["path"] for event in cluster.get_events() if event["kind"] == "failed_close"]
         print(
             f"close returned {result}; failed closes: {paths}; contents:"
             f" {(b / 'frame').read_bytes()}"
         )
-        return bool(paths)
+        assert_correct(not paths)
 
 
 if __name__ == "__main__":

@@ -1,17 +1,16 @@
 """A host with a block server is lost together with the store. Its LUNs are listed under the running
-server, as in step 2 of docs/backup.md, but `backup adopt --all` fails with "does not serve LUN 1"
-(N287).
+server, as in step 2 of docs/backup.md, but `backup adopt --all` fails with "does not serve LUN 1".
 """
 
 import shutil
 import signal
 
 from administration import edit_config
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from harness import wait_until
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control restarts block-0 after the edit, which the procedure does not require."""
     with start_cluster(mounts=1, size="256M") as cluster:
         backup_path = cluster.directory / "metadata.backup"
@@ -31,7 +30,7 @@ def run_case() -> bool:
         for name in names:
             cluster.start_process(name)
         cluster.get_leader()
-        return run_and_print(cluster, "backup", "adopt", "--all").returncode != 0
+        assert_correct(run_and_print(cluster, "backup", "adopt", "--all").returncode == 0)
 
 
 if __name__ == "__main__":

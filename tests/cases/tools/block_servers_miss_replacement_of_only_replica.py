@@ -6,10 +6,10 @@ import signal
 import time
 
 from administration import edit_config, make_replica_entry
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control pauses no block server, and keeps the old replica running for 3 s."""
     with start_cluster(mounts=1, size="256M", metadata_servers=1) as cluster:
         with edit_config(cluster) as config:
@@ -20,7 +20,7 @@ def run_case() -> bool:
             if IS_CONTROL:
                 time.sleep(3)
             cluster.kill("metadata-0", signal_number=signal.SIGTERM)
-        return bool(run_and_print(cluster, "fence", "mount-0").returncode)
+        assert_correct(not run_and_print(cluster, "fence", "mount-0").returncode)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from case_setup import ARENAFS, IS_CONTROL, run_and_exit, start_cluster
+from case_setup import ARENAFS, IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 ATTEMPT_COUNT = 40
 
@@ -26,8 +26,7 @@ def run_case():
             exit_codes = [process.wait() for process in processes]
             if 0 in exit_codes and not os.listdir(output_directory):
                 print(f"FAIL: no backup is left: {attempt_index=} {exit_codes=}")
-                return True
-        return False
+                raise BugReproduced
 
 
 if __name__ == "__main__":

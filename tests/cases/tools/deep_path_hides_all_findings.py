@@ -5,7 +5,7 @@ import concurrent.futures
 import os
 import re
 
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 NAME = "n" * 255
@@ -50,7 +50,7 @@ def run_case():
         assert cluster.run_command("scrub", "run", "--wait", check=False).returncode == 1
         result = cluster.run_command("scrub", "findings", check=False)
         print(f"scrub findings: exit code {result.returncode}: {result.stderr[:300]}")
-        return 'path="/frame"' not in result.stdout
+        assert_correct('path="/frame"' in result.stdout)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,10 @@
-"""`format` changes LUN 0 and then fails on LUN 1, or formats one file as both (E20).
-The control leaves the faults out.
+"""`format` changes LUN 0 and then fails on LUN 1, or formats one file as both. The control leaves
+the faults out.
 """
 
 import subprocess
 
-from case_setup import IS_CONTROL, create_cluster, run_and_exit, run_and_print
+from case_setup import IS_CONTROL, assert_correct, create_cluster, run_and_exit, run_and_print
 
 CONFIG = """
 volume_id = "test"
@@ -39,7 +39,7 @@ def is_format_atomic(fault_command):
 
 
 def run_case():
-    return not all([is_format_atomic(command) for command in FAULT_COMMANDS])
+    assert_correct(all([is_format_atomic(command) for command in FAULT_COMMANDS]))
 
 
 if __name__ == "__main__":

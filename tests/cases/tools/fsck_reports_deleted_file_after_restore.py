@@ -1,17 +1,17 @@
 """After a restore, `fsck` reports lost data of a file that was deleted before the backup, and whose
-space was discarded afterwards (N289).
+space was discarded afterwards.
 """
 
 import os
 import shutil
 
-from case_setup import MIB, run_and_exit, run_and_print, start_cluster
+from case_setup import MIB, assert_correct, run_and_exit, run_and_print, start_cluster
 from harness import wait_until
 
 FILE_SIZE = 32 * MIB
 
 
-def run_case() -> bool:
+def run_case() -> None:
     with start_cluster(mounts=1, block_servers=1, size="256M", arena_size="2M") as cluster:
         def get_allocated_bytes() -> int:
             return sum(path.stat().st_blocks * 512 for path in cluster.get_lun_paths())
@@ -40,7 +40,7 @@ def run_case() -> bool:
             return "log_index=" in outputs[-1]
 
         wait_until(run_fsck, "fsck printed a report")
-        return "violation" in outputs[-1]
+        assert_correct("violation" not in outputs[-1])
 
 
 if __name__ == "__main__":

@@ -1,9 +1,8 @@
 """An unavailable learner counts against the majority of `backup create` and `fsck`."""
 
-
 import administration
 import harness
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -23,11 +22,15 @@ def run_case():
         cluster.kill("metadata-3")
         (cluster.get_mount_path(0) / "frame").write_bytes(b"the store commits")
         run_and_print(cluster, "replica", "list")
-        return any(
-            [
-                run_and_print(cluster, "backup", "create", cluster.directory / "backup").returncode,
-                run_and_print(cluster, "fsck").returncode,
-            ]
+        assert_correct(
+            not any(
+                [
+                    run_and_print(
+                        cluster, "backup", "create", cluster.directory / "backup"
+                    ).returncode,
+                    run_and_print(cluster, "fsck").returncode,
+                ]
+            )
         )
 
 

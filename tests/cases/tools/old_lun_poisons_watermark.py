@@ -3,7 +3,7 @@
 import time
 
 import administration
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -39,9 +39,9 @@ def run_case():
         deadline = time.monotonic() + 15
         while time.monotonic() < deadline:
             if cluster.get_status()["leader"]:
-                return False
+                return
         run_and_print(cluster, "wait-healthy", "--timeout", "1s")
-        return True
+        raise BugReproduced
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import time
 
 import administration
 import harness
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, start_cluster
 
 
 def run_case(is_new_store_used=True):
@@ -36,8 +36,8 @@ def run_case(is_new_store_used=True):
         deadline = time.monotonic() + 15
         while time.monotonic() < deadline:
             if cluster.get_status()["leader"]:
-                return False
-        return True
+                return
+        raise BugReproduced
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import subprocess
 
 import harness
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -15,15 +15,15 @@ def run_case():
         subprocess.run(["mount", "--bind", mount / "ember", target], check=True)
         try:
             if run_and_print(cluster, "quota", "set", target, "--bytes", "1MiB").returncode != 0:
-                return False
+                return
             try:
                 (target / "frame").write_bytes(bytes(8 << 20))
             except OSError as error:
                 print(f"write: {error}")
-                return False
+                return
             print("8 MiB were written below a limit of 1 MiB")
             print(harness.run_arenafs("du", target).stdout)
-            return True
+            raise BugReproduced
         finally:
             subprocess.run(["umount", target], check=True)
 

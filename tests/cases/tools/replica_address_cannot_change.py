@@ -3,7 +3,7 @@
 import shutil
 
 import administration
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -21,9 +21,8 @@ def run_case():
             run_and_print(cluster, "replica", "add", entry["name"])
             run_and_print(cluster, "replica", "remove", "metadata-0")
         repetition = run_and_print(cluster, "replica", "replace", "metadata-0", entry["name"])
-        if repetition.returncode != 0:
-            return True
-        return run_and_print(cluster, "wait-healthy", "--timeout", "10s").returncode != 0
+        assert_correct(repetition.returncode == 0)
+        assert_correct(run_and_print(cluster, "wait-healthy", "--timeout", "10s").returncode == 0)
 
 
 if __name__ == "__main__":

@@ -6,10 +6,10 @@ import signal
 import time
 
 from administration import edit_config, make_replica_entry
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control gives the new replica an unused address."""
     with start_cluster(mounts=2, size="256M") as cluster:
         names_by_lun_parity = {}
@@ -41,7 +41,7 @@ def run_case() -> bool:
                 errors.append(error)
                 time.sleep(1)
         print(f"error_count={len(errors)} in 10 reads, 1 s apart: {errors[-1:]}")
-        return bool(errors)
+        assert_correct(not errors)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import time
 
 import administration
 import harness
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, BugReproduced, run_and_exit, run_and_print, start_cluster
 
 
 def run_case():
@@ -31,10 +31,10 @@ def run_case():
         }
         print(f"status: {states}")
         if run_and_print(cluster, "replica", "remove", "metadata-0").returncode != 0:
-            return False
+            return
         cluster.kill("metadata-0", signal_number=signal.SIGTERM)
         if run_and_print(cluster, "wait-healthy", "--timeout", "10s").returncode != 0:
-            return False
+            return
         run_and_print(cluster, "replica", "list")
 
         cluster.kill("metadata-1", signal_number=signal.SIGTERM)
@@ -43,8 +43,7 @@ def run_case():
             (cluster.get_mount_path(0) / "directory").mkdir()
         except OSError as error:
             print(f"mkdir with 2 of 3 replicas running: {error}")
-            return True
-        return False
+            raise BugReproduced
 
 
 if __name__ == "__main__":

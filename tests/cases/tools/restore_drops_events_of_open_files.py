@@ -6,7 +6,7 @@ import sys
 
 import harness
 from case_faults import restore_backup
-from case_setup import IS_CONTROL, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 
 # A separate process, because a fork for a command would flush the descriptors.
@@ -59,7 +59,7 @@ def run_case():
         listed_paths = {event.get("path") for event in cluster.get_events()}
         unlisted_count = len(truncated_paths - listed_paths)
         print(f"truncated_count={len(truncated_paths)} unlisted_count={unlisted_count}")
-        return unlisted_count > 0
+        assert_correct(unlisted_count == 0)
 
 
 if __name__ == "__main__":

@@ -8,10 +8,10 @@ import time
 
 from administration import edit_config
 from case_faults import attach_loop_devices
-from case_setup import IS_CONTROL, MIB, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control restarts the former server with the edited file."""
     with (start_cluster(mounts=1, size="256M") as cluster,
           attach_loop_devices(cluster.get_lun_paths()[-1:]) as devices):
@@ -37,8 +37,7 @@ def run_case() -> bool:
         time.sleep(1)
         # The two servers race for the registration, but not for the owner record.
         with open(cluster.directory / lun["path"], "rb") as file:
-            if b"block-1" in file.read(MIB):
-                return True
+            assert_correct(b"block-1" not in file.read(MIB))
         for name in names:
             cluster.start_process(name)
         result = run_and_print(cluster, "wait-healthy", "--timeout", "20s")
@@ -46,7 +45,9 @@ def run_case() -> bool:
             "block-1").rpartition("block-1 started")[2]
         print(f"{has_former_server_opened=}")
         is_clean = run_and_print(cluster, "fsck").returncode == 0
-        return has_former_server_opened or result.returncode != 0 or not is_clean
+        assert_correct(not has_former_server_opened)
+        assert_correct(result.returncode == 0)
+        assert_correct(is_clean)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import time
 
 from case_faults import restore_backup
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 def get_allocated_mib(cluster):
@@ -27,7 +27,7 @@ def run_case():
             cluster.run_command("scrub", "run", "--wait")
         run_and_print(cluster, "fsck")
         print(f"allocated={get_allocated_mib(cluster)} MiB in an empty volume")
-        return get_allocated_mib(cluster) > 64
+        assert_correct(get_allocated_mib(cluster) <= 64)
 
 
 if __name__ == "__main__":

@@ -6,11 +6,11 @@ import signal
 import subprocess
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 from harness import wait_until
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control keeps the replicas' directories, and so needs no restore."""
     with start_cluster(mounts=1, block_servers=1, size="256M") as cluster:
         # An open LUN records its served index with the next watermark.
@@ -46,7 +46,7 @@ def run_case() -> bool:
                    "the LUN was verified")
         is_refused = "outdated copy" in cluster.read_log("block-0")
         run_and_print(cluster, "lun", "move", lun_id, "--accept-data-loss", check=True)
-        return not is_refused
+        assert_correct(is_refused)
 
 
 if __name__ == "__main__":

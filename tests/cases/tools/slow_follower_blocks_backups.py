@@ -7,7 +7,7 @@ import socket
 import threading
 import time
 
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 BYTES_PER_SECOND = 100 << 20 if IS_CONTROL else 100 << 10
@@ -62,7 +62,8 @@ def run_case():
             f"is_check_pending={status['is_check_pending']}"
         )
         assert cluster.get_leader() == "metadata-2"
-        return any(exit_codes) or status["is_check_pending"]
+        assert_correct(not any(exit_codes))
+        assert_correct(not status["is_check_pending"])
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ import signal
 import struct
 
 from case_faults import FaultyDisk
-from case_setup import IS_CONTROL, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
 class LogDisk(FaultyDisk):
@@ -25,7 +25,7 @@ class LogDisk(FaultyDisk):
         return super().read_range(offset, length)
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control has no bad sector."""
     with start_cluster(mounts=1, size="256M", metadata_servers=1) as cluster:
         cluster.stop()
@@ -41,7 +41,7 @@ def run_case() -> bool:
             cluster.start_process("metadata-0")
             result = run_and_print(cluster, "wait-healthy", "--timeout", "30s")
             print(cluster.read_log("metadata-0").splitlines()[-1])
-            return result.returncode != 0
+            assert_correct(result.returncode == 0)
         finally:
             cluster.stop()
             disk.unmount()

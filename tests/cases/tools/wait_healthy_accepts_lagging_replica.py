@@ -1,5 +1,5 @@
 """`wait-healthy` reports that a replica on a slow link has caught up while it is over a minute
-behind. Stopping the other follower then makes mutations give EIO (N286).
+behind. Stopping the other follower then makes mutations give EIO.
 """
 
 import os
@@ -8,10 +8,10 @@ import time
 
 from case_calls import try_call
 from case_faults import Proxy
-from case_setup import IS_CONTROL, MIB, run_and_exit, run_and_print, start_cluster
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, run_and_print, start_cluster
 
 
-def run_case() -> bool:
+def run_case() -> None:
     """--control leaves the link unlimited."""
     with start_cluster(mounts=1, size="256M") as cluster:
         proxy, address = Proxy(), cluster.get_address("metadata-2")
@@ -30,13 +30,13 @@ def run_case() -> bool:
         if run_and_print(cluster, "wait-healthy", "--timeout", "10s").returncode != 0:
             proxy.bytes_per_second = None
             run_and_print(cluster, "wait-healthy", check=True)
-            return False
+            return
         print([server["applied_index"] for server in cluster.get_status()["metadata_servers"]])
         cluster.kill("metadata-1", signal_number=signal.SIGTERM)
         start_time = time.monotonic()
         outcome = try_call(os.mkdir, mount_path / "shot")
         print(f"mkdir: {outcome} after {time.monotonic() - start_time:.1f} s")
-        return outcome != "ok"
+        assert_correct(outcome == "ok")
 
 
 if __name__ == "__main__":

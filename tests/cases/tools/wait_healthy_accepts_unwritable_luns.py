@@ -1,12 +1,13 @@
 """`wait-healthy` passes while a block server's writes of the watermark hang, or after its writes of
-file data have failed (O6, M2). The control leaves the faults out.
+file data have failed. The control leaves the faults out.
 """
 
 import contextlib
 import os
 
 from case_calls import try_call, write_file
-from case_setup import IS_CONTROL, MIB, run_and_exit, run_and_print, start_cluster
+from case_setup import (IS_CONTROL, MIB, BugReproduced, assert_correct, run_and_exit, run_and_print,
+                        start_cluster)
 from fault_cluster import RESERVED_AREA_SIZE
 from harness import wait_until
 
@@ -25,7 +26,7 @@ def run_case():
             try:
                 wait_until(lambda: is_healthy(cluster) == IS_CONTROL, "the stall was reported", 15)
             except AssertionError:
-                return True
+                raise BugReproduced
         cluster.run_command("wait-healthy")
 
         cluster.stop()
@@ -34,7 +35,7 @@ def run_case():
         cluster.start()
         outcome = try_call(write_file, mount_path / "frame", bytes(MIB))
         assert (outcome == "ok") == IS_CONTROL, outcome
-        return is_healthy(cluster) != IS_CONTROL
+        assert_correct(is_healthy(cluster) == IS_CONTROL)
 
 
 if __name__ == "__main__":
