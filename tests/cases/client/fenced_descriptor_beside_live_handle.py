@@ -1,7 +1,7 @@
 """As fenced_descriptor_of_hidden_caller, while the file has a descriptor that is not fenced."""
 
 from case_setup import assert_correct, run_and_exit
-from fenced_descriptor_of_hidden_caller import can_change_mode
+from scenarios.fenced_descriptor import can_change_mode
 
 
 def run_case():

@@ -1,7 +1,7 @@
 """A flock(2) with LOCK_NB is refused after the holder's close, because a commit is slow."""
 
 from case_setup import assert_correct, run_and_exit
-from flock_outlives_close import is_lock_refused
+from scenarios.closed_flock import is_lock_refused
 
 
 def run_case():

@@ -10,9 +10,8 @@ import time
 
 from case_setup import assert_correct, run_and_exit, start_cluster
 from harness import TIMEOUT_SECONDS
+from scenarios.killed_reader import ignores_sigkill
 
-# Half of operation_timeout.
-EXIT_TIMEOUT_SECONDS = 30
 # os.read() would repeat the call after EINTR.
 READER_PROGRAM = """
 import ctypes, os, signal, sys
@@ -22,16 +21,6 @@ buffer = ctypes.create_string_buffer(64)
 print(flush=True)
 print(ctypes.CDLL(None).read(descriptor, buffer, len(buffer)), buffer.value.decode())
 """
-
-
-def ignores_sigkill(process: subprocess.Popen[str]) -> bool:
-    assert process.poll() is None
-    process.kill()
-    try:
-        process.wait(EXIT_TIMEOUT_SECONDS)
-    except subprocess.TimeoutExpired:
-        return True
-    return False
 
 
 def run_case() -> None:

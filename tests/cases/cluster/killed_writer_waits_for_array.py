@@ -3,7 +3,7 @@
 import time
 
 from case_setup import assert_correct, run_and_exit, start_cluster
-from killed_reader_waits_for_array import ignores_sigkill
+from scenarios.killed_reader import ignores_sigkill
 
 
 def run_case() -> None:

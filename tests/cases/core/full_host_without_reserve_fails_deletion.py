@@ -3,7 +3,7 @@ directory on Btrfs stands in for ZFS, which cannot preallocate.
 """
 
 from case_setup import run_and_exit
-from full_btrfs_host_fails_deletion import run_case
+from scenarios.full_btrfs import run_case
 
 if __name__ == "__main__":
     run_and_exit(lambda: run_case(has_reserve=False))

@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from case_calls import read_file, try_call
 from case_faults import Proxy
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
-from core.short_partition_lapses_lease import DroppingProxy, insert_dropping_proxy
 from fault_cluster import sleep_until
+from scenarios.dropping_proxy import DroppingProxy, insert_dropping_proxy
 
 PARTITION_SECONDS = 2.5 if IS_CONTROL else 3.8
 ROUND_COUNT = 3

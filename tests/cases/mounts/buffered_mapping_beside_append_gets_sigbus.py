@@ -3,7 +3,7 @@
 import os
 
 from case_setup import run_and_exit
-from mapping_below_fstat_size_gets_sigbus import run_case
+from scenarios.growing_mapping import run_case
 
 if __name__ == "__main__":
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"

@@ -9,9 +9,9 @@ import multiprocessing
 import os
 import time
 
-from blocked_inspection_outlasts_lease import get_sendfile_outcome, open_clip
 from c_library import LIBC
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
+from scenarios.sendfile_outcomes import get_sendfile_outcome, open_clip
 
 
 def run_case() -> None:

@@ -2,7 +2,7 @@
 
 from case_containers import start_cluster_for_container
 from case_setup import assert_correct, run_and_exit
-from daemon_breaks_file_lease import is_lease_broken
+from scenarios.file_lease import is_lease_broken
 
 
 def run_case():

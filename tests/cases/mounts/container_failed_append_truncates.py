@@ -1,7 +1,7 @@
 """As failed_io_uring_append_truncates, after a getxattr of security.capability (P1)."""
 
 from case_setup import assert_correct, run_and_exit
-from failed_io_uring_append_truncates import is_data_lost
+from scenarios.io_uring_writes import is_data_lost
 
 
 def run_case():

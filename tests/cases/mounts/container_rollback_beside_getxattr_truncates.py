@@ -12,7 +12,7 @@ from c_library import LIBC
 from case_calls import write_file
 from case_containers import start_cluster_for_container
 from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit
-from failed_io_uring_append_truncates import write_with_io_uring
+from scenarios.io_uring_writes import write_with_io_uring
 
 PROGRAM = """
 import contextlib, os, select, sys

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from case_calls import read_file, try_call, write_file
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
-from failed_io_uring_append_truncates import submit_write
+from scenarios.io_uring_writes import submit_write
 
 
 def is_data_lost(prepare_file: Callable[[int], object]) -> bool:

@@ -11,7 +11,7 @@ from c_library import LIBC
 from case_calls import read_file
 from case_containers import start_cluster_for_container
 from case_setup import assert_correct, run_and_exit
-from failed_io_uring_append_truncates import submit_write
+from scenarios.io_uring_writes import submit_write
 
 DURATION_SECONDS = 5
 FALLOC_FL_KEEP_SIZE = 1

@@ -1,7 +1,7 @@
 """As container_faulting_append_truncates, beside an O_RDWR handle before Linux 6.6 (P1)."""
 
 from case_setup import assert_correct, run_and_exit
-from container_faulting_append_truncates import is_data_lost
+from scenarios.faulting_append import is_data_lost
 
 
 def run_case():

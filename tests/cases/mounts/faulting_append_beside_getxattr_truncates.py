@@ -10,7 +10,7 @@ import time
 from case_calls import read_file, try_call
 from case_containers import start_cluster_for_container
 from case_setup import IS_CONTROL, assert_correct, run_and_exit
-from failed_io_uring_append_truncates import submit_write
+from scenarios.io_uring_writes import submit_write
 
 RECORD_COUNT = 50
 

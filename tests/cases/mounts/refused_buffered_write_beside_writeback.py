@@ -7,7 +7,7 @@ import threading
 from c_library import LIBC
 from case_calls import read_file, try_call
 from case_setup import BugReproduced, run_and_exit
-from refused_buffered_write_is_committed import map_table
+from scenarios.mapped_table import map_table
 
 SYNC_FILE_RANGE_WRITE = 2
 

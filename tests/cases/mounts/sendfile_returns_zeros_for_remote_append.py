@@ -1,7 +1,7 @@
 """As sendfile_returns_zeros_for_local_append, with the appends on another mount (P4)."""
 
 from case_setup import assert_correct, run_and_exit, start_mounts
-from sendfile_returns_zeros_for_local_append import count_wrong_reads
+from scenarios.growing_sendfile import count_wrong_reads
 
 
 def run_case() -> None:

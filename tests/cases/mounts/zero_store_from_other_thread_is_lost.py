@@ -4,7 +4,7 @@ import ctypes
 from concurrent.futures import ThreadPoolExecutor
 
 from case_setup import assert_correct, run_and_exit, start_mounts
-from zero_store_after_extension_is_lost import CALLS, count_lost_bytes
+from scenarios.extended_mapping import CALLS, count_lost_bytes
 
 
 def store_in_thread(address: int, data: bytes, length: int) -> None:

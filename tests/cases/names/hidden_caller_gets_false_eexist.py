@@ -2,7 +2,7 @@
 
 from case_containers import start_cluster_for_container
 from case_setup import run_and_exit
-from no_replace_of_directory_gives_false_eexist import run_renames
+from scenarios.exclusive_renames import run_renames
 
 
 def run_case() -> None:

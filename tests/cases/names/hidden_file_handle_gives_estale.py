@@ -3,7 +3,7 @@
 
 from case_containers import start_cluster_for_container
 from case_setup import IS_CONTROL, assert_correct, run_and_exit
-from file_handle_of_alias_gives_estale import is_handle_stale
+from scenarios.alias_handle import is_handle_stale
 
 
 def run_case() -> None:

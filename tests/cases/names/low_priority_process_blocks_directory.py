@@ -8,32 +8,10 @@ import sys
 import time
 
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
+from scenarios.busy_cpu import (BUSY_PROCESS_COUNT, MAX_DELAY_SECONDS, compute_forever,
+                                start_user_process)
 
-
-USER_ID = 61001
-BUSY_PROCESS_COUNT = 6
 ROUND_COUNT = 3
-# docs/kernel-cache.md allows 250 ms and 3 ticks.
-MAX_DELAY_SECONDS = 2
-
-
-def start_user_process(cpu, function):
-    pid = os.fork()
-    if pid != 0:
-        return pid
-    try:
-        os.setgroups([])
-        os.setgid(USER_ID)
-        os.setuid(USER_ID)
-        os.sched_setaffinity(0, {cpu})
-        function()
-    finally:
-        os._exit(2)
-
-
-def compute_forever():
-    while True:
-        pass
 
 
 def poll_and_compute(path, ready_writer):

@@ -13,8 +13,7 @@ from pathlib import Path
 from case_setup import IS_CONTROL, TRIGGER_NOT_REACHED, assert_correct, run_and_exit, start_cluster
 from fault_cluster import FaultCluster
 from harness import get_process_state, wait_until
-from low_priority_process_blocks_directory import (MAX_DELAY_SECONDS, compute_forever,
-                                                   start_user_process)
+from scenarios.busy_cpu import MAX_DELAY_SECONDS, compute_forever, start_user_process
 
 BUSY_PROCESS_COUNT = 24
 ROUND_COUNT = 3

@@ -7,8 +7,8 @@ import signal
 import time
 
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
-from low_priority_process_blocks_directory import (BUSY_PROCESS_COUNT, MAX_DELAY_SECONDS,
-                                                   compute_forever, start_user_process)
+from scenarios.busy_cpu import (BUSY_PROCESS_COUNT, MAX_DELAY_SECONDS, compute_forever,
+                                start_user_process)
 
 
 def look_up_and_compute(path: str, ready_writer: int) -> None:

@@ -3,7 +3,7 @@ its cached watermark has a claimed term. It is elected without acknowledged file
 """
 
 from case_setup import run_and_exit
-from replaced_witness_validates_old_log import run_case
+from scenarios.replaced_witness import run_case
 
 if __name__ == "__main__":
     run_and_exit(lambda: run_case(is_paused_leader=True))

@@ -1,7 +1,7 @@
 """As cluster_up_of_copy_takes_original_luns, if the original is renamed after the copy (P1)."""
 
 from case_setup import run_and_exit
-from cluster_up_of_copy_takes_original_luns import run_case
+from scenarios.cluster_copy import run_case
 
 if __name__ == "__main__":
     run_and_exit(lambda: run_case(is_original_renamed=True))

@@ -1,7 +1,7 @@
 """As container_truncation_of_shared_log_gives_eperm, for two threads with one descriptor."""
 
 from case_setup import assert_correct, run_and_exit
-from container_truncation_gives_eperm import is_truncation_refused
+from scenarios.container_truncation import is_truncation_refused
 
 
 def run_case():

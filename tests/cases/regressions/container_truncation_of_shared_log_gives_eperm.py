@@ -1,7 +1,7 @@
 """As container_truncation_gives_eperm, while another mount also writes to the log."""
 
 from case_setup import assert_correct, run_and_exit
-from container_truncation_gives_eperm import is_truncation_refused
+from scenarios.container_truncation import is_truncation_refused
 
 
 def run_case():

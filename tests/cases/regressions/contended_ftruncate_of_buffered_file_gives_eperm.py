@@ -3,7 +3,7 @@
 import os
 
 from case_setup import run_and_exit
-from contended_hidden_ftruncate_gives_eperm import run_case
+from scenarios.contended_truncation import run_case
 
 if __name__ == "__main__":
     os.environ["ARENAFS_BASELINE_KERNEL"] = "1"

@@ -3,7 +3,7 @@ its limit, and lets the metadata grow until the other aborts.
 """
 
 from case_setup import run_and_exit
-from smaller_followers_stop_store import run_case
+from scenarios.smaller_replicas import run_case
 
 IS_CRASH_THE_BUG = True
 

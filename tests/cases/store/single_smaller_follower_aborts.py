@@ -1,7 +1,7 @@
 """A follower with less memory than the two other replicas aborts as the metadata grows (N39)."""
 
 from case_setup import run_and_exit
-from smaller_followers_stop_store import run_case
+from scenarios.smaller_replicas import run_case
 
 IS_CRASH_THE_BUG = True
 

@@ -1,7 +1,7 @@
 """syncfs returns 0 if the daemon is killed before the commit. --control omits the kill."""
 
 from case_setup import IS_CONTROL, assert_correct, run_and_exit
-from syncfs_misses_mapped_stores import is_sync_early
+from scenarios.early_syncfs import is_sync_early
 
 
 def run_case():

@@ -1,7 +1,7 @@
 """A LUN of an earlier format in a block server's file blocks the first election of a new volume."""
 
 from case_setup import run_and_exit
-from old_lun_without_leader import run_case
+from scenarios.old_lun import run_case
 
 if __name__ == "__main__":
     run_and_exit(lambda: run_case(is_new_store_used=False))
