@@ -8,6 +8,6 @@ Found by an independent history test, by a model.
 
 **Fix.** After an acceptance, the server stores the index of the registration before it opens the LUN. If that write fails, the LUN still opens, so that its data can be read.
 
-**Test.** `operator/accepted_data_loss_is_not_durable` failed 6 of 6 runs before, and passes 20 of 20.
+**Test.** `luns/accepted_data_loss_is_not_durable` failed 6 of 6 runs before, and passes 20 of 20.
 
 **Cost.** One synchronous write per registration of such a LUN.

@@ -10,6 +10,6 @@ Found by an independent test of the tools, by a model.
 
 **Rejected attempt.** Attaching every listed LUN passed the test too. But an adoption acquires the LUN, so it could have taken one from a running server outside a restore.
 
-**Test.** `tools/adopt_ignores_reassigned_lun`.
+**Test.** `luns/adopt_ignores_reassigned_lun`.
 
 **Cost.** One more request per LUN, and three for a reassigned one.

@@ -13,6 +13,6 @@ lacks it, and waits until each LUN is open. Without a leader it refuses block se
 The first version reserved the highest epoch of any block server. One foreign LUN with a later epoch would then have ended the
 running store on all of them, so only a leader's epoch is passed on.
 
-**Tests.** `operator/restore_to_new_replicas_leaves_luns_closed` and `operator/adopt_reports_success_for_closed_luns`.
+**Tests.** `backup/restore_to_new_replicas_leaves_luns_closed` and `luns/adopt_reports_success_for_closed_luns`.
 
 **Cost.** `adopt` waits for up to 30 s.

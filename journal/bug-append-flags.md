@@ -9,7 +9,7 @@
 | An append of over 256 buffers was split | Only requests of 512 KiB were inspected | Every append from 256 bytes on is inspected |
 | An append that ended early left its remaining length behind | It belonged to the handle | It applies only to the same thread and call length, and ends at `RLIMIT_FSIZE` (N124) |
 
-The first version matched only the first part of a call, so AIO writes above 1 MiB were short in an independent test, by a model (`regressions/large_aio_write_is_short`).
+The first version matched only the first part of a call, so AIO writes above 1 MiB were short in an independent test, by a model (`writes/large_aio_write_is_short`).
 
 The write lease waits for the repeated call, or a busy writer elsewhere could starve it. Where the kernel accepts no size, as
 during a buffered write before Linux 6.6, the error is ESTALE, because a retry would never end.

@@ -8,6 +8,6 @@ later backup.
 **Fix.** A watchdog thread around each call on the destination ends the process after the documented 10 s. The unit has a
 timeout below the timer's interval, for a call that not even the exit interrupts.
 
-**Tests.** `operator/backup_create_hangs_on_stalled_destination`.
+**Tests.** `backup/backup_create_hangs_on_stalled_destination`.
 
 **Cost.** One short thread per chunk of 512 KiB. The partial file stays until a later `--keep` removes it.

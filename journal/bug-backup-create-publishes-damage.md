@@ -10,7 +10,7 @@ chunks. Retention looked only at file names.
 name, so no replica counts twice in the majority. Retention reads each header, and skips partial files that are locked.
 `backup create FILE` had the same mistake, and now refuses to replace another volume's backup.
 
-**Tests.** `operator/backup_create_publishes_incomplete_file`, `suspects/backup_keep_deletes_other_volume` and
+**Tests.** `backup/backup_create_publishes_incomplete_file`, `backup/backup_keep_deletes_other_volume` and
 `test_only_readable_backups_of_the_volume_count_or_are_replaced`.
 
 **Cost.** One more request per replica and one CRC-64 over the state. Not timed.

@@ -10,6 +10,6 @@ Found by an independent test of the core, by a model.
 
 Also, by reading: a failed write of the watermark at the start stopped the whole server. The write is now repeated in the background.
 
-**Tests.** `core/block_server_cut_off_from_store`, `ServerWithoutStoreReportsItAndStaysOpen` and `FailedWriteAtTheStartDoesNotStopTheServer`.
+**Tests.** `luns/block_server_cut_off_from_store`, `ServerWithoutStoreReportsItAndStaysOpen` and `FailedWriteAtTheStartDoesNotStopTheServer`.
 
 **Cost.** Block servers also report a problem while the store has no leader.

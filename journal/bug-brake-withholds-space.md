@@ -10,7 +10,7 @@ Found by an independent history test, by a model, and one of the store.
 **Fix.** A shortage that has lasted a third of `operation_timeout` fences the expired holders of grants, one every 100 ms, until
 it ends. Only mounts count towards the brake.
 
-**Test.** `history/held_fences_fail_other_writers`, `store/brake_threshold_counts_scrubber`.
+**Test.** `leases/held_fences_fail_other_writers`, `leases/brake_threshold_counts_scrubber`.
 
 **Cost.** On a nearly full array, a silent mount can lose its hold after 20 s.
 

@@ -8,7 +8,7 @@ Found by an independent test of the tools, by a model.
 
 **Fix.** After each successful record write, FIEMAP tells whether the reserve's first block is shared. If so, the reserve is allocated again.
 
-**Test.** `core/btrfs_snapshot_defeats_reserve`.
+**Test.** `space/btrfs_snapshot_defeats_reserve`.
 
 **Cost.** One `ioctl` per record write on Btrfs. Each snapshot keeps the reserve that it shares.
 

@@ -10,7 +10,7 @@ size, a lock needed no refresh, although the kernel applies the reply only when 
 **Fix.** Differences outside the fields that the request sets count as observed changes. A lock then waits for the caller and for a
 refresh. The same holds for another mount's mode or owner in the reply to a truncation, for which there is no separate test.
 
-**Test.** `mounts/chmod_hides_extension_from_lock` delays the `fchmod` caller with `SCHED_IDLE` beside a busy process. Its reader got
+**Test.** `locks/chmod_hides_extension_from_lock` delays the `fchmod` caller with `SCHED_IDLE` beside a busy process. Its reader got
 SIGBUS before the fix.
 
 **Cost** (not measured). One attribute query and one refresh after a SETATTR that reveals another change.

@@ -8,4 +8,4 @@ of 7 s, `close` took 14 s.
 **Fix.** After a failed commit, the unlock gets only the rest of the first timeout, and continues in the background. A commit that succeeds
 restarts the timeout, because advancing uploads can outlast it and the lock must then still end before `close` returns.
 
-**Cost.** None. The test is `history/close_of_locked_file_waits_two_timeouts`.
+**Cost.** None. The test is `writes/close_of_locked_file_waits_two_timeouts`.

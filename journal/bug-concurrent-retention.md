@@ -7,6 +7,6 @@ Found by an independent test of the operator's tools, by a model.
 **Fix.** A command neither counts nor removes a file whose name sorts after its own, so the newest always survives. A file that
 another command has already removed is no error.
 
-**Tests.** `test_backup_of_a_concurrent_command_is_kept` and `tools/concurrent_keep_deletes_every_backup`.
+**Tests.** `test_backup_of_a_concurrent_command_is_kept` and `backup/concurrent_keep_deletes_every_backup`.
 
 **Cost.** After the clock has gone back, the later backups stay until it has passed them.

@@ -8,6 +8,6 @@ stored the source's bytes from before another mount's close. It was a regression
 **Fix.** Every copy first drops the source's pages if another mount has changed it. That covers each reason for EOPNOTSUPP. A full
 revalidation was rejected on paper, because the kernel accepts no size for a file that is also the target of a copy.
 
-**Test.** `regressions/copy_range_copies_old_data`.
+**Test.** `reads/copy_range_copies_old_data`.
 
 **Cost.** One check of the data version for each copy from a file with cached pages. Not timed.

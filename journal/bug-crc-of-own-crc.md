@@ -17,7 +17,7 @@ checksum covers the version, so the metadata needs no new field, and a reader tr
 | Poly1305 of libsodium | Not measured. It has no AVX2 code there, and every read computes the checksum |
 | XXH3 | A new dependency, for a similar construction |
 
-**Tests.** `array/previous_owner_passes_checksum`, and `KeyedChecksumDistinguishesBlocksWithEqualCrc` for the loss of single blocks.
+**Tests.** `reads/previous_owner_passes_checksum`, and `KeyedChecksumDistinguishesBlocksWithEqualCrc` for the loss of single blocks.
 
 **Cost.** On cached data, one core of a loaded machine computed 20 to 24 GB/s, against 38 to 42 GB/s for the CRC (three runs). A writer computes
 both, because requests keep their CRCs. The effect on throughput was not measured.

@@ -8,6 +8,6 @@ Found by an independent test of the core, by a model.
 
 **Fix.** Such a refusal is only delayed by 200 ms, unless the array is full.
 
-**Test.** `core/cut_mount_recalls_all_grants`.
+**Test.** `leases/cut_mount_recalls_all_grants`.
 
 **Cost.** None.

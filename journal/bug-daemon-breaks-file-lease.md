@@ -10,7 +10,7 @@ A lock after a truncation does the same. Rejected on paper: `/proc/locks`, whose
 
 **Cost.** One `statx` and one read of `/proc` for each such call, and a scan of the caller's descriptors for the first. The holder of a lease reloads its pages after each unlock.
 
-**Test.** `mounts/daemon_breaks_file_lease`.
+**Test.** `locks/daemon_breaks_file_lease`.
 
 **What remains.** `F_SETLEASE` sends no request, so a daemon that cannot see the caller's descriptors still breaks the lease (`container_daemon_breaks_file_lease`).
 Invalidating for every such caller would lose [reads into the mapping](bug-read-into-mapping.md).

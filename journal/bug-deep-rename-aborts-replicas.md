@@ -18,7 +18,7 @@ existing volumes could exceed the limit.
 
 ## Tests and cost
 
-`RenameIntoDeepTreeHasBoundedKeys` and `WildcardKeyWaitsForEveryRecall`. `limits/deep_rename_aborts_replicas` passed 5 of 5 runs,
+`RenameIntoDeepTreeHasBoundedKeys` and `WildcardKeyWaitsForEveryRecall`. `names/deep_rename_aborts_replicas` passed 5 of 5 runs,
 in 205 to 339 s at load averages of 90 and more. Its depth is near the least that overflows a chunk, so it cannot be smaller.
 Each mutation still walks its directory's ancestors to update their totals, so its time grows with the depth.
 

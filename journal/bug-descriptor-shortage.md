@@ -9,7 +9,7 @@ fatal.
 
 **Fix.** The directory retries opens and its own syncs every second, and the replica retries the `complete` marker.
 
-**Test.** `store/descriptor_shortage_stops_leader`.
+**Test.** `consensus/descriptor_shortage_stops_leader`.
 
 **Cost.** None.
 

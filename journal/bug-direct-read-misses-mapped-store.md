@@ -11,10 +11,10 @@ Linux 6.12 and 7.3 were right, also with `ARENAFS_BASELINE_KERNEL=1`.
 Direct reads are never background requests here, so they cannot take the slots that the writeback needs.
 
 **Regression.** An independent test of this fix, by a model, lost an AIO read into a mapping of the same file, 5 times of 5. With a write lease or after a lazy unmount, the daemon
-cannot open the file, and dropped all its pages instead. It now drops only those of the source range (`mounts/direct_read_drops_its_destination`). From the code, a destination
+cannot open the file, and dropped all its pages instead. It now drops only those of the source range (`mappings/direct_read_drops_its_destination`). From the code, a destination
 in those same pages can still be lost, which N54 lists.
 
-**Test.** `mounts/read_misses_mapped_store` can fail only on such a kernel, so run it with `scripts/test-kernel.sh`. With the fix, one run on Linux 6.1 had no stale read in 90.
+**Test.** `mappings/read_misses_mapped_store` can fail only on such a kernel, so run it with `scripts/test-kernel.sh`. With the fix, one run on Linux 6.1 had no stale read in 90.
 
 **Cost.** Before Linux 6.6, each direct read of a file that has cached pages and an `O_RDWR` descriptor starts a thread, and waits for the inode's lock. An independent test measured 3 to 35 times the latency, and 6 s behind a blocked write (N320). The open emits `inotify` events.
 Such a read can also trigger N167.

@@ -8,4 +8,4 @@ Found by an independent history test, by a model. Open.
 
 **Not built.** A mount could fail new requests at once after one has timed out. It cannot tell whether the cause of that timeout affects them or has ended, so calls that would succeed would give EIO.
 
-**Test.** `core/directory_calls_multiply_timeout`, which is expected to fail.
+**Test.** `names/directory_calls_multiply_timeout`, which is expected to fail.

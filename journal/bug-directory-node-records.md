@@ -35,7 +35,7 @@ since `open_by_handle_at` needs one on the mount. The test is `names/file_handle
 
 ## Tests and cost
 
-`limits/local_rename_record_evicted`, `names/renames_outside_pid_namespace`, `mounts/file_handle_after_eviction`, and
+`names/local_rename_record_evicted`, `names/renames_outside_pid_namespace`, `names/file_handle_after_eviction`, and
 `test_file_handle_ends_the_caching_of_attributes`. Each directory in the kernel's cache has a record with two copies of its name.
 
 ## Independent test of the fix

@@ -8,6 +8,6 @@ Found by an independent test of the core, by a model.
 
 **Fix.** The marker is removed before the first change of the log or the snapshot.
 
-**Test.** `core/single_replica_ignores_restored_file`.
+**Test.** `backup/single_replica_ignores_restored_file`.
 
 **Cost.** None.

@@ -14,7 +14,7 @@ them, which keeps the device queue short.
 **Rejected.** Electing on a claim that is only in a block server's memory: a restart of that server and a rollback of one
 replica could then lose entries.
 
-**Test.** `store/no_election_on_saturated_array`, `CoreTest.PendingRaiseNeitherElectsNorCommitsForMajority`.
+**Test.** `consensus/no_election_on_saturated_array`, `CoreTest.PendingRaiseNeitherElectsNorCommitsForMajority`.
 
 **Cost.** A device that needs over 400 ms for a call at any queue depth gets one call per LUN at a time.
 
@@ -24,10 +24,10 @@ count, although they show that the device has no queue. Now a slow call keeps th
 call doubles it, and the seconds that pass during a slow call count. `concurrency_limit_test.cc` is the test. The limit does not
 distinguish reads from writes, so cache hits on a saturated array also raise it.
 
-That still gave EIO in 1 of 20 runs of `regressions/slow_region_fails_reads`, in which one file's blocks take 3 s per read. Reads therefore no
+That still gave EIO in 1 of 20 runs of `reads/slow_region_fails_reads`, in which one file's blocks take 3 s per read. Reads therefore no
 longer change the limit at all. An array that only reads saturate can again delay the watermark.
 
-**Reads alone.** `store/reads_delay_election` reproduced that: behind 32 reads of 125 ms, a leader answered 6.4 s after the kill, and leases lapsed. The watermark already bypasses the server's own queue, and
+**Reads alone.** `consensus/reads_delay_election` reproduced that: behind 32 reads of 125 ms, a leader answered 6.4 s after the kill, and leases lapsed. The watermark already bypasses the server's own queue, and
 waited in the device's. The read of the owner record, twice a second, now serves as a probe of that queue and sets a second limit. A slow region of data does not affect it. A leader then answered after 1.5 s.
 The limit follows one probe late, so an election in the first seconds of a sudden saturation still waits for the queue that has formed.
 
@@ -44,4 +44,4 @@ Found by an independent test of the store, by a model.
 
 **Why it stays open.** An election without that claim is the option rejected above, which can lose entries. No other fix was attempted.
 
-**Test.** `core/dead_leader_on_stalled_array_fails_reads`.
+**Test.** `consensus/dead_leader_on_stalled_array_fails_reads`.

@@ -10,6 +10,6 @@ block server, so the move was impossible.
 **Fix.** A read uses a leaving witness only if it answers within 250 ms. Its watermark is on its LUNs, and the server that has attached them rereads it twice a
 second until it owns them. A recovered replica forgets a listed member when it appends the settled configuration that removes it.
 
-**Tests.** `operator/power_loss_during_lun_move_blocks_elections`, `operator/lun_move_blocked_after_replica_removal` and `ReadUsesALeavingServerOnlyIfItAnswers`.
+**Tests.** `consensus/power_loss_during_lun_move_blocks_elections`, `consensus/lun_move_blocked_after_replica_removal` and `ReadUsesALeavingServerOnlyIfItAnswers`.
 
 **Cost.** Two more reads per second and copy of the watermark, for a LUN that is attached and foreign.

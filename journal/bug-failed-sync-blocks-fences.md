@@ -8,7 +8,7 @@ Found by an independent test of suspected bugs, by a model. The docs stated the 
 
 **Fix.** A confirmation needs less: that no write is left to reach the medium. A later sync that succeeds shows that. Flushes and writes keep failing until a restart.
 
-**Tests.** `suspects/failed_sync_blocks_fences`. `FailedSyncIsNeverRetriedIntoSuccess` expected no confirmation before a restart. It now expects none while syncs
+**Tests.** `leases/failed_sync_blocks_fences`. `FailedSyncIsNeverRetriedIntoSuccess` expected no confirmation before a restart. It now expects none while syncs
 fail, one afterwards, and that the flush still fails.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ Found by an independent test of suspected bugs, by a model.
 **Fix.** They also write and sync an unlinked file where each directory or LUN file will be, with the LUN's size, and query the size and the
 read-only flag of a device.
 
-**Test.** `suspects/format_changes_luns_before_failing`. **Cost.** One `fdatasync` per target.
+**Test.** `commands/format_changes_luns_before_failing`. **Cost.** One `fdatasync` per target.
 
 ## A later LUN
 
@@ -17,4 +17,4 @@ An independent test of the tools, by a model, still made `format` change one LUN
 the probe of 4 KiB and not for the reserved area. With `--force`, it formatted two hard links to one file.
 
 **Fix.** The checks refuse a dangling link, compare inodes as well as paths, and add up what the format writes to each file system.
-**Test.** `tools/format_fails_on_later_lun`. No cost.
+**Test.** `commands/format_fails_on_later_lun`. No cost.

@@ -9,6 +9,6 @@ Found by an independent test of suspected bugs, by a model. The docs stated the 
 **Fix.** `format` reads everything except the holes of a file. `--quick` keeps the sampling for large new devices, so that nobody needs `--force`, which
 also overrides a label, just to save time.
 
-**Test.** `suspects/format_misses_data_between_samples`.
+**Test.** `commands/format_misses_data_between_samples`.
 
 **Cost.** By default, formatting a block device takes as long as reading it.

@@ -8,6 +8,6 @@ Found by an independent test of the tools, by a model.
 
 **Fix.** As the findings already do, `fsck` ignores an extent that only unlinked files reference.
 
-**Test.** `tools/fsck_reports_deleted_file_after_restore`.
+**Test.** `backup/fsck_reports_deleted_file_after_restore`.
 
 **Cost.** `fsck` does not report a hole in an unlinked file that is still open. Its reads give EIO as before.

@@ -8,6 +8,6 @@ Found by an independent history test, by a model.
 
 **Fix.** The timer of a handover restarts while any reply has waited 2 s for the watermark.
 
-**Test.** `store/handover_drops_data_behind_watermark`.
+**Test.** `consensus/handover_drops_data_behind_watermark`.
 
 **Cost.** No write lease of a live mount is revoked during such an outage. Its successor could not be answered in any case.

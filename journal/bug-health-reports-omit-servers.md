@@ -8,8 +8,8 @@ read-only LUN. The status page omitted added servers, and `fsck` printed a negat
 **Fix.** `wait-healthy` checks the LUNs of both lists, by the health that the block server also exports as a metric. `status` and
 the page add the leader's servers to the file's. `fsck` counts the digests that it compared.
 
-**Tests.** `operator/wait_healthy_ignores_unregistered_luns`, `operator/wait_healthy_accepts_failed_lun`,
-`operator/status_omits_added_servers` and `suspects/fsck_miscounts_replicas`.
+**Tests.** `commands/wait_healthy_ignores_unregistered_luns`, `commands/wait_healthy_accepts_failed_lun`,
+`commands/status_omits_added_servers` and `commands/fsck_miscounts_replicas`.
 
 **Cost.** One more request to the leader per `status` or poll.
 
@@ -19,4 +19,4 @@ An independent test of the tools, by a model, found that `wait-healthy` passed w
 only working one. It also passed right after every LUN had failed a write of data. A LUN's health knew only of syncs and of the queue for data.
 
 **Fix.** A write of the watermark that has run for 2 s is a stall. A failed write of data is a problem until the next one succeeds, or for 30 s, because a repaired
-LUN may get none. **Test.** `tools/wait_healthy_accepts_unwritable_luns`. **Cost.** `wait-healthy` can wait 30 s after a full host has been cleared.
+LUN may get none. **Test.** `commands/wait_healthy_accepts_unwritable_luns`. **Cost.** `wait-healthy` can wait 30 s after a full host has been cleared.

@@ -12,4 +12,4 @@ kernel has cached, a hidden caller's request is a `chmod`.
 
 **Cost.** Up to two more queries when a hidden non-owner clears set-ID bits.
 
-**Test.** `names/hidden_chmod_erases_capability`, which also checks that `fallocate` removes the attribute.
+**Test.** `permissions/hidden_chmod_erases_capability`, which also checks that `fallocate` removes the attribute.

@@ -9,4 +9,4 @@ None of 1,016 did without the reader, and none of 359 in the default mode. Unlik
 
 **Fix.** None was attempted. That check also refuses the kernel's rollback of a failed append, so a weaker one can lose data.
 
-**Test.** `mounts/hidden_ftruncate_beside_reader_gives_eperm`.
+**Test.** `permissions/hidden_ftruncate_beside_reader_gives_eperm`.

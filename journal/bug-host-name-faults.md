@@ -1,6 +1,6 @@
 # Host names failed in three ways (part of N47)
 
-Seen in an independent test, by a model, and reproduced by `operator/host_name_faults`.
+Seen in an independent test, by a model, and reproduced by `luns/host_name_faults`.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -8,6 +8,6 @@ Found by an independent test of recorded histories, by a model.
 
 **Fix.** Further calls run in the blocking pool, which starts threads on demand. Each LUN and each file still limits its own calls.
 
-**Test.** `array/hung_luns_block_healthy_lun`.
+**Test.** `luns/hung_luns_block_healthy_lun`.
 
 **Cost.** Several threads per hung LUN, which stay until the process exits.

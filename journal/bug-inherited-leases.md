@@ -10,7 +10,7 @@ Found by an independent test of suspected bugs, by a model.
 of its term, and lowers it only after the longer leases have ended. It waits for the recorded cache lease, and fences or
 releases an inherited member only after the recorded membership lease.
 
-**Test.** `suspects/new_leader_ignores_granted_leases`, `LeaseDurationsTest`.
+**Test.** `consensus/new_leader_ignores_granted_leases`, `LeaseDurationsTest`.
 
 **Cost.** A new command and two global values in the snapshot. Equal configuration files add one entry to the log.
 

@@ -7,6 +7,6 @@ With one voter dead and its replacement down, both failed although the store com
 
 **Fix.** One function counts over the voters of the latest configuration that a replica reports.
 
-**Tests.** `tools/learner_blocks_backup`.
+**Tests.** `backup/learner_blocks_backup`.
 
 **Cost.** None.

@@ -19,7 +19,7 @@ The thread opens the file by its handle or, without `CAP_DAC_READ_SEARCH`, throu
 A first version without that fallback passed the three workloads of cause 1, and failed 131 of 310 links in that of cause 2.
 So the two causes are separate.
 
-**Tests.** `mounts/link_beside_unlink_gives_enoent` and `mounts/link_without_capability_gives_enoent`. Before the fix, the four
+**Tests.** `names/link_beside_unlink_gives_enoent` and `mounts/link_without_capability_gives_enoent`. Before the fix, the four
 workloads of the first failed 49 of 195, 27 of 511, 3 of 175 and 105 of 256 links.
 
 **Cost** (not measured). Removing a name of a file that has had several links takes a thread and a GETATTR. Removing an open file
@@ -39,4 +39,4 @@ which the caller holds until it has decremented the count. That has no test of i
 
 **SIGTERM during such a removal hung the mount.** An independent test of the core, by a model, found that. A stopping `LockBarrier` refuses the refresh, so the fallback
 through an opener's descriptor ran, and waited for a GETATTR that the daemon no longer read. The fallback now runs under `LockBarrier` too, whose `stop` waits for it
-and refuses later ones. The test is `core/sigterm_during_unlink_hangs_mount`.
+and refuses later ones. The test is `daemon/sigterm_during_unlink_hangs_mount`.

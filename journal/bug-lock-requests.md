@@ -4,9 +4,9 @@ Found by independent tests of the client and of the store, and by readings of th
 
 | Id | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|
-| N87 | For a holder on another node, `F_GETLK` gave 0, or the ID of an unrelated local process | The kernel looks the ID up in the daemon's PID namespace | A lock records its kernel and PID namespace, and any other reports 0 | `client/lock_holder_pid_names_other_process` |
+| N87 | For a holder on another node, `F_GETLK` gave 0, or the ID of an unrelated local process | The kernel looks the ID up in the daemon's PID namespace | A lock records its kernel and PID namespace, and any other reports 0 | `locks/lock_holder_pid_names_other_process` |
 | N28 | A wait for an open file description lock got EDEADLK | Its request equals that for a record lock | After a conflict, the daemon inspects the caller, and the leader omits such waits from its graph, as Linux does | `test_description_lock_is_part_of_no_deadlock` |
-| N138 | With over 4,096 waiters on a mount, its other calls were slow | The waits filled the member's requests at the leader | At most 3,584 are sent. They last 2 s, so the others get their turn | `core/lock_waiters_exhaust_request_limit` |
+| N138 | With over 4,096 waiters on a mount, its other calls were slow | The waits filled the member's requests at the leader | At most 3,584 are sent. They last 2 s, so the others get their turn | `locks/lock_waiters_exhaust_request_limit` |
 
 `client/lock_holder_pid_is_zero` expects the holder's own ID, and is still expected to fail. No reply can deliver it: `convert_fuse_file_lock` (fs/fuse/file.c, Linux 6.12) passes it through `find_pid_ns`. A local
 file system also reports 0 for a holder outside the caller's PID namespace. The new script checks what can be wrong, which is a nonzero ID.
@@ -22,7 +22,7 @@ chance that nine share a hash is below 10^-68. The row was deleted.
 ## N28: `LOCK_NB` beside a slow commit
 
 The 50 ms that `LOCK_NB` waits for a RELEASE included its own first mutation, so a slow store left none. They now start at the refusal, and end with a
-second mutation, which the log orders after an unlock that the leader has received. A refusal costs that mutation. The test is `client/flock_outlives_close_on_slow_store`.
+second mutation, which the log orders after an unlock that the leader has received. A refusal costs that mutation. The test is `locks/flock_outlives_close_on_slow_store`.
 
 ## N28 (open): a false EDEADLK
 

@@ -25,7 +25,7 @@ would list intact files after each crash, and would still miss a handover. Inste
 such files in the table `open_writers`. The close removes the row in the background, and a fence removes all of its member. A restore records an event for each row.
 A file counts as open from its creation or a change through a handle until its last writable handle on that mount ends.
 
-Tests: `operator/restore_omits_event_for_open_file`, `StoreEpochTest.ReportsOnlyFilesThatAreStillOpen`. Cost: one more mutation, which nobody waits for, per file that is synced and then closed, and one more table in snapshot 5.
+Tests: `backup/restore_omits_event_for_open_file`, `StoreEpochTest.ReportsOnlyFilesThatAreStillOpen`. Cost: one more mutation, which nobody waits for, per file that is synced and then closed, and one more table in snapshot 5.
 
 ### The close of a duplicate (N206)
 
@@ -35,7 +35,7 @@ for the last descriptor, and only a write marked the file as open.
 **Fix.** A creation, a resize and `fallocate` mark it too, and every file stays listed until its RELEASE. The first fix took a FLUSH for the last close unless
 no RELEASE followed within 0.2 s. That saved a mutation, but a backup in that time missed the file.
 
-**Tests.** `operator/restore_omits_event_after_child_process` and `operator/restore_omits_event_just_after_child_process`.
+**Tests.** `backup/restore_omits_event_after_child_process` and `backup/restore_omits_event_just_after_child_process`.
 
 **Cost.** One more mutation, which nobody waits for, per written file. A backup between a `close` and that mutation gives an intact file an event. With 1 and 8 threads, on tmpfs and on a disk,
 the median rate of creating 4 KB files changed by -12% to +2%. The machine was busy, and two builds without the change differed by up to 14%.

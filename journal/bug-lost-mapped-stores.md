@@ -29,7 +29,7 @@ Every other access to the data waits for those deferred pages. An unlock without
 the client completes the unlock later, and they could then follow the next holder's writes.
 
 Above that budget the WRITE waits for the lease, for up to 60 s. That is not the rule, because `msync` and `close` then outlast
-the 6 s of P3, and the pages behind it stay readable. The first version dropped those pages, which an independent test, by a model, reported as a new loss (`regressions/outage_drops_dirty_pages`).
+the 6 s of P3, and the pages behind it stay readable. The first version dropped those pages, which an independent test, by a model, reported as a new loss (`mappings/outage_drops_dirty_pages`).
 
 **Tests.** The cases `fenced_mapping_overwrites_confirmed_data`, `close_hides_lost_mapped_stores`, `mapping_lost_without_fence`
 and `mapping_lost_after_fence`, and the tests with a fence or a lapse in `tests/posix/test_shared_mappings.py`.

@@ -26,7 +26,7 @@ with more user time, which take such a process seconds.
   (`fs/fuse/dir.c`, Linux commit 006ff7498fe8) set the timeout in that thread, and `fuse_time_to_jiffies` counts from then. A reply has no absolute expiry, so until
   the thread has run, the alternatives to the wait are a stale entry or a reply without a timeout, which is `kernel_cache = "none"`.
   `names/low_priority_process_blocks_directory_after_reply` showed that in 20 of 20 runs. It pauses the daemon at each request of the thread, and gives the thread `SCHED_IDLE` on a busy CPU before the reply to its LOOKUP.
-- `kernel_cache = "all"`, which is not the default, is stale for up to 250 ms after a pause of the machine (`names/cache_of_all_outlasts_suspend`).
+- `kernel_cache = "all"`, which is not the default, is stale for up to 250 ms after a pause of the machine (`leases/cache_of_all_outlasts_suspend`).
   `fuse_dentry_revalidate` and `fuse_update_get_attr` in `fs/fuse/dir.c` compare with `jiffies` and send no request, so no error is possible either.
   The mode promises a cached `stat` without a request, and only a request can check the lease. A prototype applied the default mode's origins to it, which adds one per walk.
   The script then passed, but a repeated `stat` took 22 to 27 µs instead of 3.0 to 3.1, and `fstat` of an `O_PATH` descriptor, which has no walk, was still stale.

@@ -7,6 +7,6 @@ lock of a device between its check and its write.
 
 **Fix.** The file is opened read-only, and `format` waits 1 s for a lock, as a server does.
 
-**Tests.** `suspects/lun_add_needs_writable_configuration` and `StartWaitsForTheLockOfAnExitingServer`. The race with udev itself was not reproduced.
+**Tests.** `luns/lun_add_needs_writable_configuration` and `StartWaitsForTheLockOfAnExitingServer`. The race with udev itself was not reproduced.
 
 **Cost.** Locked storage is refused 1 s later.

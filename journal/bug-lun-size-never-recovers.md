@@ -9,7 +9,7 @@ again and the scrubber found nothing.
 
 **Fix.** The bounds check queries the size again before it refuses.
 
-**Test.** `array/lun_size_never_recovers`.
+**Test.** `luns/lun_size_never_recovers`.
 
 **Cost.** One `lseek` per refused access.
 

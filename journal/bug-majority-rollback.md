@@ -26,21 +26,21 @@ The Spin model is now safe with any rollback while the witnesses answer (`-DWITN
 
 **Second fix.** The reply to a commit of file data waits for the durable watermark, also if the entry has committed without it. So no
 acknowledged `fsync` or `close` of data, and nothing before it in the log, depends on the replicas alone. Its sender needs the array in any case.
-`store/rollback_loses_file_closed_without_watermark` lost the file before, and keeps it now. Cost: a close on a slow array waits for the watermark's write,
+`consensus/rollback_loses_file_closed_without_watermark` lost the file before, and keeps it now. Cost: a close on a slow array waits for the watermark's write,
 and fails after 60 s if the mount reaches a block server and the leader none.
 
 **Why names cannot have the same guarantee for free.** Take replicas A, B and C, and two runs. In the first, the array goes silent, all three commit a `mkdir`, A dies, and B and C
 roll back. In the second, nothing is committed, and all three lose power, which A does not survive. B, C and the array are then in the same state in both. The first run must wait for A, and
 the second must not, or three replicas do not tolerate the loss of one. So either that, or metadata calls during an outage of the whole array, or this
 guarantee has to go. Dropping the condition on slices in `WatermarkWaits::extend_barrier` would choose the second. That was not tried, because it would break the promise that
-metadata works without the array, in an ordinary fault, to cover three simultaneous ones. `store/rollback_loses_name_created_without_watermark` shows the remainder.
+metadata works without the array, in an ordinary fault, to cover three simultaneous ones. `consensus/rollback_loses_name_created_without_watermark` shows the remainder.
 The same two runs, with one rollback, show why a commit needs a block server while a replica is down, and why an election of restarted replicas reads all of them.
 
 **What remains.** With no block server answering, the store can either stop or commit on its replicas alone. It commits, and a
 later rollback of a majority, with the other replica absent, loses those entries. If every replica has lost an entry and only a
 block server that lacks its position answers, the loss is reported only by LUNs that have seen a later index, until the log is as long.
 
-**Tests.** `suspects/two_replicas_roll_back`, `suspects/rollback_with_block_server_down`, and five of `CoreTest`, from
+**Tests.** `consensus/two_replicas_roll_back`, `consensus/rollback_with_block_server_down`, and five of `CoreTest`, from
 `RollbackOfMajorityRightAfterCommitWaitsForTheThirdCopy` on.
 
 **Cost.** Each commit waits for one watermark write and one heartbeat round, as it did with a replica down. When all block servers
@@ -48,7 +48,7 @@ go silent, commits pause once for 500 ms.
 An independent test measured 32 sequential `mkdir` calls per second instead of about 200 on a busy array whose queue stayed below 100 ms.
 
 An independent test of that fix, by a model, found that hole punching then hung while no block server answered. Only a commit with an
-extent waits now (`regressions/hole_punch_waits_for_block_servers`), so a hole counts as a change of attributes in N8.
+extent waits now (`writes/hole_punch_waits_for_block_servers`), so a hole counts as a change of attributes in N8.
 
 ## Third fix: names and attributes
 
@@ -57,13 +57,13 @@ does every reply that would reveal it: the wait is part of the barrier of the ch
 no lease lapses and `lun move` can replace the only block server. The other way out, that restarted replicas wait for the last one, would need an administrator after a
 power loss, and would not cover [a restore](bug-store-commits-after-restore.md).
 
-**Test.** `store/rollback_loses_name_created_without_watermark` lost the name before, and keeps it now. It also fails if another mount sees the name early.
+**Test.** `consensus/rollback_loses_name_created_without_watermark` lost the name before, and keeps it now. It also fails if another mount sees the name early.
 
 **Cost.** While no block server answers the leader or can write, mutations wait, and give EIO after 60 s. On a saturated array, a mutation and the readers of its keys wait for
 the whole write of the watermark instead of at most 100 ms. A mount that alone is cut off from the array still has its metadata. Five tests had paused every block server to
 delay one mount's data, and now hold that mount's connections to the array instead.
 
-An independent history test, by a model, found that a synced `copy_file_range` was lost in the same way. This fix covers it (`store/rollback_loses_copy_closed_without_watermark`).
+An independent history test, by a model, found that a synced `copy_file_range` was lost in the same way. This fix covers it (`consensus/rollback_loses_copy_closed_without_watermark`).
 
 ## An array that answers and cannot write (N205)
 
@@ -82,9 +82,9 @@ can store a later raise, and one holds it in memory. A LUN reports the failed wr
 
 **What remains.** N8: a reader can see an unacknowledged change that only the replicas and a block server's memory hold. So can the mounts of a new leader, which does not
 know the keys of earlier entries, and would have to hold every query. It is lost only if the block servers stop, a majority rolls back and the other replicas are
-down (`core/rollback_loses_unacknowledged_name`). The two runs above show that waiting is the only alternative, which makes one ordinary fault hide intact files.
+down (`consensus/rollback_loses_unacknowledged_name`). The two runs above show that waiting is the only alternative, which makes one ordinary fault hide intact files.
 
-**Test.** `core/unwritable_array_blocks_reads`.
+**Test.** `consensus/unwritable_array_blocks_reads`.
 
 ### A reserve for overwrites on Btrfs (N205)
 
@@ -92,15 +92,15 @@ After that fix, `mkdir` and `unlink` still gave EIO on the full host. Each synch
 blocks, whose first write needs no space. A record write that gets ENOSPC goes into one of them, which is then cloned into the LUN. Releasing a reserve
 was not built, because the writer that filled the host would compete for it. Each successful ordinary write refills the reserve.
 
-**Test.** `core/full_btrfs_host_fails_deletion`.
+**Test.** `space/full_btrfs_host_fails_deletion`.
 
 **Cost.** 8 MiB per LUN. On the full host, a `mkdir` took 118 ms.
 
 **What remains.** ZFS cannot preallocate. On Btrfs, the reserve is finite while another writer takes each freed block, although it lasted for 2,300 `mkdir` calls beside a writer that tried ten times a second. A server that starts on a full host has none, and cannot open its LUNs.
 
 **A start on the full host.** The reserve is now a named file, which a lock assigns to one descriptor, so a restarted server has its predecessor's. It discards the last block, which can have been written.
-`core/full_btrfs_host_fails_deletion` now restarts the cluster on the full host. Before, every LUN stayed closed. The 8 MiB per LUN stay allocated while the server is off.
-`core/full_host_without_reserve_fails_deletion` shows the remainder on Btrfs with an immutable directory. ZFS itself was not tested.
+`space/full_btrfs_host_fails_deletion` now restarts the cluster on the full host. Before, every LUN stayed closed. The 8 MiB per LUN stay allocated while the server is off.
+`space/full_host_without_reserve_fails_deletion` shows the remainder on Btrfs with an immutable directory. ZFS itself was not tested.
 
 ## A new leader on a slow array (part of N8)
 
@@ -122,7 +122,7 @@ Found by an independent test of that fix, by a model.
 **Fix.** Every replica records the last 65,536 changed keys with their log positions. A new leader grants cache leases, and holds only the queries that read a key whose last change is above
 the durable watermark. A lock has no key, so a test of a lock still waits for every inherited command. The reclaim of an inode now waits too: 0.3.1 freed its space while a rollback could still undo the unlink.
 
-**Tests.** `regressions/leader_change_on_stalled_array_fails_lookups`, `InheritedCommandTest`, `RecentChangesTest`.
+**Tests.** `consensus/leader_change_on_stalled_array_fails_lookups`, `InheritedCommandTest`, `RecentChangesTest`.
 
 **Cost.** 2 MiB per replica, and one hash per changed name. The time was not measured.
 
@@ -138,4 +138,4 @@ Found by an independent test of the store, by a model.
 
 **Why it stays open.** The parent's times and link count reveal the pending change, so an early reply would bring back N8. A fix needs a separate query and cache key for permissions. None was attempted.
 
-**Test.** `core/pending_name_fails_reads_below_directory`.
+**Test.** `consensus/pending_name_fails_reads_below_directory`.

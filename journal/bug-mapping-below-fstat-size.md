@@ -16,7 +16,7 @@ refresh followed.
 that extended the file. Buffered writes do not wait for a refresh, and the kernel discards each reply beside them. A mount with
 buffered handles therefore demands no refresh, and keeps this bug.
 
-That removes only the added delay (N156 stays open). At a load average near 150, `regressions/stat_starves_beside_writer` saw 108 to 149
+That removes only the added delay (N156 stays open). At a load average near 150, `attributes/stat_starves_beside_writer` saw 108 to 149
 sizes in 60 s with the demand, and from 199 sizes in 60 s to 400 in 16 s without it. Release 0.1.0 gave 227 in 60 s, and 400 in 4.5 s.
 
 ## N156: fixed

@@ -7,7 +7,7 @@ the first.
 
 **Fix.** It is keyed by the volume id, which the daemon checks against the file.
 
-**Tests.** `operator/mount_helper_accepts_name_in_use`.
+**Tests.** `commands/mount_helper_accepts_name_in_use`.
 
 **Cost.** None.
 
@@ -31,8 +31,8 @@ with its own copy of the key is like one on another machine.
 **Test.** The same script, in which the helper exited with 0 and the manual mount gave EIO. **Cost.** `--exclusive` reads one link per open descriptor on the machine.
 
 An independent review, by a model, found that the search lay between the test of the lock and its acquisition, so two concurrent commands both took the name. Moving the search still failed in 1 of 20 runs. A command now takes the lock before it tests for another
-(`regressions/concurrent_exclusive_mounts_share_name`). Two such commands with different copies of the key could still race, unless the helper started them.
-Each created its memory file only after its search. Both took the name in 7 of 20 runs of `regressions/exclusive_mounts_with_copied_key_share_name`.
+(`daemon/concurrent_exclusive_mounts_share_name`). Two such commands with different copies of the key could still race, unless the helper started them.
+Each created its memory file only after its search. Both took the name in 7 of 20 runs of `daemon/exclusive_mounts_with_copied_key_share_name`.
 
 **Fix.** A command now creates its memory file before the search, skips its own process, and closes the file before it waits. Of two concurrent commands, at least one then sees the other.
 That script passed 20 of 20 runs. **Cost.** None.

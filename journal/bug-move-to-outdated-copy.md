@@ -14,12 +14,12 @@ before it registers, which covers a released LUN that needs no move. `--accept-d
 A counter that the server records at its release would miss the usual case, a dead server. A rolled-back LUN under its own server is still served, and
 its missing data gives EIO and findings.
 
-**Tests.** `suspects/lun_move_accepts_stale_clone`, `test_move_of_a_dead_server_refuses_an_outdated_copy` and `ForeignLunWithoutARecentExtentStaysClosed`.
+**Tests.** `luns/lun_move_accepts_stale_clone`, `test_move_of_a_dead_server_refuses_an_outdated_copy` and `ForeignLunWithoutARecentExtentStaysClosed`.
 
 **Cost.** A takeover scans the LUN's extent rows once or twice on the leader, in pages.
 
 **Follow-up.** The first fix skipped the verification if the owner record named the target, which a copy has too. An independent review, by a model, showed that with a
-move back to an earlier server. Every move now verifies a closed LUN (`operator/move_back_accepts_outdated_copy`). A copy with the server's own record that replaces
+move back to an earlier server. Every move now verifies a closed LUN (`luns/move_back_accepts_outdated_copy`). A copy with the server's own record that replaces
 a released LUN, without a move, still looks like a rollback.
 
 **Under its own server.** That last case was reproduced with a restart on a copy. Every registration now verifies the extents. The seen index lags by up to 3 s, so
@@ -39,4 +39,4 @@ the storage is no outdated copy, and only that extent gives EIO. A blank table, 
 depends on the nonce. Intact data now counts only if one stored entry is within 8 bits of the computed one or of its inverse, which the same test checks. A table that is overwritten as a whole closes the LUN.
 
 **After a restore.** The same test opened a copy that was older than the backup, because the adoption raised the index from which extents are verified. Until an adopted LUN has opened, its served index
-now applies. A LUN that no version from 0.3.0 on has served has none, and is not verified. The test is `tools/restore_opens_outdated_copy`.
+now applies. A LUN that no version from 0.3.0 on has served has none, and is not verified. The test is `backup/restore_opens_outdated_copy`.

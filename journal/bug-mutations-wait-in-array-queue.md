@@ -15,4 +15,4 @@ data writes that have started: 20 ms for each MiB on a device of 50 MB/s that se
 
 So it costs a parallel device most of its throughput, and was not kept. A limit that adapts to the device was not tried. A shorter wait for the watermark would give up the protection against rollback.
 
-**Test.** `store/busy_array_delays_mutations`, which is expected to fail.
+**Test.** `consensus/busy_array_delays_mutations`, which is expected to fail.

@@ -8,4 +8,4 @@ resolving a local path at its first arenafs mount, and gave the rest to the stor
 They now resolve each name as the kernel does, through nested mounts, `..` and links. They ask the store about the names in the volume, so
 a hung mount still does not block them. It costs one request per directory of the path.
 
-The test is `tests/cases/tools/quota_ignores_nested_mount.py`.
+The test is `tests/cases/quotas/quota_ignores_nested_mount.py`.

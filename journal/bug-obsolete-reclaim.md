@@ -10,7 +10,7 @@ It then deleted an inode that had just started a new grace period.
 **Fix.** The leader proposes no reclaim of an inode with a pending link, and builds the list again after a failed proposal. A
 link that follows the reclaim fails.
 
-**Test.** `store/reclaim_after_late_link_aborts_leader`.
+**Test.** `names/reclaim_after_late_link_aborts_leader`.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@ Found by an independent test of the operator's tools, by a model.
 **Fix.** The store publishes the last eight former addresses of each LUN and witness, and such an address is no override. Comparing at the start would not have
 helped a process that restarts later with its old file.
 
-**Tests.** `operator/followers_keep_old_block_server_address`, `operator/idle_mount_keeps_old_block_server_address` and `FormerAddressInTheFileIsNoOverride`.
+**Tests.** `luns/followers_keep_old_block_server_address`, `luns/idle_mount_keeps_old_block_server_address` and `FormerAddressInTheFileIsNoOverride`.
 
 **Cost.** A former address cannot serve as an override.

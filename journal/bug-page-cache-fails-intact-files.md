@@ -8,6 +8,6 @@ Found by an independent test of the array, by a model.
 
 **Fix.** The server repeats a failed read with `O_DIRECT`. A mount asks for the same after a checksum mismatch.
 
-**Tests.** `array/bad_sector_fails_intact_files` and `array/cached_corruption_outlasts_repair`.
+**Tests.** `reads/bad_sector_fails_intact_files` and `reads/cached_corruption_outlasts_repair`.
 
 **Cost.** A read of real damage takes twice as many attempts.

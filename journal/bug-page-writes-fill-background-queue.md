@@ -19,7 +19,7 @@ A WRITE keeps its receive buffer of 1 MiB, so another attempt must first copy sh
 ## N291: several files (open)
 
 Found by an independent test of that fix, by a model. The queue belongs to the mount, so with three such files the concurrent `fsync` calls
-took 10.7, 20.6 and 30.5 s (`mounts/mapped_files_multiply_fsync_timeout`).
+took 10.7, 20.6 and 30.5 s (`mappings/mapped_files_multiply_fsync_timeout`).
 
 **Failed attempt.** When a timeout failed the page writes of every file, all three calls ended within 10.5 s. But it dropped the stores of
 all three files in an outage of 13 s, which two of them otherwise survive. A timeout with a cause in one file, such as its write lease, would do the same.

@@ -14,14 +14,14 @@ Without a reservation at the array, a dead host and a paused one look the same, 
 `--reuse-space`. No timer does it, because a pause has no bound. A false `--reuse-space` can still destroy data. A late write of the watermark can
 also lower one of its copies until the next raise.
 
-**Tests.** `suspects/paused_server_writes_after_lun_move`, `GrantedArenaIsWithheldUntilTheOldServerHasDrained`,
+**Tests.** `luns/paused_server_writes_after_lun_move`, `GrantedArenaIsWithheldUntilTheOldServerHasDrained`,
 `YieldingServerReportsOnlyAfterItsLastWrite` and `test_space_of_a_dead_server_returns_on_request`.
 
 **Cost.** Up to one arena per grant is unavailable until then, and an arena's row has 8 more bytes.
 
 **A false `--reuse-space`.** The command now probes the LUN's former addresses. It refuses if a server there has the LUN attached, or if the kernel accepts a connection for a process that does
 not answer (`test_space_of_a_paused_server_is_not_reused`). That costs up to 6 s per silent address. A paused or cut-off *host* gives no evidence on the network or on the LUN. Only a
-reservation at the array could exclude it, so that case stays open (`operator/reuse_space_beside_unreachable_host`).
+reservation at the array could exclude it, so that case stays open (`space/reuse_space_beside_unreachable_host`).
 
 **Why no fix is left.** Take two runs. In one the old host is off. In the other it is paused with a write in its kernel, behind every check that a process can make. The network
 and the LUN show the same in both, so `--reuse-space` must do the same in both. If it returns the space, the second run writes into it, and a file or a plain device refuses no write.

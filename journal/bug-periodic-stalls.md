@@ -9,6 +9,6 @@ Found by an independent test of the core, by a model.
 **Fix.** A timer also ends once the leader has been healthy for twice its duration, in periods of at least 2 s. One interruption
 still restarts it.
 
-**Test.** `core/periodic_stalls_prevent_fence`.
+**Test.** `leases/periodic_stalls_prevent_fence`.
 
 **Cost.** None.

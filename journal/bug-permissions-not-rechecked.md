@@ -41,7 +41,7 @@ An independent test of mounts, by a model, found that the first `chmod`, `chown`
 for a caller outside the daemon's PID namespace that has capabilities and a uid other than 0. The daemon decided that mutation
 without the capabilities. If the refresh has completed, such a denial is now ESTALE, as for names, and the kernel repeats the call
 and decides. It repeats no call on a descriptor, so that first `fchmod`, `fchown` or `futimens` (`touch` without `-c`) still
-fails, with ESTALE instead of EPERM or EACCES. `regressions/capable_caller_gets_eperm` tests only the calls by path.
+fails, with ESTALE instead of EPERM or EACCES. `permissions/capable_caller_gets_eperm` tests only the calls by path.
 
 ## Two more ESTALE results outside the daemon's PID namespace (N153, N157)
 
@@ -49,8 +49,8 @@ Both were found by independent tests, by models.
 
 | Id | Symptom | Cause | Fix | Test |
 |---|---|---|---|---|
-| N153 | `rename` failed beside a `chmod` between 0770 and 0775 | Any change of a search bit made the kernel's check uncertain | `has_same_writers` ignores the search bit of a class that cannot write, unless the directory has had an ACL | `regressions/harmless_chmod_fails_rename` |
-| N157 | The first `futimens` after a remote `chown` failed | The kernel could have checked the old owner | After a refresh for such a caller, a daemon thread takes the inode's lock, in a `removexattr` that fails. Every later mutation was checked against the new owner | `regressions/capable_caller_fails_on_descriptor` |
+| N153 | `rename` failed beside a `chmod` between 0770 and 0775 | Any change of a search bit made the kernel's check uncertain | `has_same_writers` ignores the search bit of a class that cannot write, unless the directory has had an ACL | `permissions/harmless_chmod_fails_rename` |
+| N157 | The first `futimens` after a remote `chown` failed | The kernel could have checked the old owner | After a refresh for such a caller, a daemon thread takes the inode's lock, in a `removexattr` that fails. Every later mutation was checked against the new owner | `permissions/capable_caller_fails_on_descriptor` |
 
 The second fix waits for at most 100 ms, because the caller can hold that lock. The old result remains in that case, and if no request
 of such a caller has caused the refresh. The kernel's own EPERM for a new owner (N17) comes from `setattr_prepare` in `fuse_do_setattr`,
@@ -78,8 +78,8 @@ finds another mount's file has no such evidence, and gets ESTALE unless the two 
 A supplementary member's write clears set-group-ID. Each kernel inode takes 24 more bytes.
 
 **Still open.** N157 has no right answer: `fuse_do_setattr` (fs/fuse/dir.c) sends the same request for a former owner with and without CAP_FOWNER, and
-the kernel repeats no call on a descriptor (`names/hidden_root_gets_estale_on_descriptor`). N153 remains for the same reason once the one retry is used.
-uid 0 still stands for CAP_SYS_ADMIN in LISTXATTR (`names/hidden_root_lists_trusted_names`): omitting the names would make root's backups silently incomplete.
+the kernel repeats no call on a descriptor (`permissions/hidden_root_gets_estale_on_descriptor`). N153 remains for the same reason once the one retry is used.
+uid 0 still stands for CAP_SYS_ADMIN in LISTXATTR (`permissions/hidden_root_lists_trusted_names`): omitting the names would make root's backups silently incomplete.
 
 ## The sticky bit, set-ID bits and a daemon without file handles (N32)
 
@@ -91,7 +91,7 @@ uid 0 still stands for CAP_SYS_ADMIN in LISTXATTR (`names/hidden_root_lists_trus
 | A hidden uid 0 kept a file's former permissions | Without `CAP_DAC_READ_SEARCH`, no refresh reached a file | The daemon opens the file by its last name, and waits up to 100 ms for that |
 | With such a daemon, a write at an earlier size of a file gave ESTALE for ever, and SQLite failed (found by an independent test of mounts, by a model) | The same | The same |
 
-**Tests.** `tests/posix/test_hidden_callers.py` and `mounts/container_overwrite_gives_estale`.
+**Tests.** `tests/posix/test_hidden_callers.py` and `names/container_overwrite_gives_estale`.
 
 **Cost** (not measured). Root's removal of a foreign name in a foreign sticky directory takes a refused mutation and a read of `/proc`. A hidden root's change
 of data clears set-ID bits that its kernel has not seen yet. Two tables take up to 5 MiB.
@@ -106,12 +106,12 @@ of data clears set-ID bits that its kernel has not seen yet. Two tables take up 
 
 **Fix.** `list_cached_states` keeps them until a verified refresh or a successful SETATTR, for every uid. A hidden caller's request repeats such a refresh, and a local rename updates the name that it uses.
 
-**Tests.** `names/former_owner_changes_renamed_file` and `test_hidden_callers.py`, which also has its `O_RDONLY` descriptors again.
+**Tests.** `permissions/former_owner_changes_renamed_file` and `test_hidden_callers.py`, which also has its `O_RDONLY` descriptors again.
 
 **Cost.** On such a file, N157's ESTALE lasts until a lookup of the new name, and each request of a hidden caller attempts a refresh. Each kernel inode takes 24 more bytes.
 
-**A regression.** An independent test, by a model, showed that root's calls by path then gave ESTALE for ever below a directory that the daemon cannot search (`regressions/hidden_root_gets_permanent_estale`).
-The reply to a path walk now ends the earlier permissions too. The kernel can discard that reply beside a write, so a race stays open (N32, `names/former_owner_keeps_permissions_beside_writes`).
+**A regression.** An independent test, by a model, showed that root's calls by path then gave ESTALE for ever below a directory that the daemon cannot search (`permissions/hidden_root_gets_permanent_estale`).
+The reply to a path walk now ends the earlier permissions too. The kernel can discard that reply beside a write, so a race stays open (N32, `permissions/former_owner_keeps_permissions_beside_writes`).
 
 ## Prototypes for what stays open
 
@@ -121,7 +121,7 @@ Each was built, and run on Linux 7.3 on a busy machine. The sources are those of
 |---|---|---|---|
 | N32 | Neither `vfs_listxattr` (fs/xattr.c) nor `fuse_listxattr` (fs/fuse/xattr.c) filters names by capability | Omit `trusted.` names | Real root's `cp -a`, `rsync -aX` and `tar --xattrs` dropped the attribute, with exit code 0 and no message |
 | N32 | The same | EPERM if there is such a name | `cp -a` silently dropped the `user.` attribute too. `tar` did with a warning and exit code 0, and `rsync` copied nothing |
-| N153 | `do_mkdirat` (fs/namei.c), like the other calls by path, retries once | After the first ESTALE, delay the acknowledgement of recalls by 100 ms, so that no change meets the retry | `names/hidden_member_gets_estale_by_path` still failed 4 of 4 runs. An acknowledgement delays the reply to a change, not the change |
+| N153 | `do_mkdirat` (fs/namei.c), like the other calls by path, retries once | After the first ESTALE, delay the acknowledgement of recalls by 100 ms, so that no change meets the retry | `permissions/hidden_member_gets_estale_by_path` still failed 4 of 4 runs. An acknowledgement delays the reply to a change, not the change |
 | N157, N185 | `vfs_fchmod` (fs/open.c) does not retry, and `setattr_prepare` precedes every request | Refresh an open inode before acknowledging its recall | `fchmod` gave ESTALE on 97 of 100 new files, and the remote `chown` took 533 ms instead of 8 ms, probably because the refresh waits for that same acknowledgement. On one file that changed repeatedly, 100 of 100 calls failed |
 
 Both prototypes for N32 lose data in plain use, whereas the bug shows only names, and only to uid 0.

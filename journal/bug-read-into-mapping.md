@@ -8,7 +8,7 @@ pinned pages too. It ran at each open, at each unlock, and whenever the mount's 
 **Fix.** The pages of a file with an `O_RDWR` handle are dropped only for a change.
 
 - An open revalidates them and sets `keep_cache`. If the mount has cached the file before, that waits until an `O_RDWR` handle has used
-  a page: the first open can still be dropping older pages, which `sendfile` then returned in an independent test, by a model (`regressions/concurrent_open_keeps_stale_pages`).
+  a page: the first open can still be dropping older pages, which `sendfile` then returned in an independent test, by a model (`mappings/concurrent_open_keeps_stale_pages`).
 - `AUTO_INVAL_DATA` is off, except before Linux 6.6, where buffered reads need it. There the daemon makes the kernel discard the
   attribute replies of a file whose pages it has written.
 - An unlock writes the pages back with `sync_file_range` and a close, on a thread of the daemon.

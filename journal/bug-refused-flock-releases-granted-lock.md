@@ -10,6 +10,6 @@ so the store granted it and then applied that unlock.
 **Fix.** The `flock` attempts of one handle run one at a time, each with its unlock. A wait for the holder is not part of an attempt.
 Record locks and open file description locks send no unlock after a refusal by the store.
 
-**Test.** `client/refused_flock_releases_granted_lock`.
+**Test.** `locks/refused_flock_releases_granted_lock`.
 
 **Cost.** Concurrent `flock` calls on one description take one round trip each, in turn. That was not timed.

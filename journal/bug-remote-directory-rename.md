@@ -67,7 +67,7 @@ in 104,000 calls. The next suspect is a delayed reply that retains a node: if th
 
 ## Tests and cost
 
-`cluster/stale_parent_after_rename`, `names/remote_rename_detaches_submount`, `programs/rename_detaches_submounts` and
+`names/stale_parent_after_rename`, `names/remote_rename_detaches_submount`, `names/rename_detaches_submounts` and
 `tests/posix/test_moved_directories.py`. Each directory in the kernel's cache has a second record, with two more copies of its name.
 A move takes two queries or more, and starts two threads. The workloads of `bench/` were not measured.
 
@@ -75,7 +75,7 @@ A move takes two queries or more, and starts two threads. The workloads of `benc
 
 A further test of names, by a model, found no wrong name or inode in about 190,000 calls, and an outdated `..` five times, against about one call in
 eight before the fix. It found one new error: `open` of a directory that another mount keeps exchanging can give ESTALE beside a local `rename`
-(`regressions/walk_to_moving_directory_gives_estale`).
+(`names/walk_to_moving_directory_gives_estale`).
 
 ## Errors that the moves had introduced or left
 

@@ -41,7 +41,7 @@ on a kernel without the server. Each lookup of a file costs two calls of `getsid
 `RENAME_NOREPLACE` can give EEXIST although the source was gone before another file took the target's name: the kernel refuses by
 its two lookups. A tester saw it about once in 2,000 to 25,000 calls of a preempted caller. The lookup of the target now reads the source
 again (N152). If its inode or change time differs, and `/proc` shows `RENAME_NOREPLACE` with these two names, the reply is "absent", and
-the store decides. A rename onto an existing file therefore resolves one more name. Callers without the first rule are not covered. The test is `regressions/no_replace_gives_false_eexist`.
+the store decides. A rename onto an existing file therefore resolves one more name. Callers without the first rule are not covered. The test is `names/no_replace_gives_false_eexist`.
 
 An independent test of names, by a model, found that a mere `touch` of the source then detached a bind mount on the target
 (`names/refused_rename_detaches_target_mount`). If the source exists, the daemon now also reads the target again, and keeps it unless that

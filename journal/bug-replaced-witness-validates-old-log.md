@@ -16,4 +16,4 @@ An independent test of the fix, by a model, still lost the file with a new LUN i
 
 **Cost.** An election that needs the watermark waits for every replica if no witness has ever stored a claim.
 
-**Test.** `operator/replaced_witness_validates_old_log`.
+**Test.** `consensus/replaced_witness_validates_old_log`.

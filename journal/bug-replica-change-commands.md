@@ -12,15 +12,15 @@ replies. The count included learners. Equal names were always refused.
 Only voters count, and a learner is a problem for `wait-healthy`. `replica replace NAME NAME` removes and adds a replica whose
 address differs.
 
-**Test.** `store/replace_single_replica_finds_no_leader`, `store/probe_per_request_after_group_change`,
-`tools/replica_remove_counts_learner`, `tools/replica_address_cannot_change`.
+**Test.** `consensus/replace_single_replica_finds_no_leader`, `permissions/probe_per_request_after_group_change`,
+`consensus/replica_remove_counts_learner`, `consensus/replica_address_cannot_change`.
 
 **Cost.** The replacement of an only replica starts after 4 s.
 
 ## Repeating a change of address
 
 An independent test of the operator's tools, by a model, saw a repeated `replica replace NAME NAME` exit with 1. The command refused a replica that already had
-the configured address, which is also the state after its own success. It now says that nothing is moved, waits for a stable group and exits with 0. Test: `tools/replica_address_cannot_change`.
+the configured address, which is also the state after its own success. It now says that nothing is moved, waits for a stable group and exits with 0. Test: `consensus/replica_address_cannot_change`.
 
 ## A block server missed the replacement of every replica
 
@@ -30,4 +30,4 @@ Found by an independent test of the tools, by a model, with a script that stoppe
 
 **Fix.** Each raise of the watermark carries the leader's address. A wait in the command would not have helped a server that is paused or cut off. A block server of 0.3.0 ignores the field.
 
-**Test.** `tools/block_servers_miss_replacement_of_only_replica`. **Cost.** One address per raise.
+**Test.** `consensus/block_servers_miss_replacement_of_only_replica`. **Cost.** One address per raise.

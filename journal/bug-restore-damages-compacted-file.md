@@ -11,7 +11,7 @@ reasoning: it frees no space either, and needs a table.
 
 The cost is that such a file stays uncompacted until its next change. Snapshot 4 has one more field.
 
-The tests are `tests/cases/suspects/restore_damages_compacted_file.py` and `ScrubStateTest.CompactionSkipsFileThatIsUnchangedSinceBackup`.
+The tests are `tests/cases/backup/restore_damages_compacted_file.py` and `ScrubStateTest.CompactionSkipsFileThatIsUnchangedSinceBackup`.
 The script used to require that the compaction happens. It now gives it 10 s, and checks the restored file in either case.
 
 ## After the upgrade from 0.1.0

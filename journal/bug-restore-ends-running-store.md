@@ -8,7 +8,7 @@ With a file that listed spare machines as replicas, the restore closed every LUN
 **Fix.** Each block server probes the replicas that it knows, which it has learned from the leader, and the restore refuses
 if one answers. That also covers replicas that the block servers reach and the restoring machine does not.
 
-**Tests.** `operator/restore_ignores_running_store`.
+**Tests.** `backup/restore_ignores_running_store`.
 
 **Cost.** One request kind, and up to 2 s before and after the backup is loaded.
 

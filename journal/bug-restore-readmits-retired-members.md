@@ -10,7 +10,7 @@ Found by an independent test of suspected bugs, by a model.
 returns once one server has it. `backup restore` takes the latest list of all LUNs if it is later than the backup, and adds a row for a name
 that joined after the backup. The leader does this, not the command, so that it also covers earlier retirements and a block server that was down.
 
-**Tests.** `suspects/restore_readmits_retired_member`, `tests/backup/test_retired_members.py`.
+**Tests.** `backup/restore_readmits_retired_member`, `tests/backup/test_retired_members.py`.
 
 **Cost.** Two more records in the reserved area, which earlier formats have zeroed. `member retire` takes up to 200 ms longer, and needs a block server.
 

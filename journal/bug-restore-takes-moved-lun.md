@@ -9,6 +9,6 @@ Found by an independent test of the tools, by a model.
 **Fix.** Both requests list the LUNs that the administrator's file assigns to the server, which acquires only those. Without the list, as from 0.3.0, it acquires all.
 That alone still failed in 6 of 20 runs, because the store accepts the first registration. So a server does not register a LUN that another has adopted and not yet opened, except in a `lun move`.
 
-**Test.** `tools/restore_gives_moved_lun_to_former_server`.
+**Test.** `backup/restore_gives_moved_lun_to_former_server`.
 
 **Cost.** None.

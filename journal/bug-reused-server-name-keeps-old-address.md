@@ -10,6 +10,6 @@ address of that server. Replicas had no former addresses, and a witness lost its
 **Fix.** The group's configuration keeps the last 32 addresses of removed servers. A server that is added under such a name gets them as its former
 addresses. That also covers a process that starts with an outdated file. The leader's probes for a better successor ignored the file's addresses, and now use them.
 
-**Tests.** `core/new_replica_keeps_old_peer_address`, `core/returned_block_server_keeps_old_address`. The probes have no test of their own.
+**Tests.** `consensus/new_replica_keeps_old_peer_address`, `luns/returned_block_server_keeps_old_address`. The probes have no test of their own.
 
 **Cost.** None measured.

@@ -7,6 +7,6 @@ Seen in an independent test, by a model.
 **Fix.** The first `cluster up` of such a user joins as a member before it starts the mounts, and sets the owner. A later test, by a model, found that
 an interrupt after the format skipped that step for good. The file `.pending-owner` now records it until it is done, so any later `cluster up` completes it.
 
-**Test.** `operator/cluster_up_of_ordinary_user`.
+**Test.** `commands/cluster_up_of_ordinary_user`.
 
 **Cost.** One more join in that call.

@@ -21,9 +21,9 @@ A read that waited for a dead block server ignored SIGKILL, because the daemon d
 **Fix.** `FileReader::read_pieces` tests every 200 ms whether the request is interrupted and `/proc` shows a pending SIGKILL. A first prototype used `is_abandoned`,
 which takes any signal as fatal if `/proc` does not show the thread, so a handled signal would have given EINTR.
 
-**Test.** `cluster/killed_reader_waits_for_array`. **Cost.** A waiting direct read wakes five times a second.
+**Test.** `daemon/killed_reader_waits_for_array`. **Cost.** A waiting direct read wakes five times a second.
 
-**Open.** Page READs, callers that `/proc` does not show, and calls that wait for writes (`cluster/killed_writer_waits_for_array`).
+**Open.** Page READs, callers that `/proc` does not show, and calls that wait for writes (`daemon/killed_writer_waits_for_array`).
 
 **Failed attempt.** A prototype answered an FSYNC with EINTR once its caller was killed, and left the commit running. The case still failed in both runs, because the process waits in the `write` before it, also for a whole block.
 From the code, ending that request too would only move the wait if an earlier write was accepted: the exit closes the file, and that FLUSH waits for the commit before it releases the process's locks.

@@ -16,6 +16,6 @@ this LUN's and one is valid for another LUN, the storage was replaced, and the s
 
 The record version stays 1. Version 0.1.0 never reads the second copy and its `format` erases it, so it can misread nothing.
 
-**Tests.** `array/label_damage_loses_lun`, `LabelTest` and `test_repair_restores_lost_records`.
+**Tests.** `luns/label_damage_loses_lun`, `LabelTest` and `test_repair_restores_lost_records`.
 
 **Cost.** Four reads of 4 KiB per LUN every 5 s.

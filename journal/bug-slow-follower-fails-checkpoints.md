@@ -8,6 +8,6 @@ Behind a link of 100 KiB/s, the first follower answered the probe and then misse
 **Fix.** A failed source is remembered until the next success, and ranks after the others. `backup create` repeats once per
 replica. `fsck` and the scrubber already repeated.
 
-**Tests.** `tools/slow_follower_blocks_backups`.
+**Tests.** `backup/slow_follower_blocks_backups`.
 
 **Cost.** Each command, and each pass, first spends 4 s on the slow follower.

@@ -13,13 +13,13 @@ timeout of 10 s runs beside the short ones.
 
 The first attempt still fenced the mount at 2.2 s: the long poll shares the renewals' connection, and timed out after 4 s. It now has 6 s.
 
-**Test.** `history/slow_link_fences_live_mount`.
+**Test.** `leases/slow_link_fences_live_mount`.
 
 **Cost.** A dead connection to a live leader is replaced after 3 s instead of 2 s.
 
 ## N292: a leader change at a round trip of 2.2 s (open)
 
-Found by an independent test of that fix, by a model (`history/leader_change_on_slow_link_fences_mount`). From the code, the mount needs the
+Found by an independent test of that fix, by a model (`leases/leader_change_on_slow_link_fences_mount`). From the code, the mount needs the
 short probe's timeout, a handshake and a reply for the slow probe, and another handshake before its renewal. That exceeds the lease of 6 s.
 
 **Failed attempt.** A prototype gave each member two leases for its first renewal with a leader. The mount was still fenced (one run),

@@ -8,6 +8,6 @@ Found by an independent test of the core, by a model.
 
 **Fix.** The timer is suspended for up to 6 s, and continues with the next request.
 
-**Test.** `core/slow_waiter_never_revokes_write_lease`.
+**Test.** `leases/slow_waiter_never_revokes_write_lease`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ sends a random mount a notice with the range. It skips damaged extents, and file
 **Regression.** A restore raises every data version, so the scan moved files that the restored backup still names, and a second restore of it damaged them, as an independent
 test, by a model, showed. A restore now counts as a backup for the compaction.
 
-**Test.** `test_space_is_freed_without_a_later_change` and `regressions/second_restore_damages_compacted_file`.
+**Test.** `test_space_is_freed_without_a_later_change` and `backup/second_restore_damages_compacted_file`.
 
 **Cost.** An idle mount can read and write in the background. The scan was not measured. An extent that two files still share is not rewritten, by design.

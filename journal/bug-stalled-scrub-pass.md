@@ -37,6 +37,6 @@ In `tests/cases`: `unreachable_lun_stops_all_scrubbing`, `slow_read_errors_stall
 
 ## The late finding
 
-`array/slow_read_errors_delay_finding` reproduced the delay above: no finding after 30 s, with 2 MiB of sectors that fail after 1.5 s. A block server now ends the first scan of an extent
+`scrub/slow_read_errors_delay_finding` reproduced the delay above: no finding after 30 s, with 2 MiB of sectors that fail after 1.5 s. A block server now ends the first scan of an extent
 at an unreadable block once failed reads have taken 2 s. The scrubber records that block, goes on with the batch, and then reads the extent in full, which replaces the finding.
 Marking the unread rest as damaged was rejected, because it would report intact data. The pass itself still takes as long, plus one short scan per such extent.

@@ -16,7 +16,7 @@ machine answers growth with ENOSPC from there. Old commands have no limit, so th
 **Limits.** A follower with less memory than the leader can still abort by itself. A table keeps its freed pages until a restart, so the
 resident size can exceed the estimate after one kind of row was deleted and another has grown.
 
-**Tests.** `store/state_outgrows_memory`, `SizeLimitTest`.
+**Tests.** `consensus/state_outgrows_memory`, `SizeLimitTest`.
 
 **Cost.** The estimate takes pages as two thirds full, so a volume can be refused before its memory is used up.
 
@@ -26,9 +26,9 @@ resident size can exceed the estimate after one kind of row was deleted and anot
 
 **Fix.** A replica states its limit in an optional field of its replies. The leader writes into each command the highest limit that it and a majority of the voters reach. A replica of an earlier version states none, and counts as large enough.
 
-**Tests.** `store/smaller_followers_stop_store`, which fails with 0.3.1.
+**Tests.** `consensus/smaller_followers_stop_store`, which fails with 0.3.1.
 
-**What remains.** A minority with less memory aborts (`store/single_smaller_follower_aborts`). The least limit of all replicas would prevent that. It was not chosen, because one small replica would then make every write give ENOSPC,
+**What remains.** A minority with less memory aborts (`consensus/single_smaller_follower_aborts`). The least limit of all replicas would prevent that. It was not chosen, because one small replica would then make every write give ENOSPC,
 where the group now only loses that replica. The freed pages of a table have had no attempt, and have no test.
 
 ## Independent test of the fix
@@ -44,7 +44,7 @@ Found by an independent test of the group's limit, by a model.
 
 **Cause.** A leader learns the limits from heartbeat responses, and counted a voter that had never answered as large enough.
 
-**Test.** `store/dead_smaller_replica_raises_limit`.
+**Test.** `consensus/dead_smaller_replica_raises_limit`.
 
 **Fix.** Only the voters that have answered their last heartbeat or vote count, because only they can form the majority. Sending all limits to the followers was rejected
 without a trial: a restart of every replica would lose them, and a dead large replica would still count. The case passes.

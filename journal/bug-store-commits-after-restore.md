@@ -20,9 +20,9 @@ block server still serve the mounts on their side.
 
 They no longer acknowledge file data, whose commit waits for the watermark. For names, the old replicas cannot tell a dead array from a partition with a restore behind it, and `restore` cannot tell
 them from stopped ones. So they would have to stop serving after some time without the array, and each restore would have to wait that long. That was not built: the time
-must exceed an ordinary restart of the array, and it would still not cover a block server on their side. `operator/partitioned_store_outlives_restore` shows the remainder.
+must exceed an ordinary restart of the array, and it would still not cover a block server on their side. `backup/partitioned_store_outlives_restore` shows the remainder.
 
-**Tests.** `operator/old_store_commits_after_restore`, `CoreTest.RestoreEndsIdleGroupForGood`.
+**Tests.** `backup/old_store_commits_after_restore`, `CoreTest.RestoreEndsIdleGroupForGood`.
 
 **Cost.** After a restart of all replicas, mounts wait for the first block server.
 
@@ -33,7 +33,7 @@ membership leases are still renewed, and only queries and cache leases end, one 
 `restore` already waited that long after its reservation. A block server that cannot write its LUNs confirms the epoch through a read.
 A block server that the restore leaves out must be off, as the procedure says.
 
-**Test.** In `operator/partitioned_store_outlives_restore`, the old store answered a `mkdir` and two `stat` calls after the restore, and now answers none.
+**Test.** In `backup/partitioned_store_outlives_restore`, the old store answered a `mkdir` and two `stat` calls after the restore, and now answers none.
 
 **Cost.** Once no block server has answered the leader for 6 s, `stat` and listings wait for one, and give EIO after 60 s.
 
@@ -43,13 +43,13 @@ An independent test of the core, by a model, found that a mount of the old repli
 
 **Fix.** Each renewal states how long no restored store can start. One second after that time, the mount drops its pages, and a page fault waits for the store's answer.
 
-**Test.** `operator/partitioned_store_keeps_mapped_pages`, in which the process and its dirty page also survive the partition.
+**Test.** `mappings/partitioned_store_keeps_mapped_pages`, in which the process and its dirty page also survive the partition.
 
 **Cost.** Once no block server has answered the leader for 7 s, a program that runs from the volume stalls, and gets SIGBUS after a further `operation_timeout`.
 From the code, a dirty page delays the drop of its file's later pages until its write succeeds or times out.
 
 An independent test of that fix, by a model, paused every block server for 75 s. Readers of resident pages died, which they had not before (N208,
-`regressions/array_outage_kills_mapped_readers`).
+`mappings/array_outage_kills_mapped_readers`).
 
 **Fix of N208.** The stall stays: a mount cannot tell that outage from a restore behind a partition. But during the lapse, a page fault no longer times out. Neither does a
 system call with a pointer into the mapping. That holds for one `operation_timeout` after the lapse too, because the block servers can return one by one. `read` and `sendfile` still fail after `operation_timeout`, unless
@@ -62,4 +62,4 @@ A leader of 0.3.0 sends no `epoch_lease_ns`. After one of 0.3.1, a mount took th
 
 The first version kept that wait until the file's last close. An independent test of the fix, by a model, found that the later loss of one block server then blocked the file and its directory.
 
-**Tests.** `regressions/array_outage_kills_mapped_readers` and `regressions/page_fault_outlasts_array_outage`.
+**Tests.** `mappings/array_outage_kills_mapped_readers` and `mappings/page_fault_outlasts_array_outage`.

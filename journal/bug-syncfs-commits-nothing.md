@@ -19,7 +19,7 @@ So `SyncBarrier` keeps one inode dirty from before the reply to a write until th
   of another marker. That sets `s_wb_err`, which `syncfs` returns. It also dirties the next marker, so that a repeated call fails too.
 - The markers are open on a detached clone of the mount, so they do not fail `umount`.
 
-**Tests.** `suspects/syncfs_commits_nothing` and `tests/posix/test_syncfs.py`.
+**Tests.** `dropped_data/syncfs_commits_nothing` and `tests/posix/test_syncfs.py`.
 
 **Cost.** The first write after each writeback took 2.8 ms instead of 0.12 ms (medians of 300, at a load average of 83 on 32 cores). The kernel starts a writeback about
 30 s after that write, and at once while the machine is above its threshold of dirty pages. Each commits all files, at least 20 ms after the previous one, so a loop of
@@ -30,8 +30,8 @@ waits for FUSE, now wait for a paused daemon. Before Linux 5.16, a read-only rem
 
 | Case | Basis |
 |---|---|
-| Stores to mappings (`suspects/syncfs_misses_mapped_stores`) | No request reports a store, and `syncfs` does not wait for the pages that it sends. See the prototype below |
-| The daemon dies before the commit (`suspects/syncfs_misses_killed_daemon`) | `writeback_sb_inodes` (`fs/fs-writeback.c`) drops the result of `__writeback_single_inode`, and only a page's error reaches `s_wb_err` |
+| Stores to mappings (`dropped_data/syncfs_misses_mapped_stores`) | No request reports a store, and `syncfs` does not wait for the pages that it sends. See the prototype below |
+| The daemon dies before the commit (`dropped_data/syncfs_misses_killed_daemon`) | `writeback_sb_inodes` (`fs/fs-writeback.c`) drops the result of `__writeback_single_inode`, and only a page's error reaches `s_wb_err` |
 | A daemon without `CAP_SYS_ADMIN` or `CAP_DAC_READ_SEARCH`, or after a lazy unmount | It has no clone, or cannot open a marker. A descriptor of the mount itself would fail `umount`, or keep a detached mount for ever |
 
 ## Earlier attempts
@@ -51,7 +51,7 @@ That replaces the markers once a kernel with it can be tested. `WritebackBarrier
 ## A prototype for stores to mappings
 
 It kept a marker dirty while any file with an `O_RDWR` handle had pages. Unless the stack of the kernel's flusher showed a background writeback, the marker's SETATTR
-called `PageWriter::write_back_pages` for each such file in turn. `suspects/syncfs_misses_mapped_stores` and `test_syncfs.py` passed in one run on Linux 7.3. It was not landed, because it harms programs that never call `syncfs`:
+called `PageWriter::write_back_pages` for each such file in turn. `dropped_data/syncfs_misses_mapped_stores` and `test_syncfs.py` passed in one run on Linux 7.3. It was not landed, because it harms programs that never call `syncfs`:
 
 | Effect | Measurement, three runs each |
 |---|---|

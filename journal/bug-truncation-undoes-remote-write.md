@@ -7,6 +7,6 @@
 **Fix.** The base is kept, and zeroed from the new size on, as the kernel does with the page. A page whose copy has been evicted needed
 [another fix](bug-page-undoes-write.md#partial-updates-of-a-page-without-a-copy).
 
-**Test.** `regressions/truncation_undoes_remote_write`.
+**Test.** `attributes/truncation_undoes_remote_write`.
 
 **Cost.** None.

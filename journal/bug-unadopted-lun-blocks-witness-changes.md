@@ -15,5 +15,5 @@ server as the only witness. The attempt was undone, and N281 is open.
 It compares names only, so it accepts a witness at a new address, which the replicas reach only after a restart with that file.
 It also misses an unadopted LUN that has itself been moved since the restore.
 
-**Tests.** `operator/unadopted_witness_is_removed` (the loss), `operator/unadopted_row_keeps_stopped_witness` (the refusal and its remedy), and
-`operator/unadopted_lun_freezes_witnesses` (expected to fail).
+**Tests.** `consensus/unadopted_witness_is_removed` (the loss), `consensus/unadopted_row_keeps_stopped_witness` (the refusal and its remedy), and
+`consensus/unadopted_lun_freezes_witnesses` (expected to fail).

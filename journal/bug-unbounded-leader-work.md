@@ -12,11 +12,11 @@ conflicting lock twice. `copy_file_range` could multiply slices of one byte, whi
 owner and offset. The store refuses to share a range that would leave more than one slice per 256 bytes, and the kernel then
 copies the bytes.
 
-**Second fix.** `store/copy_burst_lapses_all_leases` still failed, also at a load average of 30. After each batch the applier only yielded, and the event loop
+**Second fix.** `leases/copy_burst_lapses_all_leases` still failed, also at a load average of 30. After each batch the applier only yielded, and the event loop
 runs 64 tasks between two polls of the network. So each hop of a heartbeat or a renewal could wait for 64 batches of 10 ms. After a batch of over 1 ms, the applier now
 waits for a timer, which fires only in a poll. The script then passed 5 of 5 runs at a load average above 100. Another mount's mutation waited for up to 13 s in the first of them.
 
-**Test.** `store/copy_burst_lapses_all_leases`, `store/lock_waiters_depose_leader`, `limits/overwrite_blocks_store`.
+**Test.** `leases/copy_burst_lapses_all_leases`, `locks/lock_waiters_depose_leader`, `writes/overwrite_blocks_store`.
 
 **Cost.** A copy of a file with tiny slices moves its data.
 
@@ -30,7 +30,7 @@ survive until the next one, so compactions skip the file meanwhile, and the next
 
 **Rejected on paper.** Hiding the old slices like a pending hole needs old and new rows under the same keys. Punching the range first would show zeros after a crash.
 
-**Tests.** `limits/overwrite_erases_unbounded_slices` and `CommitStepTest`. They count the slices per command. A file with millions of slices was not run.
+**Tests.** `writes/overwrite_erases_unbounded_slices` and `CommitStepTest`. They count the slices per command. A file with millions of slices was not run.
 
 **Cost.** 8 bytes per write lease in snapshot 5, and one more search of the slice table for each slice below the file's size.
 

@@ -10,8 +10,8 @@ kept a voter with a stalled disk, and `transfer-leadership` chose it.
 **Fix.** Each response says whether the disk is stalled and whether the apply loop lags. Either is a problem for `wait-healthy`
 and changes of the group, and excludes the follower from a transfer. A lagging replica campaigns 500 ms later.
 
-**Test.** `store/rolling_restart_elects_replaying_replica`, `store/replica_remove_keeps_stalled_voter`,
-`store/transfer_to_stalled_follower_blocks_mutations`.
+**Test.** `consensus/rolling_restart_elects_replaying_replica`, `consensus/replica_remove_keeps_stalled_voter`,
+`consensus/transfer_to_stalled_follower_blocks_mutations`.
 
 **Cost.** `wait-healthy` also waits for the replay.
 
@@ -21,8 +21,8 @@ Found by an independent test of these fixes, by a model.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| A leader that restarted within 0.1 s of its crash was elected again, and mounts got EIO during its replay | It campaigned before the followers' timers expired, and without a commit index it saw no lag | If a peer that can serve at once answers its pre-vote, a replica campaigns only 1.5 s after its start | `store/restarted_leader_is_elected_while_replaying` |
-| On an idle cluster, `wait-healthy` accepted a replica with a stalled disk | Only a log write reveals a stall | Its probe makes each replica write a log record without entries, like that of a vote | `store/wait_healthy_misses_idle_stalled_disk` |
+| A leader that restarted within 0.1 s of its crash was elected again, and mounts got EIO during its replay | It campaigned before the followers' timers expired, and without a commit index it saw no lag | If a peer that can serve at once answers its pre-vote, a replica campaigns only 1.5 s after its start | `consensus/restarted_leader_is_elected_while_replaying` |
+| On an idle cluster, `wait-healthy` accepted a replica with a stalled disk | Only a log write reveals a stall | Its probe makes each replica write a log record without entries, like that of a vote | `commands/wait_healthy_misses_idle_stalled_disk` |
 
 **Cost.** A leader that restarts at once causes an ordinary election. If only the restarted replica can win, that takes up to 1.5 s longer.
 A restart of all replicas has no delay. Replicas of 0.3.0 and 0.3.1 ignore the request for a write.

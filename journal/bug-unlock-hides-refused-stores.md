@@ -13,7 +13,7 @@ Rejected on paper: accepting writeback beside a fenced handle that has loaded no
 **Cost.** None.
 
 The first version failed an unlock for every loss since the descriptor's open, so a new job's unlock reported the refused store of a
-fenced job, and `history/fenced_mapping_overwrites_confirmed_data` failed. An unlock now reports the losses since its descriptor's first lock.
+fenced job, and `mappings/fenced_mapping_overwrites_confirmed_data` failed. An unlock now reports the losses since its descriptor's first lock.
 
 **Open as N168.** In one of ten runs of a history checker, by a model, a lock holder read wrong bytes twice after its mount's fence and a mapped
 store. Only its `fsync` gave EIO. The run used `ARENAFS_BASELINE_KERNEL=1`, and did not repeat. The likely cause is that stores are refused, and their

@@ -9,7 +9,7 @@ without that path was fenced.
 
 **Fix.** It counts only mounts, and applies the same rule to block servers that have been silent for 3 s.
 
-**Test.** `store/leader_cut_off_from_block_servers`, `core/scrubber_keeps_isolated_leader`.
+**Test.** `consensus/leader_cut_off_from_block_servers`, `consensus/scrubber_keeps_isolated_leader`.
 
 **Cost.** While a block server is down, the leader probes its followers five times a second.
 
@@ -18,19 +18,19 @@ without that path was fenced.
 Found by an independent history test, by a model.
 
 - A leader that no mount reached stayed for good if no mount was a member, because it compared only silent and live members. It now
-  also asks its followers while no mount is a member and no join has arrived for 3 s (`core/isolated_leader_without_members_stays`).
+  also asks its followers while no mount is a member and no join has arrived for 3 s (`consensus/isolated_leader_without_members_stays`).
   A cluster without mounts therefore sends two status requests every 200 ms.
 - If a block server reached only one replica and the mounts only the others, the leadership alternated every 3 s. A replica that has
-  handed over for the mounts' sake now reports no searching block servers for 60 s (`core/leadership_alternates`). The cycle remains, with
+  handed over for the mounts' sake now reports no searching block servers for 60 s (`consensus/leadership_alternates`). The cycle remains, with
   one stall of about 4 s per minute, because only a new term shows whether the mounts reach that replica again.
-  `core/leadership_alternates_each_minute` shows it, with 4 handovers in 75 s.
+  `consensus/leadership_alternates_each_minute` shows it, with 4 handovers in 75 s.
 - A prototype kept the backoff until a mount had probed that replica. It had 2 handovers in 75 s. But mounts probe only while a call is overdue:
   45 s after their path had returned, the leader was still one that the block server did not reach. That turns a periodic stall into a lasting outage of its LUNs, so it was dropped.
 
 ## Lost replies (N163)
 
 If only the leader's replies are lost, one more renewal of each mount arrives, so the handover takes up to 5 s, and an idle mount's
-lease can end after 4 s (`core/leader_without_replies_lapses_leases`). Handing over as soon as most mounts probe a follower would be
+lease can end after 4 s (`leases/leader_without_replies_lapses_leases`). Handing over as soon as most mounts probe a follower would be
 early enough. It was not built: they also probe while a healthy leader is overloaded, where a handover makes the load worse.
 
 **Fix.** A mount's probe now states that the follower has answered three probes while its renewal was waiting and the leader has answered nothing. That is a count, so a slow network

@@ -11,7 +11,7 @@ no leader was elected.
 speed. Damage appears in its status, which `wait-healthy` refuses. The replica keeps running, because its state in memory may be
 the last intact copy.
 
-**Test.** `core/replica_damage_is_never_found`, `ReplicaTest.VerificationReportsDamageOfEachFile`.
+**Test.** `consensus/replica_damage_is_never_found`, `ReplicaTest.VerificationReportsDamageOfEachFile`.
 
 **Cost.** One read of each replica's files per pass. The repair is a restart with an empty directory, not automatic.
 

@@ -11,6 +11,6 @@ Found by an independent test of the operator's tools, by a model.
 An unreadable block directly after the last valid record can hold an acknowledged one, so it still stops the start. Treating it as corruption was rejected by reasoning:
 a transient error would then leave an only replica incomplete.
 
-**Test.** `tools/unreadable_log_padding_blocks_start`.
+**Test.** `consensus/unreadable_log_padding_blocks_start`.
 
 **Cost.** A start reads a segment with such an error a second time, block by block. It was not measured.

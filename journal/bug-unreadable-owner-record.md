@@ -11,6 +11,6 @@ record, it performed the queued writes of a fenced mount, and closed files gave 
 after each read that finds no valid record, and then rewrites the record. It refuses requests without a confirmation since its last pause, or
 2 s after the last one while the record is invalid. The watermark is exempt, because the election that the confirmation needs can need it.
 
-**Tests.** `suspects/unreadable_owner_record_admits_writes` and `InvalidRecordNeedsTheConfirmationOfTheStore`.
+**Tests.** `luns/unreadable_owner_record_admits_writes` and `InvalidRecordNeedsTheConfirmationOfTheStore`.
 
 **Cost.** A LUN whose owner record is unreadable serves no request while the store has no leader.

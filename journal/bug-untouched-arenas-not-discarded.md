@@ -8,4 +8,4 @@ granted. Those have no row, so the scrubber did not visit them, and a claim was 
 The scrubber now proposes the written ranges of such arenas with epoch 0. The claim creates the rows of the LUN's arenas up to that one, and
 is then validated like any other. It costs those rows. A LUN file that was filled beforehand now becomes sparse, as documented.
 
-The tests are `tests/cases/tools/restore_leaves_lost_files_allocated.py` and `ScrubStateTest.ClaimTouchesArenaThatWasNeverGranted`.
+The tests are `tests/cases/backup/restore_leaves_lost_files_allocated.py` and `ScrubStateTest.ClaimTouchesArenaThatWasNeverGranted`.

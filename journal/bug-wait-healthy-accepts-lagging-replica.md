@@ -9,6 +9,6 @@ Found by an independent test of the tools, by a model.
 **Fix.** The command takes the highest applied index as a target, which every replica must reach within 10 s. Otherwise it starts again with a new target.
 The target is fixed during a round, so continuous mutations do not keep the command waiting.
 
-**Test.** `tools/wait_healthy_accepts_lagging_replica`.
+**Test.** `commands/wait_healthy_accepts_lagging_replica`.
 
 **Cost.** The command polls until the followers have learned the commit index. The promotion of a new replica still uses the entry count.

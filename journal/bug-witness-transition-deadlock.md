@@ -13,17 +13,17 @@ learns of it before any raise counts on a joining witness. Until then the leader
 only if the LUNs of every active one have moved, as in a change that replaces all witnesses at once. No format changes, and a leader of
 0.3.0 or 0.3.1 waits as before.
 
-**Tests.** `operator/witness_dies_during_lun_move`, `operator/replica_restart_during_partial_move` and `CoreTest.WitnessTransition*`.
+**Tests.** `consensus/witness_dies_during_lun_move`, `luns/replica_restart_during_partial_move` and `CoreTest.WitnessTransition*`.
 
 **Cost.** None is known.
 
 ## What remains
 
-**N282** (`operator/move_beside_dead_server_stops_mounts`). If the only witness in both configurations is dead, the new server cannot become active.
+**N282** (`luns/move_beside_dead_server_stops_mounts`). If the only witness in both configurations is dead, the new server cannot become active.
 A prototype made a new witness active at once whenever another one left, and the case passed with it. It was rejected on this argument, which was not
 run: a candidate with the earlier configuration reads only the two old servers. The dead one then lacks the change for certain. The leaving one lacks it too if its LUNs
 were copied, or until it has reread them. One replica that has rolled back and one that lags could then elect a leader without acknowledged entries.
 
-**N283** (`operator/witnesses_die_during_replica_change`). A change of the replicas must not commit without the watermark, as
+**N283** (`consensus/witnesses_die_during_replica_change`). A change of the replicas must not commit without the watermark, as
 `CoreTest.ChangeDoesNotCommitWithoutWatermark` states, so it blocks the replacement of the witnesses if all of them die first. Nothing was built for it. From the
 code, a change of only a witness's address does the same, because its configuration cannot be distinguished from a change of the replicas.

@@ -9,7 +9,7 @@ Witnesses were server names, so each move changed the Raft configuration (N281 t
 | All voters, no flag (`fbe121d`) | Loses 100 ms | Resumes | No effect |
 | **All voters, with the flag** | Waits | Waits for an empty third | No effect for 5 minutes |
 
-The speed of the rules was not measured here. `store/busy_array_delays_mutations` now passes.
+The speed of the rules was not measured here. `consensus/busy_array_delays_mutations` now passes.
 
 **Model.** Spin searched two terms with two rollbacks completely, and found no error: 36.8 million states with a change of the flag, 35.7 of the witnesses,
 8.3 for an added voter and 22.2 for a removed one.

@@ -29,7 +29,7 @@ The promises are restored, and both are known issues.
 
 | Id | Promise | Why it stays broken | Test |
 |---|---|---|---|
-| N269 | Metadata works without the array | Keeping it lost acknowledged names. [Two equal runs](bug-majority-rollback.md) show that the store must wait for either the array or its last replica. Queries wait because of [a restore behind a partition](bug-store-commits-after-restore.md) | `core/array_outage_fails_metadata_calls` is expected to fail, and passes on 0.1.0 |
+| N269 | Metadata works without the array | Keeping it lost acknowledged names. [Two equal runs](bug-majority-rollback.md) show that the store must wait for either the array or its last replica. Queries wait because of [a restore behind a partition](bug-store-commits-after-restore.md) | `consensus/array_outage_fails_metadata_calls` is expected to fail, and passes on 0.1.0 |
 | N270 | No wait exceeds `operation_timeout`, and no handover 42 s | Ending those waits failed a close or dropped accepted data, in the first fixes of [N13](bug-handover-drops-data.md), [N36](bug-saturated-array-resends.md) and [N74](bug-sigterm-drops-mapped-pages.md) | None is expected to fail. `test_calls_outlast_operation_timeout_while_uploads_advance` and `sigterm_in_long_outage_drops_pages` require the waits |
 
 These other statements of 0.1.0 now have an exception, which the documents give:

@@ -61,7 +61,7 @@ in use (`fuse_try_prune_one_inode` in `fs/fuse/inode.c`). An invalidation then g
 repeated, in the end every 32 ms. An inotify watch also keeps an inode, so the daemon makes the kernel read the link count of zero, which ends the watch.
 
 The first version waited up to 256 ms, longer than the 100 ms for which the leader awaits the report of a close. An independent test of this fix, by a model,
-then got EDQUOT after closing such a descriptor (`regressions/closed_path_descriptor_gives_edquot`).
+then got EDQUOT after closing such a descriptor (`quotas/closed_path_descriptor_gives_edquot`).
 
 Tests: `tests/posix/test_path_descriptors.py`. `wait_for_reclaim` had relied on that ESTALE, and now observes a replaced directory.
 Cost: one more system call per deleted file that the kernel has cached, and one per 512 of them. Its effect on the time of a reclaim was not measured.

@@ -1,10 +1,11 @@
 """Runs the reproducer of each bug, fixed or open. docs/testing.md describes the scripts."""
 
+import ast
 import os
+import re
 import signal
 import subprocess
 import sys
-import tomllib
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,21 +15,10 @@ from case_setup import PROCESS_CRASHED, TRIGGER_NOT_REACHED
 from harness import REPOSITORY, wait_until
 
 DIRECTORY = Path(__file__).parent
-OPEN_BUGS = tomllib.loads((DIRECTORY / "open_bugs.toml").read_text())
-NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py"))
-CPU_HEAVY_PREFIXES = ("limits/deep_rename_aborts_replicas", "limits/many_open_files_lapse_lease",
-                      "limits/overwrite_blocks_store",
-                      "limits/sigterm_with_many_open_files", "limits/local_rename_record_evicted",
-                      "core/lock_waiters_exhaust_request_limit",
-                      "core/nearly_full_array_drops_shared_appends",
-                      "core/paused_block_server_fails_shared_appends",
-                      "mounts/low_priority_reader_blocks_appends",
-                      "store/copy_burst_lapses_all_leases",
-                      "store/lock_waiters_depose_leader",
-                      "names/low_priority_process_blocks_directory")
-EXCLUSIVE_NAMES = ("limits/retry_window_stalls_mount",)
-# Its set-up needs dirty pages, which any process on the machine can have written back.
-IDLE_MACHINE_NAMES = ("suspects/restarted_server_flushes_before_fence",)
+NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
+               if path.parent.name != "scenarios")
+MARKS = {"IS_CPU_HEAVY": pytest.mark.cpu_heavy, "IS_EXCLUSIVE": pytest.mark.exclusive,
+         "NEEDS_IDLE_MACHINE": pytest.mark.long}
 IMPORT_DIRECTORIES = ("tests", "tests/cases", "tests/faults", "tests/operations",
                       "tests/posix")
 SCRIPT_TIMEOUT_SECONDS = 400
@@ -48,23 +38,31 @@ def get_script_path(name):
     return DIRECTORY / f"{name}.py"
 
 
-def create_parameter(name, *values, is_open=False):
-    marks = [pytest.mark.cpu_heavy] if name.startswith(CPU_HEAVY_PREFIXES) else []
-    if name in EXCLUSIVE_NAMES:
-        marks.append(pytest.mark.exclusive)
-    if name in IDLE_MACHINE_NAMES:
-        marks.append(pytest.mark.long)
-    if is_open:
+def read_constant(name, constant_name):
+    """Returns a literal at the top level of the script, or None, without an import."""
+    match = re.search(rf"^{constant_name} = (.*)", get_script_path(name).read_text(), re.MULTILINE)
+    return match and ast.literal_eval(match[1])
+
+
+def create_parameter(name, *flags):
+    marks = [mark for constant_name, mark in MARKS.items() if read_constant(name, constant_name)]
+    if not flags and (bug_id := read_constant(name, "OPEN_BUG")):
         # Not strict, because a race can pass by chance.
-        marks.append(pytest.mark.xfail(reason=f"open bug {OPEN_BUGS[name]}", strict=False,
+        marks.append(pytest.mark.xfail(reason=f"open bug {bug_id}", strict=False,
                                        raises=BugReproduced))
-    return pytest.param(name, *values, marks=marks, id=name)
+    return pytest.param(name, *flags, marks=marks, id=name)
+
+
+def read_source_with_scenarios(path):
+    source = path.read_text()
+    return source + "".join(read_source_with_scenarios(DIRECTORY / f"scenarios/{module}.py")
+                            for module in re.findall(r"^from scenarios\.(\w+)", source, re.M))
 
 
 def list_controls():
     flags = {"IS_CONTROL": "--control", "IS_LOCAL": "--local"}
     return [create_parameter(name, flag) for name in NAMES for constant, flag in flags.items()
-            if constant in get_script_path(name).read_text()]
+            if constant in read_source_with_scenarios(get_script_path(name))]
 
 
 def kill_processes(directory):
@@ -106,12 +104,10 @@ def run_script(scratch_directory):
     detach_loop_devices(scratch_directory)
 
 
-@pytest.mark.parametrize(
-    "name", [create_parameter(name, is_open=name in OPEN_BUGS) for name in NAMES])
+@pytest.mark.parametrize("name", [create_parameter(name) for name in NAMES])
 def test_case(run_script, name):
     exit_code = run_script(name)
-    is_crash_the_bug = "\nIS_CRASH_THE_BUG = True\n" in get_script_path(name).read_text()
-    if exit_code == 1 or (exit_code == PROCESS_CRASHED and is_crash_the_bug):
+    if exit_code == 1 or (exit_code == PROCESS_CRASHED and read_constant(name, "IS_CRASH_THE_BUG")):
         raise BugReproduced("the bug showed")
     assert exit_code != PROCESS_CRASHED, "a process crashed"
     assert exit_code == 0, "the set-up failed"
@@ -123,10 +119,11 @@ def test_control(run_script, name, flag):
     assert run_script(name, flag) == 0
 
 
-def test_open_bugs_have_a_script_and_a_known_issue():
-    assert set(OPEN_BUGS) <= set(NAMES)
-    issues = (REPOSITORY / "docs/known-issues.md").read_text()
-    assert [bug_id for bug_id in OPEN_BUGS.values() if f"| {bug_id} |" not in issues] == []
+def test_open_bugs_are_known_issues():
+    known_issues = (REPOSITORY / "docs/known-issues.md").read_text()
+    bug_ids = {name: read_constant(name, "OPEN_BUG") for name in NAMES}
+    assert {name: bug_id for name, bug_id in bug_ids.items()
+            if bug_id and f"| {bug_id} |" not in known_issues} == {}
 
 
 @pytest.mark.parametrize(("source", "exit_code"), [

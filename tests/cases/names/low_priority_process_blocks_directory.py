@@ -11,6 +11,7 @@ from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 from scenarios.busy_cpu import (BUSY_PROCESS_COUNT, MAX_DELAY_SECONDS, compute_forever,
                                 start_user_process)
 
+IS_CPU_HEAVY = True
 ROUND_COUNT = 3
 
 

@@ -15,6 +15,8 @@ from fault_cluster import FaultCluster
 from harness import get_process_state, wait_until
 from scenarios.busy_cpu import MAX_DELAY_SECONDS, compute_forever, start_user_process
 
+OPEN_BUG = "N95"
+IS_CPU_HEAVY = True
 BUSY_PROCESS_COUNT = 24
 ROUND_COUNT = 3
 # Only a name with this many lookups, in a directory this constant, gets a timeout.

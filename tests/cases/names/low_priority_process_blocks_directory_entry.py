@@ -10,6 +10,8 @@ from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 from scenarios.busy_cpu import (BUSY_PROCESS_COUNT, MAX_DELAY_SECONDS, compute_forever,
                                 start_user_process)
 
+IS_CPU_HEAVY = True
+
 
 def look_up_and_compute(path: str, ready_writer: int) -> None:
     deadline = time.monotonic() + 1.5
