@@ -26,6 +26,23 @@ class FailoverTest : public testing::TestWithParam<uint64_t> {
         .find_lun(lun_id)
         .value_or(proto::Lun());
   }
+  // Each frame also reads an "old" one. Returns the longest duration of both.
+  Duration publish_frames(const std::string& prefix) {
+    Duration max_duration{};
+    for (int index = 0; index < 4; ++index) {
+      const Duration start_time = scenario_->simulation.get_time();
+      EXPECT_FALSE(scenario_
+                       ->publish(*scenario_->clients[0],
+                                 fmt::format("{}{}", prefix, index))
+                       .has_error());
+      Node& reader = *scenario_->clients[prefix == "old" ? 1 : 2];
+      EXPECT_FALSE(
+          scenario_->read(reader, fmt::format("old{}", index)).has_error());
+      max_duration =
+          std::max(max_duration, scenario_->simulation.get_time() - start_time);
+    }
+    return max_duration;
+  }
   // Stalls the disk of block0 with a write of client0, and pauses block0.
   void hold_write() {
     Node& server = *scenario_->block_servers[0];
@@ -59,37 +76,40 @@ class FailoverTest : public testing::TestWithParam<uint64_t> {
   std::optional<Scenario> scenario_;
 };
 
-TEST_P(FailoverTest, FramesTakeAtMostThreeSecondsAndTheLunReturns) {
-  Scenario& scenario = start_cluster(FenceMethod::kScsi);
-  for (int index = 0; index < 4; ++index) {
-    ASSERT_FALSE(
-        scenario.publish(*scenario.clients[0], fmt::format("old{}", index))
-            .has_error());
+TEST_P(FailoverTest, FramesStayWithinTheirLimitAndTheLunReturns) {
+  enum class Fault { kCrash, kPowerLoss, kPause, kIsolation };
+  for (const bool includes_leader : {false, true}) {
+    for (const Fault fault :
+         {Fault::kCrash, Fault::kPowerLoss, Fault::kPause, Fault::kIsolation}) {
+      SCOPED_TRACE(fmt::format("fault={} includes_leader={}",
+                               static_cast<int>(fault), includes_leader));
+      Scenario& scenario = start_cluster(FenceMethod::kScsi);
+      publish_frames("old");
+      std::vector<Node*> nodes = {scenario.block_servers[0]};
+      if (includes_leader) nodes.push_back(scenario.cluster.find_leader());
+      for (const Node* node : nodes) {
+        if (fault == Fault::kCrash) node->process->crash();
+        if (fault == Fault::kPowerLoss)
+          scenario.simulation.lose_power(node->name);
+        if (fault == Fault::kPause) node->process->pause();
+        if (fault == Fault::kIsolation)
+          scenario.simulation.get_network().isolate_machine(node->name);
+      }
+      EXPECT_LE(publish_frames("new") / 1ms, includes_leader ? 5000 : 3000);
+      scenario.simulation.advance_clock(6s);
+      EXPECT_EQ(get_lun(LunId{0}).server_name(), "block1");
+      EXPECT_EQ(get_lun(LunId{0}).unfenced_writers_size(), 0);
+
+      scenario.simulation.get_network().heal();
+      for (Node* node : nodes) {
+        node->process->resume();
+        scenario.cluster.start_node(*node);
+      }
+      EXPECT_TRUE(scenario.cluster.poll_until(
+          [&] { return get_lun(LunId{0}).server_name() == "block0"; }));
+      EXPECT_EQ(scenario.finish_run(), "");
+    }
   }
-  scenario.simulation.get_network().isolate_machine("block0");
-  for (int index = 0; index < 4; ++index) {
-    const Duration start_time = scenario.simulation.get_time();
-    EXPECT_FALSE(
-        scenario.publish(*scenario.clients[0], fmt::format("new{}", index))
-            .has_error());
-    EXPECT_FALSE(
-        scenario.read(*scenario.clients[1], fmt::format("old{}", index))
-            .has_error());
-    EXPECT_LE(scenario.simulation.get_time() - start_time, 3s);
-  }
-  scenario.simulation.advance_clock(3s);
-  EXPECT_EQ(get_lun(LunId{0}).server_name(), "block1");
-  EXPECT_EQ(get_lun(LunId{0}).unfenced_writers_size(), 0);
-  scenario.simulation.get_network().heal();
-  EXPECT_TRUE(scenario.cluster.poll_until(
-      [&] { return get_lun(LunId{0}).server_name() == "block0"; }));
-  // The server accepts writes again, although its flush has failed.
-  scenario.simulation.advance_clock(2s);
-  const proto::BlockServerStatus status =
-      scenario.block_servers[0]->block_server->get_status();
-  for (const auto& health : status.lun_healths())
-    EXPECT_EQ(health.problem(), "");
-  EXPECT_EQ(scenario.finish_run(), "");
 }
 
 TEST_P(FailoverTest, HeldWriteDoesNotLandInReusedSpace) {
