@@ -71,9 +71,6 @@ Task<void> Ownership::read_record() {
   const uint64_t write_count = write_count_;
   proto::LunOwner owner;
   const Result<void> read = co_await file_.read_record(kOwnerOffset, owner);
-  // A bad sector is slow without any queue.
-  read_latency_ =
-      read.has_error() ? Duration() : runtime_.get_time() - start_time;
   if (write_count == write_count_ && running_write_count_ == 0) {
     is_record_invalid_ = read.has_error() || owner.uuid() != own_record_.uuid();
     if (!is_record_invalid_) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "block_server/records/record_file.h"
@@ -61,10 +60,6 @@ class Ownership {
 
   // Completes with the next read of the record.
   Task<void> wait_for_read() { co_await changed_.wait(); }
-  // Returns the duration of the last read, once. A failed read counts as zero.
-  std::optional<Duration> take_read_latency() {
-    return std::exchange(read_latency_, std::nullopt);
-  }
   bool is_writing() const { return running_write_count_ > 0; }
   bool is_record_invalid() const { return is_record_invalid_; }
   // States that the store assigned the LUN to this process at some time after
@@ -110,7 +105,7 @@ class Ownership {
   bool is_record_invalid_ = false;
   std::string abandonment_reason_;
   bool is_reading_ = false;
-  std::optional<Duration> read_latency_;
+
   // Makes a read obsolete that began before the record was written.
   uint64_t write_count_ = 0;
   uint64_t running_write_count_ = 0;
