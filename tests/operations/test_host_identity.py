@@ -122,3 +122,28 @@ def test_reboot_without_release_withholds_granted_arenas(exit_stack, start_clust
         expect_refusal(cluster, "lun", "move", *lun_ids, "--reuse-space",
                        message="has no fence method")
         assert cluster.get_status()["free_bytes"] != free_bytes
+
+
+@pytest.mark.parametrize("method", ["agent", "process"])
+def test_only_a_fence_agent_excludes_an_earlier_boot(exit_stack, start_cluster, boot_server,
+                                                     method):
+    cluster = start_cluster(block_servers=1, size="256M")
+    name_server_by_host(cluster)
+    devices = exit_stack.enter_context(attach_loop_devices(cluster.get_lun_paths()))
+    with edit_config(cluster) as config:
+        server = config["block_servers"][0]
+        server["fence_agent"] = {"program": "/bin/false", "options_file": "/dev/null"}
+        for lun in server["luns"]:
+            lun.update(path=devices[lun["id"]], direct_io=True, fence=method)
+    boot_server(cluster, "first")
+    cluster.run_command("wait-healthy")
+    (cluster.get_mount_path(0) / "frame").write_bytes(b"data")
+    boot_server(cluster, "first")
+    cluster.run_command("wait-healthy")
+    lun_ids = range(len(devices))
+    if method == "process":
+        expect_refusal(cluster, "lun", "move", *lun_ids, "--timeout", "5s",
+                       message="has not fenced block-0")
+        cluster.run_command("lun", "move", *lun_ids, "--attest-off", "block-0")
+    cluster.run_command("fence", "mount-0")
+    assert (cluster.get_status()["withheld_bytes"] == 0) == (method == "agent")

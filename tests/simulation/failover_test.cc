@@ -56,7 +56,9 @@ class FailoverTest : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(
         scenario_->cluster.poll_until([&] { return published->has_value(); }));
     ASSERT_FALSE((*published)->has_error());
-    ASSERT_EQ(get_lun(LunId{0}).server_name(), "block1");
+    // The member can have sent the data elsewhere before the move.
+    ASSERT_TRUE(scenario_->cluster.wait_until(
+        [&] { return get_lun(LunId{0}).server_name() == "block1"; }, 3s));
   }
   void release_write() {
     scenario_->simulation.get_disk("block0").resume();
