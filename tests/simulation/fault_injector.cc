@@ -297,9 +297,9 @@ Repair FaultInjector::fail_disk_calls(Node& target) {
       probability == &options.read_error_probability) {
     cluster_.get_checkers().are_read_errors_expected = true;
   }
-  // A fence's confirmation fails only if the repeated syncs fail too.
+  // A read or a fence's confirmation fails only if its repetitions fail too.
   const bool is_persistent = server.role == Role::kBlockServer &&
-                             probability == &options.sync_error_probability &&
+                             probability != &options.write_error_probability &&
                              random_.get_bool(0.5);
   *probability = is_persistent ? 1 : 0.2;
   ++failing_disk_count_;

@@ -48,7 +48,9 @@ TEST(WitnessAreaTest, ConcurrentServersNeverShareASlot) {
     ASSERT_THAT(cluster.run_format(0), Succeeds());
     std::deque<Writer> writers;
     for (size_t index = 0; index < kWriterCount; ++index) {
-      writers.emplace_back(cluster, fmt::format("{}-{}", seed, index));
+      // The checksums of consecutive numbers would select distinct slots.
+      writers.emplace_back(
+          cluster, std::to_string(cluster.simulation.get_random().get_next()));
     }
     for (Writer& writer : writers) writer.start_raise(1);
     cluster.simulation.advance_clock(1s);
