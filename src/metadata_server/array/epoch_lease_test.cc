@@ -32,6 +32,7 @@ TEST_F(EpochLeaseTest, NewLeadersInheritTheLeaseWithoutExtendingIt) {
         call(*administrator_, "maintenance <transfer_leadership: ''>");
     simulation_.advance_clock(5s);
     ASSERT_GT(get_status().term(), term);
+    ASSERT_FALSE(run_query(member, "get_usage <>").has_error());
     create_file(member, name);
     EXPECT_TRUE(look_up_name(member, name).has_attributes());
   }
