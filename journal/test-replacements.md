@@ -1,0 +1,68 @@
+# Review of the tests and promises that changed in 0.4.0 and 0.5.0
+
+A fault test may only be replaced by one as strict, and someone who did not write the change must check that. A model that wrote none of the code
+read the changes from `5520ea3` to `5613023`, commit by commit. It built and ran nothing. It read the diffs that change a test's behaviour, but
+of the mechanical rewrites (`bfe7dcd`, `449e255`, `ca235d5`, `1f20fa7`) only the exit path, most of the converter and a filtered sample. Of `recovery.pml`,
+`reserved_area_test` and `array_watermark_store_test` it compared only the list of checks.
+
+## Tests
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `1ee61c3` | About 45 cases move the caller into a container, instead of the daemon | Legitimate: the daemon refuses the old set-up, and the assertions remain. They no longer reach the code for uninspectable callers; `test_unidentified_calls.py` and `5613023` test parts of it |
+| `1ee61c3`, `1392388` | Seven cases of a daemon in a PID namespace or without a capability are deleted, and so are three `pid_namespace` parameters | Legitimate. The ordinary variants of the link, child and outage cases remain; truncation proofs are gone |
+| `d17fc82` | The `"all"` parameters and the mutant `reply_guard` | Legitimate: that mode and the guard are gone, and the default mode keeps its tests |
+| `2519dd4` | `test_no_close_reports_the_loss` | Stricter |
+| `53399cb` | `page_bases_test`, `truncation_filter_test`, two mutants | Legitimate. `test_page_leases.py` tests the results on both kernel modes |
+| `53399cb` | `buffered_read_is_short_at_damage` and `_at_fence` accept a short count that EIO follows; two sibling cases merge into the first | **Weaker.** A synchronous `read` before Linux 6.6 gave EIO at once, and the case passed. POSIX allows the new result. `readv` and `preadv` are no longer tested there |
+| `53399cb` | `sendfile_hides_dropped_data`, `mapping_misses_refused_store` | Weaker, but both were expected failures. They now require the error from the next call, as `posix.md` says |
+| `53399cb` | `refused_buffered_write_is_committed`, `page_read_deadlocks_with_resize` | As strict |
+| `318d991` | Two cases of N25 are deleted, and `directory_flock_is_local` loses its half across mounts | Legitimate: expected failures, of behaviour that NFS shares |
+| `318d991` | `getcwd_lags_remote_rename` checks only after a `stat` | Weaker than P2. It was an expected failure; the lag stays in N18 |
+| `318d991` | `directory_calls_multiply_timeout` has 8 calls instead of 2 | Stricter |
+| `552344a` | `watermark_waits_test`, `new_leader_reveals_unacknowledged_name` | Legitimate: no applied entry waits for the watermark. N8's own case is unchanged, and now required |
+| `552344a` | `random_fault_test` and `test_lun_changes` stop the absent replica 3 s earlier | Weaker by exactly the accepted cost of a total power loss. `RestartAfterTotalPowerLossAcceptsAnEmptyThirdReplica` tests the rest |
+| `552344a` | `core_test`, the witness unit tests, the Spin checks, five move cases | As strict for the new mechanism. The model must now survive a majority's rollback, where a counterexample was expected |
+| `552344a` | Four cases set a short `store_epoch_lease` | As strict: the default would remove their trigger |
+| `552344a` | `new_device_with_replica_down` | **Inverted.** It forbade a stall, and now requires it. Counting a copy would allow a loss, so the safe side was chosen; the outage is N324 |
+| `552344a` | The simulation has three more faults and a drawn timer, which changes every seed; its final check waits for uploads | As strict. A seed that failed on the draft no longer names the same run |
+| `dc9dcae` | `metadata.sequence_aborted` is no longer a required counter | Slightly weaker: a scripted test replaces random coverage. `stall_connections` came later, and may reach it again |
+| `a29a0f2` | `tests/faults` and `tests/cases` keep one path per LUN | As strict, because a failover would hide their faults. So those suites do not run the default layout |
+| `a29a0f2` | `--reuse-space` tests expect a refusal without a fence; the array checker lets discards overlap an unfenced server's grant | Stricter; the exemption applies only to the new state |
+| `4d9c0b1`, `c57bd28` | The failover scenario covers eight faults, and waits for the move | Stricter. `OwnerWritesAgainAfterTheArrayHasLostItsRegistration` covers the removed check of a failed flush |
+| `540c26a`, `5268600` | The counts of `fencing_test` follow the new permits | As strict |
+| `7afd6bb`, `bfe7dcd`, `c070c48` | Only exit code 1 is an expected failure; a returned value or a crash fails | Stricter |
+| `1f20fa7`, `e83bd88` | 18 cases bound a command by 150 s instead of 60 s; three controls change | A looser bound on hangs, which no case asserted |
+
+## Promises
+
+Both accepted costs of the commit rule are in `promises.md`. These other changes were not accepted, and are now known issues instead of narrower promises:
+
+| Change | Row |
+|---|---|
+| Page leases make other mounts wait for a paused holder beyond 1.03 s, and fail their loads behind a writer without the array | N323 |
+| With a replica down, any one block server sufficed; now half of the witnesses must answer, and copies do not count | N324 |
+| A paused daemon's pages stay stale. That is not new, but `posix.md` had come to say "at once" | N322 |
+| The stopped guest clock and the lag of `getcwd` had left the list because NFS shares them. Both break P2 | N21, N18 |
+
+Two more are stated where they apply. `--reuse-space` now needs a fence method, so a LUN without one cannot get its quarantined arenas back (N165).
+A restore waits up to 5 minutes instead of 6 s, and after a false `--attest-stopped` the old store acknowledges changes for that long.
+
+## Rows that left the known issues
+
+| Reason | Rows |
+|---|---|
+| Fixed, with a case that is now required, or a new test | N8, N10, N28, N56, N83, N139, N155, N175, N258, N273, N281 to N283, N291, N300, N302, N305, N310 to N312, N317, N319, part of N271 |
+| The set-up is refused, and the container variant is required | N19, N32, N153, N157, N166, N167, N185, N220, N313, N321. For NFS's and overlayfs's callers, `posix.md` keeps the ESTALE and the append limits |
+| The mechanism is gone; there was no test | N257, N272, N320, the rest of N271 |
+| POSIX allows it or NFS shares it | N22, N24, N25, N81, N87, N168, N180, N221, N274 |
+| Merged into N208 and N299 | N269 |
+
+Of the remaining losses and wrong answers, N9, N18, N23, N54, N152, N154, N164, N213, N214 and N318 name the kernel code that sends no request or takes no lock.
+The review did not compare those citations with the kernel's source. N21 and N322 cannot be fixed in a daemon. **N17 meets no exception for its size half:**
+[page leases](page-leases.md) names a fix, a commit that waits for each mount with an open descriptor, and reports no attempt.
+
+## Code
+
+Reading found no way to lose acknowledged data or to abort a replica in the commit rule, the election, the witness quorum, LUN moves or the trash.
+In the trash's first version, any wait for a grant renewed the purge budget on each pass, so it could erase every entry on a volume with free space.
