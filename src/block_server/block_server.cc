@@ -109,6 +109,7 @@ class BlockServer::Implementation {
     }
     leave_out_superseded_luns();
     if (luns_.empty()) co_return result;
+    own_reserved_epoch_ = get_reserved_epoch();
     server_.add_service<proto::BlockRequest, proto::BlockResponse>(
         ServiceId::kBlock,
         std::bind_front(&Implementation::handle_request, this));
@@ -385,11 +386,14 @@ class BlockServer::Implementation {
 
   Task<Result<void>> reserve_store_epoch(const proto::BlockRequest& request) {
     const uint64_t store_epoch = request.reserve_store_epoch();
-    if (store_epoch <= get_reserved_epoch() || store_epoch > kMaxStoreEpoch) {
+    // A shared LUN can already show this reservation, from another server.
+    if (store_epoch <= own_reserved_epoch_ ||
+        store_epoch < get_reserved_epoch() || store_epoch > kMaxStoreEpoch) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "cannot reserve store epoch {} after {}",
                            store_epoch, get_reserved_epoch());
     }
+    own_reserved_epoch_ = store_epoch;
     co_await acquire_luns(request);
     co_return co_await watermark_.reserve_epoch(store_epoch);
   }
@@ -461,6 +465,9 @@ class BlockServer::Implementation {
   std::map<LunId, Lun> luns_;
   block::LunWatermarkStore watermark_{runtime_, luns_};
   block::RetiredNameStore retired_names_{runtime_, luns_};
+  // A server reserves each store epoch once, which excludes a concurrent
+  // restore.
+  uint64_t own_reserved_epoch_ = 0;
   uint64_t rejected_write_count_ = 0;
   Server server_;
 };

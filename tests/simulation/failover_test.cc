@@ -211,6 +211,30 @@ TEST_P(FailoverTest, CutOffStandbyRefusesAFencedMember) {
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
+TEST_P(FailoverTest, EachServerReservesAStoreEpochOnce) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  Node& client = *scenario.clients[0];
+  proto::BlockRequest request;
+  request.set_reserve_store_epoch(1);
+  for (const BlockServerConfig& server :
+       scenario.cluster.get_config().block_servers) {
+    auto& channel = client.process->create_object<Channel>(
+        *client.process,
+        scenario.cluster.get_credentials(Role::kAdministrator, "admin"),
+        server.address);
+    const auto reserve_epoch = [&] {
+      return scenario.cluster.run_task(
+          client,
+          channel.call<proto::BlockResponse>(ServiceId::kBlock, request,
+                                             client.process->get_time() + 5s));
+    };
+    EXPECT_FALSE(reserve_epoch().has_error());
+    EXPECT_TRUE(reserve_epoch().has_error(ErrorCode::kFailedPrecondition));
+    // The next server reads the reservation from the LUNs that it shares.
+    scenario.simulation.advance_clock(2s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest,
                          testing::ValuesIn(get_test_seeds(3)));
 
