@@ -167,7 +167,7 @@ def test_page_shows_the_cluster_with_hostile_names(cluster, page):
 
 
 def test_map_is_current_at_the_first_load_and_marks_offline_luns(start_cluster, page):
-    cluster = start_cluster(mounts=1, metadata_servers=1)
+    cluster = start_cluster(mounts=1, metadata_servers=1, paths=1)
     address = cluster.start_status_page()[1]
     (cluster.get_mount_path(0) / "frame").write_bytes(b"data")
     wait_until(lambda: "members" in fetch_json(address, "/api/status"), "the leader answered")
