@@ -308,6 +308,7 @@ class FaultRun {
   void degrade_array(Node& /*node*/) {
     group_.array.can_raise = random_.get_bool(0.8);
     group_.array.can_read = random_.get_bool(0.7);
+    group_.array.has_only_copies = random_.get_bool(0.25);
     group_.array.delay_probability = random_.get_fraction() * 0.5;
   }
   void transfer_leadership(Node& node) {

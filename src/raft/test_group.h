@@ -18,6 +18,8 @@ struct TestArray {
   std::map<uint64_t, Watermark> watermarks;
   bool can_raise = true;
   bool can_read = true;
+  // Empty copies answer instead of the witnesses, and keep no raise.
+  bool has_only_copies = false;
   // A delayed call can take effect after its deadline and its caller's crash.
   double delay_probability = 0;
 };
@@ -41,7 +43,15 @@ class TestWatermarkStore final : public WatermarkStore {
     }
     std::vector<WitnessAnswer> answers;
     WatermarkResponse response;
-    while (is_available && !response.quorum_value) {
+    if (is_available && array_.has_only_copies) {
+      for (WitnessId witness : witnesses) {
+        witness.storage_id = ~witness.storage_id;
+        answers.push_back({witness, raised_value.value_or(Watermark())});
+      }
+      response = evaluate_answers(*configuration, answers, is_raise);
+      answers.clear();
+    }
+    while (is_available && !array_.has_only_copies && !response.quorum_value) {
       const WitnessId witness =
           simulation_.get_random().pick_element(witnesses);
       answers.push_back(

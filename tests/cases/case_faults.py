@@ -108,6 +108,11 @@ class WriteProtectedDisk(FaultyDisk):
 @contextlib.contextmanager
 def insert_write_protection(cluster):
     """Restarts the block servers on WriteProtectedDisks, and yields their `is_protected` event."""
+    def count_witness_changes():
+        return sum(cluster.read_log(name).count("changing the group")
+                   for name in cluster.get_names("metadata-"))
+
+    change_count = count_witness_changes()
     is_protected, names = threading.Event(), cluster.get_names("block-")
     cluster.kill(*names, signal_number=signal.SIGTERM)
     with contextlib.ExitStack() as cleanups:
@@ -116,6 +121,9 @@ def insert_write_protection(cluster):
         cleanups.callback(cluster.stop)
         cleanups.callback(is_protected.clear)
         cluster.start()
+        # The files count as copies, and a change of the witnesses needs writable LUNs.
+        wait_until(lambda: count_witness_changes() > change_count, "the witnesses changed")
+        cluster.run_command("wait-healthy")
         yield is_protected
 
 

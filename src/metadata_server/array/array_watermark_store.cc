@@ -200,6 +200,11 @@ Task<void> ArrayWatermarkStore::raise_progress(BlockServer& server,
   server.listing_time = runtime_.get_time();
   server.writable_luns.clear();
   for (const proto::WitnessState& state : response.get_value().witnesses()) {
+    // A server that now has a copy is no longer a path to the original.
+    for (auto& [id, other] : listed_luns_) {
+      if (id.uuid == state.uuid() && id != get_witness_id(state))
+        other.writable_times.erase(server.name);
+    }
     ListedLun& lun = listed_luns_[get_witness_id(state)];
     lun.watermark = raft::merge_watermarks(
         lun.watermark, raft::decode_watermark(state.watermark()));
