@@ -318,23 +318,6 @@ std::optional<proto::Attributes> Client::find_permissions(InodeId inode_id) {
   return result->attributes();
 }
 
-Task<Result<uint64_t>> Client::get_remote_data_version(InodeId inode_id) {
-  const std::shared_ptr<OpenInode> inode = components_->inodes.find(inode_id);
-  const std::optional<uint64_t> lease_version =
-      inode && inode->writer ? inode->writer->find_lease_base_version()
-                             : std::nullopt;
-  CO_ASSIGN_OR_RETURN(
-      const SharedQueryResult result,
-      co_await read_metadata(*components_, make_inode_query(inode_id)));
-  const proto::Attributes& attributes = result->attributes();
-  if (!inode || !inode->writer ||
-      inode->writer->has_later_writer(attributes.write_version())) {
-    co_return attributes.data_version();
-  }
-  co_return lease_version.value_or(
-      inode->writer->get_remote_data_version(attributes.data_version()));
-}
-
 Task<Result<proto::Attributes>> Client::set_attributes(
     proto::SetAttributes request, FileHandle* handle, bool must_keep_size) {
   ClientComponents& client = *components_;

@@ -18,9 +18,6 @@ class CallerSet {
 
   // Ignores zero, the ID in a writeback request.
   void add_thread(pid_t thread_id);
-  std::vector<pid_t> list_threads() const {
-    return {thread_ids_.begin(), thread_ids_.end()};
-  }
   // Completes once each thread has been outside those steps, or `is_cancelled`
   // returns true.
   Task<void> wait_for_progress(std::function<bool()> is_cancelled);

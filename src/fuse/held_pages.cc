@@ -227,7 +227,7 @@ Task<void> HeldPages::fill_pipe(RangePointer range,
   std::optional<Pipe> pipe = create_pipe(range->length);
   const auto is_complete = std::make_shared<std::atomic<bool>>(false);
   const auto splice_and_close =
-      [is_complete, thread_ids, descriptors = descriptors_,
+      [is_complete, thread_ids, descriptors = barrier_.get_descriptors(),
        mount = barrier_.get_mount(), inode_id = range->inode_id,
        offset = range->offset, length = range->length,
        write_end = pipe ? pipe->write_end.get() : -1](

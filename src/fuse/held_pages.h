@@ -9,7 +9,6 @@
 
 #include "base/lru_cache.h"
 #include "client/client.h"
-#include "fuse/descriptor_index.h"
 #include "fuse/writeback_barrier.h"
 #include "system/descriptor.h"
 
@@ -103,8 +102,6 @@ class HeldPages {
   bool is_releasing_ = false;
   // The threads that can have a copy of a descriptor.
   std::multimap<InodeId, WritebackBarrier::SharedProgress> threads_;
-  const std::shared_ptr<DescriptorIndex> descriptors_ =
-      std::make_shared<DescriptorIndex>();
   const bool is_enabled_;
 };
 

@@ -50,7 +50,6 @@ void KernelInodes::Inode::observe_attributes(
     }
   }
   acl_version = attributes.acl_version();
-
   set_size(attributes.size());
   permissions = new_permissions;
 }

@@ -198,7 +198,7 @@ Task<void> MappedReads::stop() {
 
 Task<Result<void>> MappedReads::store_reply(CallInspector& inspector, Read read,
                                             const BufferList& data) {
-  if (read.thread_id == 0 || !can_inspect_calls_) co_return {};
+  if (!can_inspect_calls_) co_return {};
   const std::vector<Mapping> mappings = co_await find_mappings(read);
   if (mappings.empty()) co_return {};
   const SystemCall call =

@@ -27,9 +27,9 @@ class PageWriter {
   PageWriter(SystemRuntime& runtime, Client& client, PageCache& pages,
              WritebackBarrier& barrier);
 
-  // Call them for each mappable handle. The first can be repeated. The second
-  // must complete before the client closes the handle.
-  void add_handle(InodeId inode_id, FileHandle* handle);
+  // Call them for each mappable handle. The second must complete before the
+  // client closes the handle.
+  void add_handle(InodeId inode_id, FileHandle* handle, pid_t opener_id);
   Task<void> remove_handle(InodeId inode_id, FileHandle* handle);
   bool has_mappable_handle(InodeId inode_id) const {
     return files_.contains(inode_id);
@@ -72,10 +72,6 @@ class PageWriter {
   // its bytes meanwhile, because it can be refused. The second can be repeated.
   void begin_buffered_write(InodeId inode_id, uint64_t offset, uint64_t length);
   void end_buffered_write(InodeId inode_id, const Result<void>& result);
-  // `thread_id` has opened `handle`. See HeldPages::hold_pages().
-  void record_opener(InodeId inode_id, FileHandle* handle, pid_t thread_id) {
-    find_file(inode_id)->opener_ids[handle] = thread_id;
-  }
 
   // Serves a WRITE of dirty pages. While the membership lease has lapsed, keeps
   // them in memory or in a local file until it returns.
@@ -136,6 +132,7 @@ class PageWriter {
     bool is_invalidation_pending = false;
     // The failed handles whose pages are being dropped.
     uint64_t purge_count = 0;
+    // For HeldPages::hold_pages().
     absl::flat_hash_map<FileHandle*, pid_t> opener_ids;
     // The range of the current buffered write, and whether a writeback has
     // omitted a part of it.

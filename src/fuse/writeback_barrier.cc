@@ -1,7 +1,9 @@
 #include "fuse/writeback_barrier.h"
 
+#include <absl/strings/match.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <thread>
 
 #include "fuse/page_retrieval.h"
@@ -11,6 +13,18 @@ namespace {
 
 constexpr Duration kMinPollInterval = 100us;
 constexpr Duration kMaxPollInterval = 10ms;
+
+// F_SETLEASE sends no request. A file with a write lease has only one open
+// description, and any other open sends SIGIO to its holder.
+bool has_write_lease(pid_t thread_id, int descriptor) {
+  std::ifstream file(fmt::format("/proc/{}/fdinfo/{}", thread_id, descriptor));
+  for (std::string line; std::getline(file, line);) {
+    if (absl::StrContains(line, " LEASE ") &&
+        absl::StrContains(line, " WRITE "))
+      return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -29,14 +43,18 @@ void WritebackBarrier::end_write(InodeId inode_id) {
   write_ended_.notify_all();
 }
 
-Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id,
+Task<bool> WritebackBarrier::write_back_pages(InodeId inode_id, pid_t caller_id,
                                               bool is_inode_locked) {
-  const auto sync_and_close = [mount = mount_,
-                               inode_id](const SharedProgress& progress) {
-    const int file = clear_descriptor_table()
-                         ? open_node(mount, to_integer(inode_id),
-                                     /*generation=*/0, O_RDONLY | O_NONBLOCK)
-                         : -1;
+  const auto sync_and_close = [mount = mount_, descriptors = descriptors_,
+                               inode_id,
+                               caller_id](const SharedProgress& progress) {
+    const int file =
+        clear_descriptor_table() &&
+                !has_write_lease(caller_id, descriptors->find_descriptor(
+                                                mount, inode_id, caller_id))
+            ? open_node(mount, to_integer(inode_id),
+                        /*generation=*/0, O_RDONLY | O_NONBLOCK)
+            : -1;
     if (file >= 0) {
       // Unlike fsync(2), it does not take the inode's lock.
       sync_file_range(file, 0, 0,

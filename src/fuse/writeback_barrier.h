@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "base/identifiers.h"
-#include "fuse/file_leases.h"
+#include "fuse/descriptor_index.h"
 #include "fuse/own_mount.h"
 #include "fuse/sync_barrier.h"
 #include "system/kernel_features.h"
@@ -28,12 +28,12 @@ class WritebackBarrier {
                  SyncBarrier& sync_barrier) {
     session_ = session;
     sync_barrier_ = &sync_barrier;
-    leases_.set_mount(mount);
     mount_ = std::move(mount);
   }
   const MountLocation& get_mount() const { return mount_; }
-  // write_back_pages() opens the file, so check these first.
-  FileLeases& get_leases() { return leases_; }
+  std::shared_ptr<DescriptorIndex> get_descriptors() const {
+    return descriptors_;
+  }
   // Ends the calls on the mount. Requests must still be served.
   Task<void> stop();
   bool is_stopped() const { return session_ == nullptr; }
@@ -50,10 +50,12 @@ class WritebackBarrier {
   Task<void> wait_for_page_copies(InodeId inode_id);
 
   // Completes once the client has every earlier store. Returns false if the
-  // daemon cannot open the inode, and then covers only the requests already
-  // read. `is_inode_locked` says whether the caller's request holds the inode's
-  // lock, in which case writes that the kernel still queues are not covered.
-  Task<bool> write_back_pages(InodeId inode_id, bool is_inode_locked);
+  // daemon cannot open the inode, or would break an F_SETLEASE lease of
+  // `caller_id`, and then covers only the requests already read.
+  // `is_inode_locked` says whether the caller's request holds the inode's lock,
+  // in which case writes that the kernel still queues are not covered.
+  Task<bool> write_back_pages(InodeId inode_id, pid_t caller_id,
+                              bool is_inode_locked);
   // Makes the kernel send the dirty pages of the whole mount in concurrent
   // requests. Needs no privilege, opens no file and does not wait.
   void start_mount_writeback();
@@ -79,7 +81,8 @@ class WritebackBarrier {
   MountLocation mount_;
   fuse_session* session_ = nullptr;
   SyncBarrier* sync_barrier_ = nullptr;
-  FileLeases leases_{runtime_};
+  const std::shared_ptr<DescriptorIndex> descriptors_ =
+      std::make_shared<DescriptorIndex>();
   absl::flat_hash_map<InodeId, uint64_t> write_counts_;
   // For each wait_for_page_copies(), whether a write has ended.
   std::multimap<InodeId, bool> copy_waits_;

@@ -118,9 +118,6 @@ FileWriter::FileWriter(WriterContext& context, InodeId inode_id,
 
 void FileWriter::adopt_lease(const proto::MutationResult& result) {
   CHECK(!lease_);
-  base_data_version_ =
-      get_remote_data_version(result.attributes().data_version());
-  last_data_version_ = result.attributes().data_version();
   write_version_ = result.lease_epoch();
   lease_ = std::make_shared<Lease>(context_, result, changed_);
   context_.runtime.spawn(run_uploads(owner_.lock(), lease_));
@@ -279,7 +276,6 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
   } else if (lease_) {
     lease_->size = result.get_value().attributes().size();
     lease_->quota = QuotaAllowance(result.get_value());
-    last_data_version_ = result.get_value().attributes().data_version();
   } else if (mutation.set_attributes().acquire_write_lease() &&
              operation.generation == context_.membership.get_generation()) {
     adopt_lease(result.get_value());
@@ -712,7 +708,6 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       fail(result.get_error());
       break;
     }
-    last_data_version_ = result.get_value().attributes().data_version();
     lease->quota = QuotaAllowance(result.get_value());
     lease->progress_time = context_.runtime.get_time();
     lease->log.trim(end);

@@ -100,21 +100,6 @@ class FileWriter {
   bool has_lease() const { return lease_ != nullptr; }
   // See WriteOptions::has_next_part.
   bool is_release_deferred() const;
-  // Given a current `data_version`, returns the version that precedes this
-  // writer's latest uninterrupted series of changes.
-  uint64_t get_remote_data_version(uint64_t data_version) const {
-    return lease_ || data_version == last_data_version_ ? base_data_version_
-                                                        : data_version;
-  }
-  // The same while this writer has the lease, and otherwise nothing.
-  std::optional<uint64_t> find_lease_base_version() const {
-    return lease_ ? std::optional(base_data_version_) : std::nullopt;
-  }
-  // Whether another member has caused `write_version`. That can happen while
-  // has_lease() holds, because the lease can be revoked without notice.
-  bool has_later_writer(uint64_t write_version) const {
-    return write_version > write_version_;
-  }
   // Empty if every write is committed.
   std::optional<PendingAttributes> get_pending_attributes() const;
   // Whether the committed file, which was read at `write_version` or earlier,
@@ -189,9 +174,6 @@ class FileWriter {
   // Of the last call that waited for the lease. Other calls queue behind it.
   TimePoint lease_wait_deadline_ = TimePoint::min();
   LossState loss_state_;
-  // Only this writer changed the data between these versions.
-  uint64_t base_data_version_ = 0;
-  uint64_t last_data_version_ = 0;
   // The highest Attributes.write_version that this writer can have caused.
   uint64_t write_version_ = 0;
 };

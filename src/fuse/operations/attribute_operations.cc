@@ -1,5 +1,4 @@
 // Requests for the attributes of an inode and of the file system.
-#include <absl/cleanup/cleanup.h>
 #include <linux/fuse.h>
 
 #include <cstring>
@@ -253,7 +252,6 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
   TruncationAction action = TruncationAction::kApply;
-
   if ((fields & FUSE_SET_ATTR_SIZE) == 0) {
     file_system.truncations.consume_check(inode_id, request.get_context().pid);
     CO_RETURN_IF_ERROR(co_await reject_fenced_descriptor(request, inode_id));

@@ -57,17 +57,16 @@ Task<Result<fuse_file_info>> add_cache_flags(Request request,
   if (!is_own_thread(request.get_context().pid)) {
     co_await file_system.pages.drop_expired_pages(inode_id);
     co_await file_system.page_writer.prepare_open(inode_id);
-    if ((info.flags & O_ACCMODE) == O_RDWR) {
-      file_system.page_writer.add_handle(inode_id, opened.handle);
-      file_system.page_writer.record_opener(inode_id, opened.handle,
-                                            request.get_context().pid);
-      const Result<void> released =
-          co_await file_system.pages.prepare_stores(inode_id);
-      if (released.has_error()) {
-        co_await file_system.page_writer.remove_handle(inode_id, opened.handle);
-        std::ignore = co_await file_system.client.close_file(opened.handle);
-        co_return released.get_error();
-      }
+  }
+  if ((info.flags & O_ACCMODE) == O_RDWR) {
+    file_system.page_writer.add_handle(inode_id, opened.handle,
+                                       request.get_context().pid);
+    const Result<void> released =
+        co_await file_system.pages.prepare_stores(inode_id);
+    if (released.has_error()) {
+      co_await file_system.page_writer.remove_handle(inode_id, opened.handle);
+      std::ignore = co_await file_system.client.close_file(opened.handle);
+      co_return released.get_error();
     }
   }
   info.direct_io = !file_system.is_buffered(info.flags);

@@ -9,7 +9,6 @@
 #include <array>
 #include <fstream>
 
-#include "fuse/direct_io.h"
 #include "fuse/init_flags.h"
 #include "fuse/mount_clone.h"
 #include "fuse/operations/operations.h"
@@ -36,6 +35,18 @@ constexpr unsigned kCapabilities =
     FUSE_CAP_ASYNC_READ | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_DONT_MASK |
     FUSE_CAP_EXPORT_SUPPORT | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_PARALLEL_DIROPS |
     FUSE_CAP_POSIX_ACL | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_EXPLICIT_INVAL_DATA;
+
+// Returns whether the kernel maps handles shared that bypass the page cache.
+bool negotiate_direct_io([[maybe_unused]] fuse_conn_info& connection) {
+#ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
+  connection.want |= connection.capable & FUSE_CAP_DIRECT_IO_ALLOW_MMAP;
+  return (connection.want & FUSE_CAP_DIRECT_IO_ALLOW_MMAP) != 0;
+#else
+  // FUSE_DIRECT_IO_ALLOW_MMAP, which older headers lack.
+  constexpr uint64_t kAllowMmapFlag = uint64_t{1} << 36;
+  return enable_init_flag(kAllowMmapFlag);
+#endif
+}
 
 void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   connection->want = connection->capable & kCapabilities;
