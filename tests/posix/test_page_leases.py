@@ -85,6 +85,14 @@ def test_shared_lease_needs_no_log_entry(cluster: FaultCluster, mounts: list[Pat
     assert get_applied_index() - initial_index < file_count // 2
 
 
+def test_info_lists_the_exclusive_lease(cluster: FaultCluster, paths: list[Path]) -> None:
+    paths[0].write_bytes(bytes(PAGE_SIZE))
+    with map_page(paths[0]) as mapping:
+        mapping[0] = 1
+        locks = cluster.run_json_command("info", paths[0])["locks"]
+    assert [(lock["member"], lock["kind"]) for lock in locks] == [("mount-0", "page_lease")]
+
+
 @pytest.mark.parametrize("is_writable", [False, True])
 def test_lease_outlasts_an_election(cluster: FaultCluster, paths: list[Path],
                                     is_writable: bool) -> None:

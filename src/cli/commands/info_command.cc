@@ -8,6 +8,7 @@
 #include "cli/text_output.h"
 #include "cli/volume_path.h"
 #include "protocol/limits.h"
+#include "protocol/page_lease.h"
 
 namespace arenafs {
 namespace {
@@ -47,8 +48,9 @@ Json describe_holder(const proto::InodeInfo::Holder& holder) {
 Json describe_lock(const proto::InodeInfo::HeldLock& held) {
   const proto::FileLock& lock = held.lock();
   Json json = describe_holder(held.holder());
+  const char* kind = lock.is_flock() ? "flock" : "record";
   json.update(
-      {{"kind", lock.is_flock() ? "flock" : "record"},
+      {{"kind", is_page_lease_request(lock) ? "page_lease" : kind},
        {"type",
         lock.type() == proto::FileLock::EXCLUSIVE ? "exclusive" : "shared"},
        {"pid", lock.pid()},

@@ -13,7 +13,6 @@ from c_library import LIBC
 from case_calls import map_shared, read_file, write_file
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
-OPEN_BUG = "N213"
 HEADER_SIZE = 8
 RECORD = b"r" * 200
 RECORD_COUNT = 3
