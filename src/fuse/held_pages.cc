@@ -195,7 +195,8 @@ Task<void> HeldPages::wait_for_copies(InodeId inode_id) {
   const decltype(threads_) threads(first, last);
   const TimePoint deadline = runtime_.get_time() + kCloseTimeout;
   for (const auto& [id, progress] : threads) {
-    co_await barrier_.wait_for_notification(progress, deadline);
+    co_await barrier_.wait_for_progress(
+        progress, WritebackBarrier::Progress::kClosed, deadline);
   }
 }
 

@@ -224,13 +224,16 @@ Task<void> PageNotifier::run_notification(std::function<void()> function,
   if (const auto permit = thread_permits_.try_acquire()) {
     co_await runtime_.run_blocking(function);
   } else {
-    auto progress = barrier_.start_notification(function);
-    while (progress.has_error() && !barrier_.is_stopped()) {
+    using Progress = WritebackBarrier::Progress;
+    while (!barrier_.is_stopped()) {
+      const auto progress = barrier_.start_thread([function](const auto& own) {
+        function();
+        *own = Progress::kClosed;
+      });
+      co_await barrier_.wait_for_progress(progress, Progress::kClosed);
+      if (*progress == Progress::kClosed) break;
       co_await runtime_.sleep_for(kMaxRetryInterval);
-      progress = barrier_.start_notification(function);
     }
-    if (!progress.has_error())
-      co_await barrier_.wait_for_notification(progress.get_value());
   }
   scope.reset();
   --notification_count_;

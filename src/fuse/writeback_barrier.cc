@@ -119,26 +119,6 @@ Task<void> WritebackBarrier::run_mount_writeback() {
   is_mount_writeback_running_ = false;
 }
 
-Result<WritebackBarrier::SharedProgress> WritebackBarrier::start_notification(
-    std::function<void()> notify) {
-  SharedProgress progress =
-      start_thread([notify = std::move(notify)](const SharedProgress& own) {
-        notify();
-        *own = Progress::kClosed;
-      });
-  if (*progress != Progress::kFailed) return progress;
-  return make_error(ErrorCode::kUnavailable,
-                    "cannot start a thread for a notification");
-}
-
-Task<bool> WritebackBarrier::wait_for_notification(SharedProgress progress,
-                                                   TimePoint deadline) {
-  while (*progress < Progress::kClosed && runtime_.get_time() < deadline) {
-    co_await thread_polled_.wait(deadline);
-  }
-  co_return *progress == Progress::kClosed;
-}
-
 WritebackBarrier::SharedProgress WritebackBarrier::start_thread(
     std::function<void(SharedProgress)> function) {
   auto progress = std::make_shared<std::atomic<Progress>>(Progress::kFailed);
@@ -155,8 +135,11 @@ WritebackBarrier::SharedProgress WritebackBarrier::start_thread(
 }
 
 Task<void> WritebackBarrier::wait_for_progress(SharedProgress progress,
-                                               Progress min_progress) {
-  while (*progress < min_progress) co_await thread_polled_.wait();
+                                               Progress min_progress,
+                                               TimePoint deadline) {
+  while (*progress < min_progress && runtime_.get_time() < deadline) {
+    co_await thread_polled_.wait(deadline);
+  }
 }
 
 Task<void> WritebackBarrier::wait_for_thread(SharedProgress progress) {

@@ -63,15 +63,12 @@ class WritebackBarrier {
   enum class Progress { kRunning, kSynced, kClosed, kFailed };
   using SharedProgress = std::shared_ptr<std::atomic<Progress>>;
 
-  // Runs `notify`, which can wait for a page's lock or writeback, on a new
-  // thread. Fails if none can be started, or after stop().
-  Result<SharedProgress> start_notification(std::function<void()> notify);
-  // Returns whether the notification has completed before `deadline`.
-  Task<bool> wait_for_notification(SharedProgress progress,
-                                   TimePoint deadline = kNoDeadline);
-  // `function` must end with kClosed or kFailed.
+  // `function` must end with kClosed or kFailed. The result is kFailed if no
+  // thread
+  // can be started, or after stop().
   SharedProgress start_thread(std::function<void(SharedProgress)> function);
-  Task<void> wait_for_progress(SharedProgress progress, Progress min_progress);
+  Task<void> wait_for_progress(SharedProgress progress, Progress min_progress,
+                               TimePoint deadline = kNoDeadline);
 
  private:
   Task<void> wait_for_thread(SharedProgress progress);
