@@ -1,8 +1,12 @@
 #include "fuse/page_lease_holder.h"
 
+#include <absl/strings/match.h>
+#include <sys/syscall.h>
+
 #include "base/counter.h"
 #include "client/session/membership.h"
 #include "client/session/page_leases.h"
+#include "fuse/timeout_tracker.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -15,17 +19,20 @@ constexpr Duration kPageFaultTimeout = 60s;
 constexpr Duration kCallFailureMargin = 300ms;
 // From the first load. A page fault must complete before its page is dropped.
 constexpr Duration kMinHoldTime = 5ms;
+constexpr Duration kMaxHoldTime = 3s;
 
 }  // namespace
 
 PageLeaseHolder::PageLeaseHolder(SystemRuntime& runtime, Client& client,
                                  CachedFiles& files, PageNotifier& notifier,
-                                 WritebackBarrier& barrier)
+                                 WritebackBarrier& barrier,
+                                 CallInspector& inspector)
     : runtime_(runtime),
       client_(client),
       files_(files),
       notifier_(notifier),
-      barrier_(barrier) {
+      barrier_(barrier),
+      inspector_(inspector) {
   client.get_page_leases().set_recall_handler(
       std::bind_front(&PageLeaseHolder::recall_lease, this));
 }
@@ -37,12 +44,15 @@ void PageLeaseHolder::recall_lease(InodeId inode_id) {
   entry->second->changed.notify_all();
 }
 
-void PageLeaseHolder::start_lapse_watch() {
-  if (std::exchange(is_lapse_watch_running_, true)) return;
-  last_live_time_ = runtime_.get_time();
-  live_period_.reset();
-  check_for_lapse();
-  runtime_.spawn(run_lapse_watch());
+PageScope PageLeaseHolder::register_read(InodeId inode_id, pid_t thread_id) {
+  if (!std::exchange(is_lapse_watch_running_, true)) {
+    last_live_time_ = runtime_.get_time();
+    live_period_.reset();
+    check_for_lapse();
+    runtime_.spawn(run_lapse_watch());
+  }
+  const auto position = reads_.emplace(thread_id, inode_id);
+  return PageScope(this, [this, position](void*) { reads_.erase(position); });
 }
 
 // No READ succeeds without a lease or a confirmed store epoch, so the dropped
@@ -172,6 +182,7 @@ Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
   }
   co_await runtime_.sleep_until(file->first_load_time.value_or(grant_time) +
                                 kMinHoldTime);
+  co_await wait_for_higher_files(file);
   while ((file->size_update_count > 0 ||
           (file->is_exclusive && file->attribute_change_count > 0)) &&
          client_.get_membership().is_live() &&
@@ -193,6 +204,40 @@ Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
   file->state = State::kDrained;
 }
 
+// The order of the inode IDs prevents a cycle of such waits.
+Task<void> PageLeaseHolder::wait_for_higher_files(FilePointer file) {
+  const pid_t thread_id = file->caller_id;
+  const TimePoint deadline = runtime_.get_time() + kMaxHoldTime;
+  TimePoint release_time = TimePoint::min();
+  while (file->is_open && !file->has_expired_pages) {
+    const TimePoint now = runtime_.get_time();
+    const auto read = reads_.upper_bound({thread_id, file->id});
+    if (read != reads_.end() && read->first == thread_id)
+      release_time = now + kMinHoldTime;
+    if (now >= std::min(release_time, deadline)) break;
+    co_await runtime_.sleep_for(kBlockedThreadInterval);
+  }
+}
+
+Task<bool> PageLeaseHolder::has_faulting_write(FilePointer file) {
+  const auto reads = reads_;
+  for (const auto& read : reads) {
+    const pid_t thread_id = read.first;
+    const auto result = co_await inspector_.read_call(thread_id);
+    if (result.has_error()) continue;
+    const SystemCall call = result.get_value().value_or(SystemCall());
+    if (call.number != SYS_write && call.number != SYS_pwrite64) continue;
+    const struct statx status = read_cached_status(
+        AT_FDCWD,
+        fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]).c_str());
+    if (barrier_.get_mount().contains_inode(status) &&
+        InodeId{status.stx_ino} == file->id &&
+        absl::StrContains(read_thread_file(thread_id, "stack"), "fault"))
+      co_return true;
+  }
+  co_return false;
+}
+
 Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file) {
   // Under a shared lease, a change can wait for the member that has recalled.
   if (!file->is_exclusive || !file->is_open) co_return true;
@@ -202,8 +247,12 @@ Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file) {
   runtime_.spawn(notifier_.pass_inode_lock(file));
   const TimePoint deadline = runtime_.get_time() + kMinHoldTime;
   while (file->applied_setattr_count < count) {
-    if (file->waiter_count > 0 && runtime_.get_time() >= deadline)
-      co_return false;
+    if (runtime_.get_time() >= deadline) {
+      if (file->waiter_count > 0) co_return false;
+      // That write can be waiting for the mount that has recalled this lease.
+      const bool is_locked_by_write = co_await has_faulting_write(file);
+      if (is_locked_by_write) co_return file->setattr_count == count;
+    }
     co_await file->changed.wait(runtime_.get_time() + kMinHoldTime);
     co_await runtime_.yield();
   }

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <tuple>
 
 #include "client/client.h"
+#include "fuse/call_inspector.h"
 #include "fuse/page_notifier.h"
 
 namespace arenafs::fuse {
@@ -19,7 +21,8 @@ class PageLeaseHolder {
   };
 
   PageLeaseHolder(SystemRuntime& runtime, Client& client, CachedFiles& files,
-                  PageNotifier& notifier, WritebackBarrier& barrier);
+                  PageNotifier& notifier, WritebackBarrier& barrier,
+                  CallInspector& inspector);
 
   void set_hooks(Hooks hooks) { hooks_ = std::move(hooks); }
   bool needs_exclusive_lease(InodeId inode_id) const {
@@ -34,8 +37,8 @@ class PageLeaseHolder {
   Task<Result<void>> poll_page_lease(FilePointer file, TimePoint deadline);
   void recall_lease(InodeId inode_id);
 
-  // Call it before each load.
-  void start_lapse_watch();
+  // Call it for each READ of pages, and keep the result until the reply.
+  PageScope register_read(InodeId inode_id, pid_t thread_id);
   // Recalls all leases if the membership lease has lapsed since the last call.
   void check_for_lapse();
   // Delays a request for pages while the membership lease has lapsed, because
@@ -52,6 +55,11 @@ class PageLeaseHolder {
   Task<void> run_lease(FilePointer file);
   // Serves READs until a recall, and then drops the pages.
   Task<void> serve_and_drop_pages(FilePointer file);
+  // One instruction can need the pages of two files.
+  Task<void> wait_for_higher_files(FilePointer file);
+  // Whether a write(2) to `file` holds its lock, and waits for a page of its
+  // buffer.
+  Task<bool> has_faulting_write(FilePointer file);
   // Returns false if the holder of the inode's lock can be waiting for a READ.
   Task<bool> wait_for_applied_setattr(FilePointer file);
   Task<void> release_lease(FilePointer file);
@@ -62,7 +70,10 @@ class PageLeaseHolder {
   CachedFiles& files_;
   PageNotifier& notifier_;
   WritebackBarrier& barrier_;
+  CallInspector& inspector_;
   Hooks hooks_;
+  // The thread and the inode of each unanswered READ.
+  std::multiset<std::pair<pid_t, InodeId>> reads_;
   // Empty while there is no lease. A pause of the daemon can hide a whole lapse
   // from check_for_lapse(), but changes the period's start time.
   std::optional<LivePeriod> live_period_;

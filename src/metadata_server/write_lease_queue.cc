@@ -44,6 +44,16 @@ bool WriteLeaseQueue::is_first(InodeId inode_id, Generation generation) const {
   return queues_.at(inode_id).positions.front().generation == generation;
 }
 
+bool WriteLeaseQueue::escalate_request(InodeId inode_id, Generation generation,
+                                       Duration delay, TimePoint now) {
+  Position& position =
+      *find_position(queues_.at(inode_id).positions, generation);
+  if (!position.escalation_time) position.escalation_time = now + delay;
+  const bool is_due = now >= *position.escalation_time;
+  position.may_revoke |= is_due;
+  return is_due;
+}
+
 WriteLeaseQueue::Action WriteLeaseQueue::get_next_action(
     InodeId inode_id, const metadata::WriteLease& lease, TimePoint now) {
   const auto entry = queues_.find(inode_id);

@@ -40,8 +40,12 @@ class WriteLeaseQueue {
   // Balances add_request(). With `will_retry`, keeps the member's position.
   void remove_request(InodeId inode_id, Generation generation, bool will_retry,
                       TimePoint now);
-  // Requires a request of the member for the inode.
+  // These require a request of the member for the inode.
   bool is_first(InodeId inode_id, Generation generation) const;
+  // Once the member's position is `delay` old, it may revoke. Returns whether
+  // it is.
+  bool escalate_request(InodeId inode_id, Generation generation, Duration delay,
+                        TimePoint now);
 
   // Returns what must be done now about `lease`, the inode's current one.
   Action get_next_action(InodeId inode_id, const metadata::WriteLease& lease,
@@ -64,6 +68,7 @@ class WriteLeaseQueue {
     // Applies while `request_count` is zero.
     TimePoint expiry;
     bool may_revoke = false;
+    std::optional<TimePoint> escalation_time;
   };
 
   struct Handover {

@@ -116,7 +116,8 @@ MutationOutcome apply_set_lock(Context& context,
                       conflicts.front().generation, inode_id);
   }
   const LockChange change = plan_change(context, request);
-  RETURN_IF_ERROR(check_lock_count(context.state, inode_id, change));
+  if (context.rules_version < 4 || !is_page_lease_request(request))
+    RETURN_IF_ERROR(check_lock_count(context.state, inode_id, change));
 
   store_change(context, inode_id, change);
   return proto::MutationResult();

@@ -18,6 +18,8 @@ struct LeaseRequest {
   Generation generation{};
   InodeId inode_id{};
   LeaseKind kind = LeaseKind::kWrite;
+  // Whether the holder may lose its uncommitted data to this request.
+  bool may_revoke = true;
 };
 
 // Each member with the ID of its shared page lease, or zero.
@@ -81,8 +83,7 @@ PageHolders list_page_conflicts(const LeaderTerm& term,
 void recall_pages(LeaderTerm& term, const LeaseRequest& request,
                   const PageHolders& holders) {
   for (const auto& [holder, lease_id] : holders) {
-    // A reader hastens no fence, which would drop the holder's stores.
-    if (request.kind != LeaseKind::kSharedPages &&
+    if (request.may_revoke &&
         holder == find_exclusive_holder(term, request.inode_id)) {
       term.fences.record_lock_waiter(holder, term.runtime.get_time());
     }
@@ -194,8 +195,15 @@ Task<Response> serve_page_leases(LeaderTerm& term,
   if (!request.has_cache_lease())
     CO_RETURN_IF_ERROR(co_await term.confirm_leadership());
   const InodeId inode_id{request.requested().inode_id()};
-  const LeaseRequest lease{generation, inode_id, LeaseKind::kSharedPages};
+
   term.lease_queue.add_request(inode_id, generation, /*may_revoke=*/false);
+  // A reader spares a stalled holder's data until shortly before its own
+  // timeout.
+  const LeaseRequest lease{
+      generation, inode_id, LeaseKind::kSharedPages,
+      term.lease_queue.escalate_request(inode_id, generation,
+                                        term.timers.operation_timeout * 5 / 6,
+                                        term.runtime.get_time())};
   const bool is_available = co_await wait_for_lease(
       term, lease, term.runtime.get_time() + kMaxServerWait);
   term.lease_queue.remove_request(inode_id, generation, !is_available,

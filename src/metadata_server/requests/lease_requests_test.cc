@@ -37,13 +37,17 @@ TEST_F(PageLeaseTest, WriterWaitsForTheReleaseOfTheLatestSharedLease) {
   EXPECT_FALSE(acquire_write_lease().has_error());
 }
 
-TEST_F(PageLeaseTest, SharedRequestRevokesNoWriteLease) {
+TEST_F(PageLeaseTest, SharedRequestRevokesOnlyBeforeItsTimeout) {
   ASSERT_FALSE(acquire_write_lease().has_error());
   const Duration end_time =
-      simulation_.get_time() + 3 * config_.timers.membership_lease;
+      simulation_.get_time() + config_.timers.operation_timeout * 3 / 4;
   while (simulation_.get_time() < end_time) {
     ASSERT_THAT(update_lease("requested", 1),
                 HasErrorCode(ErrorCode::kWouldBlock));
+  }
+  while (update_lease("requested", 1).has_error()) {
+    ASSERT_LT(simulation_.get_time(),
+              end_time + config_.timers.operation_timeout / 4);
   }
 }
 
