@@ -18,7 +18,21 @@ zeroed pages by stale sizes (N213, N214). Each patch added a guess about the ker
 The state machine does not see these leases, yet only it may refuse a mutation. So the leader sets `has_page_conflict` in the proposal.
 The exclusive lease stays in the log: its holder keeps dirty pages through a lapse, so only a fence may end it.
 
-A reader must not revoke a stalled writer's lease, which would drop accepted data. So the reader times out instead.
+A reader must not revoke a stalled writer's lease, which would drop accepted data. The first version let the reader time out
+instead, which turned one mount's fault into SIGBUS on healthy ones. Now it revokes after 50 s, shortly before the writer would drop the data itself.
+
+## Liveness
+
+An independent test by a model found no wrong byte, but these hangs:
+
+| Hang | Fix |
+|---|---|
+| Two mounts copy between two mappings in opposite directions. One instruction needs both leases, and each was dropped 5 ms after its load | Keep a lease while its loader waits for a higher inode. A longer hold time would slow every handover, and only make success likely |
+| Each of two mounts writes to its file from a mapping of the other's. The release waited for the inode's lock, whose holder waited for the other lease | A thread that faults inside `write` on that inode holds the lock, which proves as much as passing it. Vector writes can fault before the lock, so they can still stall until the timeout |
+| After a fence, the release waited for a hole punch, whose page waited for a new lease, and started one thread per pass | A fence ends the wait, and one thread per file passes the lock |
+
+Two holes in invariant 3 were found by reading, after the case of N213 had failed in 2 of about 6 runs: a size update could start after the recall had waited for them,
+and the ID of an exited updater thread exempted the next thread with that ID. With both fixed, 20 of 20 runs passed. Which one had caused the failures is unknown.
 
 ## Writable mappings before Linux 6.6
 

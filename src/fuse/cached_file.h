@@ -69,6 +69,8 @@ struct CachedFile {
   // The SETATTRs so far, and those whose reply the kernel has applied.
   uint64_t setattr_count = 0;
   uint64_t applied_setattr_count = 0;
+  // The threads that wait for the inode's lock to show that.
+  uint64_t lock_pass_count = 0;
   // `setattr_count` after the last one that found no O_RDWR handle.
   uint64_t unleased_setattr_count = 0;
 

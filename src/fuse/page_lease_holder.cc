@@ -227,13 +227,18 @@ Task<bool> PageLeaseHolder::has_faulting_write(FilePointer file) {
     if (result.has_error()) continue;
     const SystemCall call = result.get_value().value_or(SystemCall());
     if (call.number != SYS_write && call.number != SYS_pwrite64) continue;
-    const struct statx status = read_cached_status(
-        AT_FDCWD,
-        fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]).c_str());
-    if (barrier_.get_mount().contains_inode(status) &&
-        InodeId{status.stx_ino} == file->id &&
-        absl::StrContains(read_thread_file(thread_id, "stack"), "fault"))
-      co_return true;
+    bool is_faulting = false;
+    const auto inspect_thread = [&] {
+      const struct statx status = read_cached_status(
+          AT_FDCWD,
+          fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]).c_str());
+      is_faulting =
+          barrier_.get_mount().contains_inode(status) &&
+          InodeId{status.stx_ino} == file->id &&
+          absl::StrContains(read_thread_file(thread_id, "stack"), "fault");
+    };
+    co_await runtime_.run_blocking(inspect_thread);
+    if (is_faulting) co_return true;
   }
   co_return false;
 }
@@ -243,10 +248,13 @@ Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file) {
   if (!file->is_exclusive || !file->is_open) co_return true;
   while (file->attribute_change_count > 0) co_await file->changed.wait();
   const uint64_t count = file->setattr_count;
-  if (file->applied_setattr_count == count) co_return true;
-  runtime_.spawn(notifier_.pass_inode_lock(file));
+
   const TimePoint deadline = runtime_.get_time() + kMinHoldTime;
-  while (file->applied_setattr_count < count) {
+  // A fence has ended the lease, so no READ is answered under it.
+  while (file->applied_setattr_count < count &&
+         file->generation == client_.get_generation()) {
+    if (file->lock_pass_count == 0)
+      runtime_.spawn(notifier_.pass_inode_lock(file));
     if (runtime_.get_time() >= deadline) {
       if (file->waiter_count > 0) co_return false;
       // That write can be waiting for the mount that has recalled this lease.

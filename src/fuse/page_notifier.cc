@@ -192,7 +192,9 @@ Task<void> PageNotifier::pass_inode_lock(FilePointer file) {
   };
   return run_notification(
       remove_invalid_attribute,
-      PageScope(file.get(), [file, count = file->setattr_count](void*) {
+      PageScope(file.get(), [file, count = file->setattr_count,
+                             pass = make_counting_scope(
+                                 file, &CachedFile::lock_pass_count)](void*) {
         file->applied_setattr_count =
             std::max(file->applied_setattr_count, count);
         file->changed.notify_all();

@@ -1,11 +1,14 @@
 """A mount has pages of a file only while no other mount can change it."""
 
 import errno
+import fcntl
 import mmap
 import multiprocessing
 import os
+import resource
+import signal
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -13,10 +16,11 @@ from pathlib import Path
 import lmdb
 import pytest
 
+import tcp_proxy
 from fault_cluster import FaultCluster
-from harness import wait_until
-from system_calls import (PAGE_SIZE, expect_errno, open_descriptor, repeat_in_background,
-                          requires_root)
+from harness import TIMEOUT_SECONDS, wait_until
+from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, PAGE_SIZE, allocate_range,
+                          expect_errno, open_descriptor, repeat_in_background, requires_root)
 
 pytestmark = [requires_root,
               pytest.mark.parametrize("kernel_features", ["current", "baseline"], indirect=True)]
@@ -182,7 +186,94 @@ def test_page_fault_behind_a_stalled_writer_can_be_killed(cluster: FaultCluster,
         reader.kill()
         # The operation timeout is 60 s.
         reader.join(30)
-        assert reader.exitcode == -9
+        assert reader.exitcode == -signal.SIGKILL
+
+
+def run_on_both_mounts(function: Callable[[int], None]) -> None:
+    """Uses processes, because a page fault keeps Python's global lock."""
+    processes = [multiprocessing.Process(target=function, args=(index,)) for index in range(2)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join(TIMEOUT_SECONDS)
+        process.kill()
+    assert [process.exitcode for process in processes] == [0, 0]
+
+
+@pytest.mark.parametrize("uses_write", [False, True])
+def test_crossed_copies_from_mappings_complete(cluster: FaultCluster, mounts: list[Path],
+                                               uses_write: bool) -> None:
+    def copy_repeatedly(index: int) -> None:
+        with (open(mounts[index] / str(index), "r+b", 0) as file,
+              open(mounts[index] / str(1 - index), "r+b", 0) as source_file,
+              mmap.mmap(file.fileno(), 0) as target, mmap.mmap(source_file.fileno(), 0) as source):
+            start_barrier.wait()
+            end_time = time.monotonic() + 3
+            while time.monotonic() < end_time:
+                if uses_write:
+                    assert os.pwrite(file.fileno(), source, 0) == len(source)
+                    target[0] = 1
+                else:
+                    memoryview(target)[:] = memoryview(source)
+
+    proxies = cluster.insert_proxies([0, 1])
+    for index in range(2):
+        (mounts[0] / str(index)).write_bytes(bytes(16 * PAGE_SIZE))
+    # A lease then takes longer than the minimum time for which another is kept.
+    proxies.store.set_policy(tcp_proxy.Policy(delay_seconds=0.005))
+    start_barrier = multiprocessing.Barrier(2)
+    run_on_both_mounts(copy_repeatedly)
+
+
+def test_load_without_the_array_gives_way_to_a_writer(cluster: FaultCluster,
+                                                      paths: list[Path]) -> None:
+    proxies = cluster.insert_proxies([0])
+    paths[1].write_bytes(bytes(PAGE_SIZE))
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor, ThreadPoolExecutor() as executor:
+        proxies.array.set_policy(tcp_proxy.BLACK_HOLE)
+        loading = executor.submit(send_first_byte, descriptor)
+        time.sleep(0.5)
+        write_first_byte(paths[1], 1)
+        assert not loading.done()
+        proxies.array.set_policy(tcp_proxy.FORWARD)
+        loading.result()
+
+
+def test_fence_beside_hole_punches_and_faults_ends_the_lease(cluster: FaultCluster,
+                                                             paths: list[Path]) -> None:
+    def change_page(index: int) -> None:
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        with (suppress(OSError), open_descriptor(paths[0], os.O_RDWR) as descriptor,
+              mmap.mmap(descriptor, PAGE_SIZE) as mapping):
+            end_time = time.monotonic() + 0.6
+            while time.monotonic() < end_time:
+                if index == 0:
+                    allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 100, 100)
+                else:
+                    mapping[index] = 1
+
+    paths[0].write_bytes(b"x" * PAGE_SIZE)
+    for _ in range(8):
+        processes = [multiprocessing.Process(target=change_page, args=(index,))
+                     for index in range(3)]
+        for process in processes:
+            process.start()
+        time.sleep(0.3)
+        cluster.run_command("fence", "mount-0")
+        for process in processes:
+            process.join(30)
+            assert process.exitcode in (0, -signal.SIGBUS)
+        cluster.wait_until_writable(0)
+
+
+@pytest.mark.long
+def test_lease_is_no_lock_range(paths: list[Path]) -> None:
+    paths[0].write_bytes(bytes(PAGE_SIZE))
+    with open(paths[0], "r+b") as file, map_page(paths[1]) as mapping:
+        assert mapping[0] == 0
+        for index in range(10_000):
+            fcntl.lockf(file, fcntl.LOCK_EX, 1, 2 * index)
+        file.truncate(2 * PAGE_SIZE)
 
 
 def commit_lmdb_key(path: Path, key: bytes) -> bool:

@@ -71,9 +71,12 @@ Result<void> check_lock_count(const State& state, InodeId inode_id,
                               const LockChange& change) {
   if (change.inserted_rows.size() <= change.erased_keys.size()) return {};
   const auto locks = get_inode_locks(state, inode_id);
-  const size_t lock_count = std::distance(locks.begin(), locks.end()) +
-                            change.inserted_rows.size() -
-                            change.erased_keys.size();
+  const size_t lock_count =
+      std::count_if(locks.begin(), locks.end(),
+                    [](const auto& entry) {
+                      return entry.first.first_offset != kPageLeaseOffset;
+                    }) +
+      change.inserted_rows.size() - change.erased_keys.size();
   if (lock_count <= kMaxLocksPerInode) return {};
   return make_error(ErrorCode::kTooManyLocks,
                     "inode_id={} would have more than {} locks", inode_id,
