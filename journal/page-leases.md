@@ -28,7 +28,7 @@ An independent test by a model found no wrong byte, but these hangs:
 | Hang | Fix |
 |---|---|
 | Two mounts copy between two mappings in opposite directions. One instruction needs both leases, and each was dropped 5 ms after its load | Keep a lease while its loader waits for a higher inode. A longer hold time would slow every handover, and only make success likely |
-| Each of two mounts writes to its file from a mapping of the other's. The release waited for the inode's lock, whose holder waited for the other lease | A thread that faults inside `write` on that inode holds the lock, which proves as much as passing it. Vector writes can fault before the lock, so they can still stall until the timeout |
+| Each of two mounts writes to its file from a mapping of the other's. The release waited for the inode's lock, whose holder waited for the other lease | A thread that faults inside `write` on that inode holds the lock, which proves as much as passing it. Its kernel stack shows that the fault is inside the write |
 | After a fence, the release waited for a hole punch, whose page waited for a new lease, and started one thread per pass | A fence ends the wait, and one thread per file passes the lock |
 
 Two holes in invariant 3 were found by reading, after the case of N213 had failed in 2 of about 6 runs: a size update could start after the recall had waited for them,

@@ -20,6 +20,8 @@ constexpr Duration kCallFailureMargin = 300ms;
 // From the first load. A page fault must complete before its page is dropped.
 constexpr Duration kMinHoldTime = 5ms;
 constexpr Duration kMaxHoldTime = 3s;
+constexpr auto kWriteCalls = std::to_array<int64_t>(
+    {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
 
 }  // namespace
 
@@ -226,16 +228,18 @@ Task<bool> PageLeaseHolder::has_faulting_write(FilePointer file) {
     const auto result = co_await inspector_.read_call(thread_id);
     if (result.has_error()) continue;
     const SystemCall call = result.get_value().value_or(SystemCall());
-    if (call.number != SYS_write && call.number != SYS_pwrite64) continue;
+    if (std::ranges::count(kWriteCalls, call.number) == 0) continue;
     bool is_faulting = false;
     const auto inspect_thread = [&] {
       const struct statx status = read_cached_status(
           AT_FDCWD,
           fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]).c_str());
-      is_faulting =
-          barrier_.get_mount().contains_inode(status) &&
-          InodeId{status.stx_ino} == file->id &&
-          absl::StrContains(read_thread_file(thread_id, "stack"), "fault");
+      // The vectors are read before fuse_file_write_iter() takes the lock.
+      const std::string stack = read_thread_file(thread_id, "stack");
+      is_faulting = barrier_.get_mount().contains_inode(status) &&
+                    InodeId{status.stx_ino} == file->id &&
+                    absl::StrContains(stack, "fault") &&
+                    absl::StrContains(stack, "fuse_file_write_iter");
     };
     co_await runtime_.run_blocking(inspect_thread);
     if (is_faulting) co_return true;

@@ -213,6 +213,8 @@ def test_crossed_copies_from_mappings_complete(cluster: FaultCluster, mounts: li
                 if uses_write:
                     assert os.pwrite(file.fileno(), source, 0) == len(source)
                     target[0] = 1
+                    assert os.pwritev(file.fileno(), [source], 0) == len(source)
+                    target[0] = 1
                 else:
                     memoryview(target)[:] = memoryview(source)
 
