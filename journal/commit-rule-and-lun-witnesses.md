@@ -46,3 +46,9 @@ except where every address is a loopback literal: it then shares the replicas' k
 now wait for that replica, and `status` says so.
 
 **What remains.** A slot is reused by age, without a fence. A device without a WWID cannot be told from its copy.
+A former witness keeps its last lease, so a restore can wait for a longer one than the store now uses. If the array fails during a transition, commits wait for it.
+
+**Tests that proved too little.** The slot test passed without the splitter, because its servers' names never selected the same slot. The random test of Raft required the fallback
+election, but reached it only through the counters of other tests in its process. It now lets empty copies answer for the witnesses.
+
+**Not built.** N162 needs followers that forward a block server's requests, and then another trigger for a handover. Refusing logs of rules version 1 would close N301, but they must still open.
