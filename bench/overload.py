@@ -83,8 +83,6 @@ class Load:
 
 def measure_saturation(load: Load, seconds: float) -> float:
     """192 writers on two servers of 20 MB/s. Returns the bytes per second up to the last close."""
-    for index in range(2):
-        load.limit_disk(index, 20 * MB)
     start_time = time.monotonic()
     with load.run_threads(192):
         time.sleep(seconds)
@@ -93,8 +91,6 @@ def measure_saturation(load: Load, seconds: float) -> float:
 
 def measure_slow_server(load: Load, seconds: float) -> float:
     """12 writers on four servers of 40 MB/s. Returns the rate from 5 s after one slows to 4."""
-    for index in range(4):
-        load.limit_disk(index, 40 * MB)
     with load.run_threads(12):
         time.sleep(3)
         load.limit_disk(0, 4 * MB)
@@ -104,13 +100,13 @@ def measure_slow_server(load: Load, seconds: float) -> float:
         return (sum(load.write_sizes) - start_size) / seconds
 
 
-# The measurement, the number of block servers and the arena size.
-CASES = {"saturation": (measure_saturation, 2, "64M"),
-         "slow-server": (measure_slow_server, 4, "16M")}
+# The measurement, the number of block servers, the rate of each, and the arena size.
+CASES = {"saturation": (measure_saturation, 2, 20 * MB, "64M"),
+         "slow-server": (measure_slow_server, 4, 40 * MB, "16M")}
 
 
 def run_case(arguments: argparse.Namespace, system: Arenafs, name: str) -> Results:
-    measure, server_count, arena_size = CASES[name]
+    measure, server_count, server_rate, arena_size = CASES[name]
     with create_temporary_directory(arguments.disk_dir) as directory:
         system = Arenafs(system.name, system.executable, {
             **system.environment, "LD_PRELOAD": str(BUILD_DIRECTORY / "libslow_disk.so"),
@@ -120,6 +116,10 @@ def run_case(arguments: argparse.Namespace, system: Arenafs, name: str) -> Resul
             system.run_executable(
                 "cluster", "up", directory / "cluster", "--mounts", str(MOUNT_COUNT), "--size",
                 "32G", "--block-servers", str(server_count), "--arena-size", arena_size)
+            # Its lowest rate of 32 MiB/s is negligible on a real array, but not on this one.
+            system.run_executable("scrub", "pause", "--config", directory / "cluster/arenafs.toml")
+            for index in range(server_count):
+                load.limit_disk(index, server_rate)
             load.get_path(0, "input").write_bytes(CONTENT * (INPUT_SIZE // MIB))
             rate = measure(load, arguments.duration)
         finally:

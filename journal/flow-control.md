@@ -31,15 +31,30 @@ cold 64 KiB reads failed. With one of four servers at a tenth, 12 writers made l
   announces its priority before it plays.
 - **The base latency of one limit includes the queue of another** on the same device, so the two raise each other. With priority, its
   part of the target is capped.
+- **One window per LUN.** With four LUNs on one disk, as `cluster up` makes them, a mount's share followed its number of LUNs (96 to
+  144 MiB of an equal 200), and healthy LUNs looked slow (16.7 MiB/s of 20). Dividing the growth among the windows, as MPTCP does,
+  changed nothing for the disk and made the link worse. One window per server fixed both, except on a shared buffered disk.
+- **Four bulk connections on a congested link** made a 64 KiB read take 2.45 s. With one during a congestion, 1.17 s.
+- **Four grants instead of two while writes are delayed** gained nothing after a slowdown: 25.0 to 30.4 MiB/s, against 24.6 to 30.1.
+- **A paused server counted as slow,** so a pause of the other one soon after stopped writes for 10.8 s. A mount now uses slow LUNs when
+  no other is left: 3.1 s.
 - **The first runs of `bench/overload.py` are void.** Its library also delayed reads of `/proc/loadavg`, which stopped the server's event loop.
 - **Wrong guess:** a goodput of 14.6 MiB/s of 20 looked like a lost wake-up. The test had started to count after the buffers were full.
 
-## Results in the simulation
+## Results
 
-MiB/s, and the slowest 64 KiB read. One seed.
+Simulation, the range over six seeds: MiB/s, and the slowest 64 KiB read.
 
 | | Direct disk | Buffered disk | Link |
 |---|---|---|---|
-| 192 writers, 2 x 10 MiB/s, up to the last close | 19.0; 0.9 s | 19.8; 1.1 s | 19.6; 0.2 s |
-| 192 readers | 20.0; 1.0 s | 20.0; 0.8 s | 20.1; 1.4 s |
-| 3 x 10 + 1 MiB/s, from 5 s after the change | 29.8 | 30.4 | 29.1 |
+| 192 writers, 2 x 10 MiB/s, up to the last close | 18.8 to 19.6; 1.5 s | 18.1 to 19.6; 1.6 s | 19.2 to 20.0; 0.1 s |
+| 192 readers | 19.9; 1.3 s | 19.9; 1.3 s | 19.9 to 20.0; 0.9 s |
+| 3 x 10 + 1 MiB/s, from 5 s after the change | 24.6 to 30.1 | 26.9 to 30.1 | 27.2 to 29.8 |
+
+The last row misses its 27 MiB/s in 2 of 18 runs. In the logs of such runs, a mount also left a healthy server on which its share was
+briefly small, or stayed on the slow one while it was alone there. A server that reported its number of writers would tell
+contention from slowness; that was not built.
+
+`bench/overload.py`, one run each on a busy machine, array on disk, shortly before the last changes: `saturation` gave 38.6 and 39.0
+MB/s of 40 (`--mode direct`, `cached`), and `slow-server` 110 of the others' 120. No call failed. The slowest reads were 1.1, 3.9 and 3.9 s. The
+last two runs had a sudden slowdown of the disks; in `saturation` that was an error of the benchmark's set-up.

@@ -28,6 +28,8 @@ using BlockReply = Reply<proto::BlockResponse>;
 constexpr uint64_t kMaxDiskCallCount = 128;
 constexpr uint64_t kMinDiskCallCountPerLun = 2;
 constexpr uint64_t kMaxDiskCallCountPerLun = 32;
+// Bounds the memory of the writes that wait for the disks.
+constexpr uint64_t kMaxRequestBytes = kGiB;
 // An election can need this server, so it does not wait long for a leader.
 constexpr Duration kMaxStoreWaitAtStart = 300ms;
 constexpr Duration kStandbyRetryInterval = 2s;
@@ -113,6 +115,7 @@ class BlockServer::Implementation {
     server_.add_service<proto::BlockRequest, proto::BlockResponse>(
         ServiceId::kBlock,
         std::bind_front(&Implementation::handle_request, this));
+    server_.limit_request_bytes(kMaxRequestBytes);
     CO_RETURN_IF_ERROR(server_.listen(server_config_.address));
     for (auto& [lun_id, lun] : luns_) lun.spawn_tasks();
     for (const LunConfig& lun : server_config_.standby_luns) {

@@ -153,16 +153,21 @@ RoleState describe_role(const MetadataServer& server) {
 RoleState describe_role(const BlockServer& server) {
   const proto::BlockServerStatus status = server.get_status();
   RoleState state{.problem = describe_lun_problems(status)};
+  // The series of one metric must be adjacent.
   for (const auto& lun : status.lun_healths()) {
     state.metrics.add_gauge("arenafs_block_lun_is_healthy",
                             "1 if the LUN is open and its disk takes writes.",
                             lun.problem().empty(),
                             {{"lun", std::to_string(lun.lun_id())}});
+  }
+  for (const auto& lun : status.lun_healths()) {
     state.metrics.add_gauge("arenafs_block_lun_is_saturated",
                             "1 if requests have waited for the LUN's disk for "
                             "most of the last 4 s.",
                             lun.is_saturated(),
                             {{"lun", std::to_string(lun.lun_id())}});
+  }
+  for (const auto& lun : status.lun_healths()) {
     state.metrics.add_gauge(
         "arenafs_block_lun_avoiding_mounts",
         "Mounts that write elsewhere because the LUN is slow.",

@@ -66,6 +66,8 @@ Task<CallResult> call_server(Runtime& runtime, Channel& channel,
 // The parameter tells whether the server groups its connections.
 class ChannelTest : public testing::TestWithParam<bool> {
  protected:
+  uint64_t max_request_bytes_ = UINT64_MAX;
+
   ChannelTest() {
     start_server();
     use_credentials(make_credentials());
@@ -84,6 +86,7 @@ class ChannelTest : public testing::TestWithParam<bool> {
       }
       std::move(call).run_handler();
     });
+    server.limit_request_bytes(max_request_bytes_);
     if (GetParam()) server.group_connections(Role::kMount);
     ASSERT_FALSE(server.listen(kAddress).has_error());
   }
@@ -140,6 +143,29 @@ class ChannelTest : public testing::TestWithParam<bool> {
 };
 
 using GroupedChannelTest = ChannelTest;
+
+TEST_P(ChannelTest, PayloadsOfAllConnectionsAreBounded) {
+  server_->crash();
+  max_request_bytes_ = 4 * kMiB;
+  start_server();
+  for (int connection = 0; connection < 4; ++connection) {
+    use_credentials(make_credentials());
+    for (int index = 0; index < 8; ++index) {
+      simulation_.start_task(caller_,
+                             make_call(make_message("delay", "2"),
+                                       {Buffer::allocate_zeroed(kMiB)}, 100s));
+    }
+  }
+  simulation_.advance_clock(1s);
+  // Each connection can exceed the limit by one request.
+  if (!GetParam()) {
+    EXPECT_LE(received_values_.size(), 4 + 4);
+  }
+  use_credentials(make_credentials());
+  EXPECT_FALSE(call("echo", {}, 100ms).has_error());
+  simulation_.advance_clock(30s);
+  EXPECT_EQ(received_values_.size(), 4 * 8 + 1);
+}
 
 INSTANTIATE_TEST_SUITE_P(, ChannelTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(, GroupedChannelTest, testing::Values(true));

@@ -20,11 +20,31 @@ constexpr size_t kMaxHandshakeCount = 4096;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 1s;
 
+// The bytes of the running requests of all connections.
+struct RequestBudget {
+  explicit RequestBudget(Scheduler& scheduler) : available(scheduler) {}
+
+  void release_bytes(uint64_t size) {
+    used_size -= size;
+    // In order of arrival. A woken connection can have nothing to send.
+    if (used_size < limit / 2) {
+      available.notify_all();
+    } else if (used_size < limit) {
+      available.notify_one();
+    }
+  }
+
+  uint64_t limit = UINT64_MAX;
+  uint64_t used_size = 0;
+  Condition available;
+};
+
 // Shared by the connection's reader, its writer and its requests.
 struct AcceptedConnection final : ServerConnection {
   AcceptedConnection(Scheduler& scheduler, const ServiceMap& services,
-                     std::unique_ptr<Stream> accepted)
+                     RequestBudget& budget, std::unique_ptr<Stream> accepted)
       : ServerConnection(scheduler, services),
+        budget(budget),
         stream(std::move(accepted)),
         reader(scheduler, *stream),
         writer(scheduler),
@@ -33,6 +53,7 @@ struct AcceptedConnection final : ServerConnection {
   void send_reply(ServerCall&& call, EncodedFrame reply) override {
     writer.enqueue_frame(std::move(reply));
     flow_control.remove_request(call);
+    budget.release_bytes(call.get_request_size());
     request_completed.notify_one();
     if (!writer.is_stopped() &&
         FlowControl::has_reply_overflow(writer.get_unsent_byte_count())) {
@@ -46,6 +67,7 @@ struct AcceptedConnection final : ServerConnection {
     request_completed.notify_all();
   }
 
+  RequestBudget& budget;
   // Null once a group has taken it.
   std::unique_ptr<Stream> stream;
   FrameReader reader;
@@ -84,6 +106,8 @@ class Server::Implementation {
 
   void group_connections(Role role) { grouped_role_ = role; }
 
+  void limit_request_bytes(uint64_t size) { budget_.limit = size; }
+
   Result<void> listen(const std::string& address) {
     ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
                      runtime_.get_network().listen(address));
@@ -107,7 +131,7 @@ class Server::Implementation {
         continue;
       }
       runtime_.spawn(serve_connection(std::make_shared<AcceptedConnection>(
-          runtime_, services_, std::move(stream.get_value()))));
+          runtime_, services_, budget_, std::move(stream.get_value()))));
     }
   }
 
@@ -182,9 +206,16 @@ class Server::Implementation {
       } else {
         CO_ASSIGN_OR_RETURN(ReceivedFrame frame,
                             co_await connection->reader.read_frame());
+        const bool has_payload = !frame.payload.empty();
         ServerCall call(connection, std::move(frame));
+        RequestBudget& budget = connection->budget;
+        budget.used_size += call.get_request_size();
         connection->flow_control.add_request(call);
         std::move(call).dispatch_request();
+        if (has_payload && budget.used_size >= budget.limit) {
+          COUNT_EVENT("net.payload_backpressure");
+          co_await budget.available.wait();
+        }
       }
     }
     co_return {};
@@ -209,6 +240,7 @@ class Server::Implementation {
   const Key cluster_key_;
   const std::string volume_id_;
   ServiceMap services_;
+  RequestBudget budget_{runtime_};
   std::optional<Role> grouped_role_;
   std::deque<ConnectionGroup> groups_;
   uint64_t grouped_connection_count_ = 0;
@@ -227,6 +259,10 @@ Server::~Server() = default;
 
 Result<void> Server::listen(const std::string& address) {
   return implementation_->listen(address);
+}
+
+void Server::limit_request_bytes(uint64_t size) {
+  implementation_->limit_request_bytes(size);
 }
 
 void Server::group_connections(Role role) {

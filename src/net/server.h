@@ -43,6 +43,10 @@ class Server {
   // connections with small frames.
   void group_connections(Role role);
 
+  // While the running requests of all connections exceed `size` bytes, those
+  // that have sent a payload are not read. Excludes grouped connections.
+  void limit_request_bytes(uint64_t size);
+
   // Serves `address` until the process stops.
   Result<void> listen(const std::string& address);
 

@@ -10,9 +10,11 @@ constexpr uint64_t kShortReadSize = 64 * kKiB;
 
 }  // namespace
 
-OverloadRun::OverloadRun(uint64_t server_count, bool direct_io)
+OverloadRun::OverloadRun(uint64_t server_count, uint64_t luns_per_server,
+                         bool direct_io)
     : cluster_({.simulation = {.seed = get_test_seeds(1).front()},
                 .block_server_count = server_count,
+                .luns_per_block_server = luns_per_server,
                 .client_count = 0,
                 .arena_size = 64 * kMiB,
                 .arenas_per_lun = 256,
@@ -144,7 +146,8 @@ Task<Result<void>> OverloadRun::read_range(Mount& mount, InodeId inode_id,
   const OpenMode mode;
   CO_ASSIGN_OR_RETURN(const OpenedFile file,
                       co_await mount.client.open_file(inode_id, mode));
-  for (const uint64_t end = offset + size; offset < end && !is_stopping_;) {
+  for (const uint64_t end = offset + size;
+       offset < end && (!is_stopping_ || size == call_size);) {
     const Duration start_time = simulation_.get_time();
     CO_ASSIGN_OR_RETURN(
         const BufferList buffers,
@@ -177,7 +180,8 @@ Task<Result<void>> OverloadRun::stream_input(Mount& mount, uint64_t offset) {
 
 Task<Result<void>> OverloadRun::read_short_ranges(Mount& mount) {
   // The stride is coprime with the number of blocks, and exceeds a chunk.
-  for (uint64_t offset = 0; !is_stopping_; offset += 33 * kShortReadSize) {
+  for (uint64_t offset = 0; !is_stopping_ || task_count_ > 1;
+       offset += 33 * kShortReadSize) {
     CO_RETURN_IF_ERROR(co_await read_range(
         mount, input_id_, offset % kInputSize, kShortReadSize, kShortReadSize));
     co_await mount.process.sleep_for(100ms);

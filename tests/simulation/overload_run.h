@@ -25,7 +25,7 @@ class OverloadRun {
     uint64_t dropped_frame_count = 0;
   };
 
-  OverloadRun(uint64_t server_count, bool direct_io);
+  OverloadRun(uint64_t server_count, uint64_t luns_per_server, bool direct_io);
 
   Cluster& get_cluster() { return cluster_; }
   const Statistics& get_statistics() const { return statistics_; }
@@ -39,7 +39,7 @@ class OverloadRun {
   // `file_size`. The readers open the input file, and never hit a cache.
   void start_writers(Mount& mount, uint64_t writer_count, uint64_t file_size);
   void start_streaming_readers(Mount& mount, uint64_t reader_count);
-  // Reads 64 KiB every 100 ms.
+  // Reads 64 KiB every 100 ms, until all other tasks have ended.
   void start_short_reader(Mount& mount);
   // Reads 24 frames per second. One that takes over 250 ms is dropped.
   void start_player(Mount& mount);

@@ -17,7 +17,8 @@ class OverloadTest : public testing::TestWithParam<Bottleneck> {
  protected:
   void start_cluster(uint64_t server_count, uint64_t bytes_per_second,
                      uint64_t frame_count = 0) {
-    run_.emplace(server_count, GetParam() != Bottleneck::kBufferedDisk);
+    run_.emplace(server_count, luns_per_server_,
+                 GetParam() != Bottleneck::kBufferedDisk);
     run_->create_frames(frame_count, kFrameSize);
     run_->advance_clock(3s);
     for (uint64_t index = 0; index < server_count; ++index) {
@@ -52,7 +53,7 @@ class OverloadTest : public testing::TestWithParam<Bottleneck> {
   }
 
   void expect_fast_short_reads() {
-    EXPECT_GT(run_->get_statistics().short_read_count, 5);
+    EXPECT_GT(run_->get_statistics().short_read_count, 10);
     EXPECT_LE(run_->get_statistics().max_short_read_latency / 1ms, 2000);
   }
 
@@ -60,6 +61,8 @@ class OverloadTest : public testing::TestWithParam<Bottleneck> {
     EXPECT_EQ(run_->get_statistics().first_error, "");
   }
 
+  // They share one disk, as those of `cluster up` do.
+  uint64_t luns_per_server_ = 4;
   std::optional<OverloadRun> run_;
 };
 
@@ -89,6 +92,8 @@ TEST_P(OverloadTest, ReadersKeepGoodputAndShortReadsStayFast) {
 }
 
 TEST_P(OverloadTest, MountsShareBandwidthWhateverTheirWriterCount) {
+  // Each LUN's page cache gets an equal share of a disk, whoever writes to it.
+  if (GetParam() == Bottleneck::kBufferedDisk) luns_per_server_ = 1;
   start_cluster(1, kServerRate);
   OverloadRun::Mount& light = run_->add_mount();
   OverloadRun::Mount& heavy = run_->add_mount();
@@ -105,6 +110,7 @@ TEST_P(OverloadTest, MountsShareBandwidthWhateverTheirWriterCount) {
 }
 
 TEST_P(OverloadTest, WritesLeaveSlowServerWithinFiveSeconds) {
+  luns_per_server_ = 1;
   start_cluster(4, kServerRate);
   for (int index = 0; index < 3; ++index) {
     run_->start_writers(run_->add_mount(), 4, kFileSize);
@@ -120,6 +126,7 @@ using DiskOverloadTest = OverloadTest;
 TEST_P(DiskOverloadTest, PlaybackWithPriorityDropsNoFrame) {
   // The frames take 72% of the bandwidth. A mount caches none before its third
   // read.
+  luns_per_server_ = 1;
   start_cluster(1, 10 * kServerRate, /*frame_count=*/64);
   OverloadRun::Mount& player = run_->add_mount(/*has_priority=*/true);
   run_->advance_clock(4s);
@@ -154,7 +161,8 @@ INSTANTIATE_TEST_SUITE_P(Bottlenecks, DiskOverloadTest,
 
 TEST(SlowMountLinkTest, TransfersKeepGoodput) {
   constexpr uint64_t kLinkRate = 2 * kMiB;
-  OverloadRun run(/*server_count=*/4, /*direct_io=*/true);
+  OverloadRun run(/*server_count=*/4, /*luns_per_server=*/1,
+                  /*direct_io=*/true);
   OverloadRun::Mount& writer = run.add_mount();
   OverloadRun::Mount& reader = run.add_mount();
   run.limit_link(writer.process.get_machine_name(), kLinkRate);

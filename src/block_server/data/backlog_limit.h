@@ -8,6 +8,9 @@ namespace arenafs::block {
 
 enum class QueueTarget {
   kThroughput,
+  // Reads wait long for the device, so the base latency can be the queue of
+  // another LUN.
+  kBounded,
   // A mount with priority can start to read at any time.
   kShort,
   // Its reads wait for the device.
@@ -60,11 +63,12 @@ class BacklogLimit {
     // The base latency can include the queue of another LUN.
     if (queue_target == QueueTarget::kShort)
       return std::min(base_latency_, kShortDelay) + kShortDelay;
+    if (queue_target == QueueTarget::kBounded) return 2 * kLongDelay;
     return base_latency_ * 3 / 2 + kLongDelay;
   }
 
   static constexpr Duration kLongDelay = 200ms;
-  static constexpr uint64_t kInitialSize = 4 * kMiB;
+  static constexpr uint64_t kInitialSize = 2 * kMiB;
   static constexpr Duration kLifetime = 2s;
   // A cache hit says little about the device.
   static constexpr double kMaxGrowth = 4;

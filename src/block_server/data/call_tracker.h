@@ -40,6 +40,9 @@ class CallTracker {
 
   // No other running call of `lun_id` has an earlier `progress_time`.
   std::optional<CallTimes> find_oldest_call(LunId lun_id) const;
+  bool has_call_before(TimePoint time) const {
+    return !calls_.empty() && calls_.front().start_time < time;
+  }
   // Whether no call of any LUN has run since `start_time`.
   bool is_idle_since(TimePoint start_time) const {
     return calls_.empty() && completion_time_ <= start_time;

@@ -13,6 +13,7 @@ namespace {
 // so does each faster call that began after the last change.
 constexpr Duration kMaxCallLatency = 400ms;
 constexpr Duration kRaiseInterval = 1s;
+constexpr Duration kBoundedQueuePeriod = 10s;
 constexpr Duration kPriorityPeriod = 3 * kPriorityAnnouncementInterval;
 
 }  // namespace
@@ -50,8 +51,9 @@ bool ConcurrencyLimit::can_start(TrafficClass traffic_class) const {
 QueueTarget ConcurrencyLimit::get_queue_target() const {
   const TimePoint now = scheduler_.get_time();
   if (now < minimal_queue_expiry_) return QueueTarget::kMinimal;
-  return now < short_queue_expiry_ ? QueueTarget::kShort
-                                   : QueueTarget::kThroughput;
+  if (now < short_queue_expiry_) return QueueTarget::kShort;
+  return now < bounded_queue_expiry_ ? QueueTarget::kBounded
+                                     : QueueTarget::kThroughput;
 }
 
 void ConcurrencyLimit::set_cache_room(uint64_t size) {
@@ -136,6 +138,7 @@ void ConcurrencyLimit::record_probe(Duration latency, bool is_idle) {
   const Duration queue_delay = latency - base_latency_;
   if (queue_delay > kMaxCallLatency) {
     COUNT_EVENT("block.slow_probe");
+    bounded_queue_expiry_ = scheduler_.get_time() + kBoundedQueuePeriod;
     // The time in the queue is proportional to its depth.
     probe_limit_ = std::max<uint64_t>(
         static_cast<int64_t>(probe_limit_) * kMaxCallLatency / queue_delay, 1);

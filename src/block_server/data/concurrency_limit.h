@@ -95,6 +95,7 @@ class ConcurrencyLimit {
   std::optional<uint64_t> cache_room_;
   uint64_t backlog_size_ = 0;
   BacklogLimit backlog_limit_{scheduler_, kMiB + 64 * kKiB};
+  TimePoint bounded_queue_expiry_ = TimePoint::min();
   TimePoint short_queue_expiry_ = TimePoint::min();
   TimePoint minimal_queue_expiry_ = TimePoint::min();
   // Shared, because a stopping process destroys its tasks in any order.

@@ -31,6 +31,11 @@ class Disk {
   std::string get_health_error() const;
   // Whether a running call or the queue for permits is unusually old.
   bool has_backlog() const;
+  // Whether a running call of any LUN of the server has waited noticeably.
+  bool is_device_backlogged() const {
+    return calls_.has_call_before(runtime_.get_time() -
+                                  BacklogLimit::kShortDelay);
+  }
   // Returns the longest time that a running call has not advanced.
   Duration get_idle_duration() const;
   // Makes the running sync, if any, advance with each range that it writes.

@@ -20,6 +20,27 @@ TrafficClass classify_read(const proto::ReadBlocks& request,
                                            : TrafficClass::kRead;
 }
 
+// Waits for the queue of the device once, not once per range.
+Task<Result<Reply<proto::BlockResponse>>> read_concurrently(
+    Scheduler& scheduler, Disk& disk, const proto::ReadBlocks& request,
+    uint64_t total_length) {
+  Reply<proto::BlockResponse> reply;
+  reply.payload = Buffer::allocate(total_length);
+  MutableByteSpan remainder = reply.payload.get_span();
+  std::vector<Task<Result<void>>> reads;
+  for (const proto::Range& range : request.ranges()) {
+    reads.push_back(disk.read(get_lun_offset(range.address()),
+                              remainder.first(range.length())));
+    remainder = remainder.subspan(range.length());
+  }
+  const std::vector<Result<void>> results =
+      co_await collect_all(scheduler, std::move(reads));
+  for (const Result<void>& result : results) {
+    if (result.has_error()) co_return result.get_error();
+  }
+  co_return std::move(reply);
+}
+
 Task<Result<Reply<proto::BlockResponse>>> read_medium(
     Disk& disk, const proto::ReadBlocks& request, uint64_t total_length) {
   Reply<proto::BlockResponse> reply;
@@ -192,6 +213,11 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
                                     total_length, member_name));
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();
+  // A mount reads data and its checksum table.
+  if (request.ranges_size() == 2 && disk_.is_device_backlogged()) {
+    co_return co_await read_concurrently(context_.runtime, disk_, request,
+                                         total_length);
+  }
   Reply<proto::BlockResponse> reply;
   reply.pinned_payload = co_await disk_.pin(
       get_lun_offset(request.ranges(0).address()), request.ranges(0).length());

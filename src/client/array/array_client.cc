@@ -20,6 +20,8 @@ constexpr Duration kBacklogTimeout = 3s;
 // answers on another one.
 constexpr Duration kConnectionTimeout = 15s;
 constexpr Duration kSlowServerPeriod = 300s;
+constexpr Duration kCongestedLatency = 1s;
+constexpr Duration kCongestionPeriod = 3s;
 constexpr Duration kReloadInterval = 250ms;
 
 bool is_server_error(const Error& error) {
@@ -71,12 +73,10 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
 
 Task<PathSelector::Response> ArrayClient::send_read(
     Operation operation, LunId lun_id, const proto::BlockRequest& request) {
-  if (!luns_.contains(lun_id))
-    CO_RETURN_IF_ERROR(co_await load_luns(operation));
-  const auto lun = luns_.find(lun_id);
+  CO_ASSIGN_OR_RETURN(const proto::Lun* const lun,
+                      co_await find_lun(operation, lun_id));
   // After a checksum mismatch, only the owner's read is conclusive.
-  if (lun == luns_.end() || lun->second.paths_size() < 2 ||
-      request.read().bypasses_cache()) {
+  if (lun->paths_size() < 2 || request.read().bypasses_cache()) {
     co_return co_await call(operation, lun_id, request,
                             membership_.get_wait_deadline(operation));
   }
@@ -85,14 +85,17 @@ Task<PathSelector::Response> ArrayClient::send_read(
     return call(operation, lun_id, request,
                 membership_.get_wait_deadline(operation), {}, {}, &path);
   };
-  co_return co_await path_selector_.send_read(lun->second, std::move(send));
+  co_return co_await path_selector_.send_read(*lun, std::move(send));
 }
 
 Task<Result<WriteScheduler::Slot>> ArrayClient::acquire_write_slot(
-    LunId lun_id, uint64_t size) {
+    Operation operation, LunId lun_id, uint64_t size) {
   // Its writer waits for it, and it has a connection of its own.
   if (size < kBulkTransferSize) co_return WriteScheduler::Slot();
-  WriteScheduler::Slot slot = co_await writes_.acquire_slot(lun_id, size);
+  CO_ASSIGN_OR_RETURN(const proto::Lun* const lun,
+                      co_await find_lun(operation, lun_id));
+  WriteScheduler::Slot slot =
+      co_await writes_.acquire_slot(lun->server_name(), lun_id, size);
   if (slot.has_waited()) COUNT_EVENT("client.write_delayed");
   if (slot.has_waited() && is_avoided(lun_id)) {
     co_return make_error(ErrorCode::kUnavailable,
@@ -138,12 +141,8 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     TimePoint deadline, BufferList payload, WriteAttempt attempt,
     const proto::LunPath* path) {
   CO_RETURN_IF_ERROR(membership_.check_operation(operation));
-  if (!luns_.contains(lun_id))
-    CO_RETURN_IF_ERROR(co_await load_luns(operation));
-  const auto lun = luns_.find(lun_id);
-  if (lun == luns_.end()) {
-    co_return make_error(ErrorCode::kIoError, "unknown lun_id={}", lun_id);
-  }
+  CO_ASSIGN_OR_RETURN(const proto::Lun* const lun,
+                      co_await find_lun(operation, lun_id));
   const uint64_t transfer_size = request.read().ranges().empty()
                                      ? get_total_size(payload)
                                      : request.read().ranges(0).length();
@@ -156,13 +155,15 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
           : PayloadMode::kCopy;
   ProgressMonitor& monitor = get_monitor(lun_id);
   const std::string& address =
-      path != nullptr && path->server_name() != lun->second.server_name()
+      path != nullptr && path->server_name() != lun->server_name()
           ? addresses_.resolve_address(path->server_name(),
                                        path->server_address())
-          : addresses_.resolve_address(lun->second.server_name(),
-                                       lun->second.server_address());
+          : addresses_.resolve_address(lun->server_name(),
+                                       lun->server_address());
+  Connections& connections =
+      (request.has_write() ? write_connections_ : connections_)[address];
   Connection& connection =
-      select_connection(address, request.has_write(), transfer_size);
+      select_connection(connections, address, transfer_size);
   std::optional<decltype(monitor.track_request())> tracking;
   DeadlineExtension extension;
   if (request.has_read() || request.has_write() || request.has_flush()) {
@@ -188,6 +189,13 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     if (is_server_error(reply.get_error())) start_lun_reload();
   } else {
     connection.last_reply_time = runtime_.get_time();
+    if (transfer_size >= kBulkTransferSize) {
+      const TimePoint now = connection.last_reply_time;
+      connections.congestion_expiry =
+          now - start_time > kCongestedLatency
+              ? now + kCongestionPeriod
+              : connections.congestion_expiry.value_or(now);
+    }
     if (request.has_write()) {
       last_write_time_ = connection.last_reply_time;
       if (!attempt.is_failing()) upload_progress_time_ = last_write_time_;
@@ -246,23 +254,48 @@ Task<void> ArrayClient::report_slow_lun(LunId lun_id, Duration period) {
                               request, runtime_.get_time() + max_backlog_wait_);
 }
 
-void ArrayClient::leave_slow_lun(LunId lun_id, Duration period) {
-  const auto slow = luns_.find(lun_id);
-  if (slow == luns_.end()) return;
-  COUNT_EVENT("client.slow_lun_left");
-  spdlog::warn("lun_id={} on {} is slow, so writes go to other LUNs", lun_id,
-               slow->second.server_name());
-  runtime_.spawn(report_slow_lun(lun_id, period));
+void ArrayClient::leave_slow_server(const std::string& server_name,
+                                    Duration period) {
+  COUNT_EVENT("client.slow_server_left");
+  const proto::Lun* slow_lun = nullptr;
   bool has_fast_lun = false;
-  for (const auto& [other_id, other] : luns_) {
-    if (other.server_name() != slow->second.server_name()) continue;
-    if (writes_.is_fast(other_id)) {
+  for (const auto& [lun_id, lun] : luns_) {
+    if (lun.server_name() != server_name) continue;
+    if (writes_.is_lun_fast(server_name, lun_id)) {
       has_fast_lun = true;
-    } else {
-      writes_.copy_slowness(lun_id, other_id);
+      continue;
     }
+    spdlog::warn("lun_id={} on {} is slow, so writes go to other LUNs", lun_id,
+                 server_name);
+    slow_lun = &lun;
+    avoidance_expiries_[lun_id] = runtime_.get_time() + period;
+    runtime_.spawn(report_slow_lun(lun_id, period));
   }
-  if (!has_fast_lun) disconnect_owner(slow->second, write_connections_);
+  if (slow_lun != nullptr && !has_fast_lun)
+    disconnect_owner(*slow_lun, write_connections_);
+}
+
+bool ArrayClient::is_avoided(LunId lun_id) const {
+  const auto expiry = avoidance_expiries_.find(lun_id);
+  return suspended_luns_.contains(lun_id) ||
+         (expiry != avoidance_expiries_.end() &&
+          runtime_.get_time() < expiry->second);
+}
+
+void ArrayClient::accept_slow_luns() {
+  if (!avoidance_expiries_.empty()) writes_.accept_slow_servers();
+  avoidance_expiries_.clear();
+}
+
+Task<Result<const proto::Lun*>> ArrayClient::find_lun(Operation operation,
+                                                      LunId lun_id) {
+  if (!luns_.contains(lun_id))
+    CO_RETURN_IF_ERROR(co_await load_luns(operation));
+  const auto lun = luns_.find(lun_id);
+  if (lun == luns_.end()) {
+    co_return make_error(ErrorCode::kIoError, "unknown lun_id={}", lun_id);
+  }
+  co_return &lun->second;
 }
 
 Task<Result<void>> ArrayClient::load_luns(Operation operation) {
@@ -276,6 +309,7 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
     if (previous.paths_size() > 1 &&
         previous.server_name() != lun.server_name()) {
       COUNT_EVENT("client.lun_moved");
+      avoidance_expiries_.erase(LunId{lun.lun_id()});
       disconnect_owner(previous, connections_);
       disconnect_owner(previous, write_connections_);
     }
@@ -312,13 +346,15 @@ Task<void> ArrayClient::reload_luns() {
 }
 
 ArrayClient::Connection& ArrayClient::select_connection(
-    const std::string& address, bool is_write, uint64_t transfer_size) {
-  Connections& connections =
-      (is_write ? write_connections_ : connections_)[address];
-  const size_t index =
-      transfer_size < kBulkTransferSize
-          ? 0
-          : 1 + connections.bulk_count++ % (connections.channels.size() - 1);
+    Connections& connections, const std::string& address,
+    uint64_t transfer_size) {
+  const size_t bulk_channel_count =
+      runtime_.get_time() < connections.congestion_expiry.value_or(kNoDeadline)
+          ? 1
+          : connections.channels.size() - 1;
+  const size_t index = transfer_size < kBulkTransferSize
+                           ? 0
+                           : 1 + connections.bulk_count++ % bulk_channel_count;
   Connection& connection = connections.channels[index];
   if (!connection.channel) {
     connection.channel =
@@ -405,6 +441,8 @@ void ArrayClient::suspend_lun(LunId lun_id, const Error& error) {
           probe_lun(other_id, is_disk_error ? kDiskErrorDelay : Duration{}));
     }
   }
+  // A slow LUN is better than none.
+  if (list_avoided_luns().size() == luns_.size()) avoidance_expiries_.clear();
 }
 
 Task<Result<Reply<proto::BlockResponse>>> ArrayClient::read_first_block(

@@ -37,10 +37,12 @@ class ArrayClient {
 
   // Waits until the LUN can take a write of `size` bytes soon. Fails if it has
   // failed or become slow meanwhile. Keep the slot until the write has ended.
-  Task<Result<WriteScheduler::Slot>> acquire_write_slot(LunId lun_id,
+  Task<Result<WriteScheduler::Slot>> acquire_write_slot(Operation operation,
+                                                        LunId lun_id,
                                                         uint64_t size);
+  // Requires an earlier write to the LUN.
   WriteScheduler::Slot track_flush(LunId lun_id) {
-    return writes_.track_flush(lun_id);
+    return writes_.track_flush(luns_.at(lun_id).server_name(), lun_id);
   }
 
   // One attempt each. A failure of the LUN or of its server suspends the LUN.
@@ -66,12 +68,10 @@ class ArrayClient {
   // The LUNs that take no new writes until they answer a probe.
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
   // Whether the LUN is suspended, or much slower than another.
-  bool is_avoided(LunId lun_id) const {
-    return suspended_luns_.contains(lun_id) || writes_.is_slow(lun_id);
-  }
+  bool is_avoided(LunId lun_id) const;
   std::vector<LunId> list_avoided_luns() const;
   // Call it when only the avoided LUNs can have space.
-  void accept_slow_luns() { writes_.accept_slow_luns(); }
+  void accept_slow_luns();
   // Returns when a write was last acknowledged, or a backlog advanced.
   TimePoint get_write_progress_time() const;
   // Returns when a write of an uploader that is not failing was last
@@ -92,10 +92,13 @@ class ArrayClient {
   };
 
   // The first connection carries small requests, so that they never queue
-  // behind bulk data. The others take bulk transfers in turn.
+  // behind bulk data. The others take bulk transfers in turn. In a congestion,
+  // more than one of them would only lengthen a link's queue.
   struct Connections {
     std::array<Connection, 5> channels;
     size_t bulk_count = 0;
+    // Unset until the first bulk reply.
+    std::optional<TimePoint> congestion_expiry;
   };
 
   // Returns until when a write or a flush that has passed its deadline may
@@ -104,11 +107,13 @@ class ArrayClient {
                          TimePoint start_time, WriteAttempt attempt);
   // Whether any server is reachable, and has not been slow recently.
   bool has_fast_server() const;
-  // Extends the slowness to the LUNs of that server that are not known to be
-  // fast. If that is all of them, also fails the writes in progress.
-  void leave_slow_lun(LunId lun_id, Duration period);
+  // Avoids the LUNs of that server that are not known to be fast. If that is
+  // all of them, also fails the writes in progress.
+  void leave_slow_server(const std::string& server_name, Duration period);
   // Lets the server show it in `status`.
   Task<void> report_slow_lun(LunId lun_id, Duration period);
+  // Loads the routes if the LUN is unknown.
+  Task<Result<const proto::Lun*>> find_lun(Operation operation, LunId lun_id);
   Task<Result<void>> load_luns(Operation operation);
   // Finds the new server or address of a LUN that has moved.
   Task<void> reload_luns();
@@ -121,7 +126,8 @@ class ArrayClient {
                         std::map<std::string, Connections>& connections);
   Task<PathSelector::Response> send_read(Operation operation, LunId lun_id,
                                          const proto::BlockRequest& request);
-  Connection& select_connection(const std::string& address, bool is_write,
+  Connection& select_connection(Connections& connections,
+                                const std::string& address,
                                 uint64_t transfer_size);
   ProgressMonitor& get_monitor(LunId lun_id);
   Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id,
@@ -142,8 +148,8 @@ class ArrayClient {
 
   std::map<LunId, proto::Lun> luns_;
   PathSelector path_selector_{runtime_};
-  WriteScheduler writes_{runtime_,
-                         std::bind_front(&ArrayClient::leave_slow_lun, this)};
+  WriteScheduler writes_{
+      runtime_, std::bind_front(&ArrayClient::leave_slow_server, this)};
   bool is_reloading_luns_ = false;
   // By address. Writes have their own, so that no other request queues behind
   // their payloads.
@@ -155,6 +161,8 @@ class ArrayClient {
   std::map<std::string, TimePoint> slow_server_expiries_;
   std::map<LunId, ProgressMonitor> monitors_;
   std::set<LunId> suspended_luns_;
+  // Until when a slow LUN takes no new data.
+  std::map<LunId, TimePoint> avoidance_expiries_;
   TimePoint no_space_expiry_ = TimePoint::min();
 };
 

@@ -27,6 +27,7 @@ class TransferWindow {
       : scheduler_(scheduler), limit_(initial_limit) {}
 
   bool has_room() const { return used_size_ < limit_; }
+  TimePoint get_sample_time() const { return sample_time_; }
   bool is_idle() const { return transfers_.empty(); }
 
   Position start_transfer(uint64_t size);

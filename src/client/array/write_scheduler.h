@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <string>
 
 #include "base/identifiers.h"
 #include "client/array/transfer_window.h"
@@ -10,17 +11,19 @@
 
 namespace arenafs {
 
-// Keeps the bulk writes that a LUN cannot take soon in this mount, where they
-// cannot time out, and finds the LUNs that are much slower than another.
+// Keeps the bulk writes that a block server cannot take soon in this mount,
+// where they cannot time out, and finds the servers that are much slower than
+// another. The LUNs of a server share one window, because they share its link
+// and often a disk.
 class WriteScheduler {
-  struct LunQueue;
+  struct ServerQueue;
 
  public:
   // The right to send one write.
   class Slot {
    public:
     Slot() = default;
-    Slot(LunQueue& queue, uint64_t size);
+    Slot(ServerQueue& queue, LunId lun_id, uint64_t size);
     Slot(Slot&& other) noexcept = default;
     ~Slot();
 
@@ -34,38 +37,40 @@ class WriteScheduler {
     friend class WriteScheduler;
 
     // Shared, because a stopping process destroys its tasks in any order.
-    std::shared_ptr<LunQueue> queue_;
+    std::shared_ptr<ServerQueue> queue_;
+    TransferWindow* lun_meter_ = nullptr;
     TransferWindow::Position position_;
+    TransferWindow::Position lun_position_;
     bool has_waited_ = false;
     TransferWindow::Outcome outcome_ = TransferWindow::Outcome::kFailed;
   };
 
-  // `on_slow` is called for each LUN that becomes slow, with the period for
-  // which it stays so.
-  WriteScheduler(Scheduler& scheduler,
-                 std::function<void(LunId, Duration)> on_slow)
+  // Receives the name of a server that has become slow, and the period for
+  // which to avoid its slow LUNs.
+  using SlowServerHandler = std::function<void(const std::string&, Duration)>;
+
+  WriteScheduler(Scheduler& scheduler, SlowServerHandler on_slow)
       : scheduler_(scheduler), on_slow_(std::move(on_slow)) {}
 
   // Waits in order of arrival.
-  Task<Slot> acquire_slot(LunId lun_id, uint64_t size);
-  // Counts the LUN as busy, without a wait.
-  Slot track_flush(LunId lun_id);
+  Task<Slot> acquire_slot(std::string server_name, LunId lun_id, uint64_t size);
+  // Counts the server as busy, without a wait.
+  Slot track_flush(const std::string& server_name, LunId lun_id);
 
-  // Whether new data should avoid the LUN.
-  bool is_slow(LunId lun_id) const;
-  // Whether the LUN has recently kept up with the fastest one.
-  bool is_fast(LunId lun_id) const;
-  // Makes `lun_id` slow for as long as `slow_lun_id`.
-  void copy_slowness(LunId slow_lun_id, LunId lun_id);
-  // Makes no LUN slow for a while, because the others have no space.
-  void accept_slow_luns();
+  // Whether the LUN is known to answer much sooner than another of its server.
+  bool is_lun_fast(const std::string& server_name, LunId lun_id);
+  // Finds no slow server for a while, because the others have no space.
+  void accept_slow_servers();
 
  private:
-  struct LunQueue : std::enable_shared_from_this<LunQueue> {
-    explicit LunQueue(Scheduler& scheduler)
-        : window(scheduler), has_room(scheduler) {}
+  struct ServerQueue : std::enable_shared_from_this<ServerQueue> {
+    explicit ServerQueue(Scheduler& scheduler)
+        : scheduler(scheduler), window(scheduler), has_room(scheduler) {}
 
+    Scheduler& scheduler;
     TransferWindow window;
+    // Only their estimates are used.
+    std::map<LunId, TransferWindow> lun_meters;
     Condition has_room;
     uint64_t waiter_count = 0;
     // The consecutive checks that found it both in use and slow.
@@ -74,15 +79,16 @@ class WriteScheduler {
     TimePoint avoidance_expiry = TimePoint::min();
   };
 
-  LunQueue& get_queue(LunId lun_id);
+  ServerQueue& get_queue(const std::string& server_name);
   double find_highest_rate() const;
   void start_checks();
   Task<void> run_checks();
-  void check_queue(LunId lun_id, LunQueue& queue, double highest_rate);
+  void check_queue(const std::string& server_name, ServerQueue& queue,
+                   double highest_rate);
 
   Scheduler& scheduler_;
-  std::function<void(LunId, Duration)> on_slow_;
-  std::map<LunId, std::shared_ptr<LunQueue>> queues_;
+  SlowServerHandler on_slow_;
+  std::map<std::string, std::shared_ptr<ServerQueue>> queues_;
   bool is_checking_ = false;
   TimePoint acceptance_expiry_ = TimePoint::min();
 };

@@ -93,7 +93,7 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
   {
     CO_ASSIGN_OR_RETURN(WriteScheduler::Slot slot,
                         co_await array_.acquire_write_slot(
-                            get_lun_id(extent_.address()), size));
+                            operation_, get_lun_id(extent_.address()), size));
     if (outcome_.has_value()) co_return {};
     // If every other write is acknowledged, the last one also flushes, unless
     // that would keep a slot for which other writes wait.

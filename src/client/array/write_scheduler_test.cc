@@ -1,0 +1,73 @@
+#include "client/array/write_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/simulation.h"
+
+namespace arenafs {
+namespace {
+
+class WriteSchedulerTest : public testing::Test {
+ protected:
+  Task<void> run_writes(std::string server_name, LunId lun_id,
+                        Duration latency) {
+    while (!is_stopping_) {
+      WriteScheduler::Slot slot =
+          co_await writes_.acquire_slot(server_name, lun_id, kMiB);
+      co_await scheduler_.sleep_for(latency);
+      slot.record_success(/*has_flushed=*/false);
+    }
+  }
+  void start_writer(const std::string& server_name, uint32_t lun_id,
+                    Duration latency) {
+    scheduler_.spawn(run_writes(server_name, LunId{lun_id}, latency));
+  }
+  void TearDown() override {
+    is_stopping_ = true;
+    simulation_.advance_clock(10s);
+  }
+
+  Simulation simulation_;
+  Scheduler& scheduler_ = simulation_.start_process("mount");
+  std::vector<Duration> periods_;
+  WriteScheduler writes_{scheduler_,
+                         [this](const std::string& name, Duration period) {
+                           EXPECT_EQ(name, "slow");
+                           periods_.push_back(period);
+                         }};
+  bool is_stopping_ = false;
+};
+
+TEST_F(WriteSchedulerTest, AvoidancePeriodDoubles) {
+  start_writer("fast", 0, 20ms);
+  start_writer("slow", 1, 1s);
+  simulation_.advance_clock(60s);
+  EXPECT_THAT(periods_, testing::ElementsAre(15s, 30s, 60s));
+}
+
+TEST_F(WriteSchedulerTest, ServerAtHalfTheRateIsNotSlow) {
+  start_writer("fast", 0, 500ms);
+  start_writer("slow", 1, 1s);
+  simulation_.advance_clock(60s);
+  EXPECT_THAT(periods_, testing::IsEmpty());
+}
+
+TEST_F(WriteSchedulerTest, AcceptedServerIsNotReported) {
+  writes_.accept_slow_servers();
+  start_writer("fast", 0, 20ms);
+  start_writer("slow", 1, 1s);
+  simulation_.advance_clock(60s);
+  EXPECT_THAT(periods_, testing::IsEmpty());
+}
+
+TEST_F(WriteSchedulerTest, FastLunOfSlowServerIsRecognized) {
+  start_writer("slow", 0, 20ms);
+  start_writer("slow", 1, 700ms);
+  simulation_.advance_clock(5s);
+  EXPECT_TRUE(writes_.is_lun_fast("slow", LunId{0}));
+  EXPECT_FALSE(writes_.is_lun_fast("slow", LunId{1}));
+  EXPECT_FALSE(writes_.is_lun_fast("slow", LunId{2}));
+}
+
+}  // namespace
+}  // namespace arenafs
