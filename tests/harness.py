@@ -115,11 +115,17 @@ class Cluster:
         self.config_path = directory / "arenafs.toml"
         self._children: list[subprocess.Popen[str]] = []
 
+    # False for the tests that need a deleted file's blocks to be reused at once.
+    has_trash = True
+
     def start(self, **flags: Argument) -> None:
         """Runs `cluster up`, which also restarts dead processes. a_b=1 is the flag --a-b 1."""
         arguments = [part for key, value in flags.items()
                      for part in ("--" + key.replace("_", "-"), value)]
+        is_new = not self.config_path.exists()
         run_arenafs("cluster", "up", self.directory, *arguments)
+        if is_new and not self.has_trash:
+            self.disable_trash()
 
     def stop(self) -> None:
         run_arenafs("cluster", "down", self.directory)
@@ -131,6 +137,10 @@ class Cluster:
 
     def run_json_command(self, *arguments: Argument, check: bool = True) -> Any:
         return json.loads(self.run_command(*arguments, "--json", check=check).stdout)
+
+    def disable_trash(self) -> None:
+        """Makes a deletion free the file's blocks at its reclaim."""
+        self.run_command("trash", "set", "/", "--keep", "0s")
 
     def load_config(self) -> dict[str, Any]:
         return tomllib.loads(self.config_path.read_text())

@@ -172,6 +172,8 @@ Json describe_store(const proto::ClusterStatus& status) {
                {"capacity_bytes", status.usage().capacity_bytes()},
                {"free_bytes", status.usage().free_bytes()},
                {"withheld_bytes", status.usage().withheld_bytes()},
+               {"trash_bytes", status.usage().trash_bytes()},
+               {"trash_entry_count", status.usage().trash_entry_count()},
                {"snapshot_bytes", status.usage().snapshot_bytes()},
                {"snapshot_count", status.usage().snapshot_count()},
                {"inode_count", status.usage().inode_count()},

@@ -30,5 +30,6 @@ void add_wait_healthy_command(CLI::App& app);
 // `quota` and `du`.
 void add_quota_commands(CLI::App& app);
 void add_snapshot_commands(CLI::App& app);
+void add_trash_commands(CLI::App& app);
 
 }  // namespace arenafs

@@ -70,6 +70,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_wait_healthy_command(app);
   add_quota_commands(app);
   add_snapshot_commands(app);
+  add_trash_commands(app);
   require_one_subcommand(app);
   require_strict_values(app);
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <sys/stat.h>
 
 namespace arenafs {
 namespace {
@@ -22,6 +23,12 @@ std::string format_byte_count(uint64_t byte_count) {
     unit = larger_unit;
   }
   return fmt::format("{:.4g} {}", value, unit);
+}
+
+const char* get_type_name(uint32_t mode) {
+  if (S_ISREG(mode)) return "file";
+  if (S_ISDIR(mode)) return "directory";
+  return S_ISLNK(mode) ? "symlink" : "special";
 }
 
 std::string format_table(const Json& rows, const std::vector<std::string>& keys,

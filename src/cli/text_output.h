@@ -12,6 +12,9 @@ namespace arenafs {
 // Returns four significant digits and a decimal unit, such as "1.5 GB".
 std::string format_byte_count(uint64_t byte_count);
 
+// Returns "file", "directory", "symlink" or "special".
+const char* get_type_name(uint32_t mode);
+
 // Returns the fields `keys` of each of `rows` in aligned columns under a
 // heading. The columns from `first_numeric_index` on are aligned to the right.
 // A null is printed as "-".

@@ -105,6 +105,7 @@ void apply_transfer(State& state, const Transfer& transfer) {
   } else if (transfer.target_id == kNoDirectory) {
     state.directories.erase_row(inode_id);
     state.quotas.erase_row(inode_id);
+    state.trash_policies.erase_row(inode_id);
     state.snapshot_schedules.erase_range({inode_id, 0}, {inode_id, kMaxUint64});
     recharge_unlinked_files(state, transfer);
   } else {

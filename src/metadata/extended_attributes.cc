@@ -33,6 +33,17 @@ void store_extended_attribute(State& state, InodeRow& inode,
       !get_extended_attributes(state, key.inode_id).empty();
 }
 
+void copy_extended_attributes(State& state, InodeId source_id,
+                              InodeId target_id) {
+  std::vector<std::pair<std::string, std::string>> attributes;
+  for (const auto& [key, value] : get_extended_attributes(state, source_id))
+    attributes.emplace_back(key.name, value);
+  for (auto& [name, value] : attributes) {
+    store_extended_attribute(state, state.inodes.edit_row(target_id),
+                             {target_id, name}, std::move(value));
+  }
+}
+
 void erase_file_capabilities(State& state, InodeId inode_id, InodeRow& inode) {
   if (!inode.has_extended_attributes) return;
   store_extended_attribute(state, inode, {inode_id, "security.capability"},

@@ -21,6 +21,10 @@ void store_extended_attribute(State& state, InodeRow& inode,
                               const AttributeKey& key,
                               std::optional<std::string> value);
 
+// Gives an inode without attributes those of another.
+void copy_extended_attributes(State& state, InodeId source_id,
+                              InodeId target_id);
+
 // Removes security.capability, as every change of a file's data must.
 void erase_file_capabilities(State& state, InodeId inode_id, InodeRow& inode);
 

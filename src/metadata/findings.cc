@@ -70,6 +70,26 @@ uint64_t count_findings_up_to(const State& state, uint64_t max_count) {
   return count;
 }
 
+// A snapshot reads the live slices of a file in the trash until their purge.
+std::optional<std::string> find_retained_slice_path(const State& state,
+                                                    const SliceKey& slice) {
+  for (const auto& [root, snapshot_id] :
+       state.former_roots.get_range({slice.inode_id, InodeId{}},
+                                    {slice.inode_id, InodeId{kMaxUint64}})) {
+    const SavedKey key{root.root_id, slice.inode_id, slice.file_offset,
+                       snapshot_id};
+    if (state.saved_slices.find_row(key) != nullptr) continue;
+    if (auto path = find_saved_slice_path(state, key)) return path;
+  }
+  return std::nullopt;
+}
+
+bool is_slice_reachable(const State& state, const SliceKey& slice) {
+  return state.retained_inodes.find_row(slice.inode_id) == nullptr
+             ? !state.indexes.unlinked_inode_ids.contains(slice.inode_id)
+             : find_retained_slice_path(state, slice).has_value();
+}
+
 }  // namespace
 
 bool visit_extent_slices(const State& state, uint64_t address,
@@ -80,7 +100,7 @@ bool visit_extent_slices(const State& state, uint64_t address,
              {address, {first_slice.inode_id, first_slice.position}},
              {address, {kMaxInodeId, kMaxUint64}})) {
       const auto& [inode_id, file_offset] = owner.slice;
-      if (!state.indexes.unlinked_inode_ids.contains(inode_id) &&
+      if (is_slice_reachable(state, owner.slice) &&
           !visit({.inode_id = inode_id, .position = file_offset},
                  state.slices.get_row(owner.slice))) {
         return false;
@@ -100,10 +120,15 @@ bool visit_extent_slices(const State& state, uint64_t address,
 }
 
 std::string describe_slice_path(const State& state, const SavedKey& slice) {
-  return (slice.snapshot_id == SnapshotId{}
-              ? find_path(state, slice.inode_id)
-              : find_saved_slice_path(state, slice))
-      .value_or(fmt::format("(inode {})", slice.inode_id));
+  std::optional<std::string> path;
+  if (slice.snapshot_id != SnapshotId{}) {
+    path = find_saved_slice_path(state, slice);
+  } else if (state.retained_inodes.find_row(slice.inode_id) != nullptr) {
+    path = find_retained_slice_path(state, {slice.inode_id, slice.position});
+  } else {
+    path = find_path(state, slice.inode_id);
+  }
+  return path.value_or(fmt::format("(inode {})", slice.inode_id));
 }
 
 const ExtentRow* find_referenced_extent(const State& state,

@@ -263,9 +263,13 @@ proto::Usage get_usage(const State& state) {
   proto::Usage usage;
   usage.set_capacity_bytes(state.globals.capacity_bytes);
   usage.set_withheld_bytes(count_quarantined_bytes(state));
+  usage.set_trash_bytes(
+      std::min(state.indexes.trash_bytes, state.globals.used_bytes));
+  usage.set_trash_entry_count(state.trash_entries.get_rows().size());
   usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes -
-                       usage.withheld_bytes());
-  usage.set_inode_count(state.inodes.get_rows().size());
+                       usage.withheld_bytes() + usage.trash_bytes());
+  usage.set_inode_count(state.inodes.get_rows().size() -
+                        state.retained_inodes.get_rows().size());
   usage.set_snapshot_bytes(state.indexes.snapshot_bytes);
   usage.set_snapshot_count(state.indexes.root_snapshots.size());
   return usage;

@@ -86,6 +86,19 @@ void index_row(const State& state, Indexes& indexes,
   }
 }
 
+void index_row(const State& /*state*/, Indexes& indexes, TrashId id,
+               const TrashRow& row) {
+  indexes.trash_inodes.emplace(row.inode_id, id);
+  indexes.trash_children.emplace(row.parent_id, row.expiry_seconds, id);
+  indexes.trash_expiries.emplace(row.expiry_seconds, id);
+}
+
+void index_row(const State& /*state*/, Indexes& indexes, InodeId inode_id,
+               const RetainedRow& row) {
+  indexes.unlinked_inode_ids.erase(inode_id);
+  indexes.trash_bytes += row.exclusive_bytes;
+}
+
 Indexes build_indexes(const State& state) {
   Indexes indexes;
   for_each_table(state, [&](const auto& table) {

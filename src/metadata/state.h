@@ -14,6 +14,7 @@
 #include "metadata/directory_snapshots/rows.h"
 #include "metadata/rows.h"
 #include "metadata/tables/table.h"
+#include "metadata/trash/rows.h"
 
 namespace arenafs::metadata {
 
@@ -51,6 +52,7 @@ using QuotaLinkKey = std::pair<InodeId, InodeId>;
 
 // A function of the tables. Snapshots omit it.
 struct Indexes {
+  // Those that await their reclaim, so not `retained_inodes`.
   absl::btree_set<InodeId> unlinked_inode_ids;
 
   // See quota_links.h. Both omit zeros. The first counts the names of a file
@@ -79,6 +81,13 @@ struct Indexes {
   absl::btree_set<SnapshotId> deleted_snapshot_ids;
   // The footprints of the extents that have saved slices and no live one.
   uint64_t snapshot_bytes = 0;
+
+  // The entries of the trash by inode, by parent and expiry, and by expiry.
+  absl::btree_set<std::pair<InodeId, TrashId>> trash_inodes;
+  absl::btree_set<std::tuple<InodeId, uint64_t, TrashId>> trash_children;
+  absl::btree_set<std::pair<uint64_t, TrashId>> trash_expiries;
+  // The sum of `retained_inodes`.
+  uint64_t trash_bytes = 0;
 
   bool operator==(const Indexes&) const = default;
 };
@@ -147,6 +156,11 @@ struct State {
   // One per saved inode, entry and slice and per former root, by snapshot.
   Table<ChangeKey, EmptyRow> snapshot_changes;
 
+  // The seconds for which a directory's subtree keeps deletions.
+  Table<InodeId, uint64_t> trash_policies;
+  Table<TrashId, TrashRow> trash_entries;
+  Table<InodeId, RetainedRow> retained_inodes;
+
   Indexes indexes;
 
   // For the replay of commands with rules_version 1, whose grants depended on
@@ -199,6 +213,9 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.saved_extent_owners);
   visit(state.former_roots);
   visit(state.snapshot_changes);
+  visit(state.trash_policies);
+  visit(state.trash_entries);
+  visit(state.retained_inodes);
 }
 
 // Adds one row to the indexes. It reads only tables that precede the row's own
@@ -221,6 +238,10 @@ void index_row(const State& state, Indexes& indexes, SnapshotId snapshot_id,
                const DirectorySnapshotRow& snapshot);
 void index_row(const State& state, Indexes& indexes,
                const SavedExtentOwner& owner, const EmptyRow& row);
+void index_row(const State& state, Indexes& indexes, TrashId id,
+               const TrashRow& row);
+void index_row(const State& state, Indexes& indexes, InodeId inode_id,
+               const RetainedRow& row);
 template <typename Key, typename Row>
 void index_row(const State& /*state*/, Indexes& /*indexes*/, const Key& /*key*/,
                const Row& /*row*/) {}

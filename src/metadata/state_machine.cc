@@ -29,6 +29,10 @@ Result<void> initialize_state(Context& context, const proto::Command& command) {
   CHECK(insert_inode(context, {.link_count = 2, .mode = S_IFDIR | 0755}) ==
         kRootInodeId);
   context.state.directories.put_row(kRootInodeId, {});
+  if (command.trash_keep_seconds() != 0) {
+    context.state.trash_policies.put_row(kRootInodeId,
+                                         command.trash_keep_seconds());
+  }
   return {};
 }
 
@@ -120,6 +124,11 @@ Result<proto::MetadataResponse> dispatch_command(
       ASSIGN_OR_RETURN(
           *response.mutable_directory_snapshot(),
           apply_directory_snapshot(context, command.directory_snapshot()));
+      break;
+    }
+    case proto::Command::kTrash: {
+      ASSIGN_OR_RETURN(*response.mutable_trash(),
+                       apply_trash_command(context, command.trash()));
       break;
     }
     case proto::Command::KIND_NOT_SET:

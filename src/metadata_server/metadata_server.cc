@@ -180,6 +180,7 @@ class MetadataServer::Implementation final : public raft::Application {
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
                                          watermark_store_, state_,
                                          options_.max_keys_per_session);
+    term_->proposer.set_initial_trash_seconds(options_.initial_trash_seconds);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
     const Credentials credentials = derive_credentials(

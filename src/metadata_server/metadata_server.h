@@ -9,6 +9,7 @@
 #include "metadata/state_machine.h"
 #include "metadata_server/coherence/session_table.h"
 #include "net/credentials.h"
+#include "protocol/limits.h"
 #include "raft/replica.h"
 #include "runtime/runtime.h"
 
@@ -42,6 +43,8 @@ struct MetadataServerOptions {
   uint64_t log_cache_size = raft::ReplicaOptions().log_cache_size;
   std::vector<raft::WitnessId> witnesses;
   // A cache session that tracks more keys ends, and its member starts another.
+  // The trash policy of a new volume.
+  uint64_t initial_trash_seconds = kDefaultTrashSeconds;
   size_t max_keys_per_session =
       metadata_server::SessionLimits().max_keys_per_session;
   // The smallest batch of queries that another thread answers.

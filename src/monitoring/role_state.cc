@@ -60,6 +60,11 @@ void add_volume_metrics(const proto::ClusterStatus& cluster,
   metrics.add_gauge("arenafs_withheld_bytes",
                     "Unused space that an earlier block server can write.",
                     cluster.usage().withheld_bytes());
+  metrics.add_gauge("arenafs_trash_entries", "Deletions that the trash keeps.",
+                    cluster.usage().trash_entry_count());
+  metrics.add_gauge("arenafs_trash_bytes",
+                    "The part of the free space that the trash holds.",
+                    cluster.usage().trash_bytes());
   metrics.add_gauge("arenafs_snapshots", "Directory snapshots.",
                     cluster.usage().snapshot_count());
   metrics.add_gauge("arenafs_snapshot_bytes",

@@ -9,6 +9,10 @@ namespace arenafs {
 
 inline constexpr uint64_t kMaxNameLength = 255;
 inline constexpr uint64_t kMaxSymlinkTargetLength = 4095;
+// How long the trash of a new volume keeps a deletion, and the longest policy.
+inline constexpr uint64_t kDefaultTrashSeconds = uint64_t{24} * 3600;
+inline constexpr uint64_t kMaxTrashSeconds = 3650 * kDefaultTrashSeconds;
+
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
 inline constexpr uint32_t kMaxLinkCount = 65000;
 inline constexpr uint64_t kMaxExtendedAttributeSize = 64 * kKiB;

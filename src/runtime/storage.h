@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,11 @@ class File {
   virtual Task<Result<void>> set_size(uint64_t size) = 0;
   // Makes later reads see what another host has written to the device.
   virtual Task<Result<void>> drop_cached_pages() { co_return {}; }
+  // Returns the available bytes of the file system, if the file has holes and
+  // that file system is over 90% full.
+  virtual Task<std::optional<uint64_t>> find_space_shortage() {
+    co_return std::nullopt;
+  }
   // Deallocates the range. Its contents become unspecified.
   virtual Task<Result<void>> discard(uint64_t offset, uint64_t length) = 0;
   // Returns the first `max_count` ranges from `offset` on that are not holes.

@@ -6,6 +6,7 @@
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <array>
@@ -185,6 +186,23 @@ class SystemFile : public File {
     const auto call = [&] { return ftruncate(descriptor_.get(), size); };
     CO_RETURN_IF_ERROR(co_await run_call("resize", call));
     co_return {};
+  }
+
+  Task<std::optional<uint64_t>> find_space_shortage() override {
+    if (is_block_device_) co_return std::nullopt;
+    struct stat file {};
+    struct statvfs file_system {};
+    const auto call = [&] {
+      return fstat(descriptor_.get(), &file) < 0
+                 ? -1
+                 : fstatvfs(descriptor_.get(), &file_system);
+    };
+    const auto result = co_await run_call("get the free space of", call);
+    if (result.has_error() || file.st_blocks * S_BLKSIZE >= file.st_size ||
+        file_system.f_bavail >= file_system.f_blocks / 10) {
+      co_return std::nullopt;
+    }
+    co_return uint64_t{file_system.f_bavail} * file_system.f_frsize;
   }
 
   Task<Result<void>> drop_cached_pages() override {

@@ -38,6 +38,8 @@ class NetworkPaths:
 
 
 class FaultCluster(Cluster):
+    has_trash = False
+
     def __init__(self, directory):
         super().__init__(directory)
         self._proxy_loop = ProxyLoop()

@@ -29,7 +29,8 @@ struct ClusterOptions {
   bool has_checkers = true;
   TimerConfig timers;
   MountConfig mount;
-  MetadataServerOptions metadata_server;
+  // Without a trash, freed space is reused at once, which exposes stale writes.
+  MetadataServerOptions metadata_server{.initial_trash_seconds = 0};
 };
 
 // One machine, which runs at most one process.

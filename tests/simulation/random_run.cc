@@ -139,6 +139,9 @@ RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
   if (random.get_bool(0.15)) use_large_files(cluster_options, workload_options);
   cluster_options.scrubber_count = scrubber_count;
   if (with_maintenance) cluster_options.replica_count = 5;
+  // It expires during the run, and before the final checks.
+  if (with_snapshots && seed % 4 < 2)
+    cluster_options.metadata_server.initial_trash_seconds = 3;
   if (with_failover) use_shared_luns(random, cluster_options);
   Cluster cluster(cluster_options);
   run_workload(cluster, workload_options, with_maintenance, with_snapshots,

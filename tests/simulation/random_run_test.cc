@@ -129,8 +129,8 @@ TEST(RandomRunTest, NoSeedViolatesAPromiseWithSnapshots) {
   }
   if (seeds.size() < kSeedCount) return;
   for (const char* name :
-       {"simulation.snapshot_compared", "metadata_server.snapshot_pruned",
-        "raft.snapshot_installed"}) {
+       {"simulation.snapshot_compared", "metadata_server.trash_purged",
+        "metadata_server.snapshot_pruned", "raft.snapshot_installed"}) {
     EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
   }
 }

@@ -279,6 +279,7 @@ def test_nearly_full_array_loses_no_space_and_gains_what_it_can(start_cluster):
 
 def test_space_is_freed_without_a_later_change(start_cluster):
     cluster = start_cluster(mounts=2, size="256M")
+    cluster.disable_trash()
     first, second = cluster.get_mount_paths()
     assert try_write_file(first / "original", 8 * MIB)
     assert try_write_file(second / "truncated", 8 * MIB)

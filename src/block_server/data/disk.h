@@ -64,6 +64,9 @@ class Disk {
                                    MutableByteSpan destination);
   // As the method of File. Acquires its own permit.
   Task<Result<RangeSet>> list_written_ranges(uint64_t offset, size_t max_count);
+  Task<std::optional<uint64_t>> find_space_shortage() {
+    return file_->find_space_shortage();
+  }
 
   // Makes durable every write that completed before the call, those of earlier
   // processes included. Concurrent callers share one sync. Returns kUnavailable

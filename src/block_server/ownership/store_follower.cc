@@ -51,6 +51,7 @@ void StoreFollower::spawn_tasks() {
   }
   runtime_.spawn(run_watcher());
   runtime_.spawn(run_confirmer());
+  runtime_.spawn(run_space_checker());
   runtime_.spawn(run_owner_checker());
 }
 
@@ -374,6 +375,14 @@ Task<Result<void>> StoreFollower::register_lun() {
   co_return {};
 }
 
+Task<void> StoreFollower::run_space_checker() {
+  constexpr Duration kSpaceCheckInterval = 1s;
+  while (!is_stopping_) {
+    if (is_open()) host_available_bytes_ = co_await disk_.find_space_shortage();
+    co_await runtime_.sleep_for(kSpaceCheckInterval);
+  }
+}
+
 Task<Result<void>> StoreFollower::watch_changes() {
   const uint32_t lun_id = reserved_area_.get_label().lun_id();
   proto::MetadataRequest request;
@@ -381,6 +390,8 @@ Task<Result<void>> StoreFollower::watch_changes() {
   watch.set_lun_id(lun_id);
   watch.set_incarnation(incarnation_);
   watch.set_after_index(is_open_ ? table_.get_log_index() : 0);
+  if (host_available_bytes_)
+    watch.set_host_available_bytes(*host_available_bytes_);
   const auto response = co_await call_store(request);
   if (response.has_error(ErrorCode::kFailedPrecondition)) {
     COUNT_EVENT("block.incarnation_superseded");

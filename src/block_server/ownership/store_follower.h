@@ -85,6 +85,8 @@ class StoreFollower {
   // Yields a foreign LUN, and asks the store while the owner record is invalid.
   Task<void> run_owner_checker();
   Task<void> run_confirmer();
+  // Apart from the watcher, which a stalled disk must not delay.
+  Task<void> run_space_checker();
   Task<Result<void>> confirm_index(uint64_t log_index);
   Task<Result<proto::MetadataResponse>> call_store(
       const proto::MetadataRequest& request);
@@ -97,6 +99,8 @@ class StoreFollower {
   ReservedArea& reserved_area_;
   Disk& disk_;
   CopyVerifier copy_verifier_;
+  // The last result of File::find_space_shortage().
+  std::optional<uint64_t> host_available_bytes_;
   // Both are null without a fence method.
   std::unique_ptr<LunPath> path_;
   PathFollower* paths_ = nullptr;

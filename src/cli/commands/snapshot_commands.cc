@@ -132,12 +132,6 @@ Result<void> run_schedule(AdminClient& client,
   return {};
 }
 
-const char* get_type_name(uint32_t mode) {
-  if (S_ISREG(mode)) return "file";
-  if (S_ISDIR(mode)) return "directory";
-  return S_ISLNK(mode) ? "symlink" : "special";
-}
-
 Result<void> run_diff(AdminClient& client, const SnapshotDirectory& directory,
                       const SnapshotArguments& arguments) {
   ASSIGN_OR_RETURN(const proto::DirectorySnapshot old_snapshot,

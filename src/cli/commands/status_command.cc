@@ -32,6 +32,11 @@ void print_report(const Json& report) {
         "Withheld:         {:.2f} GiB, see `arenafs lun move --reuse-space`\n",
         get_gibibytes("withheld_bytes"));
   }
+  if (report.at("trash_entry_count") != 0) {
+    fmt::print(
+        "Trash:            {} entries in {:.2f} GiB, which count as free\n",
+        report.at("trash_entry_count").dump(), get_gibibytes("trash_bytes"));
+  }
   if (report.at("snapshot_count") != 0) {
     fmt::print("Snapshots:        {}, which alone hold {:.2f} GiB\n",
                report.at("snapshot_count").dump(),

@@ -267,9 +267,11 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
       const PageScope change,
       co_await file_system.pages.begin_attribute_change(inode_id));
   InodeOverwrite overwrite(request, node);
+  proto::SetAttributes requested = make_update(node, values, fields);
+  if (requested.has_size()) requested.set_caller_uid(request.get_context().uid);
   Task<Result<proto::Attributes>> updating =
       action != TruncationAction::kSkip
-          ? apply_update(request, node, make_update(node, values, fields), file,
+          ? apply_update(request, node, std::move(requested), file,
                          action == TruncationAction::kApplyIfSameSize)
           : file_system.client.get_attributes(inode_id);
   CO_ASSIGN_OR_RETURN(

@@ -55,15 +55,17 @@ void check_directory_totals(const State& state, Violations& violations);
 void check_file_data(const State& state, Violations& violations);
 // Saved rows against their snapshots, their change rows and extents.
 void check_directory_snapshots(const State& state, Violations& violations);
+// The entries of the trash against their inodes and parents.
+void check_trash(const State& state, Violations& violations);
 // Extents against the free map, grants and each other, and the usage totals.
 void check_space(const State& state, Violations& violations);
 // Grants, write leases, locks and retry records against their members.
 void check_members(const State& state, Violations& violations);
 
 using InvariantCheck = void (*)(const State&, Violations&);
-inline constexpr std::array<InvariantCheck, 7> kInvariantChecks = {
-    check_entries, check_namespace, check_directory_totals,   check_file_data,
-    check_space,   check_members,   check_directory_snapshots};
+inline constexpr std::array<InvariantCheck, 8> kInvariantChecks = {
+    check_entries, check_namespace, check_directory_totals,    check_file_data,
+    check_space,   check_members,   check_directory_snapshots, check_trash};
 
 // Returns kChecksumMismatch if `check` finds a violation that could make a
 // command abort or free referenced space. Only reads `state`.

@@ -11,6 +11,7 @@ namespace {
 Error make_allocation_error(const State& state) {
   const proto::Usage usage = get_usage(state);
   if (usage.capacity_bytes() != 0 && usage.free_bytes() == 0 &&
+      usage.trash_entry_count() == 0 &&
       state.indexes.unlinked_inode_ids.empty() &&
       state.indexes.deleted_snapshot_ids.empty()) {
     return make_error(ErrorCode::kNoSpace, "all {} bytes are in use",

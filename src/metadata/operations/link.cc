@@ -5,9 +5,29 @@
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
+#include "metadata/trash/entries.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
+
+Result<void> check_link_count(InodeId inode_id, const InodeRow& inode) {
+  if (inode.link_count < kMaxLinkCount) return {};
+  return make_error(ErrorCode::kTooManyLinks, "inode_id={} has {} links",
+                    inode_id, inode.link_count);
+}
+
+void link_entry(Context& context, const EntrySlot& slot,
+                const Transfer& transfer) {
+  const InodeId inode_id = transfer.inode_id;
+  const InodeRow& inode = context.state.inodes.get_row(inode_id);
+  if (inode.link_count == 0) release_unlinked_file(context.state, inode_id);
+  apply_transfer(context.state, transfer);
+  if (context.state.indexes.unlinked_inode_ids.erase(inode_id) > 0) {
+    context.effects.named_inode_id = inode_id;
+  }
+  insert_entry(context, slot, inode_id, inode.mode & S_IFMT);
+  ++touch_inode(context, inode_id).link_count;
+}
 
 MutationOutcome apply_link(Context& context, const proto::Link& request) {
   const InodeId inode_id{request.inode_id()};
@@ -26,10 +46,7 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
     return make_error(ErrorCode::kNotFound, "inode_id={} has no links",
                       inode_id);
   }
-  if (inode->link_count >= kMaxLinkCount) {
-    return make_error(ErrorCode::kTooManyLinks, "inode_id={} has {} links",
-                      inode_id, inode->link_count);
-  }
+  RETURN_IF_ERROR(check_link_count(inode_id, *inode));
   RETURN_IF_ERROR(
       check_publication(context, inode_id, /*replaces_file=*/false));
   const Transfer transfer =
@@ -38,13 +55,7 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
   RETURN_IF_ERROR(check_transfers(context, {transfer}, link_changes));
 
   apply_link_changes(context.state, link_changes);
-  if (inode->link_count == 0) release_unlinked_file(context.state, inode_id);
-  apply_transfer(context.state, transfer);
-  if (context.state.indexes.unlinked_inode_ids.erase(inode_id) > 0) {
-    context.effects.named_inode_id = inode_id;
-  }
-  insert_entry(context, slot, inode_id, inode->mode & S_IFMT);
-  ++touch_inode(context, inode_id).link_count;
+  link_entry(context, slot, transfer);
   return make_inode_result(context.state, inode_id);
 }
 
@@ -59,6 +70,7 @@ MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
 
   RETURN_IF_ERROR(check_removed_directory(
       context.state, request.expected_directory_id(), slot.inode_id));
+  record_deletion(context, slot, proto::TrashEntry::REMOVED, request.uid());
   const Transfer transfer = plan_move(context.state, slot, InodeId{});
   apply_link_changes(context.state,
                      plan_link_changes(context.state, {transfer}));

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "metadata/command.pb.h"
 #include "metadata/context.h"
+#include "metadata/directory_totals.h"
 
 namespace arenafs::metadata {
 
@@ -59,6 +60,16 @@ MutationOutcome apply_record_verification(
 MutationOutcome apply_claim_orphans(
     Context& context, const proto::ScrubMutation::ClaimOrphans& request);
 
+// The steps of a link that the trash shares. kTooManyLinks, and the effect of
+// a `transfer` of plan_link() that the quotas allow.
+Result<void> check_link_count(InodeId inode_id, const InodeRow& inode);
+void link_entry(Context& context, const EntrySlot& slot,
+                const Transfer& transfer);
+// Erases up to `max_slice_count` slices of an inode without links, and the
+// inode if none remain. Returns the number of erased rows.
+size_t erase_inode_rows(Context& context, InodeId inode_id,
+                        size_t max_slice_count);
+
 // The leader's commands.
 Result<Generation> apply_join(Context& context,
                               const proto::JoinMember& request);
@@ -87,6 +98,9 @@ Result<proto::QuotaList> apply_set_quota(Context& context,
                                          const proto::SetQuota& request);
 Result<proto::DirectorySnapshotResponse> apply_directory_snapshot(
     Context& context, const proto::DirectorySnapshotCommand& request);
+
+Result<proto::TrashResponse> apply_trash_command(
+    Context& context, const proto::TrashCommand& request);
 
 // Applied by a restore.
 Result<void> apply_begin_store_epoch(Context& context);

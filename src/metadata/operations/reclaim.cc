@@ -6,46 +6,61 @@
 #include "metadata/locks.h"
 #include "metadata/operations/operations.h"
 #include "metadata/state_machine.h"
+#include "metadata/trash/entries.h"
 #include "metadata/write_leases.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
 namespace {
 
-// Erases an inode without slices. Returns the number of erased rows.
-size_t erase_inode(Context& context, InodeId inode_id) {
-  State& state = context.state;
-  size_t row_count = 1;
-  while (!get_inode_locks(state, inode_id).empty()) {
+// Returns the number of released rows.
+size_t release_inode_locks(Context& context, InodeId inode_id) {
+  size_t row_count = 0;
+  while (!get_inode_locks(context.state, inode_id).empty()) {
     const Generation holder =
-        get_inode_locks(state, inode_id).begin()->first.generation;
+        get_inode_locks(context.state, inode_id).begin()->first.generation;
     row_count += release_locks(context, holder, inode_id);
   }
-  row_count += erase_extended_attributes(state, inode_id);
-  state.symlink_targets.erase_row(inode_id);
-  state.pending_holes.erase_range({inode_id, 0}, {inode_id, kMaxUint64});
-  state.inodes.erase_row(inode_id);
+  return row_count;
+}
+
+// Returns the number of rows that it has erased or examined.
+size_t reclaim_inode(Context& context, InodeId inode_id,
+                     size_t max_slice_count) {
+  State& state = context.state;
+  release_write_lease(context, inode_id);
+  release_unlinked_file(state, inode_id);
+  size_t row_count = 0;
+  if (find_trash_entry(state, inode_id)) {
+    row_count = release_inode_locks(context, inode_id) +
+                retain_inode(context, inode_id);
+  } else {
+    row_count = erase_inode_rows(context, inode_id, max_slice_count);
+    if (state.inodes.find_row(inode_id) != nullptr) return row_count;
+  }
   state.indexes.unlinked_inode_ids.erase(inode_id);
   context.effects.reclaimed_inode_ids.push_back(inode_id);
   return row_count;
 }
 
-// Erases up to `max_slice_count` slices, and the inode if none remain. Returns
-// the number of erased rows.
-size_t reclaim_inode(Context& context, InodeId inode_id,
-                     size_t max_slice_count) {
-  release_write_lease(context, inode_id);
+}  // namespace
+
+size_t erase_inode_rows(Context& context, InodeId inode_id,
+                        size_t max_slice_count) {
+  State& state = context.state;
   const std::vector<FileSlice> slices =
-      list_slices(context.state, inode_id, 0, kMaxFileSize, max_slice_count);
-  release_unlinked_file(context.state, inode_id);
+      list_slices(state, inode_id, 0, kMaxFileSize, max_slice_count);
   FileEditor editor(context, inode_id);
   editor.get_inode().is_reclaiming = true;
   if (!slices.empty()) editor.erase_range(0, slices.back().get_end());
   if (editor.get_inode().mapped_bytes > 0) return slices.size();
-  return slices.size() + erase_inode(context, inode_id);
+  size_t row_count = slices.size() + 1 + release_inode_locks(context, inode_id);
+  row_count += erase_extended_attributes(state, inode_id);
+  state.symlink_targets.erase_row(inode_id);
+  state.pending_holes.erase_range({inode_id, 0}, {inode_id, kMaxUint64});
+  state.inodes.erase_row(inode_id);
+  return row_count;
 }
-
-}  // namespace
 
 Result<void> apply_reclaim(Context& context, const proto::Reclaim& request) {
   if (request.inode_ids_size() > kMaxReclaimInodeCount) {

@@ -7,6 +7,7 @@
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
+#include "metadata/trash/entries.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -152,6 +153,8 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
     insert_entry(context, source, target.inode_id, target.file_type);
     touch_inode(context, target.inode_id);
   } else if (target.is_present()) {
+    record_deletion(context, target, proto::TrashEntry::REPLACED,
+                    request.uid());
     unlink_entry(context, target, /*is_replaced=*/true);
   }
   insert_entry(context, target, source.inode_id, source.file_type);

@@ -9,6 +9,7 @@
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
+#include "metadata/trash/entries.h"
 #include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 #include "protocol/file_mode.h"
@@ -84,6 +85,13 @@ MutationOutcome apply_set_attributes(Context& context,
 
   State& state = context.state;
   const InodeId inode_id{request.inode_id()};
+  std::optional<InodeId> trashed_id;
+  if (request.has_size() && request.size() == 0) {
+    trashed_id =
+        record_truncation(context, inode_id,
+                          request.has_caller_uid() ? request.caller_uid()
+                                                   : TrashRow::kUnknownUid);
+  }
   InodeRow& inode = touch_permissions(context, inode_id);
   const auto old_ownership = get_ownership(inode);
   const bool has_acl_changed =
@@ -124,6 +132,7 @@ MutationOutcome apply_set_attributes(Context& context,
   if (needs_lease) {
     result.set_lease_epoch(to_integer(assign_write_lease(context, inode_id)));
   }
+  if (trashed_id) retain_inode(context, *trashed_id);
   return result;
 }
 

@@ -96,11 +96,27 @@ bool GrantScheduler::is_waiting_for_reclaim(Generation generation) const {
   return has_shortage(generation) && has_no_free_bytes();
 }
 
+void GrantScheduler::record_host_space(
+    LunId lun_id, std::optional<uint64_t> available_bytes) {
+  if (available_bytes) {
+    host_available_bytes_[lun_id] = *available_bytes;
+  } else {
+    host_available_bytes_.erase(lun_id);
+  }
+}
+
+bool GrantScheduler::is_host_short(uint64_t free_bytes) const {
+  return std::ranges::any_of(host_available_bytes_, [&](const auto& entry) {
+    return entry.second < free_bytes;
+  });
+}
+
 bool GrantScheduler::has_no_free_bytes() const {
   proto::Query query;
   query.mutable_get_usage();
   const proto::Usage usage = state_.run_query(query).result.get_value().usage();
-  return usage.capacity_bytes() > 0 && usage.free_bytes() == 0;
+  return usage.capacity_bytes() > 0 && usage.free_bytes() == 0 &&
+         usage.trash_entry_count() == 0;
 }
 
 // Inodes that were unlinked during the shortage do not count: a stream of

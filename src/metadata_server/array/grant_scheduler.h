@@ -41,6 +41,13 @@ class GrantScheduler {
   // of space for longer, so that no member loses every race for freed space.
   Task<void> wait_for_turn(Generation generation);
 
+  // Records WatchLun.host_available_bytes.
+  void record_host_space(LunId lun_id, std::optional<uint64_t> available_bytes);
+  // Whether the nearly full file system under a LUN could not take the array's
+  // `free_bytes`.
+  bool is_host_short(uint64_t free_bytes) const;
+
+  // Also false while the trash has an entry to purge.
   bool has_no_free_bytes() const;
   bool has_shortage(Generation generation) const;
   // Returns the duration of the oldest current shortage, or zero.
@@ -74,6 +81,7 @@ class GrantScheduler {
   const ReclaimTracker& reclaim_;
   Condition changed_;
   absl::flat_hash_map<Generation, Shortage> shortages_;
+  absl::flat_hash_map<LunId, uint64_t> host_available_bytes_;
   uint64_t free_space_index_ = 0;
   TimePoint next_recall_time_ = TimePoint::min();
   // The applied index at the previous recall.

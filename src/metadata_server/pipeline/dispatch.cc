@@ -117,6 +117,8 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
 
     case Request::kQuota:
       return serve_quota_request(term, request.quota());
+    case Request::kTrash:
+      return serve_trash(term, request.trash());
     case Request::kDirectorySnapshot:
       return serve_directory_snapshot(term, request.directory_snapshot());
     case Request::kListEvents:

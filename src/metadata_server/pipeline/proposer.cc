@@ -47,6 +47,7 @@ Result<uint64_t> Proposer::propose_command(proto::Command& command) {
     std::string& entropy = *command.mutable_entropy();
     entropy.resize(metadata::kEntropySize);
     runtime_.fill_random(std::as_writable_bytes(std::span(entropy)));
+    command.set_trash_keep_seconds(initial_trash_seconds_);
   }
   const Result<raft::LogPosition> position =
       replica_.propose(command.SerializeAsString());
@@ -59,6 +60,8 @@ Result<uint64_t> Proposer::propose_command(proto::Command& command) {
   const proto::Mutation& mutation = command.mutation();
   if (mutation.has_link()) {
     record_last_command(links_, InodeId{mutation.link().inode_id()});
+  } else if (command.trash().has_restore()) {
+    record_last_command(links_, InodeId{command.trash().restore().inode_id()});
   } else if (mutation.commit().release_write_lease()) {
     record_last_command(releases_, InodeId{mutation.commit().inode_id()});
   }

@@ -29,6 +29,11 @@ class Proposer {
            const metadata::StateMachine& state)
       : runtime_(runtime), replica_(replica), state_(state) {}
 
+  // For the first command of a new volume.
+  void set_initial_trash_seconds(uint64_t seconds) {
+    initial_trash_seconds_ = seconds;
+  }
+
   // Adds the wall time to `command`, proposes it without suspending, and waits
   // until it is applied.
   //
@@ -79,6 +84,7 @@ class Proposer {
   std::deque<Proposal*> proposals_;
   InodeCommands links_;
   InodeCommands releases_;
+  uint64_t initial_trash_seconds_ = 0;
   uint64_t last_index_ = 0;
   TimePoint next_warning_time_{};
   bool is_abandoned_ = false;

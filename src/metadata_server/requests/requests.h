@@ -94,6 +94,10 @@ Task<Response> serve_quota_request(LeaderTerm& term,
 Task<Response> serve_directory_snapshot(
     LeaderTerm& term, const proto::DirectorySnapshotRequest& request);
 
+// Administrators: trash_requests.cc.
+Task<Response> serve_trash(LeaderTerm& term,
+                           const proto::TrashRequest& request);
+
 // Administrators and scrubbers: scrub_requests.cc.
 
 Task<Response> serve_scrub_request(LeaderTerm& term,

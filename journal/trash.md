@@ -1,0 +1,25 @@
+# The trash
+
+**Problem.** A snapshot lacks everything since it was taken, and needs an administrator who thought of it. An `rm -rf` or a failed
+save must be reversible by default.
+
+| Option | Result |
+|---|---|
+| Rename into a hidden directory | Rejected without a build. Open handles, quotas and `nlink` would all behave differently from an unlink, and users could reach the files |
+| One entry per inode, at its last unlink | The first design. A removed tree would come back without the names of files that have a link elsewhere |
+| **One entry per lost name, which retains the inode at its reclaim** | Chosen. Mounts and the reclaim protocol see an ordinary unlink, and only the last step differs |
+
+- A retained inode has `is_reclaiming`, so every existing check already answers ESTALE for it.
+- A file returns with its inode, so that hard links and open descriptors join again. That makes a restore race with `Reclaim` as a link
+  of an unnamed file does, and it uses the same `has_pending_link`. A directory returns as a new inode, because the kernel never clears `S_DEAD`.
+- The command-line tool selects versions and walks the tree. The store has only a paged scan, one restore and a bounded purge, and needs no index by name.
+  A command therefore scans the whole trash, 2,048 entries per request.
+- A directory's entry expires no earlier than those inside it, so purging in order of expiry never leaves an entry without a path.
+- `free_bytes` includes the footprints that only the retained file references, computed once at its reclaim. The sum of `mapped_bytes` was simpler,
+  but would overstate the free space for clones, and would not return to the exact value after a deletion.
+- A sparse LUN file grows while the trash holds its old blocks, so the block servers report a nearly full host.
+
+**A wrong guess.** I first hid every finding in a retained file. A snapshot saves a slice only when it is erased, so it reads the retained
+file's live slices, and its damage would have gone unreported until the purge.
+
+**Not measured:** the cost for `farm`.

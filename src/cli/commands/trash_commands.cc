@@ -1,0 +1,236 @@
+#include <absl/strings/ascii.h>
+#include <sys/stat.h>
+
+#include <cmath>
+
+#include "cli/commands.h"
+#include "cli/text_output.h"
+#include "cli/trash_restore.h"
+#include "cli/volume_path.h"
+#include "protocol/directory_snapshot.h"
+#include "protocol/limits.h"
+
+namespace arenafs {
+namespace {
+
+struct TrashArguments {
+  std::string path;
+  bool is_json = false;
+  std::optional<double> keep_seconds;
+  std::optional<double> since_seconds;
+  std::optional<uint64_t> id;
+  bool inherits_policy = false;
+  bool replaces_files = false;
+};
+
+// Returns the listing with only the entries that the arguments select.
+Result<TrashListing> select_trash(AdminClient& client,
+                                  const TrashArguments& arguments) {
+  ASSIGN_OR_RETURN(TrashListing listing, fetch_trash(client, arguments.path));
+  const double now_seconds =
+      static_cast<double>(client.get_runtime().get_wall_time_ns()) / 1e9;
+  std::erase_if(listing.entries, [&](const proto::TrashEntry& entry) {
+    // The time of an entry is rounded down to a second.
+    const double age_seconds =
+        now_seconds - static_cast<double>(entry.time().seconds() + 1);
+    return entry.id() != arguments.id.value_or(entry.id()) ||
+           age_seconds > arguments.since_seconds.value_or(age_seconds);
+  });
+  return listing;
+}
+
+Json describe_trash_entry(const proto::TrashEntry& entry) {
+  Json json = {{"id", entry.id()}};
+  set_path_field(json, "path", entry.path());
+  json.update(
+      {{"type", get_type_name(entry.attributes().mode())},
+       {"size", entry.attributes().size()},
+       {"cause",
+        absl::AsciiStrToLower(proto::TrashEntry::Cause_Name(entry.cause()))},
+       {"uid", entry.has_uid() ? Json(entry.uid()) : Json()},
+       {"member",
+        entry.member_name().empty() ? Json() : Json(entry.member_name())},
+       {"time", format_timestamp(entry.time())},
+       {"expiry", format_timestamp(entry.expiry())}});
+  return json;
+}
+
+void print_trash(const TrashListing& listing, bool is_json) {
+  Json entries = Json::array();
+  for (const proto::TrashEntry& entry : listing.entries) {
+    if (entry.is_restored()) continue;
+    Json& row = entries.emplace_back(describe_trash_entry(entry));
+    if (is_json) continue;
+    row.update({{"path", format_json(entry.path())},
+                {"size", format_byte_count(entry.attributes().size())}});
+  }
+  Json policies = Json::array();
+  for (const proto::TrashPolicy& policy : listing.policies) {
+    Json& row = policies.emplace_back();
+    set_path_field(row, "path", policy.path());
+    row["keep_seconds"] = policy.keep_seconds();
+    if (is_json) continue;
+    row.update({{"path", format_json(policy.path())},
+                {"keep", policy.keep_seconds() == 0
+                             ? "0s"
+                             : format_schedule_period(policy.keep_seconds())}});
+  }
+  if (is_json) {
+    return fmt::print(
+        "{}\n", format_json({{"entries", entries}, {"policies", policies}}));
+  }
+  if (!entries.empty()) {
+    fmt::print("{}\n", format_table(entries,
+                                    {"path", "type", "cause", "time", "member",
+                                     "uid", "size", "id"},
+                                    /*first_numeric_index=*/5));
+  }
+  fmt::print("{}", policies.empty() ? "No policy keeps deletions there\n"
+                                    : format_table(policies, {"path", "keep"},
+                                                   /*first_numeric_index=*/1));
+}
+
+Result<void> run_trash_set(AdminClient& client,
+                           const TrashArguments& arguments) {
+  if (!arguments.keep_seconds && !arguments.inherits_policy)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--keep or --inherit is required");
+  const std::string& path = arguments.path;
+  ASSIGN_OR_RETURN(
+      const proto::InodeInfo info,
+      inspect_path(client,
+                   path.empty() || path.ends_with('/') ? path : path + "/"));
+  proto::TrashCommand command;
+  proto::TrashPolicy& policy = *command.mutable_set_policy();
+  policy.set_directory_id(info.attributes().inode_id());
+  if (arguments.keep_seconds)
+    policy.set_keep_seconds(
+        static_cast<uint64_t>(std::ceil(*arguments.keep_seconds)));
+  RETURN_IF_ERROR(run_trash_command(client, command));
+  ASSIGN_OR_RETURN(TrashListing listing,
+                   fetch_volume_trash(client, info.path()));
+  listing.entries.clear();
+  print_trash(listing, arguments.is_json);
+  return {};
+}
+
+Result<void> run_trash_list(AdminClient& client,
+                            const TrashArguments& arguments) {
+  ASSIGN_OR_RETURN(const TrashListing listing, select_trash(client, arguments));
+  print_trash(listing, arguments.is_json);
+  return {};
+}
+
+Result<void> run_trash_restore(AdminClient& client,
+                               const TrashArguments& arguments) {
+  ASSIGN_OR_RETURN(TrashListing listing, select_trash(client, arguments));
+  std::erase_if(listing.entries, std::mem_fn(&proto::TrashEntry::is_restored));
+  if (listing.entries.empty()) {
+    return make_error(ErrorCode::kNotFound,
+                      "the trash has no selected entry at or below {}: see "
+                      "`arenafs trash list`",
+                      format_json(listing.path));
+  }
+  // Whoever names one file expects its earlier version in place of the present.
+  const proto::TrashEntry& newest = listing.entries.back();
+  const bool is_one_file =
+      arguments.id ||
+      (newest.path() == listing.path && !S_ISDIR(newest.attributes().mode()));
+  if (is_one_file) listing.entries = {newest};
+  ASSIGN_OR_RETURN(
+      const TrashRestoreResult result,
+      restore_trash_entries(client, listing.entries,
+                            arguments.replaces_files || is_one_file));
+  if (is_one_file && !result.skipped_paths.empty()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "cannot restore {}: a name in that path now has another "
+                      "type, so rename it",
+                      format_json(result.skipped_paths.front()));
+  }
+  if (arguments.is_json) {
+    Json skipped = Json::array();
+    for (const std::string& path : result.skipped_paths)
+      set_path_field(skipped.emplace_back(), "path", path);
+    fmt::print("{}\n", format_json({{"restored_count", result.restored_count},
+                                    {"skipped", skipped}}));
+    return {};
+  }
+  for (const std::string& path : result.skipped_paths)
+    fmt::print("Skipped {}: its name is in use\n", format_json(path));
+  fmt::print("Restored {} entries\n", result.restored_count);
+  return {};
+}
+
+Result<void> run_trash_purge(AdminClient& client,
+                             const TrashArguments& arguments) {
+  ASSIGN_OR_RETURN(const TrashListing before, select_trash(client, arguments));
+  RETURN_IF_ERROR(purge_trash_entries(client, before.entries));
+  ASSIGN_OR_RETURN(const TrashListing after,
+                   fetch_volume_trash(client, before.path));
+  const auto purged_count = std::ranges::count_if(
+      before.entries, [&](const proto::TrashEntry& entry) {
+        return !entry.is_restored() &&
+               !std::ranges::binary_search(after.entries, entry.id(), {},
+                                           &proto::TrashEntry::id);
+      });
+  fmt::print("{}\n", arguments.is_json
+                         ? format_json({{"purged_count", purged_count}})
+                         : fmt::format("Purged {} entries", purged_count));
+  return {};
+}
+
+}  // namespace
+
+void add_trash_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<TrashArguments>();
+  CLI::App& group =
+      *app.add_subcommand("trash", "Get back deleted and overwritten files");
+  require_one_subcommand(group);
+  const auto add_command = [&](const char* name, const char* description,
+                               auto run) -> CLI::App& {
+    CLI::App& command = *group.add_subcommand(name, description);
+    set_admin_action(command, [arguments, run](AdminClient& client) {
+      return run(client, *arguments);
+    });
+    command
+        .add_option("PATH", arguments->path,
+                    "A path in a mount, or from the file system's root")
+        ->required();
+    command.add_flag("--json", arguments->is_json, "Print JSON");
+    return command;
+  };
+  const auto add_duration = [](CLI::App& command, const char* name,
+                               std::optional<double>& seconds,
+                               const char* description) {
+    command.add_option(name, seconds, description)
+        ->type_name("DURATION")
+        ->transform(make_seconds_transformer(0, kMaxTrashSeconds));
+  };
+  const auto add_selection = [&](CLI::App& command) -> CLI::App& {
+    add_duration(command, "--since", arguments->since_seconds,
+                 "Only the deletions of this last period, such as 10m");
+    command.add_option("--id", arguments->id, "Only the entry with this id")
+        ->check(CLI::PositiveNumber);
+    return command;
+  };
+
+  CLI::App& set = add_command(
+      "set", "Set how long a directory keeps its deletions", run_trash_set);
+  add_duration(set, "--keep", arguments->keep_seconds,
+               "Such as 24h or 7d. 0s keeps nothing");
+  set.add_flag("--inherit", arguments->inherits_policy,
+               "Use the policy of the parent directory")
+      ->excludes("--keep");
+  add_selection(add_command("list", "List the deletions at or below PATH",
+                            run_trash_list));
+  add_selection(add_command("restore",
+                            "Restore a file, or everything below a directory",
+                            run_trash_restore))
+      .add_flag("--replace", arguments->replaces_files,
+                "Also restore files whose names are in use");
+  add_selection(add_command("purge",
+                            "Erase the deletions at or below PATH for good",
+                            run_trash_purge));
+}
+
+}  // namespace arenafs

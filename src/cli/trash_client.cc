@@ -1,0 +1,90 @@
+#include "cli/trash_client.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "cli/volume_path.h"
+
+namespace arenafs {
+namespace {
+
+Result<proto::TrashResponse> send_trash_request(AdminClient& client,
+                                                proto::TrashRequest request) {
+  proto::MetadataRequest envelope;
+  *envelope.mutable_trash() = std::move(request);
+  ASSIGN_OR_RETURN(proto::MetadataResponse response,
+                   client.call_leader(envelope));
+  return std::move(*response.mutable_trash());
+}
+
+// Resolves the longest prefix of `path` that exists, and appends the rest.
+Result<std::string> resolve_deleted_path(AdminClient& client,
+                                         std::filesystem::path path) {
+  std::string suffix;
+  while (true) {
+    const Result<proto::InodeInfo> info =
+        inspect_path(client, path.string() + (suffix.empty() ? "" : "/"));
+    if (!info.has_error()) {
+      const std::string& prefix = info.get_value().path();
+      return prefix == "/" && !suffix.empty() ? suffix : prefix + suffix;
+    }
+    if (!path.has_filename()) path = path.parent_path();
+    const bool is_absent = info.has_error(ErrorCode::kNotFound) ||
+                           info.has_error(ErrorCode::kNotDirectory);
+    if (!is_absent || !path.has_filename() || path.filename() == "." ||
+        path.filename() == "..") {
+      return info.get_error();
+    }
+    suffix.insert(0, "/" + path.filename().string());
+    path = path.has_parent_path() ? path.parent_path() : ".";
+  }
+}
+
+}  // namespace
+
+Result<TrashListing> fetch_trash(AdminClient& client, const std::string& path) {
+  ASSIGN_OR_RETURN(std::string volume_path, resolve_deleted_path(client, path));
+  return fetch_volume_trash(client, std::move(volume_path));
+}
+
+Result<TrashListing> fetch_volume_trash(AdminClient& client,
+                                        std::string volume_path) {
+  TrashListing listing{.path = std::move(volume_path)};
+  proto::TrashRequest request;
+  request.mutable_list()->set_path(listing.path);
+  do {
+    ASSIGN_OR_RETURN(const proto::TrashResponse page,
+                     send_trash_request(client, request));
+    listing.entries.insert(listing.entries.end(), page.entries().begin(),
+                           page.entries().end());
+    listing.policies.assign(page.policies().begin(), page.policies().end());
+    request.mutable_list()->set_after_id(page.next_id());
+  } while (request.list().after_id() != 0);
+  return listing;
+}
+
+Result<proto::TrashResponse> run_trash_command(
+    AdminClient& client, const proto::TrashCommand& command) {
+  proto::TrashRequest request;
+  *request.mutable_command() = command;
+  return send_trash_request(client, std::move(request));
+}
+
+Result<void> purge_trash_entries(AdminClient& client,
+                                 std::vector<proto::TrashEntry> entries) {
+  constexpr size_t kBatchSize = 512;
+  // A directory was deleted after its contents.
+  std::ranges::sort(entries, {}, &proto::TrashEntry::id);
+  for (size_t start = 0; start < entries.size();) {
+    proto::TrashCommand command;
+    const size_t end = std::min(entries.size(), start + kBatchSize);
+    for (size_t index = start; index < end; ++index)
+      command.mutable_purge()->add_ids(entries[index].id());
+    ASSIGN_OR_RETURN(const proto::TrashResponse response,
+                     run_trash_command(client, command));
+    start += response.purged_count();
+  }
+  return {};
+}
+
+}  // namespace arenafs

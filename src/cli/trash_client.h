@@ -1,0 +1,33 @@
+// An administrator's requests about the trash.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/admin_client.h"
+#include "protocol/trash.pb.h"
+
+namespace arenafs {
+
+struct TrashListing {
+  // From the root of the file system.
+  std::string path;
+  // The entries with that path or below it, oldest first.
+  std::vector<proto::TrashEntry> entries;
+  std::vector<proto::TrashPolicy> policies;
+};
+
+// `path` is as for inspect_path(), but its last components need not exist.
+Result<TrashListing> fetch_trash(AdminClient& client, const std::string& path);
+// `volume_path` is normalized, and starts at the root.
+Result<TrashListing> fetch_volume_trash(AdminClient& client,
+                                        std::string volume_path);
+
+Result<proto::TrashResponse> run_trash_command(
+    AdminClient& client, const proto::TrashCommand& command);
+
+// Purges `entries`, except directories that other entries lie in.
+Result<void> purge_trash_entries(AdminClient& client,
+                                 std::vector<proto::TrashEntry> entries);
+
+}  // namespace arenafs

@@ -1,0 +1,173 @@
+#include "metadata/trash/entries.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "metadata/extended_attributes.h"
+#include "metadata/extent_map.h"
+#include "metadata/file_flags.h"
+#include "metadata/inodes.h"
+#include "protocol/extent_format.h"
+#include "protocol/file_mode.h"
+#include "protocol/limits.h"
+
+namespace arenafs::metadata {
+namespace {
+
+// The slices that one command examines or copies.
+constexpr size_t kMaxTrashSliceCount = 8192;
+
+void insert_trash_entry(Context& context, TrashRow row) {
+  State& state = context.state;
+  row.deletion_seconds = context.time.seconds;
+  if (const MemberRow* member = state.members.find_row(context.sender))
+    row.member_name = member->name;
+  if (row.uid == kUnprivilegedRootId) row.uid = 0;
+  const TrashId id{context.log_index};
+  index_row(state, state.indexes, id, row);
+  CHECK(state.trash_entries.append_row(id, std::move(row)));
+}
+
+// Returns the footprints of the extents that only this file references. Beyond
+// its first `slices`, it assumes that none is shared.
+uint64_t estimate_exclusive_bytes(const State& state, InodeId inode_id,
+                                  const std::vector<FileSlice>& slices) {
+  // A snapshot may reference them, and saves the slices only at their erasure.
+  if (!state.former_roots
+           .get_range({inode_id, InodeId{}}, {inode_id, InodeId{kMaxUint64}})
+           .empty()) {
+    return 0;
+  }
+  uint64_t byte_count = state.inodes.get_row(inode_id).mapped_bytes;
+  absl::flat_hash_map<uint64_t, uint64_t> slice_counts;
+  for (const FileSlice& slice : slices) {
+    byte_count -= slice.row.length;
+    const ExtentRow& extent = state.extents.get_row(slice.row.extent_address);
+    if (++slice_counts[slice.row.extent_address] == extent.reference_count)
+      byte_count += get_footprint(extent.data_length);
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+uint64_t find_keep_seconds(const State& state, InodeId directory_id) {
+  const auto& policies = state.trash_policies.get_rows();
+  if (policies.empty()) return 0;
+  // Saves the walk on a volume with one policy.
+  if (policies.size() == 1 && policies.begin()->first == kRootInodeId)
+    return policies.begin()->second;
+  while (directory_id != InodeId{}) {
+    if (const uint64_t* seconds = state.trash_policies.find_row(directory_id))
+      return *seconds;
+    directory_id = state.directories.get_row(directory_id).parent_id;
+  }
+  return 0;
+}
+
+void record_deletion(Context& context, const EntrySlot& slot,
+                     proto::TrashEntry::Cause cause, uint32_t uid,
+                     uint64_t min_keep_seconds) {
+  const uint64_t keep_seconds = std::max(
+      min_keep_seconds, find_keep_seconds(context.state, slot.key.parent_id));
+  const std::optional<uint64_t> child_expiry =
+      find_child_expiry(context.state, slot.inode_id);
+  if (keep_seconds == 0 && !child_expiry) return;
+  insert_trash_entry(
+      context, {.inode_id = slot.inode_id,
+                .parent_id = slot.key.parent_id,
+                .name = std::string(slot.name),
+                .expiry_seconds = std::max(context.time.seconds + keep_seconds,
+                                           child_expiry.value_or(0)),
+                .uid = uid,
+                .cause = static_cast<uint32_t>(cause)});
+}
+
+std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
+                                         uint32_t uid) {
+  State& state = context.state;
+  InodeRow original = state.inodes.get_row(inode_id);
+  const std::optional<EntryKey> link = find_first_link(state, inode_id);
+  if (original.size == 0 || !link) return std::nullopt;
+  const uint64_t keep_seconds = find_keep_seconds(state, link->parent_id);
+  if (keep_seconds == 0) return std::nullopt;
+  const std::vector<FileSlice> slices = list_visible_slices(
+      state, inode_id, 0, original.size, kMaxTrashSliceCount + 1);
+  if (slices.size() > kMaxTrashSliceCount) return std::nullopt;
+
+  original.link_count = 0;
+  original.mapped_bytes = 0;
+  original.has_extended_attributes = false;
+  set_file_flag(original, FileFlag::kTruncatedSlices, false);
+  const InodeId copy_id = insert_inode(context, original);
+  {
+    FileEditor editor(context, copy_id);
+    for (const FileSlice& slice : slices)
+      editor.insert_slice(slice.clip_to(0, original.size));
+    editor.get_inode().access_time = original.access_time;
+    editor.get_inode().modification_time = original.modification_time;
+  }
+  copy_extended_attributes(state, inode_id, copy_id);
+  insert_trash_entry(
+      context,
+      {.inode_id = copy_id,
+       .parent_id = link->parent_id,
+       .name = std::string(state.entries.get_row(*link).name.get_text()),
+       .expiry_seconds = context.time.seconds + keep_seconds,
+       .uid = uid,
+       .cause = proto::TrashEntry::TRUNCATED});
+  return copy_id;
+}
+
+std::optional<TrashId> find_trash_entry(const State& state, InodeId inode_id,
+                                        TrashId after_id) {
+  const auto& index = state.indexes.trash_inodes;
+  const auto entry = index.upper_bound({inode_id, after_id});
+  if (entry == index.end() || entry->first != inode_id) return std::nullopt;
+  return entry->second;
+}
+
+std::optional<uint64_t> find_child_expiry(const State& state,
+                                          InodeId directory_id) {
+  const auto& index = state.indexes.trash_children;
+  auto entry = index.upper_bound({directory_id, kMaxUint64, TrashId{}});
+  if (entry == index.begin() || std::get<InodeId>(*--entry) != directory_id)
+    return std::nullopt;
+  return std::get<uint64_t>(*entry);
+}
+
+void erase_trash_entry(State& state, TrashId id) {
+  const TrashRow& row = state.trash_entries.get_row(id);
+  state.indexes.trash_inodes.erase({row.inode_id, id});
+  state.indexes.trash_children.erase({row.parent_id, row.expiry_seconds, id});
+  state.indexes.trash_expiries.erase({row.expiry_seconds, id});
+  state.trash_entries.erase_row(id);
+}
+
+size_t retain_inode(Context& context, InodeId inode_id) {
+  State& state = context.state;
+  edit_inode(context, inode_id).is_reclaiming = true;
+  const std::vector<FileSlice> slices =
+      list_slices(state, inode_id, 0, kMaxFileSize, kMaxTrashSliceCount);
+  const RetainedRow row{estimate_exclusive_bytes(state, inode_id, slices)};
+  state.retained_inodes.put_row(inode_id, row);
+  index_row(state, state.indexes, inode_id, row);
+  return slices.size() + 1;
+}
+
+void release_retained_inode(State& state, InodeId inode_id) {
+  state.indexes.trash_bytes -=
+      state.retained_inodes.get_row(inode_id).exclusive_bytes;
+  state.retained_inodes.erase_row(inode_id);
+}
+
+uint64_t estimate_trash_size(const State& state) {
+  // The rows of a file with one extent, and the indexes of its entry.
+  constexpr uint64_t kInodeSize = 400;
+  return state.trash_entries.get_memory_size() +
+         state.retained_inodes.get_rows().size() * kInodeSize;
+}
+
+}  // namespace arenafs::metadata

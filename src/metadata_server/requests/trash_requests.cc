@@ -1,0 +1,24 @@
+#include "metadata/trash/listing.h"
+#include "metadata_server/requests/requests.h"
+
+namespace arenafs::metadata_server {
+
+Task<Response> serve_trash(LeaderTerm& term,
+                           const proto::TrashRequest& request) {
+  if (request.has_command()) {
+    proto::Command command;
+    *command.mutable_trash() = request.command();
+    CO_ASSIGN_OR_RETURN(
+        AppliedCommand applied,
+        co_await term.proposer.execute_command(std::move(command)));
+    CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
+    co_return std::move(applied.result);
+  }
+  CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
+  proto::MetadataResponse response;
+  *response.mutable_trash() =
+      metadata::list_trash(*term.state.get_state(), request.list());
+  co_return std::move(response);
+}
+
+}  // namespace arenafs::metadata_server

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata_server/leader_term.h"
+
+namespace arenafs::metadata_server {
+
+// Purges the entries of the trash that have expired, and the next ones to
+// expire while the array or the replicas' memory is short.
+Task<void> run_trash_maintenance(std::shared_ptr<LeaderTerm> term);
+
+}  // namespace arenafs::metadata_server
