@@ -64,7 +64,8 @@ void print_report(const Json& report) {
     const std::string load = server.value("load", "normal");
     if (load != "normal") {
       const std::string problem = server.at("problem");
-      server["problem"] = problem.empty() ? load : load + "; " + problem;
+      server["problem"] =
+          problem.empty() ? load : fmt::format("{}; {}", load, problem);
     }
     servers.push_back(std::move(server));
   }

@@ -185,7 +185,7 @@ Task<Result<void>> write_data(Request request, Buffer data,
     request.get_file_system().page_writer.end_buffered_write(inode_id, written);
   }
   truncations.consume_check(inode_id, request.get_context().pid);
-  CO_RETURN_IF_ERROR(written);
+  if (written.has_error()) co_return written.get_error();
   process_metrics.file_written_bytes.add_amount(length);
   co_await request.reply(fuse_reply_write, length);
   co_return {};
