@@ -126,11 +126,15 @@ def test_resumed_mount_reads_no_stale_page(cluster: FaultCluster, paths: list[Pa
 
 def test_copy_keeps_a_store_through_a_concurrent_open(cluster: FaultCluster,
                                                       paths: list[Path]) -> None:
-    def store_byte() -> None:
+    def increment_counter() -> bytes:
+        """Stores until the copy has returned, and returns the expected value."""
+        count = 0
         with map_page(paths[0]) as mapping:
-            mapping[PAGE_SIZE - 1] = 1
-            copying.result()
+            while count == 0 or not copying.done():
+                count += 1
+                mapping[-8:] = (int.from_bytes(mapping[-8:]) + 1).to_bytes(8)
             mapping.flush()
+        return count.to_bytes(8)
 
     source_path = paths[0].with_name("source")
     source_path.write_bytes(b"s" * 1000)
@@ -143,10 +147,10 @@ def test_copy_keeps_a_store_through_a_concurrent_open(cluster: FaultCluster,
         with cluster.pause_processes("mount-1"):
             copying = executor.submit(os.copy_file_range, source, target, 1000, 0, 0)
             time.sleep(0.3)
-            storing = executor.submit(store_byte)
-            time.sleep(1.5)
-        storing.result()
-    assert paths[1].read_bytes() == (b"s" * 1000).ljust(PAGE_SIZE - 1, b"\0") + b"\1"
+            storing = executor.submit(increment_counter)
+            time.sleep(0.3)
+        counter = storing.result()
+    assert paths[1].read_bytes() == (b"s" * 1000).ljust(PAGE_SIZE - 8, b"\0") + counter
 
 
 @contextmanager
