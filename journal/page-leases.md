@@ -74,3 +74,17 @@ Two wrong guesses, which existing tests found:
 | N164 | `fuse_write_flags` omits `IOCB_APPEND` |
 | The rest of N213 | `fuse_change_attributes` truncates pages after it has set the size, under no lock that the daemon could pass |
 | The rest of N214 | `filemap_splice_read` takes the page before the size. An unbounded wait for that thread would let any idle reader block all appends |
+
+## Measurements
+
+The machine had a load average of 60 to 190 on 32 cores, with the array on its disk, so these are no speed figures.
+
+| Check | Result |
+|---|---|
+| 1,200 extending buffered writes beside a mapped store and three readers (N320), with `ARENAFS_BASELINE_KERNEL=1` | The slowest took 0.15 s |
+| Peak memory for 2,900 open files, with a task per file for the size poll; with one query at a time | 25 to 38 MiB; 23 to 24 MiB (four runs each) |
+| Linux 6.1 under emulation, before the liveness fixes | 39 of 40 mapping tests passed. In the other, the store lost its leader for 20 s; it passed when it ran alone |
+| Linux 6.1 and 6.12, one test at a time | 5 of 5 and 7 of 7 passed. Runs through parallel workers at a higher load had failures, and were ended before they printed the causes |
+
+The first test of N271 also passed without page leases, because the old code wrote the page back before its reply. Its replacement stores throughout
+the copy, but has not run against the old code.
