@@ -1,12 +1,12 @@
 #include "fuse/page_lease_holder.h"
 
 #include <absl/strings/match.h>
-#include <sys/syscall.h>
 
 #include "base/counter.h"
 #include "client/session/membership.h"
 #include "client/session/page_leases.h"
 #include "fuse/timeout_tracker.h"
+#include "fuse/write_call.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -20,8 +20,6 @@ constexpr Duration kCallFailureMargin = 300ms;
 // From the first load. A page fault must complete before its page is dropped.
 constexpr Duration kMinHoldTime = 5ms;
 constexpr Duration kMaxHoldTime = 3s;
-constexpr auto kWriteCalls = std::to_array<int64_t>(
-    {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
 
 }  // namespace
 
@@ -228,18 +226,24 @@ Task<bool> PageLeaseHolder::has_faulting_write(FilePointer file) {
     const auto result = co_await inspector_.read_call(thread_id);
     if (result.has_error()) continue;
     const SystemCall call = result.get_value().value_or(SystemCall());
-    if (std::ranges::count(kWriteCalls, call.number) == 0) continue;
-    bool is_faulting = false;
-    const auto inspect_thread = [&] {
+    const auto is_own_descriptor = [&](int descriptor) {
       const struct statx status = read_cached_status(
           AT_FDCWD,
-          fmt::format("/proc/{}/fd/{}", thread_id, call.arguments[0]).c_str());
+          fmt::format("/proc/{}/fd/{}", thread_id, descriptor).c_str());
+      return barrier_.get_mount().contains_inode(status) &&
+             InodeId{status.stx_ino} == file->id;
+    };
+    bool is_faulting = false;
+    const auto inspect_thread = [&] {
       // The vectors are read before fuse_file_write_iter() takes the lock.
       const std::string stack = read_thread_file(thread_id, "stack");
-      is_faulting = barrier_.get_mount().contains_inode(status) &&
-                    InodeId{status.stx_ino} == file->id &&
-                    absl::StrContains(stack, "fault") &&
-                    absl::StrContains(stack, "fuse_file_write_iter");
+      if (!absl::StrContains(stack, "fault") ||
+          !absl::StrContains(stack, "fuse_file_write_iter"))
+        return;
+      const std::vector<int> descriptors =
+          list_written_descriptors(thread_id, call);
+      is_faulting = !descriptors.empty() &&
+                    std::ranges::all_of(descriptors, is_own_descriptor);
     };
     co_await runtime_.run_blocking(inspect_thread);
     if (is_faulting) co_return true;

@@ -188,6 +188,20 @@ uint64_t limit_call_length(pid_t thread_id, uint64_t offset, uint64_t length) {
   return std::min<uint64_t>(length, limit.rlim_cur - offset);
 }
 
+std::vector<int> list_written_descriptors(pid_t thread_id,
+                                          const SystemCall& system_call) {
+  constexpr auto kWriteCalls = std::to_array<int64_t>(
+      {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2});
+  if (std::ranges::count(kWriteCalls, system_call.number) > 0)
+    return {static_cast<int>(system_call.arguments[0])};
+  if (system_call.number != SYS_io_submit) return {};
+  std::vector<int> descriptors;
+  for (const Submission& submission :
+       read_aio_submissions(thread_id, system_call))
+    descriptors.push_back(submission.descriptor);
+  return descriptors;
+}
+
 std::optional<WriteCall> decode_simple_call(const SystemCall& system_call) {
   // A worker of io_uring has the registers of its creator, except this one.
   if (system_call.program_counter == 0 ||

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/identifiers.h"
@@ -37,6 +38,11 @@ struct WriteRequest {
 // Returns how many bytes of a call of `length` the kernel writes at most, if
 // the first goes to `offset`.
 uint64_t limit_call_length(pid_t thread_id, uint64_t offset, uint64_t length);
+
+// Returns the descriptors to which the call can write, or nothing if they are
+// unknown. Can block.
+std::vector<int> list_written_descriptors(pid_t thread_id,
+                                          const SystemCall& system_call);
 
 // Interprets a write(2) or pwrite(2), and returns nothing for other calls.
 std::optional<WriteCall> decode_simple_call(const SystemCall& system_call);

@@ -1,5 +1,5 @@
 """Two mounts each set a file's times and write it with io_submit, from a mapping of the other's
-file. They deadlock until operation_timeout, and one gets EFAULT.
+file. They deadlocked until operation_timeout, and one got EFAULT.
 
 The control uses pwrite.
 """
@@ -14,7 +14,6 @@ from pathlib import Path
 from case_calls import run_aio_request
 from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N332"
 FILE_SIZE = 256 * KIB
 DURATION_SECONDS = 10
 IOCB_CMD_PWRITE = 1
