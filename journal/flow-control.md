@@ -58,3 +58,9 @@ contention from slowness; that was not built.
 `bench/overload.py`, one run each on a busy machine, array on disk, shortly before the last changes: `saturation` gave 38.6 and 39.0
 MB/s of 40 (`--mode direct`, `cached`), and `slow-server` 110 of the others' 120. No call failed. The slowest reads were 1.1, 3.9 and 3.9 s. The
 last two runs had a sudden slowdown of the disks; in `saturation` that was an error of the benchmark's set-up.
+
+With the final code and `--mode cached`, `saturation` gave 32.9, 34.1, 38.9 and 39.3 MB/s, with slowest reads of 1.3 to 2.0 s, and one run of `slow-server` 117 MB/s and
+1.1 s. No call failed. In the run of 34.1, one mount left a healthy server at the start, so the other server finished 6 s later. The log of the run of 32.9 was not kept.
+
+Each defence alone, by its mutant: without the limit on unsynced data, the buffered case gives 13.7 MiB/s and a read of 9.5 s. Without leaving a slow server, 22.1 to 25.0.
+Without the window for writes, the goodput of 192 writers is unchanged, but two of the tests of fairness and of a slow mount's link fail.
