@@ -22,10 +22,16 @@ constexpr uint64_t kPayloadSizeLimit = 256 * kKiB;
 // a mutation adds or removes a step.
 const std::map<std::string, std::string>& get_placeholder_sources() {
   static const std::map<std::string, std::string> sources = {
-      {"after_index", "log_index"},   {"epoch", "epoch"},
-      {"generation", "generation"},   {"grant_epoch", "epoch"},
-      {"incarnation", "incarnation"}, {"lease_epoch", "lease_epoch"},
-      {"log_index", "log_index"},     {"sequence", "next_sequence"}};
+      {"after_index", "log_index"},
+      {"epoch", "epoch"},
+      {"generation", "generation"},
+      {"grant_epoch", "epoch"},
+      {"incarnation", "incarnation"},
+      {"lease_epoch", "lease_epoch"},
+      {"log_index", "log_index"},
+      {"read_witness_uuid", "uuid"},
+      {"uuid", "uuid"},
+      {"sequence", "next_sequence"}};
   return sources;
 }
 
@@ -88,10 +94,15 @@ class Caller {
   template <typename Response>
   bool record_reply(Result<Reply<Response>> reply) {
     if (reply.has_error()) return reply.has_error(ErrorCode::kTimeout);
-    visit_integers(reply.get_value().message,
-                   [this](const std::string& name, uint64_t value) {
-                     latest_values_[name] = value;
-                   });
+    const auto record_value = [this](const std::string& name, uint64_t value) {
+      latest_values_[name] = value;
+    };
+    visit_integers(reply.get_value().message, record_value);
+    if constexpr (std::is_same_v<Response, proto::BlockResponse>) {
+      for (const proto::WitnessState& witness :
+           reply.get_value().message.witnesses())
+        record_value("uuid", witness.uuid());
+    }
     return true;
   }
 
@@ -214,7 +225,7 @@ std::string make_membership_seed() {
 std::string make_lun_seed() {
   return absl::StrCat(
       make_step(3,
-                "register_lun <lun <lun_id: 1 uuid: 1 arena_count: 2"
+                "register_lun <lun <lun_id: 1 uuid: 2 arena_count: 2"
                 "  first_arena_offset: 0x200000 arena_size: 0x100000"
                 "  server_name: 'other' server_address: 'other:1'>>"),
       make_join(0), make_mutation("acquire_grant <preferred_lun_id: 1>"),
@@ -232,7 +243,9 @@ std::string make_block_seed() {
       steps <block <read <generation: 1 ranges <address: 0x200000 length: 4096>
                                         ranges <address: 0x300000 length: 8192>>>>
       steps <caller_index: 4 block <raise_watermark <term: 1 index: 1>>>
-      steps <caller_index: 4 block <get_watermark <>>>
+      steps <caller_index: 4
+             block <raise_witness <uuid: 1 watermark <term: 1 index: 2>>>>
+      steps <caller_index: 4 block <read_witness_uuid: 1>>
       steps <caller_index: 2 block <get_status <>>>)";
 }
 

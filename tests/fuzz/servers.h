@@ -54,6 +54,7 @@ class Servers {
   SimulatedProcess* replica_process_ = &simulation_.start_process("meta0");
   SimulatedProcess& block_process_ = simulation_.start_process("block");
   MetadataServer* replica_ = nullptr;
+  Error start_error_;
   Duration remaining_delay_ = 10s;
 };
 
