@@ -18,3 +18,8 @@ Batches of 8 in alphabetical order needed 13 renamed constants, and each new fil
 Two file-local overloads in one batch could also change a call's meaning without an error. CMake therefore groups only sources that
 define different names, by a regular expression, which costs under a second per configuration. A collision that the expression misses is
 a compile error in a new build directory. The compilation database lists only the batches, so the linter expands them.
+
+## Result
+
+`4c008d6` took 588 s in a new clone, with a partly warm compiler cache and other work on the machine for its first minutes: the build 157 s,
+the common queue beside the linters and unit tests 269 s, the heavy cases 129 s and the exclusive one 33 s. It took 843 s before.

@@ -22,4 +22,15 @@ save must be reversible by default.
 **A wrong guess.** I first hid every finding in a retained file. A snapshot saves a slice only when it is erased, so it reads the retained
 file's live slices, and its damage would have gone unreported until the purge.
 
-**Not measured:** the cost for `farm`.
+**Cost.** `4c008d6`, 32 cores, Linux 6.18, a 16 GiB array on tmpfs, three alternating runs of 4 s after 6 s of warm-up. Snapshots were not part of it.
+
+| Per second | With the trash | Without | `5520ea3` |
+|---|---|---|---|
+| `farm` | 145, 142, 147 | 145, 139, 149 | 135, 142, 144 |
+| `job-start` | 208, 203, 209 | 206, 195, 204 | 203, 182, 198 |
+
+**Found in review.** The first version purged whenever a writer waited for a grant, with a new budget in each pass. One grant that another
+mount held could so erase the whole trash. It now purges for a waiting writer only on LUNs without a grantable arena, while others have one.
+
+**Tests.** Most fault tests, cases and simulations run without a trash, because they need freed blocks to be reused at once. One run of the
+cluster tests with it failed five that expect that, and the simulation's final check that `free_bytes` is exact: files that share an extent count for nothing.

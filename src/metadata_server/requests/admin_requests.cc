@@ -50,4 +50,12 @@ Task<Response> serve_record_backup(LeaderTerm& term) {
   co_return std::move(applied.result);
 }
 
+Task<Response> serve_command(LeaderTerm& term, proto::Command command) {
+  CO_ASSIGN_OR_RETURN(
+      AppliedCommand applied,
+      co_await term.proposer.execute_command(std::move(command)));
+  CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
+  co_return std::move(applied.result);
+}
+
 }  // namespace arenafs::metadata_server

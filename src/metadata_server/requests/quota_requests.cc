@@ -8,11 +8,7 @@ Task<Response> serve_quota_request(LeaderTerm& term,
   if (request.has_set()) {
     proto::Command command;
     *command.mutable_set_quota() = request.set();
-    CO_ASSIGN_OR_RETURN(
-        AppliedCommand applied,
-        co_await term.proposer.execute_command(std::move(command)));
-    CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
-    co_return std::move(applied.result);
+    co_return co_await serve_command(term, std::move(command));
   }
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
   const metadata::State& state = *term.state.get_state();

@@ -10,6 +10,10 @@ namespace arenafs::metadata_server {
 
 using Response = Result<proto::MetadataResponse>;
 
+// Applies an administrator's `command`, and returns its result once no mount
+// can answer from what it has changed. In admin_requests.cc.
+Task<Response> serve_command(LeaderTerm& term, proto::Command command);
+
 // Members: membership_requests.cc.
 
 // Returns kFenced unless `generation` is live, and kAccessDenied unless it

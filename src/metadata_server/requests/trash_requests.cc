@@ -8,11 +8,7 @@ Task<Response> serve_trash(LeaderTerm& term,
   if (request.has_command()) {
     proto::Command command;
     *command.mutable_trash() = request.command();
-    CO_ASSIGN_OR_RETURN(
-        AppliedCommand applied,
-        co_await term.proposer.execute_command(std::move(command)));
-    CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(applied.barrier));
-    co_return std::move(applied.result);
+    co_return co_await serve_command(term, std::move(command));
   }
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
   proto::MetadataResponse response;
