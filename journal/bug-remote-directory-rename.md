@@ -127,3 +127,9 @@ A prototype took a shared lock in the store for each execution, and tested it in
 An open for writing with its close took 367 to 665 µs instead of 94 to 97, and the start of a program 8.1 to 8.8 ms instead of 4.6 to 5.7 (medians of three runs
 on a busy machine). It was not landed: it needs a class of locks of its own, a record of the open writers for the opposite order, and an exemption from the rule that
 a fence ends a handle with a lock, which would end every running program.
+
+## N333: the ESTALE remains (open)
+
+`names/walk_to_moving_directory_gives_estale` failed in one of three CI runs, 4 s after its start, with nothing in the logs. It then passed 40 of 40
+concurrent runs. The code of the moves is that of 0.4.0. Two candidates are unverified: the kernel loses the rename locks in both of its attempts, or
+the daemon cannot read the caller's phase and uses the 1 s timeout. No fix was tried, and the case is an expected failure with its workload unchanged.

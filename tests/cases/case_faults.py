@@ -108,11 +108,13 @@ class WriteProtectedDisk(FaultyDisk):
 @contextlib.contextmanager
 def insert_write_protection(cluster):
     """Restarts the block servers on WriteProtectedDisks, and yields their `is_protected` event."""
-    def count_witness_changes():
-        return sum(cluster.read_log(name).count("changing the group")
-                   for name in cluster.get_names("metadata-"))
+    def list_storage_ids():
+        """Returns a set for each change of the group, with the storage of its witnesses."""
+        return [set(re.findall(r" witnesses \{[^}]*storage_id: (\d+)", line))
+                for name in cluster.get_names("metadata-")
+                for line in cluster.read_log(name).splitlines() if "changing the group" in line]
 
-    change_count = count_witness_changes()
+    old_ids = set().union(*list_storage_ids())
     is_protected, names = threading.Event(), cluster.get_names("block-")
     cluster.kill(*names, signal_number=signal.SIGTERM)
     with contextlib.ExitStack() as cleanups:
@@ -122,7 +124,8 @@ def insert_write_protection(cluster):
         cleanups.callback(is_protected.clear)
         cluster.start()
         # The files count as copies, and a change of the witnesses needs writable LUNs.
-        wait_until(lambda: count_witness_changes() > change_count, "the witnesses changed")
+        wait_until(lambda: any(ids and not ids & old_ids for ids in list_storage_ids()),
+                   "every witness changed")
         cluster.run_command("wait-healthy")
         yield is_protected
 
