@@ -19,6 +19,7 @@ foreach(target arenafs arenafs-bench)
   target_link_options(${target} PRIVATE LINKER:--disable-new-dtags)
 endforeach()
 install(TARGETS arenafs arenafs-bench RUNTIME_DEPENDENCY_SET libraries DESTINATION bin)
+install(TARGETS arenafs_preload DESTINATION lib/arenafs)
 # A libfuse from the build directory is installed with the executables.
 install(RUNTIME_DEPENDENCY_SET libraries DESTINATION lib/arenafs
         POST_INCLUDE_REGEXES /libfuse/lib/ POST_EXCLUDE_REGEXES .*)

@@ -7,6 +7,8 @@ include(status_page/assets.cmake)
 target_link_libraries(arenafs_cli PUBLIC arenafs_backup arenafs_lun_fence)
 
 add_executable(arenafs main.cc)
+add_dependencies(arenafs arenafs_preload)
+target_link_options(arenafs PRIVATE LINKER:--export-dynamic-symbol=kArenafsRefusesPreload)
 target_link_libraries(arenafs PRIVATE arenafs_cli absl::failure_signal_handler
                                       absl::symbolize)
 target_compile_definitions(arenafs PRIVATE ARENAFS_VERSION="${PROJECT_VERSION}")

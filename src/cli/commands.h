@@ -11,6 +11,13 @@ void add_keygen_command(CLI::App& app);
 void add_format_command(CLI::App& app);
 // `metadata-server`, `block-server`, `mount` and `scrubber`.
 void add_role_commands(CLI::App& app);
+// Only describes `run`, which must not inherit the changes that main() makes to
+// the process's limits and signals. The next two functions implement it.
+void add_run_command(CLI::App& app);
+// Returns the COMMAND of `arenafs run`, or null for another command line.
+char** find_preloaded_command(char** arguments);
+// Returns an exit code if it cannot replace the process.
+int execute_preloaded_command(char** command);
 void add_status_command(CLI::App& app);
 void add_top_command(CLI::App& app);
 void add_info_command(CLI::App& app);

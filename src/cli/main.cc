@@ -12,6 +12,10 @@
 #include "cli/command.h"
 #include "cli/commands.h"
 
+// Disables the preload library, because the calls of a mount daemon on its own
+// mount must reach the kernel.
+extern "C" const bool kArenafsRefusesPreload = true;
+
 namespace arenafs {
 namespace {
 
@@ -54,6 +58,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_keygen_command(app);
   add_format_command(app);
   add_role_commands(app);
+  add_run_command(app);
   add_status_command(app);
   add_top_command(app);
   add_info_command(app);
@@ -93,6 +98,9 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace arenafs
 
 int main(int argument_count, char** arguments) {
+  if (char** command = arenafs::find_preloaded_command(arguments)) {
+    return arenafs::execute_preloaded_command(command);
+  }
   arenafs::install_crash_handler(arguments[0]);
   arenafs::initialize_process();
   return arenafs::run_command_line(argument_count, arguments);

@@ -148,6 +148,13 @@ Task<Result<void>> Client::leave(TimePoint deadline) {
 
 Membership& Client::get_membership() { return components_->membership; }
 
+Session& Client::get_session() { return components_->session; }
+
+bool Client::has_writer(InodeId inode_id) const {
+  const std::shared_ptr<OpenInode> inode = components_->inodes.find(inode_id);
+  return inode && inode->writer;
+}
+
 MemoryBudget& Client::get_write_budget() { return components_->write_budget; }
 
 Generation Client::get_generation() const {

@@ -41,6 +41,7 @@ FileWriter& OpenInodeTable::get_writer(
   if (!inode->writer) {
     inode->writer = std::make_unique<FileWriter>(context_, inode->id, inode);
     ++writer_count_;
+    session_.drop_mirrored_inode(inode->id);
   }
   return *inode->writer;
 }

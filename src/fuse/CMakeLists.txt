@@ -1,3 +1,3 @@
-arenafs_add_library(fuse arenafs_client arenafs_monitoring arenafs_system
-                    PkgConfig::fuse3)
+arenafs_add_library(fuse arenafs_client arenafs_monitoring arenafs_shared_cache
+                    arenafs_system PkgConfig::fuse3)
 target_compile_definitions(arenafs_fuse PUBLIC FUSE_USE_VERSION=312)

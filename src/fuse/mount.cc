@@ -7,6 +7,7 @@
 #include "client/session/membership.h"
 #include "fuse/killed_thread.h"
 #include "fuse/mount_privileges.h"
+#include "fuse/shared_tables/attachment_server.h"
 #include "fuse/transport/connection_watchdog.h"
 #include "fuse/transport/kernel_session.h"
 #include "fuse/transport/request_reader.h"
@@ -90,7 +91,14 @@ class Mount {
     file_system_.replies.start(fuse_session_fd(session_.get()));
     runtime_.spawn(file_system_.sync_barrier.probe_kernel(
         [this] { return file_system_.page_writer.has_deferred_pages(); }));
+    const Result<void> started =
+        attachments_.start(session_.get_deleter().location->device);
+    if (started.has_error()) {
+      spdlog::warn("the preload library is not served: {}",
+                   started.get_error().message);
+    }
     const Result<void> served = co_await reader_.read_requests(session_.get());
+    attachments_.stop();
     spdlog::info("unmounting {}", mount_point);
     co_await write_back_mappings();
     co_await file_system_.drain_requests();
@@ -174,6 +182,7 @@ class Mount {
   Client client_;
   fuse::FileSystem file_system_;
   fuse::UnlinkedNodes unlinked_nodes_{file_system_};
+  fuse::AttachmentServer attachments_{file_system_};
   std::unique_ptr<fuse::ConnectionWatchdog> watchdog_;
   // Its destruction unmounts, after the pending writes are committed.
   fuse::KernelSession session_;

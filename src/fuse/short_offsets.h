@@ -9,6 +9,10 @@
 
 namespace arenafs::fuse {
 
+// Of "." and "..". The cookies of other entries are higher.
+inline constexpr uint64_t kSelfCookie = 1;
+inline constexpr uint64_t kParentCookie = 2;
+
 // Directory offsets below 2^31, above which the readdir(3) of a 32-bit program
 // without large-file support fails. They are valid for every handle, as an NFS
 // server requires.

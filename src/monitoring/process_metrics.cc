@@ -109,6 +109,12 @@ void add_mount_metrics(MetricSet& metrics) {
       "Reads that the mount's cache answered without the array.",
       get_counter("client.data_cache_hit") +
           get_counter("client.chunk_cache_hit"));
+  for (const std::string result : {"served", "shortened", "forwarded"}) {
+    metrics.add_counter("arenafs_mount_preload_calls_total",
+                        "Calls that the preload library has reported.",
+                        get_counter("preload.call_" + result),
+                        {{"result", result}});
+  }
   add_path_counter(metrics, "arenafs_mount_io_errors_total",
                    "Requests that failed with EIO.", "fuse.io_error");
   add_path_counter(metrics, "arenafs_mount_failed_closes_total",

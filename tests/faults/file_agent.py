@@ -87,11 +87,11 @@ def mount_onto_descriptor(descriptor):
     return root
 
 
-def serve_calls():
+def serve_calls(*extra_functions):
     functions = vars(os) | {function.__name__: function for function in
                             [write_data, read_data, map_file, write_mapping, sync_and_unmap_file,
                              poll_status, enter_mount_namespace, bind_directory,
-                             mount_onto_descriptor, fcntl.flock]}
+                             mount_onto_descriptor, fcntl.flock, *extra_functions]}
     print(flush=True)
     for line in sys.stdin:
         name, *arguments = json.loads(line)
@@ -114,9 +114,9 @@ class Outcome:
 class FileAgent:
     """Runs one function of `os` or of this module at a time."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, command=(sys.executable, __file__)):
         self._process = cluster.start_child(
-            sys.executable, __file__, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+            *command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
             env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
         self._read_line()
 

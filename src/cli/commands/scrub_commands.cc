@@ -135,7 +135,7 @@ Result<void> run_scrub(AdminClient& client, bool should_wait, bool is_json) {
                     "findings are open: see 'arenafs scrub findings'");
 }
 
-void add_run_command(CLI::App& group) {
+void add_scrub_run_command(CLI::App& group) {
   const auto should_wait = std::make_shared<bool>();
   CLI::App& command = *group.add_subcommand("run", "Start a new pass");
   set_report_action(command, [should_wait](AdminClient& client, bool is_json) {
@@ -197,7 +197,7 @@ void add_scrub_commands(CLI::App& app) {
       [](AdminClient& client, bool is_json) {
         return print_status(fetch_status(client), is_json);
       });
-  add_run_command(group);
+  add_scrub_run_command(group);
   set_report_action(
       *group.add_subcommand("findings", "List the damaged ranges of files"),
       print_findings);

@@ -115,6 +115,7 @@ Task<Result<proto::MutationResult>> MetadataClient::send_mutation(
     last_abandoned_sequence_ = std::max(last_abandoned_sequence_, sequence);
     if (barrier_generation_ != operation.generation) {
       barrier_generation_ = operation.generation;
+      if (observer_ != nullptr) observer_->update_usability();
       runtime_.spawn(commit_barrier(membership_.begin_background_operation()));
     }
   }
@@ -140,6 +141,7 @@ Task<void> MetadataClient::commit_barrier(Operation operation) {
     if (result.has_error(ErrorCode::kFenced) ||
         (!result.has_error() && sequence > last_abandoned_sequence_)) {
       barrier_generation_ = {};
+      if (observer_ != nullptr) observer_->update_usability();
     }
   }
   barrier_committed_.notify_all();

@@ -21,6 +21,8 @@ class MetadataClient {
     // Follows if the update was set. `response` is null after a failure.
     virtual void end_update(const proto::CacheUpdate& update, uint64_t token,
                             proto::MetadataResponse* response) = 0;
+    // Follows each change of is_settled().
+    virtual void update_usability() {}
   };
 
   MetadataClient(Runtime& runtime, LeaderChannel& leader,

@@ -22,6 +22,7 @@ void Session::start(Delegate& delegate) {
 
 void Session::drop_all_keys() {
   cache_.clear();
+  if (mirror_ != nullptr) mirror_->drop_all_keys();
   if (external_cache_ != nullptr) external_cache_->recall_all();
   if (observer_ != nullptr) observer_->end_all_leases();
 }
@@ -32,6 +33,7 @@ void Session::reset() {
   processed_sequence_ = 0;
   last_recall_sequence_ = 0;
   cache_expiry_ = TimePoint::min();
+  update_usability();
   closed_inode_ids_.clear();
 }
 
@@ -103,6 +105,7 @@ void Session::report_closed(InodeId inode_id) {
 }
 
 void Session::prepare_renewal(proto::Renew& request) {
+  if (mirror_ != nullptr && mirror_->poll_activity()) is_active_ = true;
   if (!std::exchange(is_active_, false)) return;
   request.set_session_id(id_);
   request.set_acknowledged_sequence(processed_sequence_);
@@ -118,6 +121,15 @@ void Session::complete_renewal(const proto::Renew& request,
   }
   process_notices(response.notices());
   cache_expiry_ = send_time + Duration(response.cache_lease_ns());
+  update_usability();
+}
+
+void Session::update_usability() {
+  if (mirror_ == nullptr) return;
+  mirror_->set_lease_expiry(
+      metadata_.is_settled()
+          ? std::min(cache_expiry_, membership_.get_lease_expiry())
+          : TimePoint::min());
 }
 
 uint64_t Session::begin_update(proto::Mutation& mutation) {
@@ -188,6 +200,9 @@ void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
     return;
   }
   cache_.erase(key);
+  if (mirror_ != nullptr) {
+    mirror_->drop_key(InodeId{key.inode_id()}, key.name());
+  }
   if (observer_ != nullptr && !key.name().empty()) {
     observer_->end_lease(InodeId{key.inode_id()}, key.name(), is_recall);
   }

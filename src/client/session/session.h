@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/session/cache_mirror.h"
 #include "client/session/entry_observer.h"
 #include "client/session/external_cache.h"
 #include "client/session/listing_prefetcher.h"
@@ -49,6 +50,15 @@ class Session : public Membership::Observer,
 
   void set_external_cache(ExternalCache& cache) { external_cache_ = &cache; }
   void set_entry_observer(EntryObserver& observer) { observer_ = &observer; }
+  void set_cache_mirror(CacheMirror& mirror) { mirror_ = &mirror; }
+  // Returns what the cache has for `query`, or null. The mirror may keep it.
+  SharedQueryResult find_leased_result(const proto::Query& query) {
+    return use_cache() ? cache_.find(query) : nullptr;
+  }
+  // Call it before this member can change the inode without a mutation.
+  void drop_mirrored_inode(InodeId inode_id) {
+    if (mirror_ != nullptr) mirror_->drop_key(inode_id, "");
+  }
   // See Client::get_lease_expiry().
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
   // Returns whether the cache may answer now. Keeps its lease renewed.
@@ -87,6 +97,7 @@ class Session : public Membership::Observer,
   uint64_t begin_update(proto::Mutation& mutation) override;
   void end_update(const proto::CacheUpdate& update, uint64_t token,
                   proto::MetadataResponse* response) override;
+  void update_usability() override;
 
  private:
   // When a request was sent.
@@ -126,6 +137,7 @@ class Session : public Membership::Observer,
   DroppedKeyTable dropped_keys_;
   ExternalCache* external_cache_ = nullptr;
   EntryObserver* observer_ = nullptr;
+  CacheMirror* mirror_ = nullptr;
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;
   uint64_t processed_sequence_ = 0;

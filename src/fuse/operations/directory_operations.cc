@@ -5,10 +5,6 @@
 namespace arenafs::fuse {
 namespace {
 
-// The cookies of other entries are higher.
-constexpr uint64_t kSelfCookie = 1;
-constexpr uint64_t kParentCookie = 2;
-
 // The kernel's format of a list of entries.
 class EntryBuffer {
  public:

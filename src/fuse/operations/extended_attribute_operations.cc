@@ -4,6 +4,7 @@
 #include "fuse/fenced_handles.h"
 #include "fuse/operations/operations.h"
 #include "fuse/owner_check.h"
+#include "fuse/shared_tables/attachment_server.h"
 #include "fuse/transport/request_filter.h"
 #include "fuse/truncation_check.h"
 #include "protocol/quota.h"
@@ -48,8 +49,15 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
     co_await reply_value(request, serialized, capacity);
     co_return {};
   }
-  CO_RETURN_IF_ERROR(check_name(name));
   FileSystem& file_system = request.get_file_system();
+  if (name == shared_cache::kTicketAttributeName &&
+      file_system.attachments != nullptr) {
+    const std::string ticket = file_system.attachments->issue_ticket(
+        get_inode_id(inode), request.get_context().uid);
+    co_await reply_value(request, ticket, capacity);
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(check_name(name));
   if (name == kCapabilityName) {
     CO_RETURN_IF_ERROR(co_await prepare_truncation(request, inode));
   }

@@ -1,0 +1,36 @@
+# Metadata hits in a preload library
+
+**Problem.** `studio-job-start` ran at 20 jobs/s, against MooseFS's 50 to 90. One job makes about 700 metadata calls, which cost 15,800 FUSE
+requests. 90% of those are the GETATTR and the ACL of directories on the path: each is listed, so the kernel may cache none.
+
+**Result.** FUSE requests per job, with 2 mounts of 2 threads, one run of 6 s each, array on disk. They include the workload's set-up and
+publisher, which weigh more in the run with fewer jobs. The machine was heavily loaded, so no rate was measured. It completed 51 and 261 jobs.
+
+| | All | GETATTR | GETXATTR | LOOKUP | READ | READDIR | Requests on the socket |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Plain mount | 15,807 | 7,455 | 6,711 | 715 | 259 | 146 | |
+| With the library | 1,842 | 554 | 441 | 156 | 260 | 3 | 29 |
+
+The library answered 606 calls per job, shortened 161 opens and forwarded 1.5 calls. Nearly all remaining requests belong to those opens and to their
+reads. The gains of the table, the shortened opens and the listings were not measured apart. 20 times MooseFS needs cheaper opens and reads.
+
+**Options.** The rejected ones were reasoned about, and not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What fills the table | A request on a socket. The daemon runs the library's walk on the domain's table, so the walk is the permission check | The FUSE requests of the missed call, as first designed. They carry no groups, `/proc` races with credential changes, and the kernel's cache hides some lookups. Each miss would also cost a whole kernel walk |
+| Waiting for a fill | Yes, up to 1 s: one round trip instead of about 25 requests | A one-way message, which doubles the work of each miss |
+| Connection | One per miss, with fresh peer credentials | A persistent one, which needs a lock, a private descriptor and handling of `fork` |
+| Capabilities | None in a domain. They only add permissions, and denials go to the kernel | Reading them from `/proc`, with the same race |
+| Proof that a user reaches a directory | A signed ticket from `getxattr` | None, which exposes a mount below a private directory. A passed descriptor, whose `close` can block the daemon |
+| Consistency | Immutable records, and one version per table, so that a whole walk is one snapshot | A sequence number per slot, which needs fixed sizes. Names, targets and listings have none |
+| Submounts | Such a mount is not served | Excluding their paths. A rename on another node moves a submount without an event |
+| Listings | A real descriptor, with entries from the table | No descriptor until `dirfd`, which can then open another directory. It would save about 6 requests for each of a job's 73 listings, but only with `opendir` |
+| `fstat`, and `stat` of an open file | The kernel | The table. The kernel's size would stay old, and a mapping of the reported size would give SIGBUS |
+
+**Wrong guesses.**
+
+- Wrapping `opendir` seemed enough for listings. libstdc++'s `directory_iterator` calls `openat` and `fdopendir`.
+- The first version also acted inside a daemon that was started under `arenafs run`, whose calls on its own mount must reach the kernel. The executable now exports a symbol that
+  disables the library.
+- A test compared the status of `/etc` between two processes, and its own listing changed the access time.

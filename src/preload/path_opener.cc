@@ -1,0 +1,161 @@
+#include "preload/path_opener.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+
+#include "preload/interposition.h"
+#include "preload/path_resolver.h"
+#include "preload/process_state.h"
+
+namespace arenafs::preload {
+namespace {
+
+using shared_cache::WalkGoal;
+
+// With any other flag, the kernel can fail a call before its path walk.
+constexpr int kKnownFlags = O_ACCMODE | O_APPEND | O_CLOEXEC | O_CREAT |
+                            O_DIRECT | O_DIRECTORY | O_EXCL | O_NOATIME |
+                            O_NOCTTY | O_NOFOLLOW | O_NONBLOCK | O_PATH |
+                            O_SYNC | O_TRUNC;
+
+// The descriptor of one step of a walk, which no other thread closes meanwhile.
+class StepDescriptor {
+ public:
+  StepDescriptor(const PathResolver& resolver, int start_directory)
+      : resolver_(resolver), number_(start_directory) {}
+  StepDescriptor(const StepDescriptor&) = delete;
+  StepDescriptor& operator=(const StepDescriptor&) = delete;
+  ~StepDescriptor() {
+    if (directory_ != nullptr) --directory_->user_count;
+  }
+
+  // Opens the steps from the deepest cached one to `depth`.
+  bool move_to_step(size_t depth) {
+    const bool is_absolute = resolver_.mount_point[0] != '\0';
+    const size_t first_index = is_absolute ? 0 : 1;
+    size_t index = depth + 1;
+    while (index > first_index && !use_cached_step(index - 1)) --index;
+    for (; index <= depth; ++index) {
+      if (!open_step(index)) return false;
+    }
+    return true;
+  }
+
+  int get_number() const { return number_; }
+
+ private:
+  bool is_step(const CachedDirectory& directory, size_t index) const {
+    return directory.descriptor.has_inode(resolver_.start_status.stx_mnt_id,
+                                          resolver_.walk.get_inode_id(index));
+  }
+
+  bool use_directory(ProcessState& state, CachedDirectory& directory) {
+    const int number = directory.descriptor.get_verified_number();
+    if (number < 0) return false;
+    if (directory_ != nullptr) --directory_->user_count;
+    directory_ = &directory;
+    number_ = number;
+    ++directory.user_count;
+    directory.last_use_index = ++state.use_count;
+    return true;
+  }
+
+  bool use_cached_step(size_t index) {
+    const StateLock lock;
+    ProcessState* const state = lock.get_state();
+    if (state == nullptr) return false;
+    for (CachedDirectory& directory : state->directories) {
+      if (is_step(directory, index)) return use_directory(*state, directory);
+    }
+    return false;
+  }
+
+  bool open_step(size_t index) {
+    const int number =
+        open_descriptor(number_,
+                        index == 0 ? resolver_.mount_point.data()
+                                   : resolver_.walk.get_name(index),
+                        O_PATH | O_DIRECTORY | O_NOFOLLOW);
+    if (number < 0) return false;
+    const StateLock lock;
+    ProcessState* const state = lock.get_state();
+    CachedDirectory* const oldest =
+        state == nullptr ? nullptr : find_oldest_directory(*state);
+    if (oldest == nullptr) {
+      close_descriptor(number);
+      return false;
+    }
+    oldest->descriptor.release_descriptor();
+    // After a rename, the name leads to another directory than the walk's.
+    return oldest->descriptor.adopt_descriptor(number) &&
+           is_step(*oldest, index) && use_directory(*state, *oldest);
+  }
+
+  static CachedDirectory* find_oldest_directory(ProcessState& state) {
+    CachedDirectory* oldest = nullptr;
+    for (CachedDirectory& directory : state.directories) {
+      if (directory.user_count == 0 &&
+          (oldest == nullptr ||
+           directory.last_use_index < oldest->last_use_index)) {
+        oldest = &directory;
+      }
+    }
+    return oldest;
+  }
+
+  const PathResolver& resolver_;
+  CachedDirectory* directory_ = nullptr;
+  int number_;
+};
+
+// Whether the walk's last step is the path's last component, with its meaning.
+bool ends_with_name(std::string_view path) {
+  path.remove_prefix(path.rfind('/') + 1);
+  return !path.empty() && path != "." && path != "..";
+}
+
+}  // namespace
+
+std::optional<int> open_path(int directory, const char* path, int flags,
+                             mode_t mode) {
+  const bool is_create = (flags & O_CREAT) != 0;
+  if ((flags & ~kKnownFlags) != 0 ||
+      (is_create && (flags & (O_DIRECTORY | O_PATH)) != 0)) {
+    return std::nullopt;
+  }
+  // The kernel follows a link in the last component.
+  PathResolver resolver;
+  const Resolution resolution = resolver.resolve_call(
+      {.directory = directory,
+       .path = path,
+       .options = {is_create ? WalkGoal::kParent : WalkGoal::kEntry},
+       .is_open = true});
+  if (resolution == Resolution::kUnknown || !ends_with_name(path)) {
+    return std::nullopt;
+  }
+  if (resolution == Resolution::kAbsent) {
+    errno = ENOENT;
+    return -1;
+  }
+
+  const int saved_errno = errno;
+  const size_t depth = resolver.walk.get_depth();
+  StepDescriptor parent(resolver, directory);
+  if (parent.move_to_step(depth - 1)) {
+    errno = saved_errno;
+    const int descriptor = GET_NEXT_FUNCTION(openat, openat)(
+        parent.get_number(), resolver.walk.get_name(depth), flags, mode);
+    // Another node can have replaced the directory since the walk, and the
+    // program can have closed its descriptor.
+    if (descriptor >= 0 || (errno != ENOENT && errno != ESTALE &&
+                            errno != EBADF && errno != EMFILE)) {
+      return descriptor;
+    }
+  }
+  if (errno == EMFILE) reset_process_state();
+  errno = saved_errno;
+  return std::nullopt;
+}
+
+}  // namespace arenafs::preload

@@ -1,0 +1,109 @@
+#include "preload/system_calls.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <ctime>
+
+namespace arenafs::preload {
+namespace {
+
+constexpr uintptr_t kMinPageSize = 4096;
+// Higher numbers would enlarge the descriptor table, which each fork copies.
+constexpr rlim_t kDescriptorRangeEnd = 1024;
+
+// rt_sigprocmask(2) copies its argument before it rejects the operation.
+bool is_readable_page(uintptr_t address) {
+  const uintptr_t page = address & ~(kMinPageSize - 1);
+  return page != 0 &&
+         syscall(SYS_rt_sigprocmask, -1, page, nullptr, sizeof(uint64_t)) !=
+             0 &&
+         errno == EINVAL;
+}
+
+}  // namespace
+
+int64_t read_time_ns() {
+  timespec time{};
+  if (syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &time) != 0) return INT64_MAX;
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+bool is_readable_memory(const void* address, size_t size) {
+  const auto first = reinterpret_cast<uintptr_t>(address);
+  const uintptr_t last = first + size - 1;
+  return is_readable_page(first) &&
+         (first / kMinPageSize == last / kMinPageSize ||
+          is_readable_page(last));
+}
+
+size_t measure_string(const char* text, size_t max_length) {
+  for (size_t length = 0; length <= max_length;) {
+    const uintptr_t address = reinterpret_cast<uintptr_t>(text) + length;
+    if (!is_readable_page(address)) break;
+    const size_t page_rest = kMinPageSize - address % kMinPageSize;
+    const size_t part_length = strnlen(text + length, page_rest);
+    length += part_length;
+    if (part_length < page_rest && length <= max_length) return length;
+  }
+  return SIZE_MAX;
+}
+
+bool read_cached_status(int directory, const char* path, struct statx& status) {
+  return syscall(SYS_statx, directory, path,
+                 AT_EMPTY_PATH | AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
+                 STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0 &&
+         (status.stx_mask & STATX_MNT_ID) != 0;
+}
+
+int open_descriptor(int directory, const char* path, int flags) {
+  return syscall(SYS_openat, directory, path, flags | O_CLOEXEC, 0);
+}
+
+void close_descriptor(int number) {
+  if (number >= 0) syscall(SYS_close, number);
+}
+
+bool PrivateDescriptor::adopt_descriptor(int number) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlim_t end = std::min(limit.rlim_cur, kDescriptorRangeEnd);
+  const int duplicate = syscall(SYS_fcntl, number, F_DUPFD_CLOEXEC,
+                                end - std::min<rlim_t>(kMaxCount, end / 4));
+  close_descriptor(number);
+  struct statx status {};
+  if (duplicate <= 0 || !read_cached_status(duplicate, "", status)) {
+    close_descriptor(duplicate);
+    return false;
+  }
+  number_ = duplicate;
+  flags_ = syscall(SYS_fcntl, duplicate, F_GETFL);
+  mount_id_ = status.stx_mnt_id;
+  inode_id_ = status.stx_ino;
+  return true;
+}
+
+int PrivateDescriptor::get_verified_number() {
+  struct statx status {};
+  if (number_ != 0 && read_cached_status(number_, "", status) &&
+      has_inode(status.stx_mnt_id, status.stx_ino)) {
+    return number_;
+  }
+  number_ = 0;
+  return -1;
+}
+
+void PrivateDescriptor::release_descriptor() {
+  if (get_verified_number() >= 0 &&
+      syscall(SYS_fcntl, number_, F_GETFL) == flags_) {
+    close_descriptor(number_);
+  }
+  number_ = 0;
+}
+
+}  // namespace arenafs::preload

@@ -1,0 +1,51 @@
+// The library's own system calls. They bypass libc's wrappers, which this or
+// another library can replace, and which are cancellation points.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstddef>
+#include <cstdint>
+
+namespace arenafs::preload {
+
+// CLOCK_BOOTTIME.
+int64_t read_time_ns();
+
+// Whether the kernel could read the memory. If not, a call must give EFAULT.
+bool is_readable_memory(const void* address, size_t size);
+// Returns SIZE_MAX if `text` is unreadable or longer than `max_length`.
+size_t measure_string(const char* text, size_t max_length);
+
+// Sends no FUSE request for a mount point or an empty `path`.
+bool read_cached_status(int directory, const char* path, struct statx& status);
+
+// Returns a descriptor with O_CLOEXEC, or -1.
+int open_descriptor(int directory, const char* path, int flags);
+void close_descriptor(int number);
+
+// A descriptor that the library keeps between calls. The program can close it
+// and reuse its number at any time, so each use checks its identity.
+class PrivateDescriptor {
+ public:
+  static constexpr size_t kMaxCount = 129;
+
+  // Closes `number`, and keeps a duplicate far above the numbers that the
+  // program expects. Requires that it has no descriptor.
+  bool adopt_descriptor(int number);
+  // Returns -1 if it has none, or no longer.
+  int get_verified_number();
+  void release_descriptor();
+  bool has_inode(uint64_t mount_id, uint64_t inode_id) const {
+    return number_ != 0 && mount_id_ == mount_id && inode_id_ == inode_id;
+  }
+
+ private:
+  // Zero is none, which keeps arrays of these out of the library's file.
+  int number_ = 0;
+  int flags_ = 0;
+  uint64_t mount_id_ = 0;
+  uint64_t inode_id_ = 0;
+};
+
+}  // namespace arenafs::preload

@@ -1,0 +1,1 @@
+arenafs_add_library(shared_cache arenafs_base)
