@@ -13,7 +13,7 @@
 
 namespace arenafs::metadata {
 
-// A row's get_fields() are followed by those that versions 4 to 7 of the
+// A row's get_fields() are followed by those that versions 4 to 8 of the
 // snapshot have added. A row of an earlier version leaves them at their
 // defaults.
 template <typename Row>
@@ -43,6 +43,15 @@ constexpr auto get_version_7_fields() {
   }
 }
 
+template <typename Row>
+constexpr auto get_version_8_fields() {
+  if constexpr (requires { Row::get_version_8_fields(); }) {
+    return Row::get_version_8_fields();
+  } else {
+    return std::tuple();
+  }
+}
+
 class RowEncoder {
  public:
   explicit RowEncoder(proto::StateChunk& chunk) : chunk_(chunk) {}
@@ -62,7 +71,8 @@ class RowEncoder {
           [&](auto... fields) { (encode_value(value.*fields), ...); },
           std::tuple_cat(Value::get_fields(), get_version_4_fields<Value>(),
                          get_version_5_fields<Value>(),
-                         get_version_7_fields<Value>()));
+                         get_version_7_fields<Value>(),
+                         get_version_8_fields<Value>()));
     }
   }
 
@@ -107,7 +117,9 @@ class RowDecoder {
              (chunk_.version() < 5 ||
               std::apply(decode_fields, get_version_5_fields<Value>())) &&
              (chunk_.version() < 7 ||
-              std::apply(decode_fields, get_version_7_fields<Value>()));
+              std::apply(decode_fields, get_version_7_fields<Value>())) &&
+             (chunk_.version() < 8 ||
+              std::apply(decode_fields, get_version_8_fields<Value>()));
     }
   }
 
