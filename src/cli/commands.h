@@ -32,6 +32,8 @@ void add_backup_commands(CLI::App& app);
 // `replica` and `transfer-leadership`.
 void add_replica_commands(CLI::App& app);
 void add_lun_commands(CLI::App& app);
+void add_lun_removal_commands(CLI::App& group);
+void add_du_command(CLI::App& app);
 void add_member_commands(CLI::App& app);
 void add_wait_healthy_command(CLI::App& app);
 // `quota` and `du`.

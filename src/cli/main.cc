@@ -74,6 +74,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_member_commands(app);
   add_wait_healthy_command(app);
   add_quota_commands(app);
+  add_du_command(app);
   add_snapshot_commands(app);
   add_trash_commands(app);
   require_one_subcommand(app);

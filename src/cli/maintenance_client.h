@@ -14,6 +14,8 @@ class MaintenanceClient {
   // All waits together end after `timeout`.
   MaintenanceClient(AdminClient& client, Duration timeout);
 
+  AdminClient& get_admin_client() { return client_; }
+  Duration get_timeout() const { return timeout_; }
   const Config& get_config() const { return client_.get_config(); }
   TimePoint get_time() const { return client_.get_runtime().get_time(); }
 

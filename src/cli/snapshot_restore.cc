@@ -1,13 +1,12 @@
 #include "cli/snapshot_restore.h"
 
 #include <absl/time/clock.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 
 #include "cli/cluster_report.h"
-#include "cli/key_file.h"
+#include "cli/temporary_member.h"
 #include "cli/volume_path.h"
 #include "client/tree_restore.h"
 #include "protocol/directory_snapshot.h"
@@ -18,44 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kProgressInterval = 1s;
-
-using MemberTask = std::function<Task<Result<void>>(Runtime&, Client&)>;
-
-// A join fences a live member of the same name.
-Result<std::string> choose_member_name(AdminClient& client) {
-  ASSIGN_OR_RETURN(const proto::ClusterStatus status,
-                   fetch_cluster_status(client));
-  for (int index = 0;; ++index) {
-    std::string name = fmt::format("restore-{}", index);
-    const auto member =
-        std::ranges::find(status.members(), name, &proto::MemberStatus::name);
-    if (member == status.members().end() ||
-        member->state() == proto::MemberStatus::LEFT ||
-        member->state() == proto::MemberStatus::FENCED)
-      return name;
-  }
-}
-
-Task<Result<void>> run_membership(Runtime& runtime, Client& member,
-                                  const MemberTask& task) {
-  CO_RETURN_IF_ERROR(
-      co_await member.wait_until_live(member.get_operation_deadline()));
-  const Result<void> result = co_await task(runtime, member);
-  const Result<void> left = co_await member.leave();
-  co_return result.has_error() ? result : left;
-}
-
-Result<void> run_as_member(AdminClient& client, const MemberTask& task) {
-  const Config& config = client.get_config();
-  ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
-  ASSIGN_OR_RETURN(const std::string name, choose_member_name(client));
-  spdlog::set_level(std::max(spdlog::get_level(), spdlog::level::warn));
-  SystemRuntime runtime;
-  Client member(
-      runtime, config,
-      derive_credentials(cluster_key, config.volume_id, {Role::kMount, name}));
-  return runtime.run(run_membership(runtime, member, task));
-}
 
 Task<Result<void>> restore_with_progress(Runtime& runtime, Client& member,
                                          TreeRestoreRequest request) {
@@ -189,8 +150,9 @@ Result<RestoreSummary> restore_snapshot(AdminClient& client,
     if (paths.has_error()) return paths.get_error();
     return RestoreSummary();
   }
-  const Result<void> result = run_as_member(
-      client, std::bind_front(run_restore, snapshot, paths.get_value()));
+  const Result<void> result =
+      run_as_member(client, "restore",
+                    std::bind_front(run_restore, snapshot, paths.get_value()));
   if (!result.has_error())
     return RestoreSummary{paths.get_value().size(), undo.name()};
   return make_error(result.get_error().code,
@@ -221,8 +183,9 @@ Result<RestoreSummary> clone_snapshot(AdminClient& client,
   rename.set_no_replace(true);
   RestoreSummary summary;
   RETURN_IF_ERROR(
-      run_as_member(client, std::bind_front(run_clone, snapshot, selected_path,
-                                            rename, std::ref(summary))));
+      run_as_member(client, "restore",
+                    std::bind_front(run_clone, snapshot, selected_path, rename,
+                                    std::ref(summary))));
   return summary;
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <pwd.h>
 #include <sys/stat.h>
 
 namespace arenafs {
@@ -23,6 +24,12 @@ std::string format_byte_count(uint64_t byte_count) {
     unit = larger_unit;
   }
   return fmt::format("{:.4g} {}", value, unit);
+}
+
+std::string get_user_name(uint32_t uid) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): only the main thread prints.
+  const passwd* entry = getpwuid(uid);
+  return entry != nullptr ? entry->pw_name : std::to_string(uid);
 }
 
 const char* get_type_name(uint32_t mode) {

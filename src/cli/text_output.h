@@ -12,6 +12,9 @@ namespace arenafs {
 // Returns four significant digits and a decimal unit, such as "1.5 GB".
 std::string format_byte_count(uint64_t byte_count);
 
+// Returns the name in this machine's user database, or else the number.
+std::string get_user_name(uint32_t uid);
+
 // Returns "file", "directory", "symlink" or "special".
 const char* get_type_name(uint32_t mode);
 

@@ -100,6 +100,14 @@ bool is_same_extent(const proto::Extent& left, const proto::Extent& right) {
          left.root_checksum() == right.root_checksum();
 }
 
+bool is_stored_extent(const State& state, const proto::Extent& extent) {
+  const ExtentRow* row = state.extents.find_row(extent.address());
+  if (row == nullptr) return false;
+  proto::Extent stored;
+  store_extent(extent.address(), *row, stored);
+  return is_same_extent(extent, stored);
+}
+
 bool is_mostly_unused(const ExtentRow& extent) {
   constexpr uint64_t kMinUnusedLength = 256 * kKiB;
   return extent.referenced_length < extent.data_length / 2 &&

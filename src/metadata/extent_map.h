@@ -47,6 +47,7 @@ get_extent_owners(const State& state, uint64_t extent_address);
 bool has_extent_owner(const State& state, uint64_t address, uint64_t length);
 
 bool is_same_extent(const proto::Extent& left, const proto::Extent& right);
+bool is_stored_extent(const State& state, const proto::Extent& extent);
 
 // Whether more than half of the extent's data, and at least 256 KiB, is unused.
 bool is_mostly_unused(const ExtentRow& extent);

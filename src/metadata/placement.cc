@@ -69,7 +69,7 @@ std::vector<GrantableArena> list_candidates(
   }
   std::vector<GrantableArena> candidates;
   for (const auto& [lun_id, lun] : context.state.luns.get_rows()) {
-    if (is_excluded[to_integer(lun_id)]) continue;
+    if (is_excluded[to_integer(lun_id)] || lun.is_draining) continue;
     if (const auto arena = find_best_arena(context, lun_id)) {
       candidates.push_back(*arena);
     }

@@ -11,6 +11,7 @@
 #include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/locks.h"
+#include "metadata/lun_removal.h"
 #include "metadata/quotas.h"
 #include "metadata/space.h"
 #include "metadata/state_machine.h"
@@ -169,6 +170,9 @@ Result<proto::QueryResult> dispatch_query(const State& state,
           get_directory_usage(state, InodeId{query.usage_inode_id()}));
       return result;
     }
+    case proto::Query::kListExtentsAddress:
+      list_lun_extents(state, query.list_extents_address(), result);
+      return result;
     case proto::Query::kListLuns:
       for (const auto& [lun_id, lun] : state.luns.get_rows()) {
         *result.add_luns() = describe_lun(lun_id, lun);

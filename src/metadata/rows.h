@@ -341,6 +341,7 @@ struct LunRow {
   std::string former_addresses;
   // See lun_routes.h.
   std::string route;
+  bool is_draining = false;
 
   static constexpr auto get_fields() {
     return std::tuple(&LunRow::uuid, &LunRow::first_arena_offset,
@@ -357,6 +358,9 @@ struct LunRow {
   }
   static constexpr auto get_version_7_fields() {
     return std::tuple(&LunRow::route);
+  }
+  static constexpr auto get_version_8_fields() {
+    return std::tuple(&LunRow::is_draining);
   }
 };
 

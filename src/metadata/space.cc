@@ -247,6 +247,7 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
   description.set_server_address(lun.server_address);
   description.set_incarnation(lun.incarnation);
   description.set_is_released(lun.is_released);
+  description.set_is_draining(lun.is_draining);
   std::istringstream former_addresses(lun.former_addresses);
   for (std::string address; std::getline(former_addresses, address);) {
     description.add_former_addresses(address);
@@ -261,13 +262,20 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
 
 proto::Usage get_usage(const State& state) {
   proto::Usage usage;
-  usage.set_capacity_bytes(state.globals.capacity_bytes);
+  // The data of a draining LUN will take the space of the others.
+  uint64_t capacity = state.globals.capacity_bytes;
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    if (lun.is_draining) capacity -= lun.arena_size * lun.arena_count;
+  }
+  usage.set_capacity_bytes(capacity);
   usage.set_withheld_bytes(count_quarantined_bytes(state));
   usage.set_trash_bytes(
       std::min(state.indexes.trash_bytes, state.globals.used_bytes));
   usage.set_trash_entry_count(state.trash_entries.get_rows().size());
-  usage.set_free_bytes(state.globals.capacity_bytes - state.globals.used_bytes -
-                       usage.withheld_bytes() + usage.trash_bytes());
+  usage.set_free_bytes(capacity -
+                       std::min(capacity, state.globals.used_bytes +
+                                              usage.withheld_bytes() -
+                                              usage.trash_bytes()));
   usage.set_inode_count(state.inodes.get_rows().size() -
                         state.retained_inodes.get_rows().size());
   usage.set_snapshot_bytes(state.indexes.snapshot_bytes);

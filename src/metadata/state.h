@@ -126,6 +126,8 @@ struct State {
   Table<uint64_t, GrantRow> grants;
   RangeTable free_ranges;
   RangeTable granted_ranges;
+  // By uuid. Their block servers must not register them again.
+  Table<uint64_t, LunId> removed_luns;
 
   Table<Generation, MemberRow> members;
   // Serialized proto::RetryRecord.
@@ -216,6 +218,8 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.trash_policies);
   visit(state.trash_entries);
   visit(state.retained_inodes);
+  // Since version 8.
+  visit(state.removed_luns);
 }
 
 // Adds one row to the indexes. It reads only tables that precede the row's own

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "metadata/inodes.h"
+#include "metadata/lun_removal.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
 
@@ -83,6 +84,9 @@ Result<proto::MetadataResponse> dispatch_command(
     case proto::Command::kChangeLunRoute:
       RETURN_IF_ERROR(
           apply_change_lun_route(context, command.change_lun_route()));
+      break;
+    case proto::Command::kRemoveLuns:
+      RETURN_IF_ERROR(apply_remove_luns(context, command.remove_luns()));
       break;
     case proto::Command::kRetireMember:
       RETURN_IF_ERROR(apply_retire_member(context, command.retire_member()));

@@ -54,9 +54,8 @@ Task<void> LunMonitor::run_probes(LunId lun_id) {
     if (membership_.check_operation(operation).has_error()) continue;
     const Result<Reply<proto::BlockResponse>> reply = co_await array_.call(
         operation, lun_id, request, runtime_.get_time() + kProbeTimeout);
-    const bool was_reachable =
-        std::exchange(luns_[lun_id].is_reachable, !reply.has_error());
-    if (was_reachable && reply.has_error()) {
+    const bool has_failed = reply.has_error() && !array_.is_removed(lun_id);
+    if (std::exchange(luns_[lun_id].is_reachable, !has_failed) && has_failed) {
       spdlog::warn("LUN {} is unreachable: {}", lun_id,
                    reply.get_error().message);
     }

@@ -81,3 +81,10 @@ def test_retired_keys_cannot_join_after_a_restart_of_the_store(cluster):
         cluster.run_command("member", "allow", name)
     cluster.start()
     assert [get_member_states(cluster)[name] for name in names] == ["live", "live"]
+
+
+def test_events_since_selects_by_age(cluster):
+    cluster.run_command("fence", "mount-0")
+    assert [event["member"] for event in cluster.run_json_command("events", "--since", "1h")] == [
+        "mount-0"]
+    assert cluster.run_json_command("events", "--since", "0s") == []

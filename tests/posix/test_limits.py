@@ -8,13 +8,12 @@ import stat
 import pytest
 
 from system_calls import (KIB, allocate_range, control_lock, expect_errno, open_descriptor,
-                          rename_with_flags, requires_root)
+                          requires_root)
 
 MAX_FILE_SIZE = 1 << 62
 MAX_LINK_COUNT = 65_000
 MAX_LOCK_COUNT = 10_000
 FALLOC_FL_COLLAPSE_RANGE = 8
-RENAME_WHITEOUT = 4
 
 
 def test_name_is_up_to_255_arbitrary_bytes(paths):
@@ -122,5 +121,3 @@ def test_unsupported_flags(paths):
     with open_descriptor(paths[0], os.O_CREAT | os.O_RDWR) as descriptor:
         with expect_errno(errno.EOPNOTSUPP):
             allocate_range(descriptor, FALLOC_FL_COLLAPSE_RANGE, 0, 4 * KIB)
-    with expect_errno(errno.EINVAL):
-        rename_with_flags(paths[0], paths[0].with_name("other"), RENAME_WHITEOUT)

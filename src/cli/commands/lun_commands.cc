@@ -315,8 +315,8 @@ Result<void> repair_luns(MaintenanceClient& client,
 }  // namespace
 
 void add_lun_commands(CLI::App& app) {
-  CLI::App& group = *app.add_subcommand(
-      "lun", "Add LUNs, move them to another block server, or repair them");
+  CLI::App& group =
+      *app.add_subcommand("lun", "List, add, move, remove or repair LUNs");
   const auto arguments = std::make_shared<LunArguments>();
   const auto add_command = [&](const char* name, const char* description,
                                auto* action) -> CLI::App& {
@@ -352,6 +352,7 @@ void add_lun_commands(CLI::App& app) {
               repair_luns)
       .add_flag("--force", arguments->force,
                 "Also if no record identifies the storage");
+  add_lun_removal_commands(group);
   require_one_subcommand(group);
 }
 

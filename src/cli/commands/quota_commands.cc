@@ -1,21 +1,14 @@
 #include <fmt/format.h>
-#include <sys/xattr.h>
 
-#include <array>
-#include <cstring>
 #include <memory>
 
 #include "cli/commands.h"
-#include "cli/key_file.h"
-#include "cli/text_output.h"
+#include "cli/directory_usage.h"
 #include "cli/volume_path.h"
-#include "config/config_file.h"
 #include "protocol/quota.h"
 
 namespace arenafs {
 namespace {
-
-using UsageList = std::vector<proto::DirectoryUsage>;
 
 struct QuotaArguments {
   std::string path;
@@ -24,55 +17,7 @@ struct QuotaArguments {
   std::optional<uint64_t> inode_limit;
   bool removes_bytes = false;
   bool removes_inodes = false;
-  // For `du`.
-  std::vector<std::string> paths;
-  std::string config_path;
 };
-
-Json describe_usage(const proto::DirectoryUsage& usage) {
-  Json json;
-  set_path_field(json, "path", usage.path());
-  json.update({{"used_bytes", usage.used_bytes()},
-               {"byte_limit",
-                usage.has_byte_limit() ? Json(usage.byte_limit()) : Json()},
-               {"inode_count", usage.file_count() + usage.directory_count()},
-               {"inode_limit",
-                usage.has_inode_limit() ? Json(usage.inode_limit()) : Json()},
-               {"file_count", usage.file_count()},
-               {"directory_count", usage.directory_count()},
-               {"snapshot_count", usage.snapshot_count()},
-               {"snapshot_bytes", usage.snapshot_bytes()}});
-  return json;
-}
-
-void print_usage(const UsageList& usages, bool is_json) {
-  Json rows = Json::array();
-  for (const proto::DirectoryUsage& usage : usages) {
-    Json& row = rows.emplace_back(describe_usage(usage));
-    if (is_json) continue;
-    row["path"] = format_json(usage.path());
-    row["used"] = format_byte_count(usage.used_bytes());
-    row["in_snapshots"] = format_byte_count(usage.snapshot_bytes());
-    if (usage.has_byte_limit()) {
-      row["byte_limit"] = format_byte_count(usage.byte_limit());
-    }
-  }
-  if (is_json) return fmt::print("{}\n", format_json(rows));
-  std::vector<std::string> keys = {"path", "used", "byte_limit", "inode_count",
-                                   "inode_limit"};
-  if (std::ranges::any_of(usages, &proto::DirectoryUsage::snapshot_count))
-    keys.emplace_back("in_snapshots");
-  fmt::print("{}", format_table(rows, keys, /*first_numeric_index=*/1));
-}
-
-Result<UsageList> call_store(AdminClient& client, proto::QuotaRequest request) {
-  proto::MetadataRequest envelope;
-  *envelope.mutable_quota() = std::move(request);
-  ASSIGN_OR_RETURN(const proto::MetadataResponse response,
-                   client.call_leader(envelope));
-  const auto& directories = response.quotas().directories();
-  return UsageList(directories.begin(), directories.end());
-}
 
 // Returns the directory, then each ancestor that has a quota.
 Result<UsageList> fetch_covering_quotas(AdminClient& client,
@@ -82,7 +27,7 @@ Result<UsageList> fetch_covering_quotas(AdminClient& client,
                    inspect_path(client, is_complete ? path : path + "/"));
   proto::QuotaRequest request;
   request.set_show_inode_id(info.attributes().inode_id());
-  return call_store(client, request);
+  return fetch_usages(client, request);
 }
 
 Result<void> run_show(AdminClient& client, const QuotaArguments& arguments) {
@@ -97,7 +42,7 @@ Result<void> run_list(AdminClient& client, bool is_json) {
   proto::QuotaRequest request;
   request.set_list_after_inode_id(0);
   while (true) {
-    ASSIGN_OR_RETURN(const UsageList page, call_store(client, request));
+    ASSIGN_OR_RETURN(const UsageList page, fetch_usages(client, request));
     if (page.empty()) break;
     usages.insert(usages.end(), page.begin(), page.end());
     request.set_list_after_inode_id(page.back().inode_id());
@@ -124,7 +69,7 @@ Result<void> run_set(AdminClient& client, const QuotaArguments& arguments) {
   quota.set_inode_id(directory.inode_id());
   if (arguments.byte_limit) quota.set_byte_limit(*arguments.byte_limit);
   if (arguments.inode_limit) quota.set_inode_limit(*arguments.inode_limit);
-  ASSIGN_OR_RETURN(usages, call_store(client, request));
+  ASSIGN_OR_RETURN(usages, fetch_usages(client, request));
   print_usage(usages, arguments.is_json);
   return {};
 }
@@ -138,55 +83,6 @@ Result<void> run_remove(AdminClient& client, QuotaArguments arguments) {
     arguments.inode_limit = kNoQuotaLimit;
   }
   return run_set(client, arguments);
-}
-
-Result<proto::DirectoryUsage> read_usage_from_mount(const std::string& path) {
-  std::array<char, 256> value{};
-  const ssize_t size =
-      getxattr(path.c_str(), kUsageAttributeName, value.data(), value.size());
-  if (size < 0 && errno != ENODATA && errno != EOPNOTSUPP) {
-    return make_error(ErrorCode::kIoError, "{}: {}", format_json(path),
-                      std::strerror(errno));
-  }
-  proto::DirectoryUsage usage;
-  if (size < 0 || !usage.ParseFromArray(value.data(), size)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} is not in a mount of arenafs", format_json(path));
-  }
-  return usage;
-}
-
-Result<proto::DirectoryUsage> fetch_usage_from_store(
-    const std::string& config_path, const std::string& path) {
-  ASSIGN_OR_RETURN(const Config config, load_config(config_path));
-  ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
-  AdminClient client(config, cluster_key);
-  ASSIGN_OR_RETURN(const proto::InodeInfo info, inspect_path(client, path));
-  proto::QuotaRequest request;
-  request.set_show_inode_id(info.attributes().inode_id());
-  ASSIGN_OR_RETURN(const UsageList usages, call_store(client, request));
-  return usages.at(0);
-}
-
-// Like du(1), continues after a path that fails.
-Result<void> run_du(const QuotaArguments& arguments) {
-  UsageList usages;
-  std::vector<std::string> messages;
-  for (const std::string& path : arguments.paths) {
-    const Result<proto::DirectoryUsage> usage =
-        arguments.config_path.empty()
-            ? read_usage_from_mount(path)
-            : fetch_usage_from_store(arguments.config_path, path);
-    if (usage.has_error()) {
-      messages.push_back(usage.get_error().message);
-    } else {
-      usages.emplace_back(usage.get_value()).set_path(path);
-    }
-  }
-  if (!usages.empty()) print_usage(usages, arguments.is_json);
-  if (messages.empty()) return {};
-  return make_error(ErrorCode::kNotFound, "{}",
-                    fmt::join(messages, "\narenafs: "));
 }
 
 }  // namespace
@@ -238,16 +134,6 @@ void add_quota_commands(CLI::App& app) {
     return run_list(client, arguments->is_json);
   });
   list.add_flag("--json", arguments->is_json, "Print JSON");
-
-  CLI::App& du = *app.add_subcommand(
-      "du", "Show the bytes and inodes below directories, without a scan");
-  set_action(du, [arguments] { return run_du(*arguments); });
-  du.add_option("PATH", arguments->paths, "Directories or files in a mount")
-      ->required();
-  du.add_option("--config", arguments->config_path,
-                "Ask the metadata store as an administrator, without a mount")
-      ->type_name("FILE");
-  du.add_flag("--json", arguments->is_json, "Print JSON");
 }
 
 }  // namespace arenafs

@@ -233,6 +233,7 @@ bool ArrayClient::has_fast_server() const {
   return std::ranges::any_of(luns_, [this](const auto& entry) {
     const auto expiry = slow_server_expiries_.find(entry.second.server_name());
     return !suspended_luns_.contains(entry.first) &&
+           !removed_luns_.contains(entry.first) &&
            (expiry == slow_server_expiries_.end() ||
             expiry->second <= runtime_.get_time());
   });
@@ -289,10 +290,11 @@ void ArrayClient::accept_slow_luns() {
 
 Task<Result<const proto::Lun*>> ArrayClient::find_lun(Operation operation,
                                                       LunId lun_id) {
-  if (!luns_.contains(lun_id))
+  if (!luns_.contains(lun_id) || removed_luns_.contains(lun_id))
     CO_RETURN_IF_ERROR(co_await load_luns(operation));
   const auto lun = luns_.find(lun_id);
-  if (lun == luns_.end()) {
+  // After this error, a reader fetches its extent map again.
+  if (lun == luns_.end() || removed_luns_.contains(lun_id)) {
     co_return make_error(ErrorCode::kIoError, "unknown lun_id={}", lun_id);
   }
   co_return &lun->second;
@@ -303,7 +305,9 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
   query.mutable_list_luns();
   CO_ASSIGN_OR_RETURN(const proto::QueryResult result,
                       co_await metadata_.run_query(operation, query));
+  for (const auto& [lun_id, lun] : luns_) removed_luns_.insert(lun_id);
   for (const proto::Lun& lun : result.luns()) {
+    removed_luns_.erase(LunId{lun.lun_id()});
     addresses_.forget_addresses(lun.server_name(), lun.former_addresses());
     const proto::Lun previous = std::exchange(luns_[LunId{lun.lun_id()}], lun);
     if (previous.paths_size() > 1 &&
@@ -481,6 +485,7 @@ Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
     co_await runtime_.sleep_for(kProbeInterval);
     const Result<Reply<proto::BlockResponse>> reply =
         co_await read_first_block(lun_id);
+    if (removed_luns_.contains(lun_id)) break;
     // A damaged first block must not exclude the whole LUN for ever.
     if (reply.has_error() && !reply.has_error(ErrorCode::kIoError)) continue;
     // A LUN whose sync hangs still answers reads.

@@ -67,6 +67,8 @@ class ArrayClient {
   Task<bool> verify_lun(LunId lun_id);
   // The LUNs that take no new writes until they answer a probe.
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
+  // Whether the LUN is known to have left the volume.
+  bool is_removed(LunId lun_id) const { return removed_luns_.contains(lun_id); }
   // Whether the LUN is suspended, or much slower than another.
   bool is_avoided(LunId lun_id) const;
   std::vector<LunId> list_avoided_luns() const;
@@ -147,6 +149,8 @@ class ArrayClient {
   const bool has_priority_;
 
   std::map<LunId, proto::Lun> luns_;
+  // Those that have left the volume. Calls in progress refer to their entries.
+  std::set<LunId> removed_luns_;
   PathSelector path_selector_{runtime_};
   WriteScheduler writes_{
       runtime_, std::bind_front(&ArrayClient::leave_slow_server, this)};

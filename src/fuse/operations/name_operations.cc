@@ -313,7 +313,7 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
                                 std::string source_name,
                                 fuse_ino_t target_parent,
                                 std::string target_name, unsigned flags) {
-  if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) {
+  if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE | RENAME_WHITEOUT)) != 0) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "unsupported rename flags={}", flags);
   }
@@ -332,6 +332,10 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
   rename.set_target_name(target_name);
   rename.set_no_replace((flags & RENAME_NOREPLACE) != 0);
   rename.set_exchange((flags & RENAME_EXCHANGE) != 0);
+  if ((flags & RENAME_WHITEOUT) != 0) {
+    rename.mutable_whiteout_owner()->set_uid(request.get_context().uid);
+    rename.mutable_whiteout_owner()->set_gid(request.get_context().gid);
+  }
 
   const bool moves_target = target_directory != 0 && rename.exchange();
   if (source_directory != 0) {

@@ -4,6 +4,7 @@
 #include "base/counter.h"
 #include "base/range_set.h"
 #include "metadata/extent_map.h"
+#include "metadata/lun_removal.h"
 #include "metadata/operations/operations.h"
 #include "metadata/space.h"
 #include "protocol/extent_format.h"
@@ -139,6 +140,10 @@ void touch_arenas(State& state, ArenaBounds arena) {
 MutationOutcome apply_claim_orphans(Context& context, const Request& request) {
   State& state = context.state;
   ASSIGN_OR_RETURN(const ArenaBounds arena, check_ranges(context, request));
+  if (is_draining(state, arena.address)) {
+    return make_error(ErrorCode::kFailedPrecondition, "LUN {} is being removed",
+                      get_lun_id(arena.address));
+  }
   // An untouched arena has had no grant, and nothing references it.
   if (request.arena_epoch() == 0) touch_arenas(state, arena);
   RETURN_IF_ERROR(check_orphaned(state, arena, request));

@@ -58,14 +58,6 @@ Result<void> check_slices(const InodeRow& inode, const proto::Commit& request) {
   return {};
 }
 
-bool is_stored(const State& state, const proto::Extent& extent) {
-  const ExtentRow* row = state.extents.find_row(extent.address());
-  if (row == nullptr) return false;
-  proto::Extent stored;
-  store_extent(extent.address(), *row, stored);
-  return is_same_extent(extent, stored);
-}
-
 // Validates and returns the distinct extents other than `stored_extent`, which
 // may be null.
 Result<ExtentList> collect_extents(const Context& context,
@@ -185,7 +177,7 @@ MutationOutcome apply_step(Context& context, const InodeRow* inode,
   const InodeId inode_id{step.commit.inode_id()};
   if (step.continued_extent != nullptr &&
       (step.commit.slices().empty() ||
-       !is_stored(state, *step.continued_extent))) {
+       !is_stored_extent(state, *step.continued_extent))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "another commit of inode_id={} is unfinished", inode_id);
   }

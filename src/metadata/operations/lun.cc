@@ -3,6 +3,7 @@
 
 #include "base/store_epoch.h"
 #include "base/units.h"
+#include "metadata/lun_removal.h"
 #include "metadata/lun_routes.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
@@ -228,6 +229,7 @@ Result<void> check_registration(const State& state, uint64_t log_index,
   const LunId lun_id{lun.lun_id()};
   RETURN_IF_ERROR(check_description(lun));
   RETURN_IF_ERROR(check_own_path(lun));
+  RETURN_IF_ERROR(check_not_removed(state, lun));
   if (request.highest_seen_index() >= log_index) {
     return make_error(
         ErrorCode::kFailedPrecondition,

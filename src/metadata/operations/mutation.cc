@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/counter.h"
+#include "metadata/lun_removal.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
@@ -41,6 +42,8 @@ MutationOutcome apply_operation(Context& context,
       return apply_commit(context, mutation.commit());
     case proto::Mutation::kCopyRange:
       return apply_copy_range(context, mutation.copy_range());
+    case proto::Mutation::kMoveExtent:
+      return apply_move_extent(context, mutation.move_extent());
     case proto::Mutation::kAcquireGrant:
       return apply_acquire_grant(context, mutation.acquire_grant());
     case proto::Mutation::kReleaseGrant:

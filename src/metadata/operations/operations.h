@@ -93,6 +93,8 @@ Result<void> apply_release_lun(Context& context,
 Result<void> apply_move_lun(Context& context, const proto::MoveLun& request);
 Result<void> apply_change_lun_route(Context& context,
                                     const proto::ChangeLunRoute& request);
+// Ends the LUN's part of the current pass.
+void erase_scrub_cursor(Context& context, LunId lun_id);
 void apply_control_scrub(Context& context, const proto::ControlScrub& request);
 Result<proto::QuotaList> apply_set_quota(Context& context,
                                          const proto::SetQuota& request);

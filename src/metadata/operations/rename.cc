@@ -111,12 +111,31 @@ Result<void> transfer_charges(Context& context, const proto::Rename& request,
   return {};
 }
 
+// `slot` has just been erased. The inode can exceed an inode limit, because an
+// overlay needs it to delete a file.
+void insert_whiteout(Context& context, const EntrySlot& slot,
+                     const proto::Owner& owner) {
+  State& state = context.state;
+  const InodeRow& parent = state.inodes.get_row(slot.key.parent_id);
+  const InodeRow inode{
+      .uid = owner.uid(),
+      .gid = (parent.mode & S_ISGID) != 0 ? parent.gid : owner.gid(),
+      .link_count = 1,
+      .mode = S_IFCHR};
+  Transfer transfer = plan_link(state, InodeId{}, inode, slot.key.parent_id);
+  transfer.inode_id = insert_inode(context, inode);
+  context.effects.changed_keys.push_back({transfer.inode_id});
+  insert_entry(context, slot, transfer.inode_id, S_IFCHR);
+  apply_transfer(state, transfer);
+}
+
 }  // namespace
 
 MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
-  if (request.no_replace() && request.exchange()) {
+  if ((request.no_replace() || request.has_whiteout_owner()) &&
+      request.exchange()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "no_replace and exchange are both set");
+                      "exchange excludes no_replace and whiteout_owner");
   }
   ASSIGN_OR_RETURN(const EntrySlot source,
                    read_entry(context, InodeId{request.source_parent_id()},
@@ -159,6 +178,8 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
   }
   insert_entry(context, target, source.inode_id, source.file_type);
   touch_inode(context, source.inode_id);
+  if (request.has_whiteout_owner())
+    insert_whiteout(context, source, request.whiteout_owner());
   return make_inode_result(context.state, source.inode_id);
 }
 

@@ -92,8 +92,7 @@ void advance_cursor(Context& context,
     state.scrub_cursors.edit_row(lun_id).position = request.next_position();
     return;
   }
-  state.scrub_cursors.erase_row(lun_id);
-  end_pass_if_complete(context);
+  erase_scrub_cursor(context, lun_id);
 }
 
 void finish_check(Context& context,
@@ -114,6 +113,11 @@ void finish_check(Context& context,
 }
 
 }  // namespace
+
+void erase_scrub_cursor(Context& context, LunId lun_id) {
+  if (context.state.scrub_cursors.erase_row(lun_id))
+    end_pass_if_complete(context);
+}
 
 void apply_control_scrub(Context& context, const proto::ControlScrub& request) {
   ScrubRow& scrub = context.state.globals.scrub;

@@ -142,11 +142,12 @@ class StateTest : public ::testing::Test {
     return machine.run_query(parse_message<proto::Query>(text, arguments...));
   }
 
-  ErrorCode register_lun(uint32_t lun_id, uint64_t arena_count) {
+  ErrorCode register_lun(uint32_t lun_id, uint64_t arena_count,
+                         uint64_t uuid = 0) {
     return run_command(
         "register_lun {lun {lun_id: $ first_arena_offset: 4096 arena_size: $ "
-        "arena_count: $ server_name: 'array'}}",
-        lun_id, kArenaSize, arena_count);
+        "arena_count: $ server_name: 'array' uuid: $}}",
+        lun_id, kArenaSize, arena_count, uuid);
   }
 
   ErrorCode confirm_lun(uint32_t lun_id) {

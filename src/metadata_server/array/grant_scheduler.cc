@@ -143,15 +143,17 @@ void GrantScheduler::recall_grants() {
   for (const metadata::MemberIdentity& member : state_.list_live_members()) {
     const std::vector<metadata::GrantId> grants =
         state_.list_open_grants(member.generation);
-    if (std::all_of(grants.begin(), grants.end(), is_new) ||
-        sessions_.get_notices(member.generation).has_grant_recall()) {
-      continue;
-    }
-    COUNT_EVENT("metadata_server.grants_recalled");
-    proto::Notice notice;
-    notice.mutable_release_grants();
-    sessions_.send_notice(member.generation, std::move(notice));
+    if (!std::all_of(grants.begin(), grants.end(), is_new))
+      recall_member_grants(member.generation);
   }
+}
+
+void GrantScheduler::recall_member_grants(Generation generation) {
+  if (sessions_.get_notices(generation).has_grant_recall()) return;
+  COUNT_EVENT("metadata_server.grants_recalled");
+  proto::Notice notice;
+  notice.mutable_release_grants();
+  sessions_.send_notice(generation, std::move(notice));
 }
 
 }  // namespace arenafs::metadata_server

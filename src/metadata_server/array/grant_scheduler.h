@@ -60,6 +60,8 @@ class GrantScheduler {
   // at `deadline`.
   Task<bool> wait_until_full(Generation generation, uint64_t log_index,
                              TimePoint deadline);
+  // Asks a live member to release all its grants.
+  void recall_member_grants(Generation generation);
   // Makes current and later waits return false.
   void abandon_waits();
 

@@ -1,5 +1,6 @@
 #include "base/counter.h"
 #include "base/store_epoch.h"
+#include "metadata/lun_removal.h"
 #include "metadata/lun_routes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quarantined_arenas.h"
@@ -36,6 +37,8 @@ Result<void> check_incarnation(const LeaderTerm& term,
 // and no restore explains it, the LUN's data and watermark are another store's.
 Result<void> check_same_store(const LeaderTerm& term,
                               const proto::RegisterLun& request) {
+  RETURN_IF_ERROR(
+      metadata::check_not_removed(*term.state.get_state(), request.lun()));
   const uint32_t lun_id = request.lun().lun_id();
   const uint64_t store_epoch = get_store_epoch(term.state.get_applied_index());
   if (request.highest_seen_index() == 0 || term.state.find_lun(LunId{lun_id}) ||

@@ -2,6 +2,7 @@
 
 #include "metadata/members.h"
 #include "metadata/space.h"
+#include "metadata_server/array/lun_removal_requests.h"
 #include "metadata_server/array/path_requests.h"
 #include "metadata_server/array/witness_updates.h"
 #include "metadata_server/requests/requests.h"
@@ -31,7 +32,9 @@ proto::Topology describe_topology(const LeaderTerm& term) {
 
   const std::shared_ptr<const metadata::State> state = term.state.get_state();
   for (const auto& [lun_id, lun] : state->luns.get_rows()) {
-    *topology.add_luns() = metadata::describe_lun(lun_id, lun);
+    proto::Lun& description = *topology.add_luns();
+    description = metadata::describe_lun(lun_id, lun);
+    description.set_used_bytes(lun.used_bytes);
   }
   topology.set_are_retired_names_stored(term.stored_retired_names ==
                                         metadata::list_retired_names(*state));
@@ -120,6 +123,8 @@ Task<Result<void>> perform_request(LeaderTerm& term,
           term, raft::plan_replica_removal(group, request.remove_replica()));
     case Request::kChangeLunRoute:
       co_return co_await change_lun_route(term, request.change_lun_route());
+    case Request::kRemoveLuns:
+      co_return co_await remove_luns(term, request.remove_luns());
     case Request::kMoveLun: {
       *command.mutable_move_lun() = request.move_lun();
       Result<void> result = co_await execute_command(term, std::move(command));

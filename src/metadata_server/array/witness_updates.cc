@@ -42,16 +42,23 @@ std::vector<WitnessCandidate> list_candidates(const LeaderTerm& term) {
   std::set<uint64_t> other_uuids;
   for (const auto& [id, lun] : term.watermark_store.get_listed_luns()) {
     std::set<std::string> paths = list_paths(term, id, kCandidateTimeout);
-    if (paths.empty() || find_lun_row(*state, id) == nullptr ||
+    const metadata::LunRow* row = find_lun_row(*state, id);
+    if (paths.empty() || row == nullptr || row->is_draining ||
         std::ranges::count(witnesses, id) > 0) {
       continue;
     }
     candidates.push_back({id, Status::kWorkingLun, std::move(paths)});
     other_uuids.insert(id.uuid);
   }
+  std::vector<WitnessCandidate> draining;
   const bool is_term_new =
       term.runtime.get_time() < term.start_time + kWitnessTimeout;
   for (const raft::WitnessId& id : witnesses) {
+    const metadata::LunRow* row = find_lun_row(*state, id);
+    if (row != nullptr && row->is_draining) {
+      draining.push_back({id, Status::kFailedWitness, {row->server_name}});
+      continue;
+    }
     WitnessCandidate witness{id, Status::kWorkingWitness,
                              list_paths(term, id, kCandidateTimeout)};
     if (witness.server_names.empty()) {
@@ -60,14 +67,13 @@ std::vector<WitnessCandidate> list_candidates(const LeaderTerm& term) {
         witness.server_names = list_paths(term, id, kWitnessTimeout);
     }
     if (witness.server_names.empty()) {
-      const metadata::LunRow* row = find_lun_row(*state, id);
       witness.server_names = {row != nullptr ? row->server_name : ""};
       if (!is_term_new || other_uuids.contains(id.uuid))
         witness.status = Status::kFailedWitness;
     }
     candidates.push_back(std::move(witness));
   }
-  return candidates;
+  return candidates.empty() ? draining : candidates;
 }
 
 // No read has validated the election of a group without witnesses. Returns the

@@ -1,3 +1,4 @@
+#include "metadata/child_usage.h"
 #include "metadata/quotas.h"
 #include "metadata_server/requests/requests.h"
 
@@ -16,6 +17,10 @@ Task<Response> serve_quota_request(LeaderTerm& term,
   if (request.has_list_after_inode_id()) {
     *response.mutable_quotas() =
         metadata::list_quotas(state, InodeId{request.list_after_inode_id()});
+  } else if (request.has_list_children()) {
+    CO_ASSIGN_OR_RETURN(
+        *response.mutable_quotas()->mutable_children(),
+        metadata::list_child_usage(state, request.list_children()));
   } else {
     CO_ASSIGN_OR_RETURN(*response.mutable_quotas(),
                         metadata::list_covering_quotas(
