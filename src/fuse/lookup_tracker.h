@@ -60,6 +60,13 @@ class LookupTracker {
     return nullptr;
   }
 
+  // Call it when the thread creates the name that it has found absent.
+  void erase_lookup(pid_t thread_id, uint64_t parent_id,
+                    const std::string& name) {
+    if (const Lookup* lookup = find_lookup(thread_id, parent_id, name))
+      *const_cast<Lookup*>(lookup) = {};
+  }
+
   // Call it for each GETATTR. A rename sends none between its lookups.
   void end_lookups(pid_t thread_id) {
     for (auto* lookups : {&recent_lookups_, &older_lookups_}) {

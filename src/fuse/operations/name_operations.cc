@@ -32,6 +32,9 @@ fuse_ino_t get_looked_up_directory(const Request& request,
       file_system.lookups.find_lookup(thread_id, parent, name);
   const EntryCache::CachedDirectory cached =
       file_system.entry_cache.get_cached_directory(get_inode_id(parent), name);
+  // An overlay renames entries that it holds, without a lookup.
+  if (lookup == nullptr && cached.inode_id == InodeId{})
+    return file_system.nodes.find_last_node(location);
   const InodeId directory_id =
       lookup != nullptr && lookup->reply_time >= cached.reply_time
           ? InodeId{lookup->directory_id}
@@ -193,6 +196,8 @@ Task<Result<void>> create_node(Request request, fuse_ino_t parent,
   const auto apply_create = [&] {
     return await_new_entry(request.get_client().create_node(create));
   };
+  request.get_file_system().lookups.erase_lookup(request.get_context().pid,
+                                                 parent, create.name());
   co_return co_await request.reply_entry(
       parent, create.name(), check.apply_mutation(create, apply_create));
 }
