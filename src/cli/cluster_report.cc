@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "cli/text_output.h"
 #include "monitoring/activity.h"
 #include "monitoring/role_state.h"
 
@@ -94,6 +95,12 @@ proto::MemberActivity parse_activity(const proto::MemberStatus& member) {
     activity.Clear();
   }
   return activity;
+}
+
+// A responsive member renews at least twice per lease.
+bool has_recent_report(const proto::ClusterStatus& status,
+                       const proto::MemberStatus& member) {
+  return member.renewal_age_ns() < status.membership_lease_ns() / 3 * 2;
 }
 
 Json describe_member(const proto::ClusterStatus& status,
@@ -226,8 +233,7 @@ Json describe_activity(const proto::ClusterStatus& status) {
   for (const proto::MemberStatus& member : status.members()) {
     const proto::MemberActivity activity = parse_activity(member);
     ActivityRates rates;
-    // A member renews at least twice per lease, so this one has fallen silent.
-    if (member.renewal_age_ns() < status.membership_lease_ns() / 3 * 2) {
+    if (has_recent_report(status, member)) {
       rates.add_activity(activity);
       (Role{member.role()} == Role::kScrubber ? scrubber_rates : mount_rates)
           .add_activity(activity);
@@ -241,6 +247,42 @@ Json describe_activity(const proto::ClusterStatus& status) {
   Json totals = describe_rates(mount_rates);
   totals["scrubbed_bytes_per_second"] = std::round(scrubber_rates.read_bytes);
   return {{"totals", std::move(totals)}, {"members", std::move(members)}};
+}
+
+Json describe_callers(const proto::ClusterStatus& status, bool is_by_process) {
+  Json callers = Json::array();
+  std::map<uint32_t, size_t> user_indexes;
+  for (const proto::MemberStatus& member : status.members()) {
+    const proto::MemberActivity activity = parse_activity(member);
+    if (!has_recent_report(status, member) || activity.interval_ns() == 0)
+      continue;
+    for (const proto::CallerActivity& caller :
+         is_by_process ? activity.processes() : activity.users()) {
+      const size_t index =
+          is_by_process ? callers.size()
+                        : user_indexes.emplace(caller.uid(), callers.size())
+                              .first->second;
+      Json& json = callers[index];
+      json["user"] = get_user_name(caller.uid());
+      json["uid"] = caller.uid();
+      if (is_by_process) {
+        json["member"] = member.name();
+        json["pid"] = caller.pid() == 0 ? Json() : Json(caller.pid());
+        json["command"] = caller.command();
+      } else {
+        json["member_count"] = json.value("member_count", 0) + 1;
+      }
+      const auto add_rate = [&](const char* key, uint64_t count) {
+        json[key] = json.value(key, 0.0) +
+                    std::round(1e9 * static_cast<double>(count) /
+                               static_cast<double>(activity.interval_ns()));
+      };
+      add_rate("read_bytes_per_second", caller.read_bytes());
+      add_rate("written_bytes_per_second", caller.written_bytes());
+      add_rate("operations_per_second", caller.operation_count());
+    }
+  }
+  return callers;
 }
 
 Result<EventReport> fetch_events(AdminClient& client,

@@ -16,6 +16,8 @@ Json describe_servers(AdminClient& client);
 // Returns {"totals", "members"}. Each member has the fields of describe_store()
 // and its rates.
 Json describe_activity(const proto::ClusterStatus& status);
+// Returns the rates of the busiest users of all mounts, or of their processes.
+Json describe_callers(const proto::ClusterStatus& status, bool is_by_process);
 
 struct EventReport {
   // Oldest first.

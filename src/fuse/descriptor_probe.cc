@@ -5,8 +5,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <fstream>
-#include <sstream>
 #include <thread>
 
 #include "fuse/own_mount.h"
@@ -27,18 +25,6 @@ std::optional<bool> probe_descriptor(pid_t thread_id, int descriptor,
 }
 
 }  // namespace
-
-pid_t read_process_id(pid_t thread_id) {
-  // This test for a main thread avoids the cost of /proc.
-  if (tgkill(thread_id, thread_id, 0) == 0) return thread_id;
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  pid_t process_id = 0;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("Tgid:"))
-      std::istringstream(line.substr(5)) >> process_id;
-  }
-  return process_id;
-}
 
 int copy_descriptor(pid_t thread_id, int descriptor) {
   const int process = syscall(SYS_pidfd_open, read_process_id(thread_id), 0);

@@ -7,11 +7,9 @@
 #include <optional>
 
 #include "base/identifiers.h"
+#include "system/process_id.h"
 
 namespace arenafs::fuse {
-
-// Returns the process of `thread_id`, or zero on failure.
-pid_t read_process_id(pid_t thread_id);
 
 // Returns a copy of a descriptor of the thread's process, or -1. Requires
 // clear_descriptor_table().

@@ -1,6 +1,7 @@
 #include "monitoring/activity.h"
 
 #include "base/counter.h"
+#include "monitoring/caller_meter.h"
 #include "monitoring/metric_set.h"
 
 namespace arenafs {
@@ -71,6 +72,7 @@ const std::string& ActivityMeter::get_report(TimePoint now) {
   subtract_counts(start.metadata_latencies(),
                   *activity.mutable_metadata_latencies());
   subtract_counts(start.data_latencies(), *activity.mutable_data_latencies());
+  caller_meter.take_report(activity);
   report_ = activity.SerializeAsString();
   return report_;
 }

@@ -9,6 +9,7 @@ import re
 import termios
 import unicodedata
 
+import pytest
 from fault_cluster import KIB, MIB
 from file_agent import FileAgent
 from harness import ARENAFS, TIMEOUT_SECONDS, expect_failure, wait_until
@@ -72,6 +73,36 @@ def test_activity_reports_do_not_touch_the_log(start_cluster):
         if reports_without_log_entry():
             return
     raise AssertionError("each of 10 reports was accompanied by a log entry")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs a writer as another user")
+def test_top_names_the_busiest_user_and_process(cluster):
+    directory = cluster.get_mount_path(0) / "shot"
+    directory.mkdir()
+    directory.chmod(0o777)
+    writers = []
+    for index in range(2):
+        with open(cluster.get_mount_path(index) / "shot" / str(index), "wb") as output:
+            writers.append(cluster.start_child(
+                "sh", "-c", "while printf %04000d 0; do sleep 0.01; done", stdout=output,
+                user=54321))
+
+    def find_user():
+        users = cluster.run_json_command("top", "--by", "user", "--sort", "write")
+        return users and users[0]["member_count"] == 2 and users[0]["uid"] == 54321 and users[0]
+
+    def has_both_writers():
+        return [(process["member"], process["pid"], process["command"])
+                for process in cluster.run_json_command("top", "--by", "process", "--sort", "name")
+                if process["written_bytes_per_second"] > 0] == [
+                    (f"mount-{index}", writer.pid, "sh") for index, writer in enumerate(writers)]
+
+    assert wait_until(find_user, "both mounts reported the user")["written_bytes_per_second"] > 0
+    wait_until(has_both_writers, "both mounts reported their writers")
+    assert cluster.run_command("top", "--by", "process").stdout.split()[:4] == [
+        "MEMBER", "USER", "COMMAND", "PID"]
+    expect_failure("top", "--by", "user", "--sort", "store", "--config", cluster.config_path,
+                   message="only for members")
 
 
 def test_live_top_fits_the_terminal_and_outlasts_the_leader(start_cluster):

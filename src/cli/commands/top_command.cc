@@ -31,6 +31,7 @@ struct TopOptions {
   bool is_once = false;
   double interval_seconds = 2;
   std::string order = "bytes";
+  std::string grouping = "member";
   uint32_t limit = UINT32_MAX;
 };
 
@@ -42,13 +43,13 @@ double sum_fields(const Json& member, const std::vector<std::string>& keys) {
   return sum;
 }
 
-// The leader lists the members by name.
+// The leader lists the members by name. `members` can also be their callers.
 Json select_members(const Json& members, const TopOptions& options) {
   const std::vector<std::string>& keys = kSortFields.at(options.order);
   std::multimap<std::pair<double, double>, const Json*, std::greater<>> sorted;
   for (const Json& member : members) {
-    if (member.at("state") != "live" && member.at("state") != "suspended")
-      continue;
+    const std::string state = member.value("state", "live");
+    if (state != "live" && state != "suspended") continue;
     const double operation_rate =
         keys.empty() ? 0 : sum_fields(member, kSortFields.at("operations"));
     sorted.emplace(std::pair(sum_fields(member, keys), operation_rate),
@@ -64,6 +65,10 @@ Json select_members(const Json& members, const TopOptions& options) {
 Result<Json> fetch_report(AdminClient& client, const TopOptions& options) {
   ASSIGN_OR_RETURN(const proto::ClusterStatus status,
                    fetch_cluster_status(client));
+  if (options.grouping != "member") {
+    return select_members(
+        describe_callers(status, options.grouping == "process"), options);
+  }
   Json report = describe_activity(status);
   report["members"] = select_members(report.at("members"), options);
   return report;
@@ -92,7 +97,28 @@ Json format_row(const Json& rates, const Json& name, const Json& state) {
           {"array_p99", format_latency("data_p99_seconds")}};
 }
 
-std::string format_report(const Json& report) {
+std::string format_callers(Json callers, const TopOptions& options) {
+  for (Json& caller : callers) {
+    if (caller.contains("command"))
+      caller["command"] = format_json(caller["command"]);
+    caller["read/s"] =
+        format_byte_count(caller["read_bytes_per_second"].get<double>());
+    caller["write/s"] =
+        format_byte_count(caller["written_bytes_per_second"].get<double>());
+    caller["ops/s"] = caller["operations_per_second"].get<uint64_t>();
+  }
+  if (options.grouping == "user")
+    return format_table(callers,
+                        {"user", "member_count", "read/s", "write/s", "ops/s"},
+                        /*first_numeric_index=*/1);
+  return format_table(
+      callers,
+      {"member", "user", "command", "pid", "read/s", "write/s", "ops/s"},
+      /*first_numeric_index=*/3);
+}
+
+std::string format_report(const Json& report, const TopOptions& options) {
+  if (options.grouping != "member") return format_callers(report, options);
   Json rows =
       Json::array({format_row(report.at("totals"), "(all mounts)", "")});
   for (const Json& member : report.at("members")) {
@@ -117,10 +143,17 @@ void draw_screen(const std::string& text) {
 }
 
 Result<void> run_top(AdminClient& client, const TopOptions& options) {
+  if (options.grouping != "member" &&
+      (options.order == "store" || options.order == "latency")) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--sort {} is measured only for members, not with --by {}",
+        options.order, options.grouping);
+  }
   if (options.is_json || options.is_once || isatty(STDOUT_FILENO) == 0) {
     ASSIGN_OR_RETURN(const Json report, fetch_report(client, options));
     fmt::print("{}", options.is_json ? format_json(report) + "\n"
-                                     : format_report(report));
+                                     : format_report(report, options));
     return {};
   }
   while (true) {
@@ -130,7 +163,7 @@ Result<void> run_top(AdminClient& client, const TopOptions& options) {
         absl::FormatTime("%H:%M:%S", absl::Now(), absl::LocalTimeZone()),
         format_json(client.get_config().volume_id), options.order,
         report.has_error() ? report.get_error().message + "\n"
-                           : format_report(report.get_value())));
+                           : format_report(report.get_value(), options)));
     std::this_thread::sleep_for(
         std::chrono::duration<double>(options.interval_seconds));
   }
@@ -153,6 +186,11 @@ void add_top_command(CLI::App& app) {
       ->type_name("SECONDS")
       ->transform(
           make_seconds_transformer(/*min_seconds=*/0.1, /*max_seconds=*/3600));
+  command
+      .add_option("--by", options->grouping,
+                  "What a row shows (default: member)")
+      ->type_name("KEY")
+      ->check(CLI::IsMember({"member", "user", "process"}));
   command.add_option("--sort", options->order, "The order (default: bytes)")
       ->type_name("KEY")
       ->check(CLI::IsMember(kSortFields));

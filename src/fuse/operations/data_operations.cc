@@ -13,6 +13,7 @@
 #include "fuse/page_reads.h"
 #include "fuse/set_group_id.h"
 #include "fuse/transport/request_reader.h"
+#include "monitoring/caller_meter.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -73,6 +74,8 @@ Task<Result<void>> read_data(Request request, fuse_ino_t /*inode*/,
           : read_directly(request, handle, offset, length);
   CO_ASSIGN_OR_RETURN(BufferList buffers, co_await reading);
   process_metrics.file_read_bytes.add_amount(get_total_size(buffers));
+  caller_meter.add_counts(request.get_context().pid, request.get_context().uid,
+                          {.read_bytes = get_total_size(buffers)});
   // libfuse adds one vector for the header.
   if (buffers.size() >= IOV_MAX)
     buffers.assign(1, concatenate_buffers(buffers));
@@ -187,6 +190,8 @@ Task<Result<void>> write_data(Request request, Buffer data,
   truncations.consume_check(inode_id, request.get_context().pid);
   if (written.has_error()) co_return written.get_error();
   process_metrics.file_written_bytes.add_amount(length);
+  caller_meter.add_counts(request.get_context().pid, request.get_context().uid,
+                          {.written_bytes = length});
   co_await request.reply(fuse_reply_write, length);
   co_return {};
 }

@@ -9,6 +9,7 @@
 #include "base/counter.h"
 #include "base/metrics.h"
 #include "fuse/transport/request_filter.h"
+#include "monitoring/caller_meter.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -76,6 +77,7 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
     auto& header = *reinterpret_cast<fuse_in_header*>(bytes.data());
     if (size > 0 && !sync_barrier_.try_handle_request(header)) {
       process_metrics.fuse_requests.count_kind(header.opcode);
+      caller_meter.add_counts(header.pid, header.uid, {.operation_count = 1});
       // On a busy machine other threads take the CPUs of the reply threads.
       if (!loop_.get_cpu_load().is_busy(loop_.get_scheduler().get_time())) {
         replies_.observe_request(header);

@@ -4,7 +4,7 @@
 namespace arenafs::metadata_server {
 namespace {
 
-constexpr size_t kMaxActivitySize = kKiB;
+constexpr size_t kMaxActivitySize = 2 * kKiB;
 
 Result<proto::InodeInfo> describe_path(
     const LeaderTerm& term, const proto::InspectRequest::Path& request,
