@@ -36,3 +36,11 @@ and `mapping_lost_after_fence`, and the tests with a fence or a lapse in `tests/
 
 **Cost.** While a fenced job keeps an `O_RDWR` descriptor, new mappings of that file on its mount get EIO. A fenced job's store
 to a page that a new job has loaded raises no SIGBUS, because it needs no request. It is never written.
+
+## N331: a store that was refused before the lock
+
+An unlock counted only the failures since its handle's first lock, so it succeeded after an earlier refusal, although it publishes every
+earlier store. A mappable handle now counts from its open, as `fsync` does. The case is `unlock_hides_earlier_refused_store`.
+
+That leaves the cost above (N330), which is an error and no wrong answer. A store to a present page sends no request, and the writeback
+names any mapped handle, so accepting the page would also accept the fenced mapping's stores.

@@ -90,7 +90,8 @@ class PageWriter {
   // Call it before the client closes any `handle`.
   void forget_locks(InodeId inode_id, FileHandle* handle);
   // Fails if stores can have been lost since the first lock of `handle` or, if
-  // it has none, of another handle of `owner`.
+  // it has none, of another handle of `owner`. For a mappable handle, those
+  // since its open count.
   Task<Result<void>> complete_unlock(InodeId inode_id, FileHandle* handle,
                                      uint64_t owner);
   // Call it before the reply to a read. Fails if stores have been lost since a
@@ -106,7 +107,8 @@ class PageWriter {
   struct LockingHandle {
     // Of its last lock request.
     uint64_t owner = 0;
-    // `failure_count_` at its first lock request.
+    // `failure_count_` at its first lock request, or at its open if it is
+    // mappable.
     uint64_t failure_count = 0;
   };
 

@@ -6,8 +6,6 @@ from case_calls import try_call
 from case_setup import assert_correct, run_and_exit
 from scenarios.store_beside_fenced_descriptor import STORED_BYTE, store_after_fence
 
-OPEN_BUG = "N331"
-
 
 def run_case() -> None:
     with store_after_fence() as (descriptor, other_path):
