@@ -39,9 +39,18 @@ def write_first_byte(path: Path, value: int) -> None:
         os.pwrite(descriptor, bytes([value]), 0)
 
 
-def send_first_byte(descriptor: int) -> None:
-    with open(os.devnull, "wb") as target:
+def send_first_byte(descriptor: int) -> bytes:
+    """Some kernels load no page for this, unless the handle is buffered."""
+    with open(os.memfd_create("copy"), "rb", 0) as target:
         os.sendfile(target.fileno(), descriptor, 0, 1)
+        return os.pread(target.fileno(), 1, 0)
+
+
+def load_first_page(descriptor: int) -> None:
+    """Causes a page fault inside a system call, which gives EFAULT instead of SIGBUS."""
+    with (mmap.mmap(descriptor, 1, access=mmap.ACCESS_COPY) as mapping,
+          open(os.memfd_create("copy"), "wb", 0) as target):
+        os.write(target.fileno(), mapping)
 
 
 @pytest.mark.parametrize("is_writable", [False, True])
@@ -170,8 +179,15 @@ def test_load_behind_a_stalled_writer_times_out(cluster: FaultCluster, paths: li
     config_path.write_text(cluster.config_path.read_text() + '[timers]\noperation_timeout = "8s"\n')
     cluster.restart_mounts([0], config_path)
     with stall_writer(cluster, paths[1]), open_descriptor(paths[0], os.O_RDONLY) as descriptor:
-        with expect_errno(errno.EIO):
-            send_first_byte(descriptor)
+        with expect_errno(errno.EFAULT):
+            load_first_page(descriptor)
+        assert "returning EIO: no page lease" in cluster.read_log("mount-0")
+        try:
+            # A direct read needs no page lease, and returns the committed byte.
+            assert send_first_byte(descriptor) == b"\0"
+            assert "ARENAFS_BASELINE_KERNEL" not in os.environ
+        except OSError as error:
+            assert error.errno == errno.EIO
     assert paths[0].read_bytes()[:1] == b"n"
 
 
@@ -237,7 +253,7 @@ def test_load_without_the_array_gives_way_to_a_writer(cluster: FaultCluster,
     paths[1].write_bytes(bytes(PAGE_SIZE))
     with open_descriptor(paths[0], os.O_RDONLY) as descriptor, ThreadPoolExecutor() as executor:
         proxies.array.set_policy(tcp_proxy.BLACK_HOLE)
-        loading = executor.submit(send_first_byte, descriptor)
+        loading = executor.submit(load_first_page, descriptor)
         time.sleep(0.5)
         write_first_byte(paths[1], 1)
         assert not loading.done()
