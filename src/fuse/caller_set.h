@@ -23,6 +23,8 @@ class CallerSet {
   Task<void> wait_for_progress(std::function<bool()> is_cancelled);
 
  private:
+  friend class StateTransfer;
+
   SystemRuntime& runtime_;
   absl::flat_hash_set<pid_t> thread_ids_;
   // At this size, the threads that have exited are removed.

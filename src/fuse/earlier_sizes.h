@@ -23,6 +23,8 @@ class EarlierSizes {
   }
 
  private:
+  friend class StateTransfer;
+
   // With more, the set contains every size.
   static constexpr size_t kMaxSizeCount = 31;
 

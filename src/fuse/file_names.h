@@ -32,6 +32,8 @@ class FileNames {
   void remove_names(fuse_ino_t parent);
 
  private:
+  friend class StateTransfer;
+
   absl::btree_map<std::pair<InodeId, Location>, uint64_t> sequences_;
   absl::btree_set<std::pair<Location, InodeId>> inode_ids_;
   uint64_t last_sequence_ = 0;

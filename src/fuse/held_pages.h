@@ -54,6 +54,8 @@ class HeldPages {
   Task<void> wait_for_copies(InodeId inode_id);
 
  private:
+  friend class StateTransfer;
+
   enum class PageState { kPossiblyAttached, kDetached, kForgotten };
 
   struct Page {

@@ -48,6 +48,8 @@ class LockBarrier {
   Task<void> run_system_calls(absl::FunctionRef<void()> function);
 
  private:
+  friend class StateTransfer;
+
   static constexpr uint64_t kMaxThreadCount = 32;
 
   struct Attempt {

@@ -98,6 +98,8 @@ class LookupTracker {
   }
 
  private:
+  friend class StateTransfer;
+
   static constexpr size_t kMaxThreadCount = 4096;
 
   absl::flat_hash_map<pid_t, std::array<Lookup, 2>> recent_lookups_;

@@ -36,6 +36,8 @@ class MappingOwner {
   Task<void> remove_inode(InodeId inode_id);
 
  private:
+  friend class StateTransfer;
+
   struct File {
     explicit File(Scheduler& scheduler) : claim_mutex(scheduler, 1) {}
 

@@ -65,6 +65,8 @@ class NodeTable {
   fuse_ino_t make_alias(InodeId inode_id);
 
  private:
+  friend class StateTransfer;
+
   using Key = std::pair<InodeId, fuse_ino_t>;
 
   struct Directory {

@@ -50,6 +50,8 @@ class PageLeaseHolder {
   Task<bool> wait_for_epoch(absl::FunctionRef<bool()> is_abandoned);
 
  private:
+  friend class StateTransfer;
+
   using LivePeriod = std::tuple<Generation, TimePoint, TimePoint>;
 
   Task<void> run_lease(FilePointer file);

@@ -39,6 +39,8 @@ class PageNotifier {
   Task<void> pass_inode_lock(FilePointer file);
 
  private:
+  friend class StateTransfer;
+
   // Returns an O_PATH descriptor or -1. Requires clear_descriptor_table().
   int open_inode(const CachedFile& file) const;
   // Runs `function`, and then ends `scope`.

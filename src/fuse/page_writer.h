@@ -104,6 +104,8 @@ class PageWriter {
                                    bool releases_locks);
 
  private:
+  friend class StateTransfer;
+
   struct LockingHandle {
     // Of its last lock request.
     uint64_t owner = 0;

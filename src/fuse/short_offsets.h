@@ -36,6 +36,8 @@ class ShortOffsets {
   std::optional<uint64_t> find_cookie(uint64_t offset) const;
 
  private:
+  friend class StateTransfer;
+
   uint64_t next_number_;
   // The numbered cookies, oldest first.
   std::deque<uint64_t> cookies_;

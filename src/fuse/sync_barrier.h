@@ -45,6 +45,8 @@ class SyncBarrier {
   bool try_handle_request(const fuse_in_header& request);
 
  private:
+  friend class StateTransfer;
+
   // Two markers alternate: syncfs(2) would repeat the writeback of an inode
   // that has become dirty during it. The third one records errors.
   static constexpr size_t kErrorIndex = 2;

@@ -40,6 +40,8 @@ class TruncationFilter {
   }
 
  private:
+  friend class StateTransfer;
+
   absl::flat_hash_set<InodeId> direct_inode_ids_;
   // Covers all inodes, because one can get its first such handle between
   // the two requests of a truncation.

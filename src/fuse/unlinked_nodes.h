@@ -21,6 +21,8 @@ class UnlinkedNodes : public ReclaimObserver {
   Task<void> stop();
 
  private:
+  friend class StateTransfer;
+
   struct Node {
     std::shared_ptr<const void> reference;
     // The checks that have found it in use.

@@ -47,6 +47,8 @@ class WalkOrigins {
   bool is_cacheable(fuse_ino_t node) const;
 
  private:
+  friend class StateTransfer;
+
   struct Directory {
     fuse_ino_t parent = 0;
     uint64_t lookup_count = 0;

@@ -71,6 +71,8 @@ class WritebackBarrier {
                                TimePoint deadline = kNoDeadline);
 
  private:
+  friend class StateTransfer;
+
   Task<void> wait_for_thread(SharedProgress progress);
   Task<void> run_mount_writeback();
 

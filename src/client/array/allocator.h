@@ -79,6 +79,8 @@ class Allocator {
   void reset();
 
  private:
+  friend class ClientTransfer;
+
   struct Grant {
     uint64_t arena_address = 0;
     GrantEpoch epoch{};

@@ -120,6 +120,8 @@ class Membership {
   void observe_error(Generation generation, const Error& error);
 
  private:
+  friend class ClientTransfer;
+
   Task<void> run();
   // Ends the requests in flight whenever the lease lapses.
   Task<void> cancel_requests_on_lapse();

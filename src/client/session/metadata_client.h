@@ -59,6 +59,8 @@ class MetadataClient {
   bool is_settled() const { return barrier_generation_ == Generation{}; }
 
  private:
+  friend class ClientTransfer;
+
   // Sends `mutation` under one new sequence.
   Task<Result<proto::MutationResult>> send_mutation(
       Operation operation, const proto::Mutation& mutation);

@@ -36,6 +36,8 @@ class PageLeases {
   void list_shared_leases(proto::StartSession& request) const;
 
  private:
+  friend class ClientTransfer;
+
   struct SharedLease {
     uint64_t id = 0;
     // Zero until it is granted.

@@ -45,6 +45,8 @@ class SnapshotInodeTable {
   void remove_snapshot(uint64_t snapshot_id);
 
  private:
+  friend class ClientTransfer;
+
   // A snapshot id and an inode id of the store.
   using Source = std::pair<uint64_t, uint64_t>;
 

@@ -30,6 +30,8 @@ class FailureReporter {
   Task<Result<void>> wait_for_reports(TimePoint deadline);
 
  private:
+  friend class ClientTransfer;
+
   void start_report(InodeId inode_id, const Error& cause,
                     proto::ReportFailedClose::Kind kind);
   Task<void> send_report(proto::Mutation mutation);

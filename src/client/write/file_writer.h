@@ -110,6 +110,8 @@ class FileWriter {
                                                 uint64_t length) const;
 
  private:
+  friend class ClientTransfer;
+
   struct Lease;
 
   // One write or mutation runs at a time. None runs while a release is pending,

@@ -36,6 +36,8 @@ class LossState {
   bool has_loss_since(LossCursor cursor) const { return last_loss_ > cursor; }
 
  private:
+  friend class ClientTransfer;
+
   uint64_t sequence_ = 0;
   LossCursor last_failure_{};
   LossCursor last_write_loss_{};

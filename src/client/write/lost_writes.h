@@ -51,6 +51,8 @@ class LostWriteTable {
                                                          InodeId inode_id);
 
  private:
+  friend class ClientTransfer;
+
   void store_loss(InodeId inode_id, WriteLoss loss);
   void insert_loss(InodeId inode_id, WriteLoss loss);
 
