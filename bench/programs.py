@@ -50,7 +50,8 @@ class Program:
 
 def run_program(directory: Path, *command: str | Path) -> str:
     """Runs `command` in `directory` and returns its standard output."""
-    result = subprocess.run(command, cwd=directory, env=ENVIRONMENT, stdin=subprocess.DEVNULL,
+    environment = {**ENVIRONMENT, "LD_PRELOAD": os.environ.get("LD_PRELOAD", "")}
+    result = subprocess.run(command, cwd=directory, env=environment, stdin=subprocess.DEVNULL,
                             capture_output=True, text=True, errors="replace",
                             timeout=TIMEOUT_SECONDS)
     if result.returncode != 0:

@@ -116,6 +116,21 @@ class Arenafs(System):
         return sums
 
 
+class PreloadedArenafs(Arenafs):
+    """While its cluster runs, each new process gets the library that is beside the executable."""
+
+    def start_cluster(self, layout: Layout) -> None:
+        library = self.executable.with_name("libarenafs_preload.so")
+        if not library.exists():
+            raise CommandError(f"{library} does not exist")
+        super().start_cluster(layout)
+        os.environ["LD_PRELOAD"] = str(library)
+
+    def stop_cluster(self, layout: Layout) -> None:
+        os.environ.pop("LD_PRELOAD", None)
+        super().stop_cluster(layout)
+
+
 class Peer(System):
     """Another file system, behind the launcher interface of docs/benchmark.md."""
 
@@ -214,6 +229,9 @@ def add_system_arguments(parser: argparse.ArgumentParser) -> None:
     add_argument = parser.add_argument
     add_argument("--arenafs", dest="systems", action="append", metavar="SYSTEM",
                  type=partial(parse_system, Arenafs), help="an arenafs binary; repeatable")
+    add_argument("--preload", dest="systems", action="append", metavar="SYSTEM",
+                 type=partial(parse_system, PreloadedArenafs),
+                 help="the same, with its preload library; repeatable")
     add_argument("--peer", dest="systems", action="append", metavar="SYSTEM",
                  type=partial(parse_system, Peer), help="a peer's launcher; repeatable")
     add_layout_arguments(parser)

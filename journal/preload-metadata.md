@@ -34,3 +34,18 @@ reads. The gains of the table, the shortened opens and the listings were not mea
 - The first version also acted inside a daemon that was started under `arenafs run`, whose calls on its own mount must reach the kernel. The executable now exports a symbol that
   disables the library.
 - A test compared the status of `/etc` between two processes, and its own listing changed the access time.
+
+## Requests through `getxattr`, and one state per concurrent call
+
+The first design had three faults, all found by reading it.
+
+| Fault | Change |
+|---|---|
+| The daemon accepted connections. Before Linux 6.16, a client could attach a lingering socket to a message, whose release blocks the daemon | It now only sends. A request is a `getxattr`, and its path is in shared memory, because a name has only 255 bytes. That also deleted the tickets and their signatures, and a miss takes one system call in place of seven |
+| A container with a bind of one show shared the table of the host's processes with its uid, and could read other shows' names there | The mount's root is part of the domain. The mount namespace would have been a worse key: each job's container would start cold, and namespace ids are reused |
+| One lock per process covered about ten system calls of each call | 64 independent states. A reader-writer lock was rejected: polling `mountinfo` consumes its event, so a second thread could miss a new submount |
+
+An `ioctl` would need a readable descriptor of the directory, and `setxattr` takes the directory's exclusive lock.
+
+**Still open.** A process can keep a retired table mapped, and its pages stay charged to the daemon's cgroup. A sealed memfd cannot be punched, and an unsealed one can be
+reopened for writing by a container's root.

@@ -2,7 +2,8 @@
 # Usage: scripts/quickstart.sh
 #
 # Installs missing dependencies, builds, and runs a short `farm` workload on a
-# temporary cluster of four mounts. Fails on an error, a wrong byte or a stall.
+# temporary cluster of four mounts, without and with the preload library. Fails on
+# an error, a wrong byte or a stall.
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/common.sh"
 
@@ -13,15 +14,22 @@ remove_cluster() {
   run_as_root rm -rf --one-file-system "$cluster_directory"
 }
 
+# run_farm LABEL [WRAPPER...]
+run_farm() {
+  printf '\n%s:\n' "$1"
+  run_as_root scripts/detect-stalls.sh 10 "$cluster_directory"/mnt/{0..3} -- \
+    "${@:2}" "$BUILD_DIRECTORY/arenafs-bench" farm "$cluster_directory"/mnt/{0..3} \
+    --duration 10 --threads 2 --input-size 768MiB
+}
+
 scripts/build.sh
 
 # /tmp may be a tmpfs, and the metadata log belongs on a disk.
 cluster_directory=$(mktemp -d /var/tmp/arenafs-quickstart.XXXXXX)
 trap remove_cluster EXIT
 run_as_root "$BUILD_DIRECTORY/arenafs" cluster up "$cluster_directory" --mounts 4 --size 4G
-run_as_root scripts/detect-stalls.sh 10 "$cluster_directory"/mnt/{0..3} -- \
-  "$BUILD_DIRECTORY/arenafs-bench" farm "$cluster_directory"/mnt/{0..3} \
-  --duration 10 --threads 2 --input-size 768MiB
+run_farm "On a plain mount"
+run_farm "With the preload library" "$BUILD_DIRECTORY/arenafs" run --
 trap - EXIT
 remove_cluster
 

@@ -91,12 +91,7 @@ class Mount {
     file_system_.replies.start(fuse_session_fd(session_.get()));
     runtime_.spawn(file_system_.sync_barrier.probe_kernel(
         [this] { return file_system_.page_writer.has_deferred_pages(); }));
-    const Result<void> started =
-        attachments_.start(session_.get_deleter().location->device);
-    if (started.has_error()) {
-      spdlog::warn("the preload library is not served: {}",
-                   started.get_error().message);
-    }
+    attachments_.start(session_.get_deleter().location->device);
     const Result<void> served = co_await reader_.read_requests(session_.get());
     attachments_.stop();
     spdlog::info("unmounting {}", mount_point);

@@ -1,23 +1,21 @@
 #include "preload/daemon_connection.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 
+#include "preload/descriptor_transfer.h"
 #include "preload/system_calls.h"
 
 namespace arenafs::preload {
 namespace {
 
-using shared_cache::CallCounters;
+using shared_cache::DomainMailbox;
+using shared_cache::make_request_name;
 using shared_cache::Table;
-using shared_cache::Ticket;
-
-// After it, the call waits in the kernel instead.
-constexpr timespec kReplyTimeout{.tv_sec = 1};
 
 template <typename T>
 T* map_object(int descriptor, int protection) {
@@ -27,88 +25,57 @@ T* map_object(int descriptor, int protection) {
   return address == -1 ? nullptr : reinterpret_cast<T*>(address);
 }
 
-bool connect_to_daemon(int socket, const Ticket& ticket) {
-  sockaddr_un address{};
-  const socklen_t length = make_socket_address(ticket, address);
-  ucred peer{};
-  socklen_t size = sizeof(peer);
-  // Anyone can take the name of a daemon that has exited.
-  return syscall(SYS_connect, socket, &address, length) == 0 &&
-         getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.uid == ticket.daemon_uid;
-}
+}  // namespace
 
-bool receive_reply(int socket, DomainMemory* memory) {
-  pollfd event{socket, POLLIN};
-  timespec timeout = kReplyTimeout;
-  if (syscall(SYS_ppoll, &event, 1, &timeout, nullptr, 0) != 1) return false;
-  auto code = shared_cache::ReplyCode::kRefused;
-  iovec vector{&code, sizeof(code)};
-  std::array<int, shared_cache::kMemoryDescriptorCount> descriptors{-1, -1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(descriptors))> control{};
-  msghdr message{.msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-  if (syscall(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC) <= 0) {
+bool DomainMemory::attach_to_mount(const char* mount_point, uint64_t device) {
+  shared_cache::Attachment attachment;
+  const TransferSocket socket(attachment.transfer);
+  const auto name = make_request_name(shared_cache::kAttachPrefix,
+                                      attachment.transfer.socket_id);
+  std::array<int, 2> descriptors{};
+  // The path can have led to another file system meanwhile.
+  if (!socket.is_bound() ||
+      syscall(SYS_getxattr, mount_point, name.data(), &attachment,
+              sizeof(attachment)) != sizeof(attachment) ||
+      attachment.device != device ||
+      !socket.receive_descriptors(attachment.transfer, descriptors)) {
     return false;
   }
-  // At the descriptor limit, fewer arrive.
-  if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
-    std::memcpy(descriptors.data(), CMSG_DATA(header),
-                std::min(header->cmsg_len - CMSG_LEN(0), sizeof(descriptors)));
-  }
-  if (memory != nullptr) {
-    *memory = {
-        map_object<const Table>(descriptors[0], PROT_READ),
-        map_object<CallCounters>(descriptors[1], PROT_READ | PROT_WRITE)};
-    if (memory->table == nullptr || memory->counters == nullptr) {
-      memory->unmap_memory();
-      code = shared_cache::ReplyCode::kRefused;
-    }
-  }
+  *this = {map_object<const Table>(descriptors[0], PROT_READ),
+           map_object<DomainMailbox>(descriptors[1], PROT_READ | PROT_WRITE),
+           attachment.token};
   for (const int descriptor : descriptors) close_descriptor(descriptor);
-  return code == shared_cache::ReplyCode::kAccepted;
+  if (table == nullptr || mailbox == nullptr) unmap_memory();
+  return table != nullptr;
 }
-
-}  // namespace
 
 void DomainMemory::unmap_memory() {
   if (table != nullptr) syscall(SYS_munmap, table, sizeof(*table));
-  if (counters != nullptr) syscall(SYS_munmap, counters, sizeof(*counters));
+  if (mailbox != nullptr) syscall(SYS_munmap, mailbox, sizeof(*mailbox));
   *this = {};
 }
 
-bool read_ticket(int directory, const char* path, Ticket& ticket) {
+bool DomainMemory::request_records(int directory, const char* start_path,
+                                   std::string_view path,
+                                   shared_cache::WalkOptions options) const {
   // fgetxattr(2) refuses a descriptor with O_PATH.
   std::array<char, 40> link{"/proc/thread-self/fd/"};
-  if (path == nullptr && directory == AT_FDCWD) {
-    path = "/proc/thread-self/cwd";
-  } else if (path == nullptr) {
+  if (start_path == nullptr && directory == AT_FDCWD) {
+    start_path = "/proc/thread-self/cwd";
+  } else if (start_path == nullptr) {
     std::to_chars(link.data() + std::strlen(link.data()), &link.back(),
                   directory);
-    path = link.data();
+    start_path = link.data();
   }
-  return syscall(SYS_getxattr, path, shared_cache::kTicketAttributeName,
-                 &ticket, sizeof(ticket)) == sizeof(ticket) &&
-         ticket.namespace_ids.user != 0 &&
-         ticket.namespace_ids == shared_cache::read_namespace_ids();
-}
-
-bool request_records(const Ticket& ticket, std::string_view path,
-                     shared_cache::WalkOptions options, DomainMemory* memory) {
-  shared_cache::FillRequest request{
-      ticket.proof, options.goal, options.follows_last_link, memory != nullptr};
+  const size_t index = mailbox->request_count++ % mailbox->requests.size();
+  shared_cache::FillRequest& request = mailbox->requests[index];
+  request.goal = options.goal;
+  request.follows_last_link = static_cast<uint8_t>(options.follows_last_link);
+  request.path_length = path.size();
   std::copy(path.begin(), path.end(), request.path.begin());
-  const int socket = syscall(SYS_socket, AF_UNIX,
-                             SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-  const bool is_accepted = connect_to_daemon(socket, ticket) &&
-                           syscall(SYS_sendto, socket, &request,
-                                   shared_cache::kFillHeaderSize + path.size(),
-                                   MSG_NOSIGNAL, nullptr, 0) > 0 &&
-                           receive_reply(socket, memory);
-  close_descriptor(socket);
-  return is_accepted;
+  const auto name =
+      make_request_name(shared_cache::kFillPrefix, {token, index});
+  return syscall(SYS_getxattr, start_path, name.data(), nullptr, 0) == 0;
 }
 
 }  // namespace arenafs::preload

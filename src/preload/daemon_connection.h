@@ -7,19 +7,18 @@ namespace arenafs::preload {
 
 // The mappings of one domain of one daemon. Both are null, or neither.
 struct DomainMemory {
+  // Maps the calling thread's domain. `device` is that of the expected mount.
+  bool attach_to_mount(const char* mount_point, uint64_t device);
   void unmap_memory();
+  // Has the daemon publish the records of a walk that starts at `start_path`,
+  // or at `directory` if that is null.
+  bool request_records(int directory, const char* start_path,
+                       std::string_view path,
+                       shared_cache::WalkOptions options) const;
 
   const shared_cache::Table* table = nullptr;
-  shared_cache::CallCounters* counters = nullptr;
+  shared_cache::DomainMailbox* mailbox = nullptr;
+  uint64_t token = 0;
 };
-
-// Reads the ticket of `path`, or of `directory` if `path` is null. Fails if the
-// calling thread's namespaces are not the daemon's.
-bool read_ticket(int directory, const char* path, shared_cache::Ticket& ticket);
-
-// Has the daemon publish the records of a walk from the ticket's directory.
-// Also maps the caller's domain, unless `memory` is null.
-bool request_records(const shared_cache::Ticket& ticket, std::string_view path,
-                     shared_cache::WalkOptions options, DomainMemory* memory);
 
 }  // namespace arenafs::preload

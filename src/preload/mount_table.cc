@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -82,7 +84,6 @@ void MountTable::refresh_mounts() {
 void MountTable::clear_mounts() {
   for (Mount& mount : get_mounts()) mount.memory.unmap_memory();
   mount_count_ = 0;
-  ++version_;
   stop_watching();
 }
 

@@ -18,8 +18,6 @@ struct Mount {
   size_t path_length = 0;
   bool is_noexec = false;
   DomainMemory memory;
-  // Of the directory at which the last request's path started.
-  shared_cache::Ticket ticket;
   // After a failed request, none is sent before this time.
   int64_t retry_time_ns = 0;
 };
@@ -34,8 +32,6 @@ class MountTable {
   // Closes only that descriptor.
   void stop_watching() { watch_.release_descriptor(); }
 
-  // Changes whenever the mounts are cleared or read again.
-  uint64_t get_version() const { return version_; }
   std::span<Mount> get_mounts() { return {mounts_.data(), mount_count_}; }
   // These return null if there is none.
   Mount* find_by_id(uint64_t mount_id);
@@ -46,7 +42,6 @@ class MountTable {
   void parse_line(std::string_view line);
 
   PrivateDescriptor watch_;
-  uint64_t version_ = 0;
   size_t mount_count_ = 0;
   std::array<Mount, 256> mounts_;
 };

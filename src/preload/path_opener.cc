@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "preload/interposition.h"
@@ -19,16 +20,13 @@ constexpr int kKnownFlags = O_ACCMODE | O_APPEND | O_CLOEXEC | O_CREAT |
                             O_NOCTTY | O_NOFOLLOW | O_NONBLOCK | O_PATH |
                             O_SYNC | O_TRUNC;
 
-// The descriptor of one step of a walk, which no other thread closes meanwhile.
+// The descriptor of one step of a walk.
 class StepDescriptor {
  public:
   StepDescriptor(const PathResolver& resolver, int start_directory)
-      : resolver_(resolver), number_(start_directory) {}
-  StepDescriptor(const StepDescriptor&) = delete;
-  StepDescriptor& operator=(const StepDescriptor&) = delete;
-  ~StepDescriptor() {
-    if (directory_ != nullptr) --directory_->user_count;
-  }
+      : resolver_(resolver),
+        state_(resolver.get_state()),
+        number_(start_directory) {}
 
   // Opens the steps from the deepest cached one to `depth`.
   bool move_to_step(size_t depth) {
@@ -50,62 +48,50 @@ class StepDescriptor {
                                           resolver_.walk.get_inode_id(index));
   }
 
-  bool use_directory(ProcessState& state, CachedDirectory& directory) {
+  bool use_directory(CachedDirectory& directory) {
     const int number = directory.descriptor.get_verified_number();
     if (number < 0) return false;
-    if (directory_ != nullptr) --directory_->user_count;
-    directory_ = &directory;
     number_ = number;
-    ++directory.user_count;
-    directory.last_use_index = ++state.use_count;
+    directory.last_use_index = ++state_.use_count;
     return true;
   }
 
   bool use_cached_step(size_t index) {
-    const StateLock lock;
-    ProcessState* const state = lock.get_state();
-    if (state == nullptr) return false;
-    for (CachedDirectory& directory : state->directories) {
-      if (is_step(directory, index)) return use_directory(*state, directory);
+    for (CachedDirectory& directory : state_.directories) {
+      if (is_step(directory, index)) return use_directory(directory);
     }
     return false;
   }
 
   bool open_step(size_t index) {
+    CachedDirectory& oldest = find_oldest_directory();
+    if (!oldest.descriptor.is_open() && !PrivateDescriptor::has_free_number())
+      return false;
     const int number =
         open_descriptor(number_,
                         index == 0 ? resolver_.mount_point.data()
                                    : resolver_.walk.get_name(index),
                         O_PATH | O_DIRECTORY | O_NOFOLLOW);
     if (number < 0) return false;
-    const StateLock lock;
-    ProcessState* const state = lock.get_state();
-    CachedDirectory* const oldest =
-        state == nullptr ? nullptr : find_oldest_directory(*state);
-    if (oldest == nullptr) {
-      close_descriptor(number);
-      return false;
-    }
-    oldest->descriptor.release_descriptor();
+    oldest.descriptor.release_descriptor();
     // After a rename, the name leads to another directory than the walk's.
-    return oldest->descriptor.adopt_descriptor(number) &&
-           is_step(*oldest, index) && use_directory(*state, *oldest);
+    return oldest.descriptor.adopt_descriptor(number) &&
+           is_step(oldest, index) && use_directory(oldest);
   }
 
-  static CachedDirectory* find_oldest_directory(ProcessState& state) {
-    CachedDirectory* oldest = nullptr;
-    for (CachedDirectory& directory : state.directories) {
-      if (directory.user_count == 0 &&
-          (oldest == nullptr ||
-           directory.last_use_index < oldest->last_use_index)) {
-        oldest = &directory;
-      }
-    }
-    return oldest;
+  // Prefers a free entry only while the process may take another descriptor.
+  CachedDirectory& find_oldest_directory() const {
+    const uint64_t free_rank =
+        PrivateDescriptor::has_free_number() ? 0 : UINT64_MAX;
+    return *std::ranges::min_element(
+        state_.directories, {}, [&](const CachedDirectory& directory) {
+          return directory.descriptor.is_open() ? directory.last_use_index
+                                                : free_rank;
+        });
   }
 
   const PathResolver& resolver_;
-  CachedDirectory* directory_ = nullptr;
+  ProcessState& state_;
   int number_;
 };
 
@@ -153,7 +139,7 @@ std::optional<int> open_path(int directory, const char* path, int flags,
       return descriptor;
     }
   }
-  if (errno == EMFILE) reset_process_state();
+  if (errno == EMFILE) resolver.get_state().release_directories();
   errno = saved_errno;
   return std::nullopt;
 }

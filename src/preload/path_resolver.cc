@@ -1,11 +1,11 @@
 #include "preload/path_resolver.h"
 
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
-
-#include "preload/process_state.h"
 
 namespace arenafs::preload {
 namespace {
@@ -14,8 +14,6 @@ using shared_cache::CallResult;
 using shared_cache::WalkOutcome;
 
 constexpr int64_t kRetryDelayNs = 1'000'000'000;
-// A new mount is found after this many calls on other file systems.
-constexpr uint32_t kRefreshCallCount = 1024;
 constexpr int kMaxAbsoluteLinkCount = 3;
 // A removal of any record repeats a walk.
 constexpr int kMaxWalkCount = 4;
@@ -36,33 +34,27 @@ bool has_real_ids(const shared_cache::DomainCredentials& credentials) {
          syscall(SYS_getgid) == credentials.gid;
 }
 
-// Counts a call of any file system. Returns whether there are mounts.
-bool discover_mounts() {
-  const StateLock lock;
-  ProcessState* const state = lock.get_state();
-  if (state == nullptr) return false;
-  if (state->remaining_call_count == 0) {
-    if (get_verified_process_id() == 0) return false;
-    state->remaining_call_count = kRefreshCallCount;
-    state->mounts.refresh_mounts();
-    // A program that uses no mount has no descriptor of the library.
-    if (state->use_count == 0) state->mounts.stop_watching();
-  }
-  --state->remaining_call_count;
-  return !state->mounts.get_mounts().empty();
+bool may_request_now(const Mount& mount) {
+  return mount.retry_time_ns == 0 || read_time_ns() >= mount.retry_time_ns;
+}
+
+void record_request(Mount& mount, bool is_accepted) {
+  mount.retry_time_ns = is_accepted ? 0 : read_time_ns() + kRetryDelayNs;
 }
 
 }  // namespace
 
+bool is_served_mount(uint64_t mount_id) {
+  const StateLock lock;
+  ProcessState* const state = lock.get_state();
+  return state != nullptr && state->discover_mounts() &&
+         state->mounts.find_by_id(mount_id) != nullptr;
+}
+
 bool is_directory_on_mount(int descriptor) {
   struct statx status {};
-  if (!discover_mounts() || !read_cached_status(descriptor, "", status) ||
-      !S_ISDIR(status.stx_mode)) {
-    return false;
-  }
-  const StateLock lock;
-  return lock.get_state() != nullptr &&
-         lock.get_state()->mounts.find_by_id(status.stx_mnt_id) != nullptr;
+  return read_cached_status(descriptor, "", status) &&
+         S_ISDIR(status.stx_mode) && is_served_mount(status.stx_mnt_id);
 }
 
 Resolution PathResolver::resolve_call(const PathCall& call) {
@@ -70,18 +62,14 @@ Resolution PathResolver::resolve_call(const PathCall& call) {
   call_ = &call;
   resolution_ = Resolution::kUnknown;
   const size_t length =
-      discover_mounts()
+      lock_.get_state() != nullptr && get_state().discover_mounts()
           ? measure_string(call.path, shared_cache::kMaxPathLength)
           : SIZE_MAX;
   if (length != SIZE_MAX && (length > 0 || call.allows_empty_path)) {
     path_ = {call.path, length};
     for (int count = 0; count <= kMaxAbsoluteLinkCount && locate_start();
          ++count) {
-      Step step = read_table(/*may_request=*/true);
-      if (step == Step::kRequestRecords && request_missing_records()) {
-        step = read_table(/*may_request=*/false);
-      }
-      if (step != Step::kRestart) break;
+      if (read_table() != Step::kRestart) break;
     }
   }
   errno = saved_errno;
@@ -89,10 +77,7 @@ Resolution PathResolver::resolve_call(const PathCall& call) {
 }
 
 bool PathResolver::select_mount_point() {
-  const StateLock lock;
-  const Mount* const mount = lock.get_state() == nullptr
-                                 ? nullptr
-                                 : lock.get_state()->mounts.find_by_path(path_);
+  const Mount* const mount = get_state().mounts.find_by_path(path_);
   if (mount == nullptr) return false;
   mount_point = mount->path;
   path_.remove_prefix(mount->path_length);
@@ -109,36 +94,45 @@ bool PathResolver::locate_start() {
          S_ISDIR(start_status.stx_mode);
 }
 
-PathResolver::Step PathResolver::read_table(bool may_request) {
-  const StateLock lock;
-  ProcessState* const state = lock.get_state();
-  if (state == nullptr ||
-      state->mounts.find_by_id(start_status.stx_mnt_id) == nullptr ||
-      (process_id_ = get_verified_process_id()) == 0) {
+bool PathResolver::attach_to_mount(Mount& mount) {
+  const auto has_own_table = [&] {
+    const shared_cache::Table* const table = mount.memory.table;
+    return table != nullptr && !table->is_retired &&
+           has_credentials(table->credentials);
+  };
+  if (has_own_table()) return true;
+  if (mount.memory.table != nullptr) get_state().release_directories();
+  mount.memory.unmap_memory();
+  if (!may_request_now(mount)) return false;
+  const bool is_attached =
+      mount.memory.attach_to_mount(
+          mount.path.data(),
+          makedev(start_status.stx_dev_major, start_status.stx_dev_minor)) &&
+      has_own_table();
+  record_request(mount, is_attached);
+  return is_attached;
+}
+
+PathResolver::Step PathResolver::read_table() {
+  ProcessState& state = get_state();
+  if (state.mounts.find_by_id(start_status.stx_mnt_id) == nullptr)
     return Step::kDone;
-  }
-  ++state->use_count;
-  state->mounts.refresh_mounts();
-  Mount* const mount = state->mounts.find_by_id(start_status.stx_mnt_id);
-  if (mount == nullptr) return Step::kDone;
+  const pid_t process_id = get_verified_process_id();
+  if (process_id == 0) return Step::kDone;
+  ++state.use_count;
+  state.mounts.refresh_mounts();
+  Mount* const mount = state.mounts.find_by_id(start_status.stx_mnt_id);
+  if (mount == nullptr || !attach_to_mount(*mount)) return Step::kDone;
 
-  const shared_cache::Table* const table = mount->memory.table;
-  if (table != nullptr &&
-      (table->is_retired || !has_credentials(table->credentials))) {
-    mount->memory.unmap_memory();
-    mount->ticket = {};
-    state->release_directories();
-    // The daemon sees the effective IDs, and the kernel checks other ones.
-    if (!may_request) mount->retry_time_ns = read_time_ns() + kRetryDelayNs;
+  Step step = run_walk(*mount, may_request_now(*mount));
+  if (step == Step::kRequestRecords) {
+    record_request(*mount,
+                   mount->memory.request_records(
+                       call_->directory,
+                       mount_point[0] == '\0' ? nullptr : mount_point.data(),
+                       path_, call_->options));
+    step = run_walk(*mount, /*may_request=*/false);
   }
-  may_request = may_request && (mount->retry_time_ns == 0 ||
-                                read_time_ns() >= mount->retry_time_ns);
-  ticket_ = mount->ticket;
-  mounts_version_ = state->mounts.get_version();
-  needs_memory_ = mount->memory.table == nullptr;
-  if (needs_memory_) return may_request ? Step::kRequestRecords : Step::kDone;
-
-  const Step step = run_walk(*mount, may_request);
   if (step == Step::kDone) {
     CallResult result = CallResult::kServed;
     if (resolution_ == Resolution::kUnknown) {
@@ -146,8 +140,11 @@ PathResolver::Step PathResolver::read_table(bool may_request) {
     } else if (resolution_ == Resolution::kFound && call_->is_open) {
       result = CallResult::kShortened;
     }
-    auto& shards = mount->memory.counters->shards;
-    ++shards[process_id_ % shards.size()].counts[static_cast<size_t>(result)];
+    auto& shards = mount->memory.mailbox->counters.shards;
+    ++shards[(process_id +
+              reinterpret_cast<uintptr_t>(&state) / sizeof(state)) %
+             shards.size()]
+          .counts[static_cast<size_t>(result)];
   }
   return step;
 }
@@ -188,36 +185,6 @@ PathResolver::Step PathResolver::run_walk(const Mount& mount,
     break;
   }
   return Step::kDone;
-}
-
-bool PathResolver::request_missing_records() {
-  DomainMemory memory;
-  // A ticket for a new mapping also checks the namespaces.
-  const bool has_ticket =
-      (!needs_memory_ && ticket_.proof.inode_id == start_status.stx_ino) ||
-      read_ticket(call_->directory,
-                  mount_point[0] == '\0' ? nullptr : mount_point.data(),
-                  ticket_);
-  // The path or the descriptor can have led to another file system meanwhile.
-  const bool is_accepted =
-      has_ticket &&
-      ticket_.device ==
-          makedev(start_status.stx_dev_major, start_status.stx_dev_minor) &&
-      request_records(ticket_, path_, call_->options,
-                      needs_memory_ ? &memory : nullptr);
-  const StateLock lock;
-  Mount* const mount =
-      lock.get_state() == nullptr ||
-              lock.get_state()->mounts.get_version() != mounts_version_
-          ? nullptr
-          : lock.get_state()->mounts.find_by_id(start_status.stx_mnt_id);
-  if (mount != nullptr) {
-    mount->retry_time_ns = is_accepted ? 0 : read_time_ns() + kRetryDelayNs;
-    mount->ticket = is_accepted ? ticket_ : shared_cache::Ticket();
-    if (mount->memory.table == nullptr) std::swap(mount->memory, memory);
-  }
-  memory.unmap_memory();
-  return is_accepted;
 }
 
 }  // namespace arenafs::preload

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "preload/mount_table.h"
+#include "preload/process_state.h"
 
 namespace arenafs::preload {
 
@@ -24,10 +24,11 @@ struct PathCall {
 
 enum class Resolution { kFound, kAbsent, kUnknown };
 
-// Whether the library serves the mount of `descriptor`. Can change errno.
+// Whether the library serves that mount. Both can change errno.
+bool is_served_mount(uint64_t mount_id);
 bool is_directory_on_mount(int descriptor);
 
-// Answers one call from the shared tables.
+// Answers one call from the shared tables. It holds a ProcessState.
 class PathResolver {
  public:
   // A result other than kUnknown was true at one instant during this function,
@@ -35,6 +36,7 @@ class PathResolver {
   Resolution resolve_call(const PathCall& call);
 
   // The rest is valid after kFound.
+  ProcessState& get_state() const { return *lock_.get_state(); }
   shared_cache::PathWalk walk;
   // Of the walk's first directory. Only its identity is current.
   struct statx start_status;
@@ -48,19 +50,16 @@ class PathResolver {
   // Sets `path_` to the part below the start.
   bool locate_start();
   bool select_mount_point();
-  Step read_table(bool may_request);
+  Step read_table();
+  // Returns whether `mount` has the table of the caller's credentials.
+  bool attach_to_mount(Mount& mount);
   Step run_walk(const Mount& mount, bool may_request);
-  bool request_missing_records();
 
+  const StateLock lock_;
   const PathCall* call_ = nullptr;
-  pid_t process_id_ = 0;
   Resolution resolution_{};
   std::string_view path_;
   std::array<char, shared_cache::kMaxPathLength> link_path_;
-  // What read_table() has found for request_missing_records().
-  shared_cache::Ticket ticket_;
-  uint64_t mounts_version_ = 0;
-  bool needs_memory_ = false;
 };
 
 }  // namespace arenafs::preload

@@ -1,6 +1,8 @@
 #include "preload/process_state.h"
 
 #include <pthread.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -13,14 +15,24 @@ const bool kArenafsRefusesPreload;
 namespace arenafs::preload {
 namespace {
 
-// The holder needs a few microseconds, unless it has been preempted.
-constexpr int kSpinCount = 20'000;
-constexpr int kYieldCount = 4;
+// A new mount is found after this many calls on other file systems.
+constexpr uint32_t kRefreshCallCount = 1024;
+// A call needs a few microseconds, unless it waits for a daemon.
+constexpr int kYieldCount = 1000;
 
-constinit ProcessState process_state;
-constinit std::atomic<bool> is_locked;
+// Only the pages of those in use take memory.
+constinit std::array<ProcessState, 64> process_states;
+// The states from this index on have never been used.
+constinit std::atomic<size_t> used_state_count;
+__attribute__((
+    tls_model("initial-exec"))) constinit thread_local size_t last_state_index;
 // Zero while the library serves no calls.
 constinit std::atomic<pid_t> owner_process_id;
+
+bool try_lock(ProcessState& state) {
+  return !state.is_locked.load(std::memory_order_relaxed) &&
+         !state.is_locked.exchange(true, std::memory_order_acquire);
+}
 
 void handle_fork() {
   if (owner_process_id == 0) return;
@@ -45,10 +57,21 @@ int change_environment(Function function, Arguments... arguments) {
 
 }  // namespace
 
-void ProcessState::release_directories() {
-  for (CachedDirectory& directory : directories) {
-    if (directory.user_count == 0) directory.descriptor.release_descriptor();
+bool ProcessState::discover_mounts() {
+  if (remaining_call_count == 0) {
+    if (get_verified_process_id() == 0) return false;
+    remaining_call_count = kRefreshCallCount;
+    mounts.refresh_mounts();
+    // A program that uses no mount has no descriptor of the library.
+    if (use_count == 0) mounts.stop_watching();
   }
+  --remaining_call_count;
+  return !mounts.get_mounts().empty();
+}
+
+void ProcessState::release_directories() {
+  for (CachedDirectory& directory : directories)
+    directory.descriptor.release_descriptor();
 }
 
 void ProcessState::release_resources() {
@@ -59,18 +82,25 @@ void ProcessState::release_resources() {
 
 StateLock::StateLock() {
   if (owner_process_id == 0) return;
-  for (int count = 0; count < kSpinCount + kYieldCount; ++count) {
-    if (!is_locked.load(std::memory_order_relaxed) &&
-        !is_locked.exchange(true, std::memory_order_acquire)) {
-      state_ = &process_state;
-      return;
+  // A busy state is replaced by the first free one, so a new thread reuses that
+  // of an idle thread.
+  size_t index = last_state_index;
+  if (!try_lock(process_states[index])) {
+    for (index = 0; !try_lock(process_states[index]);) {
+      if (++index == process_states.size()) return;
     }
-    if (count >= kSpinCount) syscall(SYS_sched_yield);
+    last_state_index = index;
+  }
+  state_ = &process_states[index];
+  for (size_t count = used_state_count;
+       count <= index &&
+       !used_state_count.compare_exchange_weak(count, index + 1);) {
   }
 }
 
 StateLock::~StateLock() {
-  if (state_ != nullptr) is_locked.store(false, std::memory_order_release);
+  if (state_ != nullptr)
+    state_->is_locked.store(false, std::memory_order_release);
 }
 
 pid_t get_verified_process_id() {
@@ -81,11 +111,19 @@ pid_t get_verified_process_id() {
 void reset_process_state() {
   if (get_verified_process_id() == 0) return;
   const int saved_errno = errno;
-  const StateLock lock;
-  if (lock.get_state() != nullptr) {
-    lock.get_state()->release_resources();
-  } else {
-    owner_process_id = 0;
+  for (ProcessState& state :
+       std::span(process_states).first(used_state_count)) {
+    int count = 0;
+    while (count < kYieldCount && !try_lock(state)) {
+      syscall(SYS_sched_yield);
+      ++count;
+    }
+    if (count == kYieldCount) {
+      owner_process_id = 0;
+      continue;
+    }
+    state.release_resources();
+    state.is_locked = false;
   }
   errno = saved_errno;
 }

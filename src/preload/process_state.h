@@ -8,26 +8,27 @@ namespace arenafs::preload {
 struct CachedDirectory {
   PrivateDescriptor descriptor;
   uint64_t last_use_index = 0;
-  // Of the threads that use the descriptor without the lock.
-  std::atomic<uint32_t> user_count = 0;
 };
 
-// Everything that the library keeps between calls.
-struct ProcessState {
+// What the library keeps between calls. A process has several independent
+// copies, so that its threads share no lock.
+struct alignas(shared_cache::kCacheLineSize) ProcessState {
+  // Counts a call of any file system. Returns whether there are mounts.
+  bool discover_mounts();
   void release_directories();
   // For a change of the root directory, a namespace or the process.
   void release_resources();
 
-  MountTable mounts;
+  std::atomic<bool> is_locked = false;
   // Of calls on other file systems. The mounts are read again at zero.
   uint32_t remaining_call_count = 0;
   uint64_t use_count = 0;
-  std::array<CachedDirectory, PrivateDescriptor::kMaxCount - 1> directories;
+  std::array<CachedDirectory, 128> directories;
+  MountTable mounts;
 };
 
-// Gives access to the ProcessState, or fails after a short wait. It therefore
-// fails in a signal handler that has interrupted the library. Do not block
-// while it is held.
+// Takes a ProcessState that no other call uses, if possible the one of the
+// thread's last call. It never waits.
 class StateLock {
  public:
   StateLock();
@@ -35,18 +36,19 @@ class StateLock {
   StateLock& operator=(const StateLock&) = delete;
   ~StateLock();
 
-  // Null after a failure.
+  // Null if all are in use, or if the library serves no calls.
   ProcessState* get_state() const { return state_; }
 
  private:
   ProcessState* state_ = nullptr;
 };
 
-// Returns zero if the caller must neither change the state nor use its
+// Returns zero if the caller must neither change a state nor use its
 // descriptors: in a child of vfork(2) or of a raw clone(2), for example.
 pid_t get_verified_process_id();
 
-// Calls release_resources(). If it cannot, the library serves no more calls.
+// Calls release_resources() of each state. If one stays in use, the library
+// serves no more calls.
 void reset_process_state();
 
 }  // namespace arenafs::preload

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 #include <ctime>
@@ -16,6 +17,18 @@ namespace {
 constexpr uintptr_t kMinPageSize = 4096;
 // Higher numbers would enlarge the descriptor table, which each fork copies.
 constexpr rlim_t kDescriptorRangeEnd = 1024;
+
+constexpr rlim_t kDescriptorRangeSize = 160;
+// The library's share of the limit.
+constexpr rlim_t kDescriptorDivisor = 8;
+
+constinit std::atomic<rlim_t> private_descriptor_count;
+
+rlim_t read_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
 
 // rt_sigprocmask(2) copies its argument before it rejects the operation.
 bool is_readable_page(uintptr_t address) {
@@ -69,12 +82,20 @@ void close_descriptor(int number) {
   if (number >= 0) syscall(SYS_close, number);
 }
 
+bool PrivateDescriptor::has_free_number() {
+  return private_descriptor_count <
+         read_descriptor_limit() / kDescriptorDivisor;
+}
+
+void PrivateDescriptor::forget_number() {
+  if (number_ != 0) --private_descriptor_count;
+  number_ = 0;
+}
+
 bool PrivateDescriptor::adopt_descriptor(int number) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const rlim_t end = std::min(limit.rlim_cur, kDescriptorRangeEnd);
+  const rlim_t end = std::min(read_descriptor_limit(), kDescriptorRangeEnd);
   const int duplicate = syscall(SYS_fcntl, number, F_DUPFD_CLOEXEC,
-                                end - std::min<rlim_t>(kMaxCount, end / 4));
+                                end - std::min(kDescriptorRangeSize, end / 4));
   close_descriptor(number);
   struct statx status {};
   if (duplicate <= 0 || !read_cached_status(duplicate, "", status)) {
@@ -82,6 +103,7 @@ bool PrivateDescriptor::adopt_descriptor(int number) {
     return false;
   }
   number_ = duplicate;
+  ++private_descriptor_count;
   flags_ = syscall(SYS_fcntl, duplicate, F_GETFL);
   mount_id_ = status.stx_mnt_id;
   inode_id_ = status.stx_ino;
@@ -94,7 +116,7 @@ int PrivateDescriptor::get_verified_number() {
       has_inode(status.stx_mnt_id, status.stx_ino)) {
     return number_;
   }
-  number_ = 0;
+  forget_number();
   return -1;
 }
 
@@ -103,7 +125,7 @@ void PrivateDescriptor::release_descriptor() {
       syscall(SYS_fcntl, number_, F_GETFL) == flags_) {
     close_descriptor(number_);
   }
-  number_ = 0;
+  forget_number();
 }
 
 }  // namespace arenafs::preload

@@ -28,7 +28,8 @@ void close_descriptor(int number);
 // and reuse its number at any time, so each use checks its identity.
 class PrivateDescriptor {
  public:
-  static constexpr size_t kMaxCount = 129;
+  // Whether the library has less than its share of the descriptor limit.
+  static bool has_free_number();
 
   // Closes `number`, and keeps a duplicate far above the numbers that the
   // program expects. Requires that it has no descriptor.
@@ -36,11 +37,14 @@ class PrivateDescriptor {
   // Returns -1 if it has none, or no longer.
   int get_verified_number();
   void release_descriptor();
+  bool is_open() const { return number_ != 0; }
   bool has_inode(uint64_t mount_id, uint64_t inode_id) const {
     return number_ != 0 && mount_id_ == mount_id && inode_id_ == inode_id;
   }
 
  private:
+  void forget_number();
+
   // Zero is none, which keeps arrays of these out of the library's file.
   int number_ = 0;
   int flags_ = 0;

@@ -11,6 +11,7 @@ from c_library import LIBC
 from file_agent import AT_FDCWD, call_c_library, serve_calls
 
 STATX_BASIC_STATS_AND_MOUNT_ID = 0x17ff
+CLONE_NEWNET = 0x40000000
 # The fields up to stx_mnt_id.
 STATX_COMPARED_SIZE = 152
 for function_name in ["fopen", "opendir", "readdir"]:
@@ -149,6 +150,10 @@ def read_shared_tables():
     return contents
 
 
+def enter_network_namespace():
+    call_c_library("unshare", CLONE_NEWNET)
+
+
 def set_file_system_user(uid):
     LIBC.setfsuid(uid)
 
@@ -157,4 +162,4 @@ if __name__ == "__main__":
     sys.exit(serve_calls(query_paths, describe_paths, list_with_seeks, call_with_invalid_pointers,
                          read_file, can_stat_in_children, read_in_threads, read_shared_tables,
                          replace_other_descriptors, set_file_system_user,
-                         count_entries_after_removal))
+                         count_entries_after_removal, enter_network_namespace))

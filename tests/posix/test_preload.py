@@ -1,6 +1,7 @@
 """A program with the preload library on A gets the results of one without it."""
 
 import errno
+import mmap
 import os
 import random
 import socket
@@ -8,6 +9,7 @@ import struct
 import subprocess
 import sys
 import time
+from contextlib import contextmanager
 
 import pytest
 
@@ -20,6 +22,8 @@ from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, A
 
 LIBRARY = BUILD_DIRECTORY / "libarenafs_preload.so"
 OTHER_ID = UNPRIVILEGED_ID + 1
+# Of DomainMailbox::requests.
+FIRST_REQUEST_OFFSET = 64 * 64 + 4
 SERVED_PATHS = ["shot", "shot/", "shot/frame", "shot/./../shot//frame", "shot/absent", "absent/x",
                 "latest", "latest/frame", "absolute/frame", "dangling", "shot/empty", "shot/new"]
 OTHER_PATHS = ["", ".", "..", "shot/frame/", "shot/frame/x", "latest/", "latest/..", "loop",
@@ -56,6 +60,20 @@ class AgentPair:
             return read_event_count(self._cluster, "getattr") == request_count
 
         wait_until(is_served, f"the library serves {paths}")
+
+
+@contextmanager
+def open_mailbox(mount_point):
+    """Attaches as the library does, and yields the token and the writable memory."""
+    socket_id = random.getrandbits(64)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver:
+        receiver.bind(f"\0arenafs-transfer-{socket_id:x}-0")
+        attachment = os.getxattr(mount_point, f"system.arenafs.attach2.{socket_id:x}.0")
+        descriptors = socket.recv_fds(receiver, 1, 2)[1]
+    with mmap.mmap(descriptors[1], 0) as mailbox:
+        for descriptor in descriptors:
+            os.close(descriptor)
+        yield struct.unpack("7Q", attachment)[5], mailbox
 
 
 def join_paths(root, names):
@@ -241,27 +259,38 @@ def test_threads_open_right_files_after_descriptors_are_replaced(mounts, agents)
         assert agents.preloaded.run_call("readlink", f"/proc/self/fd/{number}").endswith("/shot")
 
 
-def test_daemon_refuses_invalid_requests(cluster, mounts, agents):
-    ticket = os.getxattr(mounts[0], "system.arenafs.ticket.1")
-    proof, address = ticket[:16], ticket[-48:]
+def test_daemon_refuses_invalid_requests(mounts, agents):
+    with open_mailbox(mounts[0]) as (token, mailbox):
+        def is_accepted(goal, path, length=None, name=f"{token:x}.0"):
+            request = struct.pack("BBH", goal, 1, len(path) if length is None else length) + path
+            mailbox[FIRST_REQUEST_OFFSET:FIRST_REQUEST_OFFSET + len(request)] = request
+            return preload_agent.try_call(os.getxattr, mounts[0],
+                                          f"system.arenafs.fill2.{name}") == b""
 
-    def is_accepted(request):
-        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
-            connection.connect(address)
-            connection.send(request)
-            return connection.recv(1) == b"\0"
-
-    assert is_accepted(proof + b"\3\0\0shot")
-    other_proof = struct.pack("Q", (mounts[0] / "private").stat().st_ino) + proof[8:]
-    for request in [proof, other_proof + b"\3\0\0secret", proof + b"\xff\0\0shot",
-                    proof + b"\3\0\0a\0b", proof + b"\3\0\0" + b"a" * 1024]:
-        assert not is_accepted(request)
-    generator = random.Random(1)
-    parts = [b"/", b"/", b"..", b".", b"shot", b"loop", b"latest", b"frame", b"\xff", b"n" * 250]
-    for _ in range(300):
-        path = b"".join(generator.choices(parts, k=generator.randrange(12)))[:1023]
-        assert is_accepted(proof + bytes([generator.randrange(6), 1, 0]) + path)
+        assert is_accepted(3, b"shot")
+        assert not is_accepted(255, b"shot") and not is_accepted(3, b"a\0b")
+        for name in [f"{token ^ 1:x}.0", f"{token:x}", f"{token:x}.x", ""]:
+            assert not is_accepted(3, b"shot", name=name)
+        assert is_accepted(3, b"a" * 1023, length=65535)
+        generator = random.Random(1)
+        parts = [b"/", b"/", b"..", b".", b"shot", b"loop", b"latest", b"frame", b"\xff",
+                 b"n" * 250]
+        for _ in range(300):
+            path = b"".join(generator.choices(parts, k=generator.randrange(12)))[:1023]
+            assert is_accepted(generator.randrange(6), path)
+        mailbox[:] = generator.randbytes(len(mailbox))
     agents.fill_table(join_paths(mounts[0], SERVED_PATHS))
+
+
+@requires_root
+def test_container_sees_only_its_bind_mount(mounts, agents, tmp_path):
+    agents.fill_table([str(mounts[0] / "private/secret")])
+    agents.compare_call("enter_mount_namespace")
+    agents.compare_call("enter_network_namespace")
+    agents.compare_call("bind_directory", mounts[0] / "shot", tmp_path)
+    agents.fill_table([str(tmp_path / "frame")])
+    [content] = agents.preloaded.run_call("read_shared_tables")
+    assert "frame" in content and "secret" not in content
 
 
 def test_arenafs_itself_does_not_use_library(cluster, mounts):

@@ -50,11 +50,12 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
     co_return {};
   }
   FileSystem& file_system = request.get_file_system();
-  if (name == shared_cache::kTicketAttributeName &&
+  if (AttachmentServer::is_request_name(name) &&
       file_system.attachments != nullptr) {
-    const std::string ticket = file_system.attachments->issue_ticket(
-        get_inode_id(inode), request.get_context().uid);
-    co_await reply_value(request, ticket, capacity);
+    CO_ASSIGN_OR_RETURN(const std::string value,
+                        co_await file_system.attachments->serve_request(
+                            request, get_inode_id(inode), name));
+    co_await reply_value(request, value, capacity);
     co_return {};
   }
   CO_RETURN_IF_ERROR(check_name(name));

@@ -7,16 +7,18 @@
 
 #include "base/counter.h"
 #include "protocol/permission_key.h"
+#include "shared_cache/attachment.h"
 
 namespace arenafs::fuse {
 namespace {
 
 using shared_cache::CallCounters;
+using shared_cache::DomainMailbox;
 using shared_cache::RecordKind;
 
 // Each takes the pages that it has used, at most 8 MiB.
 constexpr size_t kMaxDomainCount = 32;
-constexpr int64_t kMaxDomainCountPerUser = 4;
+constexpr int64_t kMaxDomainCountPerUser = 8;
 // After its last call, a domain keeps the lease renewed for the first time, and
 // its table for the second.
 constexpr Duration kActiveTime = 10s;
@@ -29,7 +31,8 @@ bool collect_call_counts(Domain& domain) {
   static const std::array totals{&get_counter("preload.call_served"),
                                  &get_counter("preload.call_shortened"),
                                  &get_counter("preload.call_forwarded")};
-  const auto& counters = domain.counter_memory.get_object<CallCounters>();
+  const auto& counters =
+      domain.mailbox_memory.get_object<DomainMailbox>().counters;
   bool has_calls = false;
   for (size_t index = 0; index < totals.size(); ++index) {
     uint64_t sum = 0;
@@ -72,9 +75,9 @@ void SharedMemory::Unmapper::operator()(void* address) const {
 }
 
 Domain::Domain(const shared_cache::DomainCredentials& credentials,
-               SharedMemory new_table_memory, SharedMemory new_counter_memory)
+               SharedMemory new_table_memory, SharedMemory new_mailbox_memory)
     : table_memory(std::move(new_table_memory)),
-      counter_memory(std::move(new_counter_memory)),
+      mailbox_memory(std::move(new_mailbox_memory)),
       table(table_memory.get_object<shared_cache::Table>()),
       writer(table),
       caller{.uid = credentials.uid, .gids = {credentials.gid}} {
@@ -84,9 +87,10 @@ Domain::Domain(const shared_cache::DomainCredentials& credentials,
 }
 
 Result<std::shared_ptr<Domain>> DomainSet::acquire_domain(
-    const shared_cache::DomainCredentials& credentials) {
+    const shared_cache::DomainCredentials& credentials, InodeId root_id) {
   for (const std::shared_ptr<Domain>& domain : domains_) {
-    if (domain->table.credentials != credentials) continue;
+    if (domain->table.credentials != credentials || domain->root_id != root_id)
+      continue;
     domain->last_use_time = runtime_.get_time();
     return domain;
   }
@@ -103,15 +107,24 @@ Result<std::shared_ptr<Domain>> DomainSet::acquire_domain(
   }
   ASSIGN_OR_RETURN(SharedMemory table, SharedMemory::create_memory(
                                            sizeof(shared_cache::Table), false));
-  ASSIGN_OR_RETURN(SharedMemory counters,
-                   SharedMemory::create_memory(sizeof(CallCounters), true));
+  ASSIGN_OR_RETURN(SharedMemory mailbox,
+                   SharedMemory::create_memory(sizeof(DomainMailbox), true));
   const auto domain = std::make_shared<Domain>(credentials, std::move(table),
-                                               std::move(counters));
+                                               std::move(mailbox));
   COUNT_EVENT("preload.domain_created");
   domain->writer.set_lease_expiry(lease_expiry_ns_);
   domain->last_use_time = runtime_.get_time();
+  domain->root_id = root_id;
+  runtime_.fill_random(std::as_writable_bytes(std::span(&domain->token, 1)));
   domains_.push_back(domain);
   return domain;
+}
+
+std::shared_ptr<Domain> DomainSet::find_domain(uint64_t token) {
+  const auto domain = std::ranges::find(domains_, token, &Domain::token);
+  if (domain == domains_.end()) return nullptr;
+  (*domain)->last_use_time = runtime_.get_time();
+  return *domain;
 }
 
 void DomainSet::retire_all_domains() { retire_idle_domains(Duration::zero()); }

@@ -38,19 +38,23 @@ class SharedMemory {
   std::unique_ptr<void, Unmapper> mapping_;
 };
 
-// The memory of the processes with one combination of credentials.
+// The memory of the processes with one combination of credentials, on the
+// mounts of one directory. A container with a bind mount sees nothing outside
+// it.
 struct Domain {
   Domain(const shared_cache::DomainCredentials& credentials,
-         SharedMemory new_table_memory, SharedMemory new_counter_memory);
+         SharedMemory new_table_memory, SharedMemory new_mailbox_memory);
 
   SharedMemory table_memory;
-  SharedMemory counter_memory;
+  SharedMemory mailbox_memory;
   shared_cache::Table& table;
   shared_cache::TableWriter writer;
   // Has no capabilities.
   Caller caller;
   std::array<uint64_t, shared_cache::kCallResultCount> reported_counts{};
   TimePoint last_use_time;
+  InodeId root_id{};
+  uint64_t token = 0;
 };
 
 // Keeps the tables of all domains coherent with the client's cache.
@@ -61,7 +65,9 @@ class DomainSet : public CacheMirror {
   // Creates the domain if necessary. kBusy if there are too many. It can be
   // retired during any suspension of the caller.
   Result<std::shared_ptr<Domain>> acquire_domain(
-      const shared_cache::DomainCredentials& credentials);
+      const shared_cache::DomainCredentials& credentials, InodeId root_id);
+  // Returns null if there is none.
+  std::shared_ptr<Domain> find_domain(uint64_t token);
   void retire_all_domains();
 
   void drop_key(InodeId inode_id, const std::string& name) override;

@@ -54,12 +54,8 @@ CachedValue find_inode_value(FileSystem& file_system, const Caller& caller,
   if (!result) result = session.find_permissions(inode_id);
   if (!result) return {.query = query};
   const proto::Attributes& attributes = result->attributes();
-  // A write changes the attributes without a recall. And a program that has the
-  // file open relies on stat(2) to update the kernel's size, as for a mapping.
-  if (S_ISREG(attributes.mode()) && (file_system.client.has_writer(inode_id) ||
-                                     file_system.is_open(inode_id))) {
-    return {};
-  }
+  // A write changes the attributes without a recall.
+  if (file_system.client.has_writer(inode_id)) return {};
   std::string acl;
   if (attributes.has_extended_attributes()) {
     query.mutable_get_inode()->set_with_extended_attributes(true);
