@@ -40,5 +40,6 @@ void add_wait_healthy_command(CLI::App& app);
 void add_quota_commands(CLI::App& app);
 void add_snapshot_commands(CLI::App& app);
 void add_trash_commands(CLI::App& app);
+void add_sync_command(CLI::App& app);
 
 }  // namespace arenafs

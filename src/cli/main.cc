@@ -77,6 +77,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_du_command(app);
   add_snapshot_commands(app);
   add_trash_commands(app);
+  add_sync_command(app);
   require_one_subcommand(app);
   require_strict_values(app);
 

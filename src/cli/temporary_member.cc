@@ -24,7 +24,7 @@ Result<std::string> choose_member_name(AdminClient& client,
   }
 }
 
-Task<Result<void>> run_membership(Runtime& runtime, Client& member,
+Task<Result<void>> run_membership(SystemRuntime& runtime, Client& member,
                                   const MemberTask& task) {
   CO_RETURN_IF_ERROR(
       co_await member.wait_until_live(member.get_operation_deadline()));

@@ -9,7 +9,7 @@
 
 namespace arenafs {
 
-using MemberTask = std::function<Task<Result<void>>(Runtime&, Client&)>;
+using MemberTask = std::function<Task<Result<void>>(SystemRuntime&, Client&)>;
 
 // The member is named `name_prefix`-N, with the first N that is not in use.
 Result<void> run_as_member(AdminClient& client, std::string_view name_prefix,

@@ -8,19 +8,13 @@
 #include <map>
 
 #include "base/units.h"
+#include "client/extended_attribute_copy.h"
 #include "runtime/synchronization.h"
 
 namespace arenafs {
 namespace {
 
 constexpr size_t kWorkerCount = 64;
-
-// Errors that the next path would get too.
-bool is_fatal(const Error& error) {
-  return error.code == ErrorCode::kTimeout ||
-         error.code == ErrorCode::kFenced ||
-         error.code == ErrorCode::kSuspended;
-}
 
 // Returns attributes without an inode for an absent name.
 Task<Result<proto::Attributes>> find_attributes(Client& client,
@@ -56,29 +50,6 @@ Task<Result<void>> copy_data(Client& client, FileHandle* source,
   co_return {};
 }
 
-// Also removes the ACLs that the target has inherited.
-Task<Result<void>> copy_extended_attributes(Client& client, InodeId source_id,
-                                            const proto::Attributes& target) {
-  std::map<std::string, proto::SetExtendedAttribute> updates;
-  if (target.has_extended_attributes()) {
-    CO_ASSIGN_OR_RETURN(
-        const auto existing,
-        co_await client.get_extended_attributes(InodeId{target.inode_id()}));
-    for (const proto::ExtendedAttribute& attribute : existing)
-      updates.try_emplace(attribute.name());
-  }
-  CO_ASSIGN_OR_RETURN(const auto expected,
-                      co_await client.get_extended_attributes(source_id));
-  for (const proto::ExtendedAttribute& attribute : expected)
-    updates[attribute.name()].set_value(attribute.value());
-  for (auto& [name, update] : updates) {
-    update.set_inode_id(target.inode_id());
-    update.set_name(name);
-    CO_RETURN_IF_ERROR(co_await client.set_extended_attribute(update));
-  }
-  co_return {};
-}
-
 Task<Result<void>> copy_attributes(Client& client,
                                    const proto::Attributes& source,
                                    const proto::Attributes& target) {
@@ -91,8 +62,10 @@ Task<Result<void>> copy_attributes(Client& client,
     owner.set_gid(source.gid());
     CO_RETURN_IF_ERROR(co_await client.set_attributes(owner, nullptr));
   }
-  CO_RETURN_IF_ERROR(co_await copy_extended_attributes(
-      client, InodeId{source.inode_id()}, target));
+  CO_ASSIGN_OR_RETURN(const ExtendedAttributeMap expected,
+                      co_await read_attribute_map(client, source));
+  CO_RETURN_IF_ERROR(
+      co_await replace_extended_attributes(client, target, expected));
   if (!S_ISLNK(source.mode())) update.set_mode(source.mode() & ALLPERMS);
   *update.mutable_access_time()->mutable_value() = source.access_time();
   *update.mutable_modification_time()->mutable_value() =
@@ -201,7 +174,7 @@ class TreeRestorer {
         request_.report_progress(++finished_count_);
       if (!result.has_error()) continue;
       ++error_count_;
-      is_aborted_ |= is_fatal(result.get_error());
+      is_aborted_ |= is_membership_error(result.get_error());
       if (!error_)
         error_ = make_error(result.get_error().code, "./{}: {}", path,
                             result.get_error().message);
@@ -352,6 +325,12 @@ class TreeRestorer {
 };
 
 }  // namespace
+
+bool is_membership_error(const Error& error) {
+  return error.code == ErrorCode::kTimeout ||
+         error.code == ErrorCode::kFenced ||
+         error.code == ErrorCode::kSuspended;
+}
 
 Task<Result<std::vector<std::string>>> list_tree(Client& client,
                                                  InodeId directory_id) {

@@ -37,4 +37,7 @@ Task<Result<InodeId>> resolve_tree_path(Client& client, InodeId directory_id,
 Task<Result<void>> restore_tree(Runtime& runtime, Client& client,
                                 TreeRestoreRequest request);
 
+// Whether the client's next operation would probably get `error` too.
+bool is_membership_error(const Error& error);
+
 }  // namespace arenafs

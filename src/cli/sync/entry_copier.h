@@ -1,0 +1,79 @@
+// Copies and compares single entries.
+#pragma once
+
+#include "cli/sync/source_entry.h"
+#include "client/client.h"
+#include "runtime/synchronization.h"
+#include "system/system_runtime.h"
+
+namespace arenafs::tree_sync {
+
+// A name in the volume.
+struct Destination {
+  InodeId parent_id{};
+  std::string name;
+};
+
+class EntryCopier {
+ public:
+  EntryCopier(SystemRuntime& runtime, Client& client, bool should_verify)
+      : runtime_(runtime),
+        client_(client),
+        should_verify_(should_verify),
+        source_calls_(runtime, kMaxSourceCallCount),
+        streams_(runtime, kMaxStreamCount) {}
+
+  // Calls `function`, which may block, on another thread.
+  Task<void> call_source(absl::FunctionRef<void()> function);
+
+  // Creates an empty directory that only its owner can access.
+  Task<Result<proto::Attributes>> create_directory(const SourceEntry& source,
+                                                   Destination destination);
+  // Copies anything but a directory. A regular file has no permissions and the
+  // wrong modification time until it is complete. A failure removes the copy.
+  Task<Result<InodeId>> create_copy(const SourceEntry& source,
+                                    Destination destination);
+  Task<Result<void>> remove_name(Destination destination);
+  // Compares the type, the size, the modification time, the device number and
+  // the target of a symbolic link.
+  Task<Result<bool>> is_copy_current(const SourceEntry& source,
+                                     const proto::Attributes& copy);
+  // Requires a regular file of the source's size.
+  Task<Result<bool>> compare_data(const SourceEntry& source, InodeId copy_id);
+  // Returns whether any attribute has differed, except the access time.
+  Task<Result<bool>> update_attributes(const SourceEntry& source,
+                                       const proto::Attributes& copy);
+
+  uint64_t get_copied_byte_count() const { return copied_byte_count_; }
+  uint64_t get_verified_byte_count() const { return verified_byte_count_; }
+
+ private:
+  // Enough to hide the latency of a network file system.
+  static constexpr uint64_t kMaxSourceCallCount = 64;
+  // Of files above kMaxSmallFileSize, each of which holds a large buffer.
+  static constexpr uint64_t kMaxStreamCount = 16;
+  static constexpr off_t kMaxSmallFileSize = 128 * kKiB;
+
+  Task<std::optional<Semaphore::Permit>> begin_stream(const SourceEntry& file);
+  // kInterrupted after a stop signal.
+  Task<Result<SourceChunk>> read_chunk(SourceReader& reader);
+  // Sets `copy` as soon as it exists.
+  Task<Result<void>> create_entry(const SourceEntry& source,
+                                  Destination destination,
+                                  proto::Attributes& copy);
+  Task<Result<void>> write_file(const SourceEntry& source,
+                                const OpenedFile& copy);
+  Task<Result<bool>> compare_open_file(const SourceEntry& source,
+                                       FileHandle* copy);
+
+  SystemRuntime& runtime_;
+  Client& client_;
+  // Of each new copy.
+  bool should_verify_;
+  Semaphore source_calls_;
+  Semaphore streams_;
+  uint64_t copied_byte_count_ = 0;
+  uint64_t verified_byte_count_ = 0;
+};
+
+}  // namespace arenafs::tree_sync
