@@ -128,8 +128,25 @@ An open for writing with its close took 367 to 665 µs instead of 94 to 97, and 
 on a busy machine). It was not landed: it needs a class of locks of its own, a record of the open writers for the opposite order, and an exemption from the rule that
 a fence ends a handle with a lock, which would end every running program.
 
-## N333: the ESTALE remains (open)
+## N333: a late reply moves the directory back
 
-`names/walk_to_moving_directory_gives_estale` failed in one of three CI runs, 4 s after its start, with nothing in the logs. It then passed 40 of 40
-concurrent runs. The code of the moves is that of 0.4.0. Two candidates are unverified: the kernel loses the rename locks in both of its attempts, or
-the daemon cannot read the caller's phase and uses the 1 s timeout. No fix was tried, and the case is an expected failure with its workload unchanged.
+`names/walk_to_moving_directory_gives_estale` failed in one of three CI runs, and then passed 40 of 40. The kernel splices an entry in the caller's thread,
+after it wakes (`fuse_lookup`, `d_splice_alias`), so replies take effect in any order. The daemon assumed the order in which it wrote them.
+
+1. T1 looks up `queue/job`, and gets no CPU after the reply.
+2. B renames it to `done/job`. T2 looks that up, and the daemon records the new location.
+3. The mover waits for a lookup in flight only at the recorded location, so it declares the move complete.
+4. T1 wakes and moves the entry back, or is refused if a rename holds the mutex.
+
+| Outcome of step 4 | Effect | Fix |
+|---|---|---|
+| It moves | `..` stays wrong, which is the "unknown cause" above. Each lookup of `done/job` is an unexpected move, and two refusals give ESTALE | The mover waits for the lookups at every location that the node has had since its last complete move. It looks each name up, and the reply is ENOMEM, which changes no entry |
+| It is refused | The daemon had recorded no attempt for T1, and risked a second refusal in its retry | A caller's move also records an attempt for each thread whose last reply named the directory, and gives way to an alias if one of them already has an attempt |
+
+A move also no longer forgets the locations that callers added while it ran, and a caller whose stack is unreadable gets an attempt too. Those two are from the code.
+
+`tests/faults/test_delayed_lookups.py` holds T1's reply in a preloaded library. Before the fix, its first test failed in 3 of 3 runs with a wrong `..`, the second
+in 1 of 1 with ESTALE, and the third in 1 of 3 with ESTALE, because it races with the mover. Whether CI met exactly these interleavings cannot be known.
+
+Failed attempts to reproduce it with the case's own workload: readers at `SCHED_IDLE` beside a busy loop (4 runs of 20 s), and a fifth of the directory replies
+delayed by up to 30 ms (12 runs of 15 s). The library of the latter missed the replies that reply threads write.

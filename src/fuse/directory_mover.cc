@@ -1,6 +1,7 @@
 #include "fuse/directory_mover.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -62,6 +63,11 @@ InodeId DirectoryMover::find_target(const Location& location) const {
                  *nodes_.find_location(node) != location
              ? InodeId{}
              : target_id_;
+}
+
+bool DirectoryMover::is_probing(pid_t thread_id) const {
+  const std::lock_guard lock(probe_mutex_);
+  return probing_thread_ids_.contains(thread_id);
 }
 
 fuse_ino_t DirectoryMover::find_secondary_node(const Location& location) const {
@@ -135,11 +141,9 @@ Task<Result<void>> DirectoryMover::move_node(fuse_ino_t node) {
     path.emplace_back(inode_id, std::move(location.name));
     inode_id = location.parent_id;
   }
-  if (const Location* source = nodes_.find_location(node);
-      source != nullptr && nodes_.find_last_node(*source) == node) {
-    // Waits for a lookup in flight, which would move the node back.
-    const Result<void> passed = co_await look_up_location(*source);
-    if (passed.has_error(ErrorCode::kWouldBlock)) co_return passed;
+  // A lookup in flight would move the node back.
+  for (Location& source : tracker_.list_sources(node)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_lookup(std::move(source)));
   }
   fuse_ino_t parent = FUSE_ROOT_ID;
   for (; !path.empty(); path.pop_back()) {
@@ -213,6 +217,28 @@ Task<Result<fuse_ino_t>> DirectoryMover::look_up_target(InodeId directory_id,
   if (node != 0 && nodes_.find_last_node(target) == node) co_return node;
   co_return make_error(ErrorCode::kWouldBlock, "inode_id={} has moved again",
                        directory_id);
+}
+
+Task<Result<void>> DirectoryMover::wait_for_lookup(Location location) {
+  const auto look_up = [this, name = location.second](int directory) {
+    const auto set_probing = [this](bool is_probing) {
+      const std::lock_guard lock(probe_mutex_);
+      if (is_probing) {
+        probing_thread_ids_.insert(gettid());
+      } else {
+        probing_thread_ids_.erase(gettid());
+      }
+    };
+    set_probing(true);
+    look_up_name(directory, name);
+    set_probing(false);
+    return true;
+  };
+  const LockBarrier::Outcome outcome = co_await barrier_.run_in_directory(
+      location.first, look_up, kLookupTimeout);
+  if (outcome != LockBarrier::Outcome::kTimedOut) co_return {};
+  co_return make_error(ErrorCode::kWouldBlock,
+                       "a lookup in node={} has not ended", location.first);
 }
 
 Task<Result<void>> DirectoryMover::look_up_location(Location location) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "fuse/directory_tracker.h"
 #include "fuse/entry_cache.h"
 #include "fuse/lock_barrier.h"
@@ -25,6 +27,10 @@ class DirectoryMover {
   // The same for move_secondary_node(). Returns the node, or zero.
   fuse_ino_t find_secondary_node(const Location& location) const;
 
+  // Whether a LOOKUP by `thread_id` must fail with ENOMEM, on which the kernel
+  // changes no entry.
+  bool is_probing(pid_t thread_id) const;
+
   // Moves an untracked node into `parent`. The tracked one has the name, so
   // getcwd(2) in `node` gives ENOENT afterwards.
   Task<Result<void>> move_secondary_node(fuse_ino_t node, fuse_ino_t parent);
@@ -40,6 +46,8 @@ class DirectoryMover {
   Task<Result<fuse_ino_t>> look_up_target(InodeId directory_id,
                                           Location target);
 
+  // Completes when no earlier lookup can still add an entry at `location`.
+  Task<Result<void>> wait_for_lookup(Location location);
   // Looks up the name in the kernel. kNotSupported if the daemon has no access.
   Task<Result<void>> look_up_location(Location location);
 
@@ -57,6 +65,9 @@ class DirectoryMover {
   std::vector<fuse_ino_t> moving_nodes_;
   absl::flat_hash_map<Location, fuse_ino_t> secondary_targets_;
   Semaphore secondary_permits_{runtime_, 1};
+  // The threads of wait_for_lookup() add and remove themselves.
+  mutable std::mutex probe_mutex_;
+  absl::flat_hash_set<pid_t> probing_thread_ids_;
 };
 
 }  // namespace arenafs::fuse

@@ -97,6 +97,7 @@ void DirectoryTracker::begin_move(fuse_ino_t node, const Location& target,
   const TimePoint now = runtime_.get_time();
   if (record->location != target) {
     if (!is_awaited || !displacements_.contains(node)) mark_displaced(node);
+    if (!is_awaited) displacements_.at(node).unawaited_sequence = sequence_;
     if (record->is_verified) former_nodes_[record->location] = {node, now};
     move_times_[node] = now;
   }
@@ -228,15 +229,29 @@ Task<fuse_ino_t> DirectoryTracker::wait_for_displaced_node() {
   }
 }
 
+std::vector<DirectoryTracker::Location> DirectoryTracker::list_sources(
+    fuse_ino_t node) const {
+  std::vector<Location> sources;
+  const auto position = displacements_.find(node);
+  if (position != displacements_.end()) sources = position->second.sources;
+  if (const Location* location = nodes_.find_location(node)) {
+    std::erase(sources, *location);
+    sources.push_back(*location);
+  }
+  return sources;
+}
+
 void DirectoryTracker::end_move(fuse_ino_t node, uint64_t sequence) {
   const auto position = displacements_.find(node);
   if (position == displacements_.end()) return;
   Displacement& displacement = position->second;
   const std::pair child(get_parent_id(find_record(node)->location), node);
-  if (sequence > 0) {
+  if (sequence > 0 && sequence >= displacement.unawaited_sequence) {
     for (const Location& source : std::exchange(displacement.sources, {})) {
       displaced_children_.erase({get_parent_id(source), node});
     }
+  }
+  if (sequence > 0) {
     displacement.completed_sequence = sequence;
     move_ended_.notify_all();
   }
@@ -301,7 +316,8 @@ void DirectoryTracker::remove_location(const Record& record) {
   entries_.erase({Entry{parent_id, record.location.second}, record.node});
   if (!has_nodes(children_, parent_id)) checked_versions_.erase(parent_id);
   const auto position = displacements_.find(record.node);
-  if (position != displacements_.end()) {
+  if (position != displacements_.end() &&
+      std::ranges::count(position->second.sources, record.location) == 0) {
     position->second.sources.push_back(record.location);
   }
 }

@@ -87,6 +87,9 @@ class DirectoryTracker : public EntryObserver {
   // end_move() with the result of get_sequence() before it located the node.
   Task<fuse_ino_t> wait_for_displaced_node();
   uint64_t get_sequence() const { return sequence_; }
+  // Returns where the kernel can have the node, or a caller can still put it by
+  // an earlier reply. The recorded location is last.
+  std::vector<Location> list_sources(fuse_ino_t node) const;
   // With a `sequence` of zero, the node stays displaced.
   void end_move(fuse_ino_t node, uint64_t sequence);
   // Whether the directory has had another location since get_sequence().
@@ -100,6 +103,8 @@ class DirectoryTracker : public EntryObserver {
   void end_all_leases() override;
 
  private:
+  friend class StateTransfer;
+
   using Entry = std::pair<InodeId, std::string>;
 
   struct Record {
@@ -117,6 +122,8 @@ class DirectoryTracker : public EntryObserver {
     uint64_t completed_sequence = 0;
     // Where the kernel can still have the node, after begin_move().
     std::vector<Location> sources;
+    // Of the last move whose outcome DirectoryMover does not learn.
+    uint64_t unawaited_sequence = 0;
     // Walks in its parent no longer wait for the move.
     bool is_revealed = false;
   };

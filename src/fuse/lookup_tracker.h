@@ -6,6 +6,7 @@
 #include <array>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/units.h"
 #include "fuse/node_table.h"
@@ -65,6 +66,20 @@ class LookupTracker {
                     const std::string& name) {
     if (const Lookup* lookup = find_lookup(thread_id, parent_id, name))
       *const_cast<Lookup*>(lookup) = {};
+  }
+
+  // Returns the threads whose last LOOKUP or GETATTR has found `directory_id`
+  // by a name.
+  std::vector<pid_t> list_last_callers(InodeId directory_id) const {
+    std::vector<pid_t> thread_ids;
+    for (const auto* lookups : {&recent_lookups_, &older_lookups_}) {
+      for (const auto& [thread_id, pair] : *lookups) {
+        if (InodeId{pair[0].inode_id} == directory_id) {
+          thread_ids.push_back(thread_id);
+        }
+      }
+    }
+    return thread_ids;
   }
 
   // Call it for each GETATTR. A rename sends none between its lookups.

@@ -115,13 +115,13 @@ class FaultCluster(Cluster):
         return self.start_child("python3", "-c", "import pathlib, sys\nwhile True: "
                                 "pathlib.Path(sys.argv[1]).write_bytes(bytes(24 << 20))", path)
 
-    def preload_library(self, file_name, names, **environment):
+    def preload_library(self, file_name, names, config_path=None, **environment):
         """Restarts the servers `names` with a library of the build directory."""
         library_path = BUILD_DIRECTORY / file_name
         assert library_path.exists(), f"{library_path} is missing: run scripts/build.sh all"
         self.kill(*names, signal_number=signal.SIGTERM)
         for name in names:
-            self.start_process(name, environment=environment | {
+            self.start_process(name, config_path, environment | {
                 "LD_PRELOAD": str(library_path),
                 "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
         self.start()

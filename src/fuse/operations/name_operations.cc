@@ -111,6 +111,10 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
   FileSystem& file_system = request.get_file_system();
   const pid_t thread_id = request.get_context().pid;
   file_system.timeouts.observe_request(thread_id);
+  if (file_system.mover.is_probing(thread_id)) {
+    co_await request.reply(fuse_reply_err, ENOMEM);
+    co_return {};
+  }
   // The kernel looks up every name before it uses it.
   if (name.size() > kMaxNameLength) {
     co_return make_error(ErrorCode::kNameTooLong, "name of {} bytes",

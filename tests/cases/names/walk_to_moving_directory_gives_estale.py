@@ -12,8 +12,6 @@ import time
 from c_library import LIBC
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
-OPEN_BUG = "N333"
-
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2
 NAMES = ["p0/a", "p0/b", "p1/a", "p2/a"]
