@@ -115,6 +115,10 @@ class OpenInodeTable : public Session::Delegate {
   void end_create(uint64_t create_id);
 
   std::vector<uint64_t> list_open_inodes() override;
+  bool has_open_inodes() const override { return !inodes_.empty(); }
+  bool is_open(InodeId inode_id) const override {
+    return inodes_.contains(inode_id);
+  }
   bool has_unlisted_creates() const override {
     return has_pending_create(last_unlisted_create_id_);
   }
@@ -128,6 +132,7 @@ class OpenInodeTable : public Session::Delegate {
   void free_write_memory();
 
  private:
+  friend class ClientTransfer;
   friend struct OpenInode;
 
   static constexpr size_t kSlotCount = 1024;

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "client/session/membership.h"
+#include "client/session/session.h"
 #include "fuse/killed_thread.h"
 #include "fuse/mount_privileges.h"
 #include "fuse/shared_tables/attachment_server.h"
@@ -63,6 +64,8 @@ class Mount {
     });
     client_.set_close_waiter(
         [this](InodeId inode_id) { return wait_for_closes(inode_id); });
+    client_.get_session().set_change_handler(
+        std::bind_front(&Mount::apply_remote_change, this));
     runtime_.spawn(stop_on_signal());
     // Installs the signal handler before a signal could leave a stale mount.
     co_await runtime_.yield();
@@ -99,6 +102,16 @@ class Mount {
     co_await file_system_.drain_requests();
     file_system_.replies.stop();
     co_return served;
+  }
+
+  Task<void> apply_remote_change(proto::Notice::InodeChange change) {
+    const InodeId inode_id{change.inode_id()};
+    if (change.has_size()) {
+      co_await file_system_.pages.raise_size(inode_id, change.size());
+    } else {
+      co_await file_system_.owners.update_owner(inode_id, change.uid(),
+                                                change.gid());
+    }
   }
 
   // close(2) has queued its RELEASE when it returns.
@@ -155,6 +168,7 @@ class Mount {
     }
     co_await page_writer.stop_mapped_reads();
     co_await unlinked_nodes_.stop();
+    co_await file_system_.owners.stop();
     co_await file_system_.kernel_inodes.stop();
     co_await file_system_.barrier.stop();
     co_await file_system_.pages.stop();

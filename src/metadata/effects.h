@@ -38,6 +38,14 @@ struct UnlinkedInode {
   bool is_replaced = false;
 };
 
+// proto::Notice::InodeChange.
+struct InodeChange {
+  InodeId inode_id{};
+  std::optional<uint64_t> size;
+  // The user and the group.
+  std::optional<std::pair<uint32_t, uint32_t>> owner;
+};
+
 struct GrantId {
   uint64_t arena_address = 0;
   Generation generation{};
@@ -52,6 +60,9 @@ struct Effects {
   CacheKeyList read_keys;
   // The result is the recorded one of an earlier application.
   bool is_retry = false;
+
+  // Each extension of a file, and each change of an owner or a group.
+  absl::InlinedVector<InodeChange, 1> inode_changes;
 
   // Inodes that lost their last link.
   std::vector<UnlinkedInode> unlinked_inodes;

@@ -47,6 +47,14 @@ Result<const InodeRow*> read_regular_file(Context& context, InodeId inode_id) {
   return inode;
 }
 
+void set_file_size(Context& context, InodeId inode_id, InodeRow& inode,
+                   uint64_t size) {
+  if (size > inode.size) {
+    context.effects.inode_changes.push_back({inode_id, size});
+  }
+  inode.size = size;
+}
+
 InodeRow& edit_inode(Context& context, InodeId inode_id) {
   context.effects.changed_keys.push_back({inode_id});
   return context.state.inodes.edit_row(inode_id);

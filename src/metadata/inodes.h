@@ -21,6 +21,10 @@ Result<const InodeRow*> read_inode(Context& context, InodeId inode_id);
 // Also kIsDirectory, or kInvalidArgument for the other types.
 Result<const InodeRow*> read_regular_file(Context& context, InodeId inode_id);
 
+// `inode` is the row of `inode_id`.
+void set_file_size(Context& context, InodeId inode_id, InodeRow& inode,
+                   uint64_t size);
+
 // Returns an existing inode for modification. touch_inode() also sets its
 // change time.
 InodeRow& edit_inode(Context& context, InodeId inode_id);

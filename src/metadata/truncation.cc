@@ -2,6 +2,7 @@
 
 #include "metadata/extent_map.h"
 #include "metadata/file_flags.h"
+#include "metadata/inodes.h"
 #include "metadata/pending_holes.h"
 #include "protocol/limits.h"
 
@@ -32,7 +33,7 @@ bool resize_file(Context& context, InodeId inode_id, uint64_t size) {
     return false;
   }
   if (size == inode.size) return true;
-  inode.size = size;
+  set_file_size(context, inode_id, inode, size);
   return erase_truncated_slices(context, inode_id);
 }
 

@@ -31,6 +31,8 @@ void Session::reset() {
   drop_all_keys();
   id_ = 0;
   processed_sequence_ = 0;
+  changing_sequences_.clear();
+  change_applied_.notify_all();
   last_recall_sequence_ = 0;
   cache_expiry_ = TimePoint::min();
   update_usability();
@@ -106,9 +108,11 @@ void Session::report_closed(InodeId inode_id) {
 
 void Session::prepare_renewal(proto::Renew& request) {
   if (mirror_ != nullptr && mirror_->poll_activity()) is_active_ = true;
+  // Without a lease, the leader would not wait for a kernel's new size.
+  if (change_handler_ && delegate_->has_open_inodes()) is_active_ = true;
   if (!std::exchange(is_active_, false)) return;
   request.set_session_id(id_);
-  request.set_acknowledged_sequence(processed_sequence_);
+  request.set_acknowledged_sequence(get_acknowledged_sequence());
 }
 
 void Session::complete_renewal(const proto::Renew& request,
@@ -218,6 +222,37 @@ bool Session::use_cache() {
   return false;
 }
 
+uint64_t Session::get_acknowledged_sequence() const {
+  return changing_sequences_.empty() ? processed_sequence_
+                                     : *changing_sequences_.begin() - 1;
+}
+
+void Session::start_change(const proto::Notice& notice) {
+  const proto::Notice::InodeChange& change = notice.apply_change();
+  // After the lease, the file can have been truncated again.
+  const bool is_awaited = runtime_.get_time() < cache_expiry_;
+  if (!change_handler_ ||
+      (change.has_size() &&
+       !(is_awaited && delegate_->is_open(InodeId{change.inode_id()})))) {
+    return;
+  }
+  if (is_awaited) {
+    changing_sequences_.insert(notice.sequence());
+    change_deadline_ = cache_expiry_;
+  }
+  runtime_.spawn(apply_change(change, id_, notice.sequence()));
+}
+
+Task<void> Session::apply_change(proto::Notice::InodeChange change,
+                                 uint64_t session_id, uint64_t sequence) {
+  // The handler can query a directory's parent, which waits for the
+  // acknowledgement of the preceding recall.
+  if (change.has_uid()) runtime_.spawn(send_poll());
+  co_await change_handler_(std::move(change));
+  if (id_ == session_id) changing_sequences_.erase(sequence);
+  change_applied_.notify_all();
+}
+
 Task<void> Session::run() {
   while (true) {
     Result<void> result = co_await membership_.wait_until_live(kNoDeadline);
@@ -226,6 +261,12 @@ Task<void> Session::run() {
       result = co_await open_session(operation);
     } else if (!result.has_error()) {
       result = co_await poll(operation);
+      // A poll returns at once while a notice is unacknowledged.
+      while (!changing_sequences_.empty()) {
+        const bool is_notified =
+            co_await change_applied_.wait(change_deadline_);
+        if (!is_notified) changing_sequences_.clear();
+      }
     }
     if (result.has_error() &&
         !result.has_error(ErrorCode::kFailedPrecondition)) {
@@ -243,7 +284,10 @@ Task<void> Session::run_closed_reporter() {
 }
 
 Task<void> Session::send_closed_report() {
-  if (closed_inode_ids_.empty()) co_return;
+  if (!closed_inode_ids_.empty()) co_await send_poll();
+}
+
+Task<void> Session::send_poll() {
   std::ignore = co_await poll(membership_.begin_background_operation());
 }
 
@@ -268,7 +312,7 @@ Task<Result<void>> Session::poll(Operation operation) {
   proto::Poll& poll = *request.mutable_poll();
   poll.set_generation(to_integer(operation.generation));
   poll.set_session_id(id_);
-  poll.set_acknowledged_sequence(processed_sequence_);
+  poll.set_acknowledged_sequence(get_acknowledged_sequence());
   poll.set_has_unlisted_creates(delegate_->has_unlisted_creates());
   // If the request is lost, the leader asks about these inodes again.
   poll.mutable_closed_inode_ids()->Add(closed_inode_ids_.begin(),
@@ -309,6 +353,8 @@ void Session::process_notices(
       for (const proto::CacheKey& key : notice.recall().keys()) {
         drop_key(key, /*is_recall=*/true);
       }
+    } else if (notice.has_apply_change()) {
+      start_change(notice);
     } else if (notice.has_recall_pages()) {
       page_leases_.handle_recall(notice.recall_pages());
     } else {

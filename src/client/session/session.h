@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <set>
 #include <vector>
 
 #include "client/session/cache_mirror.h"
@@ -23,6 +25,8 @@ class Session : public Membership::Observer,
     virtual ~Delegate() = default;
 
     virtual std::vector<uint64_t> list_open_inodes() = 0;
+    virtual bool has_open_inodes() const { return false; }
+    virtual bool is_open(InodeId /*inode_id*/) const { return false; }
     // Whether a create that began before that call is still in progress.
     virtual bool has_unlisted_creates() const { return false; }
     // Receives every notice except recalls.
@@ -50,6 +54,13 @@ class Session : public Membership::Observer,
 
   void set_external_cache(ExternalCache& cache) { external_cache_ = &cache; }
   void set_entry_observer(EntryObserver& observer) { observer_ = &observer; }
+  // The other member's mutation completes after `handler`, or after the cache
+  // lease. `handler` must not query the inode, which would wait for that
+  // mutation.
+  using ChangeHandler = std::function<Task<void>(proto::Notice::InodeChange)>;
+  void set_change_handler(ChangeHandler handler) {
+    change_handler_ = std::move(handler);
+  }
   void set_cache_mirror(CacheMirror& mirror) { mirror_ = &mirror; }
   // Returns what the cache has for `query`, or null. The mirror may keep it.
   SharedQueryResult find_leased_result(const proto::Query& query) {
@@ -100,6 +111,8 @@ class Session : public Membership::Observer,
   void update_usability() override;
 
  private:
+  friend class ClientTransfer;
+
   // When a request was sent.
   struct RequestStart {
     uint64_t session_id = 0;
@@ -115,11 +128,17 @@ class Session : public Membership::Observer,
       RequestStart start);
   void drop_key(const proto::CacheKey& key, bool is_recall);
   void drop_all_keys();
+  // The last notice up to which all have taken effect.
+  uint64_t get_acknowledged_sequence() const;
+  void start_change(const proto::Notice& notice);
+  Task<void> apply_change(proto::Notice::InodeChange change,
+                          uint64_t session_id, uint64_t sequence);
   Task<void> run();
   Task<void> run_closed_reporter();
   Task<Result<void>> open_session(Operation operation);
   Task<Result<void>> poll(Operation operation);
   Task<void> send_closed_report();
+  Task<void> send_poll();
   Task<Result<proto::MetadataResponse>> send(
       Operation operation, const proto::MetadataRequest& request);
   void process_notices(
@@ -141,6 +160,12 @@ class Session : public Membership::Observer,
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;
   uint64_t processed_sequence_ = 0;
+  ChangeHandler change_handler_;
+  // The sequences of the notices for which that is running, and until when the
+  // leader can wait for them.
+  std::set<uint64_t> changing_sequences_;
+  TimePoint change_deadline_;
+  Condition change_applied_{runtime_};
   uint64_t last_recall_sequence_ = 0;
   TimePoint cache_expiry_ = TimePoint::min();
   // The cache was consulted since the last renewal.

@@ -103,6 +103,12 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
   FileSystem& file_system = request.get_file_system();
   const InodeId inode_id = get_inode_id(node);
   const pid_t thread_id = request.get_context().pid;
+  if (file_system.owners.is_update(thread_id, node)) {
+    CO_ASSIGN_OR_RETURN(const struct stat status,
+                        co_await file_system.owners.make_reply(thread_id));
+    co_await request.reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+    co_return {};
+  }
   file_system.timeouts.observe_request(thread_id);
   file_system.lookups.end_lookups(thread_id);
   if (S_ISDIR(file_system.kernel_inodes.get_permissions(node).mode))
@@ -126,8 +132,9 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
   CO_RETURN_IF_ERROR(
       co_await request.update_kernel_inode(node, attributes, usage));
   const bool is_directory = S_ISDIR(attributes.mode());
-  bool is_settled = true;
-  if (is_directory) {
+  // The search for moved directories would query the updated one.
+  bool is_settled = !file_system.owners.is_updater(thread_id);
+  if (is_directory && is_settled) {
     // A path such as "." needs no LOOKUP.
     file_system.kernel_inodes.record_path_reply(node);
     // find_attributes_for_check() returns an old data version.

@@ -103,7 +103,8 @@ void write_slices(Context& context, const proto::Commit& request,
   }
   for (const proto::Extent* extent : extents) insert_extent(context, *extent);
   FileEditor editor(context, InodeId{request.inode_id()});
-  editor.get_inode().size = file_size;
+  set_file_size(context, InodeId{request.inode_id()}, editor.get_inode(),
+                file_size);
   for (const proto::Slice& slice : request.slices()) {
     editor.erase_range(slice.file_offset(),
                        slice.file_offset() + slice.length());

@@ -142,7 +142,8 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
     release_extent(context, slice.row.extent_address);
   }
   InodeRow& target = editor.get_inode();
-  target.size = std::max(target.size, target_offset + length);
+  set_file_size(context, InodeId{request.target_id()}, target,
+                std::max(target.size, target_offset + length));
   target.modification_time = context.time;
   target.change_time = context.time;
   record_write(context, InodeId{request.target_id()}, target);

@@ -105,8 +105,13 @@ MutationOutcome apply_set_attributes(Context& context,
     erase_file_capabilities(state, inode_id, inode);
     record_write(context, inode_id, inode);
   }
+  const std::pair old_owner(inode.uid, inode.gid);
   if (request.has_uid()) inode.uid = request.uid();
   if (request.has_gid()) inode.gid = request.gid();
+  if (const std::pair owner(inode.uid, inode.gid); owner != old_owner) {
+    context.effects.inode_changes.push_back(
+        {.inode_id = inode_id, .owner = owner});
+  }
   if (request.has_access_time()) inode.access_time = access_time;
   if (request.has_modification_time() || request.has_size()) {
     inode.modification_time = modification_time;

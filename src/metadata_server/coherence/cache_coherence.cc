@@ -52,6 +52,39 @@ BarrierPointer CacheCoherence::apply_changes(
   return barrier;
 }
 
+BarrierPointer CacheCoherence::send_inode_change(
+    const metadata::InodeChange& change, Generation author,
+    BarrierPointer barrier, std::span<const CacheKey> keys) {
+  BarrierPointer notices;
+  for (const Generation member :
+       sessions_.list_inode_holders(change.inode_id)) {
+    // A member with an open file keeps its cache lease.
+    if (member == author ||
+        (!change.owner && !sessions_.has_cache_lease(member))) {
+      continue;
+    }
+    proto::Notice notice;
+    proto::Notice::InodeChange& message = *notice.mutable_apply_change();
+    message.set_inode_id(to_integer(change.inode_id));
+    if (change.size) message.set_size(*change.size);
+    if (change.owner) {
+      message.set_uid(change.owner->first);
+      message.set_gid(change.owner->second);
+    }
+    COUNT_EVENT("metadata_server.inode_change_sent");
+    if (!sessions_.send_recall(member, std::move(notice))) continue;
+    if (notices == nullptr) notices = std::make_shared<Barrier>(scheduler_);
+    sessions_.add_pending_recall(member, notices);
+  }
+  if (is_settled(notices)) return barrier;
+  if (!is_settled(barrier)) barrier->add_dependent(notices);
+  // A member can need the other keys to apply the change.
+  for (const CacheKey& key : keys) {
+    if (key.inode_id == change.inode_id) key_barriers_[key] = notices;
+  }
+  return notices;
+}
+
 void CacheCoherence::recall_early(std::span<const CacheKey> keys) {
   // One at a time, so that a wrong guess delays no reader of another key.
   for (const CacheKey& key : keys) {

@@ -29,6 +29,11 @@ class CacheCoherence {
   // Recalls the keys that a command changed, and returns its barrier.
   BarrierPointer apply_changes(std::span<const metadata::CacheKey> changed_keys,
                                std::span<const metadata::CacheKey> read_keys);
+  // Call it next with that `barrier`. Sends `change` to the members other than
+  // `author` whose kernel can have the inode, and returns the new barrier.
+  BarrierPointer send_inode_change(const metadata::InodeChange& change,
+                                   Generation author, BarrierPointer barrier,
+                                   std::span<const metadata::CacheKey> keys);
   // Recalls keys that a command is expected to change. That command inherits
   // the wait.
   void recall_early(std::span<const metadata::CacheKey> keys);

@@ -173,6 +173,14 @@ void SessionTable::reveal_inode(Generation generation, InodeId inode_id) {
   }
 }
 
+HolderList SessionTable::list_inode_holders(InodeId inode_id) const {
+  HolderList holders;
+  for (const Generation generation : revealed_inodes_.get_holders(inode_id)) {
+    if (has_active_session(generation)) holders.push_back(generation);
+  }
+  return holders;
+}
+
 HolderList SessionTable::take_inode_holders(InodeId inode_id) {
   HolderList holders = revealed_inodes_.take_holders(inode_id);
   for (const Generation generation : unlisted_creators_) {

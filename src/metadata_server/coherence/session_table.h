@@ -124,6 +124,11 @@ class SessionTable {
     return revealed_inodes_.has_holder(inode_id, generation) ||
            unlisted_creators_.contains(generation);
   }
+  // Returns the members with an active session whose kernel can have the inode.
+  HolderList list_inode_holders(InodeId inode_id) const;
+  bool has_cache_lease(Generation generation) const {
+    return scheduler_.get_time() < sessions_.at(generation).cache_expiry;
+  }
   HolderList take_inode_holders(InodeId inode_id);
 
   // Settles the recalls whose cache lease has expired.

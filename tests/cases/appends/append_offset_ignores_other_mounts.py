@@ -6,8 +6,6 @@ import os
 
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N23"
-
 
 def run_case():
     with start_cluster(mounts=2, size="64M") as cluster:

@@ -10,9 +10,6 @@ import time
 
 from case_setup import assert_correct, run_and_exit, start_mounts
 
-OPEN_BUG = "N17"
-
-
 ACL_NAME = "system.posix_acl_access"
 
 
