@@ -57,11 +57,14 @@ unpack_prometheus() {
 # run_pytest ARGUMENT...: runs the Python tests with one worker per two cores,
 # because most tests start a cluster of several processes. They run as root, to
 # mount and to act as several users, and leave no root-owned file in the checkout.
+# With ARENAFS_PRELOAD=1, they and their children have the preload library.
 run_pytest() {
-  local worker_count=$((($(get_job_count 1024) + 1) / 2))
+  local worker_count=$((($(get_job_count 1024) + 1) / 2)) wrapper=()
+  [[ ${ARENAFS_PRELOAD:-0} == 0 ]] ||
+    wrapper=("${ARENAFS_BUILD_DIRECTORY:-$BUILD_DIRECTORY}/arenafs" run --)
   command -v promtool >/dev/null || unpack_prometheus
-  run_as_root /usr/bin/env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest -p no:cacheprovider \
-    --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
+  run_as_root "${wrapper[@]}" /usr/bin/env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest \
+    -p no:cacheprovider --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
 }
 
 # run_test_group GROUP [PYTEST_ARGUMENT...]: runs one of TEST_GROUPS, without the marker `long`.

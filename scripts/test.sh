@@ -7,6 +7,9 @@
 source "$(dirname "$0")/common.sh"
 
 readonly PHASE_LOG=build/phases.log
+# These tests run a second time, with the preload library.
+readonly PRELOAD_TESTS='test_model.py or test_programs.py or test_external_suites.py
+  or test_cache_leases.py or test_history_without_faults'
 
 # run_phase NAME COMMAND...: records the times and the result of COMMAND.
 run_phase() {
@@ -30,9 +33,14 @@ ARENAFS_JOB_COUNT=$(((job_count + 1) / 2)) run_phase lint nice -n 19 scripts/lin
   >"$BUILD_DIRECTORY/lint.log" 2>&1 &
 run_phase ctest ctest --test-dir "$BUILD_DIRECTORY" --parallel "$(((job_count + 3) / 4))" \
   --output-on-failure >"$BUILD_DIRECTORY/ctest.log" 2>&1 &
+if (($# == 0)); then
+  ARENAFS_PRELOAD=1 run_phase preload run_pytest -m 'not long' -k "${PRELOAD_TESTS//$'\n'/}" \
+    --numprocesses 4 >"$BUILD_DIRECTORY/preload.log" 2>&1 &
+fi
 for group in "${TEST_GROUPS[@]}"; do
   run_phase "$group" run_test_group "$group" "$@" || true
   wait
 done
 cat "$BUILD_DIRECTORY"/{ctest,lint}.log
+(($# > 0)) || cat "$BUILD_DIRECTORY/preload.log"
 ! grep -q ' failed ' "$PHASE_LOG"

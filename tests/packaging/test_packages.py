@@ -30,6 +30,13 @@ def list_library_paths(executable):
     return dict(re.findall(r"(\S+) => (\S+)", run_program("ldd", executable)))
 
 
+def check_preload_library(prefix, path):
+    """The installed `arenafs run` finds the installed library, which attaches to the mount."""
+    maps = run_program(prefix / "bin/arenafs", "run", "--", "bash", "-c",
+                       'test -e "$0"; cat /proc/$$/maps; true', path / "absent")
+    assert f"{prefix}/lib/arenafs/libarenafs_preload.so" in maps and "memfd:arenafs" in maps
+
+
 def check_tarball(directory, cluster):
     run_program("tar", "-xf", build_package("TGZ", "*.tar.gz", directory), "-C", directory,
                 "--strip-components=1")
@@ -37,6 +44,7 @@ def check_tarball(directory, cluster):
     run_program(executable, "cluster", "up", cluster.directory, "--mounts", 2, "--size", "512M")
     run_program(directory / "bin/arenafs-bench", "farm", *cluster.get_mount_paths(),
                 "--duration", 1, *SMALL_FARM)
+    check_preload_library(directory, cluster.get_mount_path(0))
     process_directory = Path(f"/proc/{cluster.get_pid('mount-0')}")
     assert (process_directory / "comm").read_text() == "arenafs\n"
     mapped_paths = set(re.findall(r" (/\S+\.so\S*)", (process_directory / "maps").read_text()))
@@ -95,6 +103,7 @@ def check_debian_package(directory, cluster, cleanups):
         result = run_script(script)
         assert result.returncode != 0 and message in result.stdout, result.stdout
 
+    check_preload_library(directory / "usr", cluster.get_mount_path(0))
     host_name = os.uname().nodename.split(".")[0]
     cluster.run_command("keygen", "--mount", host_name, "--mount", "viewer")
     options = f"config={cluster.config_path},log={directory}/mount.log"
@@ -129,5 +138,6 @@ def test_installed_programs_work(scratch_directory, create_cluster, start_cluste
         directory.mkdir()
     check_tarball(directories[0], create_cluster("tarball-cluster"))
     check_installation(directories[1])
+    check_preload_library(directories[1], cluster.get_mount_path(0))
     with ExitStack() as cleanups:
         check_debian_package(directories[2], cluster, cleanups)

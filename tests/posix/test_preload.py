@@ -21,6 +21,7 @@ from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, A
                           ACL_USER_OBJ, UNPRIVILEGED_ID, encode_acl, requires_root)
 
 LIBRARY = BUILD_DIRECTORY / "libarenafs_preload.so"
+WITHOUT_LIBRARY = ("env", "--unset=LD_PRELOAD")
 OTHER_ID = UNPRIVILEGED_ID + 1
 # Of DomainMailbox::requests.
 FIRST_REQUEST_OFFSET = 64 * 64 + 4
@@ -39,7 +40,7 @@ class AgentPair:
         self._cluster = cluster
         command = (sys.executable, preload_agent.__file__)
         self.preloaded = FileAgent(cluster, (ARENAFS, "run", "--", *command))
-        self.plain = FileAgent(cluster, command)
+        self.plain = FileAgent(cluster, (*WITHOUT_LIBRARY, *command))
 
     def compare_call(self, name, *arguments):
         """The library goes first, so that the other call cannot refresh anything for it."""
@@ -293,6 +294,17 @@ def test_container_sees_only_its_bind_mount(mounts, agents, tmp_path):
     assert "frame" in content and "secret" not in content
 
 
+@requires_root
+@pytest.mark.parametrize("mode", ["signals", "vfork", "fork"])
+def test_calls_are_right_in_handlers_and_children(cluster, mounts, mode):
+    path = mounts[0] / "shot/frame"
+    path.parent.mkdir()
+    path.write_text(str(path))
+    path.chmod(0o600)
+    run_arenafs("run", "--", BUILD_DIRECTORY / "preload_probe", mode, path, path.parent / "absent")
+    wait_until(lambda: read_event_count(cluster, "served") > 0, "served calls")
+
+
 def test_arenafs_itself_does_not_use_library(cluster, mounts):
     path = mounts[0] / "absent.toml"
     run_arenafs("run", "--", ARENAFS, "status", "--config", path, check=False)
@@ -313,7 +325,8 @@ def test_run_keeps_arguments_limits_and_exit_code():
     command = ["sh", "-c", script, "sh", "", "--help"]
     plain, preloaded = (
         subprocess.run(["prlimit", "--nofile=500:", *prefix, *command],
-                       capture_output=True, check=False) for prefix in [[], [ARENAFS, "run", "--"]])
+                       capture_output=True, check=False)
+        for prefix in [WITHOUT_LIBRARY, [ARENAFS, "run", "--"]])
     assert (preloaded.returncode, preloaded.stdout, preloaded.stderr) == (7, plain.stdout, b"")
     assert run_arenafs("run", "--", "/absent", check=False).returncode == 127
     assert run_arenafs("run", check=False).returncode == 2
