@@ -7,6 +7,7 @@
 
 #include "base/counter.h"
 #include "base/store_epoch.h"
+#include "base/version.h"
 #include "block_server/data/lun.h"
 #include "block_server/records/address_announcer.h"
 #include "block_server/records/lun_watermark_store.h"
@@ -142,6 +143,7 @@ class BlockServer::Implementation {
     }
     watermark_.list_epoch_leases(status);
     status.set_metrics_address(process_metrics.address);
+    status.set_version(get_program_version());
     const auto counters = get_counter_values();
     status.mutable_counters()->insert(counters.begin(), counters.end());
     return status;

@@ -11,4 +11,3 @@ add_dependencies(arenafs arenafs_preload)
 target_link_options(arenafs PRIVATE LINKER:--export-dynamic-symbol=kArenafsRefusesPreload)
 target_link_libraries(arenafs PRIVATE arenafs_cli absl::failure_signal_handler
                                       absl::symbolize)
-target_compile_definitions(arenafs PRIVATE ARENAFS_VERSION="${PROJECT_VERSION}")

@@ -18,8 +18,8 @@ Json describe_counters(
   return std::map<std::string, uint64_t>(counters.begin(), counters.end());
 }
 
-Json describe_address(const std::string& address) {
-  return address.empty() ? Json() : Json(address);
+Json describe_optional(const std::string& text) {
+  return text.empty() ? Json() : Json(text);
 }
 
 Json describe_replica(const MetadataServerConfig& server,
@@ -30,7 +30,8 @@ Json describe_replica(const MetadataServerConfig& server,
                {"problem", get_replica_problem(status)}};
   if (status.has_error()) return json;
   json["metrics_address"] =
-      describe_address(status.get_value().metrics_address());
+      describe_optional(status.get_value().metrics_address());
+  json["version"] = describe_optional(status.get_value().version());
   json["term"] = status.get_value().term();
   json["applied_index"] = status.get_value().applied_index();
   json["counters"] = describe_counters(status.get_value().counters());
@@ -80,7 +81,8 @@ Json describe_block_server(const BlockServerConfig& server,
           : fmt::format("closed LUNs: {}", fmt::join(closed_lun_ids, ", "));
   json["load"] = get_load_name(status);
   json["lun_problems"] = describe_lun_problems(status);
-  json["metrics_address"] = describe_address(status.metrics_address());
+  json["metrics_address"] = describe_optional(status.metrics_address());
+  json["version"] = describe_optional(status.version());
   json["open_lun_ids"] = open_lun_ids;
   json["rejected_write_count"] = status.rejected_write_count();
   json["counters"] = describe_counters(status.counters());
@@ -91,7 +93,8 @@ Json describe_block_server(const BlockServerConfig& server,
 proto::MemberActivity parse_activity(const proto::MemberStatus& member) {
   proto::MemberActivity activity;
   if (!activity.ParseFromString(member.activity()) ||
-      !std::ranges::all_of(activity.metrics_address(), absl::ascii_isgraph)) {
+      !std::ranges::all_of(activity.metrics_address() + activity.version(),
+                           absl::ascii_isgraph)) {
     activity.Clear();
   }
   return activity;
@@ -110,6 +113,7 @@ Json describe_member(const proto::ClusterStatus& status,
       member.state() == proto::MemberStatus::LIVE
           ? lease_ns - std::min(lease_ns, member.renewal_age_ns())
           : 0;
+  const proto::MemberActivity activity = parse_activity(member);
   return {{"name", member.name()},
           {"role", get_role_name(Role{member.role()})},
           {"state", get_member_state_name(member.state())},
@@ -118,8 +122,8 @@ Json describe_member(const proto::ClusterStatus& status,
           {"arena_count", member.arena_count()},
           {"write_lease_count", member.write_lease_count()},
           {"locked_inode_count", member.locked_inode_count()},
-          {"metrics_address",
-           describe_address(parse_activity(member).metrics_address())}};
+          {"version", describe_optional(activity.version())},
+          {"metrics_address", describe_optional(activity.metrics_address())}};
 }
 
 Json describe_quantile(const ActivityRates::Latencies& latencies,

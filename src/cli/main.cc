@@ -9,6 +9,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/version.h"
 #include "cli/command.h"
 #include "cli/commands.h"
 
@@ -49,7 +50,7 @@ void initialize_process() {
 
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("A clustered file system for shared disks", "arenafs");
-  app.set_version_flag("--version", "arenafs " ARENAFS_VERSION);
+  app.set_version_flag("--version", "arenafs " + get_program_version());
   app.failure_message([](const CLI::App*, const CLI::Error& error) {
     return fmt::format("arenafs: {}\nRun with --help for the usage.\n",
                        error.what());

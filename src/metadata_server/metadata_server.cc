@@ -9,6 +9,7 @@
 
 #include "base/counter.h"
 #include "base/metrics.h"
+#include "base/version.h"
 #include "metadata/members.h"
 #include "metadata/scrub_queries.h"
 #include "metadata_server/array/array_watermark_store.h"
@@ -306,6 +307,7 @@ class MetadataServer::Implementation final : public raft::Application {
     // Every search for the leader sends this request.
     if (principal.role != Role::kAdministrator) return status;
     status.set_metrics_address(process_metrics.address);
+    status.set_version(get_program_version());
     for (const auto& [name, value] : get_counter_values()) {
       (*status.mutable_counters())[name] = value;
     }

@@ -1,6 +1,7 @@
 #include "monitoring/activity.h"
 
 #include "base/counter.h"
+#include "base/version.h"
 #include "monitoring/caller_meter.h"
 #include "monitoring/metric_set.h"
 
@@ -57,6 +58,7 @@ const std::string& ActivityMeter::get_report(TimePoint now) {
       std::exchange(start_totals_, read_totals());
   proto::MemberActivity activity = start_totals_;
   activity.set_metrics_address(process_metrics.address);
+  activity.set_version(get_program_version());
   activity.set_interval_ns((now - std::exchange(start_time_, now)).count());
   activity.set_total_read_bytes(activity.read_bytes());
   activity.set_total_written_bytes(activity.written_bytes());

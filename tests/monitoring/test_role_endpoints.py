@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from fault_cluster import MIB
 from file_agent import FileAgent
-from harness import REPOSITORY, TIMEOUT_SECONDS, expect_failure, wait_until
+from harness import REPOSITORY, TIMEOUT_SECONDS, expect_failure, run_arenafs, wait_until
 from monitored_cluster import fetch_response, find_program
 from tcp_proxy import FORWARD, HOLD, Direction
 
@@ -23,6 +23,19 @@ def connect_to(address):
 
 def count_descriptors(cluster, name):
     return len(os.listdir(f"/proc/{cluster.get_pid(name)}/fd"))
+
+
+def test_status_shows_the_version_of_every_process(cluster):
+    version = run_arenafs("--version").stdout.split()[1]
+
+    def list_versions():
+        status = cluster.get_status()
+        return {process["name"]: process["version"] for process in
+                status["metadata_servers"] + status["block_servers"] + status["members"]}
+
+    wait_until(lambda: list_versions() == dict.fromkeys(cluster.get_names(), version),
+               "every process has reported its version")
+    assert cluster.run_command("status").stdout.count(f" {version}") == len(cluster.get_names())
 
 
 def test_every_role_serves_documented_metrics_on_loopback(cluster):

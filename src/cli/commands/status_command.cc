@@ -69,11 +69,14 @@ void print_report(const Json& report) {
     }
     servers.push_back(std::move(server));
   }
+  // An unreachable server has none.
+  for (Json& server : servers) server.emplace("version", nullptr);
   fmt::print(
       "\n{}\n{}",
-      format_table(servers, {"name", "address", "state", "problem"}),
-      format_table(report.at("members"), {"name", "state", "generation",
-                                          "arena_count", "metrics_address"}));
+      format_table(servers, {"name", "address", "state", "version", "problem"}),
+      format_table(report.at("members"),
+                   {"name", "state", "generation", "arena_count", "version",
+                    "metrics_address"}));
 }
 
 Result<void> run_status(AdminClient& client, bool is_json) {
