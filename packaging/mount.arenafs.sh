@@ -43,7 +43,7 @@ name=${HOSTNAME%%.*}
 log_path=
 is_dry_run=false
 options=()
-flags=("--volume-id=$volume_id" --exclusive)
+flags=("--volume-id=$volume_id" --exclusive --restart)
 while getopts fnsvo: flag; do
   case $flag in
     f) is_dry_run=true ;;

@@ -63,13 +63,17 @@ void set_action(CLI::App& command, std::function<Result<void>()> action) {
   });
 }
 
-void set_config_action(CLI::App& command,
-                       std::function<Result<void>(const Config&)> action) {
-  const auto path = std::make_shared<std::string>();
-  command.add_option("--config", *path, "The cluster's arenafs.toml")
+CLI::Option* add_config_option(CLI::App& command, std::string& path) {
+  return command.add_option("--config", path, "The cluster's arenafs.toml")
       ->type_name("FILE")
       ->envname("ARENAFS_CONFIG")
       ->required();
+}
+
+void set_config_action(CLI::App& command,
+                       std::function<Result<void>(const Config&)> action) {
+  const auto path = std::make_shared<std::string>();
+  add_config_option(command, *path);
   set_action(command, [path, action = std::move(action)]() -> Result<void> {
     ASSIGN_OR_RETURN(const Config config, load_config(*path));
     return action(config);

@@ -23,6 +23,9 @@ using Json = nlohmann::ordered_json;
 // error, and the process exits with kFailureExitCode.
 void set_action(CLI::App& command, std::function<Result<void>()> action);
 
+// Adds the required flag --config.
+CLI::Option* add_config_option(CLI::App& command, std::string& path);
+
 // As set_action(). Also adds the flag --config and loads that file.
 void set_config_action(CLI::App& command,
                        std::function<Result<void>(const Config&)> action);

@@ -1,2 +1,3 @@
 arenafs_add_library(client arenafs_net arenafs_protocol arenafs_runtime)
 target_link_libraries(client_test PRIVATE arenafs_simulation)
+arenafs_add_protobuf(arenafs_client takeover/client_state.proto)

@@ -13,6 +13,7 @@ namespace {
 
 // A process serves one mount.
 std::atomic<uint64_t> enabled_flags = 0;
+InitExchange init_exchange;
 // The next reply of this thread answers INIT.
 thread_local bool is_reply_pending = false;
 
@@ -31,11 +32,14 @@ bool enable_init_flag(uint64_t flag) {
               request.get_bytes().subspan(sizeof(fuse_in_header)).data(),
               sizeof(arguments));
   enabled_flags |= flag & get_offered_flags(arguments);
+  init_exchange.request = copy_request(request.get_bytes());
   is_reply_pending = true;
   return is_init_flag_enabled(flag);
 }
 
 bool is_init_flag_enabled(uint64_t flag) { return (enabled_flags & flag) != 0; }
+
+const InitExchange& get_init_exchange() { return init_exchange; }
 
 void amend_init_reply(std::span<const iovec> reply) {
   // An error reply has only a header.
@@ -44,6 +48,7 @@ void amend_init_reply(std::span<const iovec> reply) {
   body.flags |= static_cast<uint32_t>(enabled_flags);
   body.flags2 |= enabled_flags >> 32;
   if (body.flags2 != 0) body.flags |= FUSE_INIT_EXT;
+  init_exchange.reply.assign(reinterpret_cast<char*>(&body), reply[1].iov_len);
 }
 
 }  // namespace arenafs::fuse

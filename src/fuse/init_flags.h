@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 
 namespace arenafs::fuse {
 
@@ -15,6 +16,13 @@ uint64_t get_offered_flags(const fuse_init_in& arguments);
 // Returns whether the kernel offers it.
 bool enable_init_flag(uint64_t flag);
 bool is_init_flag_enabled(uint64_t flag);
+
+// Both are empty before INIT. `reply` has no header.
+struct InitExchange {
+  std::string request;
+  std::string reply;
+};
+const InitExchange& get_init_exchange();
 
 // Call it with every reply. Adds the enabled flags to that of INIT.
 void amend_init_reply(std::span<const iovec> reply);

@@ -9,6 +9,8 @@
 #include "fuse/killed_thread.h"
 #include "fuse/mount_privileges.h"
 #include "fuse/shared_tables/attachment_server.h"
+#include "fuse/takeover/successor.h"
+#include "fuse/takeover/supervisor.h"
 #include "fuse/transport/connection_watchdog.h"
 #include "fuse/transport/kernel_session.h"
 #include "fuse/transport/request_reader.h"
@@ -24,8 +26,16 @@ constexpr Duration kStoreRetryDelay = 20ms;
 constexpr Duration kClosePollInterval = 1ms;
 
 // Returns the absolute path of the directory `mount_point`.
-Result<std::string> resolve_mount_point(const std::string& mount_point) {
+Result<std::string> resolve_mount_point(const MountOptions& options) {
+  const std::string& mount_point = options.mount_point;
   std::error_code error;
+  if (options.restarts && fuse::is_dead_mount(mount_point)) {
+    // The kernel resolves the path without a request, unlike canonical().
+    const Descriptor root(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
+    const std::filesystem::path path = std::filesystem::read_symlink(
+        fmt::format("/proc/self/fd/{}", root.get()), error);
+    if (!error) return path.string();
+  }
   const std::filesystem::path path =
       std::filesystem::canonical(mount_point, error);
   if (!error && std::filesystem::is_directory(path, error))
@@ -47,7 +57,8 @@ class Mount {
         file_system_(runtime, client_, config.mount.kernel_cache),
         reader_(runtime.get_event_loop(), file_system_.replies,
                 file_system_.sync_barrier, file_system_.writeback,
-                client_.get_write_budget()),
+                client_.get_write_budget(), file_system_.gate),
+        takeovers_(file_system_, unlinked_nodes_, reader_, config.volume_id),
         source_(get_mount_source(config.volume_id)),
         flags_(std::move(flags)),
         operation_timeout_(config.timers.operation_timeout) {
@@ -56,9 +67,26 @@ class Mount {
 
   Membership& get_membership() { return client_.get_membership(); }
 
+  Result<void> take_mount(const proto::TakeoverOffer& offer) {
+    ASSIGN_OR_RETURN(session_,
+                     fuse::take_mount(offer, file_system_, unlinked_nodes_));
+    // The loaded tasks use the session as soon as they run.
+    fuse::attach_session(file_system_, session_, offer.mount_point());
+    start_watchdog(session_);
+    return {};
+  }
+
+  Result<void> serve_metrics(const Config& config, const Principal& principal) {
+    ASSIGN_OR_RETURN(
+        monitor_, start_monitor(runtime_, config, principal, get_membership()));
+    return {};
+  }
+
   Task<Result<void>> run(std::string mount_point, Duration join_timeout) {
-    CO_RETURN_IF_ERROR(
-        co_await client_.wait_until_live(runtime_.get_time() + join_timeout));
+    if (!session_) {
+      CO_RETURN_IF_ERROR(
+          co_await client_.wait_until_live(runtime_.get_time() + join_timeout));
+    }
     client_.set_kill_detector([](CallerId caller_id) {
       return fuse::is_thread_killed(static_cast<pid_t>(caller_id));
     });
@@ -83,11 +111,15 @@ class Mount {
   Task<Result<void>> serve_requests(const std::string& mount_point) {
     Result<fuse::KernelSession> mounted = fuse::KernelSession();
     const auto mount = [&] {
+      // Until now, a dead mount has kept programs out of the directory below.
+      fuse::detach_dead_mount(mount_point);
       mounted = fuse::mount_session(file_system_, source_, mount_point, flags_);
       if (!mounted.has_error()) start_watchdog(mounted.get_value());
     };
-    co_await runtime_.run_blocking(mount);
-    CO_ASSIGN_OR_RETURN(session_, std::move(mounted));
+    if (!session_) {
+      co_await runtime_.run_blocking(mount);
+      CO_ASSIGN_OR_RETURN(session_, std::move(mounted));
+    }
     spdlog::info("mounted {} with generation={}", mount_point,
                  client_.get_generation());
 
@@ -95,7 +127,9 @@ class Mount {
     runtime_.spawn(file_system_.sync_barrier.probe_kernel(
         [this] { return file_system_.page_writer.has_deferred_pages(); }));
     attachments_.start(session_.get_deleter().location->device);
+    accept_takeovers();
     const Result<void> served = co_await reader_.read_requests(session_.get());
+    takeovers_.stop();
     attachments_.stop();
     spdlog::info("unmounting {}", mount_point);
     co_await write_back_mappings();
@@ -112,6 +146,19 @@ class Mount {
       co_await file_system_.owners.update_owner(inode_id, change.uid(),
                                                 change.gid());
     }
+  }
+
+  void accept_takeovers() {
+    const auto release_resources = [this] {
+      watchdog_.reset();
+      attachments_.stop();
+      monitor_.reset();
+    };
+    const Result<void> started =
+        takeovers_.start(*session_.get_deleter().location, fuse::is_successor(),
+                         release_resources);
+    if (started.has_error())
+      set_mechanism_error("takeover", started.get_error().message);
   }
 
   // close(2) has queued its RELEASE when it returns.
@@ -141,6 +188,7 @@ class Mount {
 
   Task<void> stop_on_signal() {
     co_await runtime_.wait_for_stop_signal();
+    takeovers_.stop();
     co_await write_back_mappings();
     reader_.stop();
   }
@@ -196,6 +244,8 @@ class Mount {
   // Its destruction unmounts, after the pending writes are committed.
   fuse::KernelSession session_;
   fuse::RequestReader reader_;
+  fuse::TakeoverServer takeovers_;
+  std::unique_ptr<Monitor> monitor_;
   const std::string source_;
   const std::vector<std::string> flags_;
   const Duration operation_timeout_;
@@ -203,19 +253,31 @@ class Mount {
   TimePoint stop_deadline_ = kNoDeadline;
 };
 
+Result<void> run_successor(const Config& config, const Credentials& credentials,
+                           const MountOptions& options) {
+  ASSIGN_OR_RETURN(const proto::TakeoverOffer offer,
+                   fuse::accept_offer(config, credentials));
+  SystemRuntime runtime;
+  Mount mount(runtime, config, credentials, options.flags);
+  RETURN_IF_ERROR(mount.take_mount(offer));
+  // The old daemon can no longer continue.
+  const Result<void> served =
+      mount.serve_metrics(config, credentials.principal);
+  if (served.has_error()) spdlog::error("{}", served.get_error().message);
+  return runtime.run(mount.run(offer.mount_point(), options.join_timeout));
+}
+
 }  // namespace
 
 Result<void> run_mount(const Config& config, const Credentials& credentials,
                        const MountOptions& options) {
   // Checked first, because a join fences the previous member of the same name.
   RETURN_IF_ERROR(check_mount_privileges());
-  ASSIGN_OR_RETURN(std::string mount_point,
-                   resolve_mount_point(options.mount_point));
+  if (fuse::is_successor()) return run_successor(config, credentials, options);
+  ASSIGN_OR_RETURN(std::string mount_point, resolve_mount_point(options));
   SystemRuntime runtime;
   Mount mount(runtime, config, credentials, options.flags);
-  ASSIGN_OR_RETURN(const auto monitor,
-                   start_monitor(runtime, config, credentials.principal,
-                                 mount.get_membership()));
+  RETURN_IF_ERROR(mount.serve_metrics(config, credentials.principal));
   return runtime.run(mount.run(std::move(mount_point), options.join_timeout));
 }
 

@@ -13,13 +13,16 @@ struct MountOptions {
   std::string mount_point;
   // Generic options of mount(8), such as "ro".
   std::vector<std::string> flags;
+  // Replaces a mount whose daemon has crashed.
+  bool restarts = false;
   // The longest wait for a membership lease before mounting.
   Duration join_timeout = 30s;
 };
 
 // Joins the cluster as `credentials.principal`, then mounts the file system and
 // serves it until SIGTERM, SIGINT or an unmount. Commits pending writes, leaves
-// the cluster and unmounts before it returns. Creates its own SystemRuntime.
+// the cluster and unmounts before it returns. Creates its own SystemRuntime. A
+// successor continues the mount and the membership of its parent instead.
 Result<void> run_mount(const Config& config, const Credentials& credentials,
                        const MountOptions& options);
 

@@ -158,6 +158,19 @@ Task<void> PageLeaseHolder::run_lease(FilePointer file) {
     co_return co_await release_lease(file);
   }
   COUNT_EVENT("fuse.page_lease_acquired");
+  co_await hold_lease(file);
+}
+
+void PageLeaseHolder::adopt_lease(FilePointer file) {
+  file->generation = client_.get_generation();
+  file->state = State::kHeld;
+  // Starts the lapse watch. The previous daemon's lease was live.
+  register_read(file->id, /*thread_id=*/0);
+  file->is_recalled = file->has_expired_pages = !live_period_;
+  runtime_.spawn(hold_lease(file));
+}
+
+Task<void> PageLeaseHolder::hold_lease(FilePointer file) {
   for (bool is_applied = false; !is_applied;) {
     co_await serve_and_drop_pages(file);
     is_applied = co_await wait_for_applied_setattr(file);

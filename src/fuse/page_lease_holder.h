@@ -36,6 +36,8 @@ class PageLeaseHolder {
   // `file`. Fails from `deadline` on.
   Task<Result<void>> poll_page_lease(FilePointer file, TimePoint deadline);
   void recall_lease(InodeId inode_id);
+  // Holds the lease that the previous daemon of this mount has acquired.
+  void adopt_lease(FilePointer file);
 
   // Call it for each READ of pages, and keep the result until the reply.
   PageScope register_read(InodeId inode_id, pid_t thread_id);
@@ -55,6 +57,7 @@ class PageLeaseHolder {
   using LivePeriod = std::tuple<Generation, TimePoint, TimePoint>;
 
   Task<void> run_lease(FilePointer file);
+  Task<void> hold_lease(FilePointer file);
   // Serves READs until a recall, and then drops the pages.
   Task<void> serve_and_drop_pages(FilePointer file);
   // One instruction can need the pages of two files.

@@ -73,6 +73,9 @@ class SyncBarrier {
   size_t current_index_ = 0;
   bool is_dirty_ = false;
   Method method_ = Method::kUnknown;
+  // That of the previous daemon of this mount, which needs no probe.
+  Method inherited_method_ = Method::kUnknown;
+  uint64_t active_request_count_ = 0;
   bool has_received_syncfs_ = false;
   bool is_stopped_ = false;
   // Until this time, a write waits for `method_`.

@@ -6,10 +6,9 @@
 #include "block_server/block_server.h"
 #include "cli/command.h"
 #include "cli/commands.h"
+#include "cli/commands/mount_command.h"
 #include "cli/key_file.h"
-#include "cli/name_lock.h"
 #include "config/config_file.h"
-#include "fuse/mount.h"
 #include "lun_fence/factory.h"
 #include "metadata_server/memory_limit.h"
 #include "metadata_server/metadata_server.h"
@@ -136,56 +135,6 @@ void add_server_command(CLI::App& app, const std::string& command_name,
     return run(config, *name);
   });
   add_name_option(command, "--name", *name, "Its name in the configuration");
-}
-
-void add_mount_command(CLI::App& app) {
-  struct Arguments {
-    Principal principal{.role = Role::kMount};
-    MountOptions options;
-    std::string volume_id;
-    bool is_exclusive = false;
-  };
-  const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command =
-      *app.add_subcommand("mount", "Mount the file system and serve it");
-  set_config_action(command, [arguments](const Config& config) -> Result<void> {
-    if (!arguments->volume_id.empty() &&
-        arguments->volume_id != config.volume_id) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} has volume_id={}, expected {}", config.path,
-                        format_json(config.volume_id),
-                        format_json(arguments->volume_id));
-    }
-    ASSIGN_OR_RETURN(const Credentials credentials,
-                     load_member_credentials(config, arguments->principal));
-    ASSIGN_OR_RETURN(
-        const NameLock name_lock,
-        lock_member_name(config, credentials, arguments->is_exclusive));
-    Config mount_config = config;
-    MountOptions options = arguments->options;
-    mount_config.mount.has_priority |=
-        std::erase(options.flags, "priority") > 0;
-    return run_mount(mount_config, credentials, options);
-  });
-  add_name_option(command, "--name", arguments->principal.name,
-                  "This member's name. Its key is NAME.key");
-  command
-      .add_option("--volume-id", arguments->volume_id,
-                  "Refuse a configuration of another volume")
-      ->type_name("VOLUME_ID");
-  command.add_flag("--exclusive", arguments->is_exclusive,
-                   "Refuse a name that a mount on this machine uses");
-  command.add_option("-o", arguments->options.flags, "Options of mount(8)")
-      ->type_name("OPTION,...")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->check(CLI::IsMember({"ro", "rw", "exec", "noexec", "noatime", "nodev",
-                             "nosuid", "priority"}));
-  command
-      .add_option("MOUNTPOINT", arguments->options.mount_point,
-                  "An existing directory")
-      ->type_name("")
-      ->required();
 }
 
 Task<Result<void>> scrub_until_stop_signal(SystemRuntime& runtime,

@@ -4,6 +4,7 @@
 
 #include "fuse/conversion.h"
 #include "fuse/operations/operations.h"
+#include "fuse/transport/request_reader.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -47,9 +48,11 @@ Task<Result<void>> try_lock(Client& client, FileHandle* file,
 Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
                                  proto::FileLock lock) {
   FileSystem& file_system = request.get_file_system();
-  const auto is_interrupted = [request, &file_system] {
+  bool must_restart = false;
+  const auto is_interrupted = [&] {
+    must_restart = must_restart || file_system.gate.is_closed();
     return fuse_req_interrupted(request.get()) != 0 ||
-           file_system.is_draining();
+           file_system.is_draining() || must_restart;
   };
   if (!lock.is_flock()) {
     Result<void> attempt =
@@ -64,7 +67,9 @@ Task<Result<void>> wait_for_lock(Request request, FileHandle* file,
   // The kernel turns EINTR into a restart, which requires a pending signal.
   if (result.has_error(ErrorCode::kInterrupted) &&
       fuse_req_interrupted(request.get()) == 0) {
-    co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
+    co_return make_error(
+        must_restart ? ErrorCode::kAborted : ErrorCode::kUnavailable,
+        "the daemon is stopping");
   }
   co_return std::move(result);
 }
@@ -94,9 +99,15 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
       handle.inode_id, request.get_context().pid);
 }
 
+// Returns the bytes of a request that waits for its lock, and otherwise none.
+std::string copy_blocking_request(bool is_blocking) {
+  return is_blocking ? copy_request(BorrowedRequest().get_bytes()) : "";
+}
+
 // Locks also order the accesses through shared mappings.
 Task<Result<void>> set_lock(Request request, fuse_file_info info,
-                            proto::FileLock lock, bool is_blocking) {
+                            proto::FileLock lock,
+                            std::string blocking_request) {
   const OpenHandle& handle = get_handle(info);
   FileSystem& file_system = request.get_file_system();
   PageWriter& page_writer = file_system.page_writer;
@@ -113,7 +124,15 @@ Task<Result<void>> set_lock(Request request, fuse_file_info info,
     }
   }
   const bool is_unlock = lock.type() == proto::FileLock::UNLOCKED;
-  CO_RETURN_IF_ERROR(co_await change_lock(request, handle, lock, is_blocking));
+  const Result<void> changed =
+      co_await change_lock(request, handle, lock, !blocking_request.empty());
+  // A takeover has ended the wait, which starts again in the next daemon.
+  if (changed.has_error(ErrorCode::kAborted)) {
+    file_system.gate.restart_request(std::move(blocking_request));
+    fuse_reply_none(request.get());
+    co_return {};
+  }
+  if (changed.has_error()) co_return changed;
   // The next holder does not see the stores that were refused.
   if (is_unlock) {
     CO_RETURN_IF_ERROR(co_await page_writer.complete_unlock(
@@ -127,7 +146,7 @@ Task<Result<void>> set_record_lock(Request request, fuse_ino_t /*inode*/,
                                    fuse_file_info info, struct flock lock,
                                    int is_blocking) {
   return set_lock(request, info, convert_to_file_lock(lock, info.lock_owner),
-                  is_blocking != 0);
+                  copy_blocking_request(is_blocking != 0));
 }
 
 Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
@@ -138,7 +157,8 @@ Task<Result<void>> set_flock(Request request, fuse_ino_t /*inode*/,
   if ((operation & LOCK_EX) != 0) whole_file.l_type = F_WRLCK;
   proto::FileLock lock = convert_to_file_lock(whole_file, info.lock_owner);
   lock.set_is_flock(true);
-  return set_lock(request, info, std::move(lock), (operation & LOCK_NB) == 0);
+  return set_lock(request, info, std::move(lock),
+                  copy_blocking_request((operation & LOCK_NB) == 0));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <linux/fuse.h>
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <array>
@@ -91,9 +92,9 @@ ssize_t read_request(int descriptor, void* destination, size_t size,
   return read(descriptor, destination, size);
 }
 
-bool intercept_replies(fuse_session* session) {
+bool intercept_replies(fuse_session* session, int device) {
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
-  return fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0;
+  return fuse_session_custom_io(session, &io, device) == 0;
 }
 
 bool may_allow_other_users() {
@@ -105,9 +106,9 @@ bool may_allow_other_users() {
   return false;
 }
 
-Result<KernelSession> create_session(FileSystem& file_system,
-                                     const std::string& mount_point,
-                                     const std::vector<std::string>& flags) {
+// Returns null on failure.
+KernelSession make_session(FileSystem& file_system,
+                           const std::vector<std::string>& flags) {
   std::string program_name = "arenafs";
   std::string options = fmt::format(
       "-onosuid,nodev,noatime,default_permissions,subtype=arenafs,max_read={}{"
@@ -123,8 +124,15 @@ Result<KernelSession> create_session(FileSystem& file_system,
   KernelSession session(fuse_session_new(&arguments, &operations,
                                          sizeof(operations), &file_system));
   fuse_opt_free_args(&arguments);
+  return session;
+}
+
+Result<KernelSession> create_session(FileSystem& file_system,
+                                     const std::string& mount_point,
+                                     const std::vector<std::string>& flags) {
+  KernelSession session = make_session(file_system, flags);
   if (!session || fuse_session_mount(session.get(), mount_point.c_str()) != 0 ||
-      !intercept_replies(session.get())) {
+      !intercept_replies(session.get(), fuse_session_fd(session.get()))) {
     return make_error(ErrorCode::kIoError,
                       "cannot mount {}: libfuse wrote the cause to stderr",
                       mount_point);
@@ -154,11 +162,12 @@ Result<KernelSession> create_block_session(
 void SessionDeleter::operator()(fuse_session* session) const {
   // libfuse would detach whatever is at the path, such as the successor of a
   // lazily unmounted daemon.
-  if (!location || location->contains_inode(
-                       read_cached_status(AT_FDCWD, location->path.c_str()))) {
-    fuse_session_unmount(session);
-  }
+  const bool is_at_path =
+      location && location->contains_inode(
+                      read_cached_status(AT_FDCWD, location->path.c_str()));
+  if (!location || is_at_path) fuse_session_unmount(session);
   fuse_session_destroy(session);
+  if (is_adopted && is_at_path) umount2(location->path.c_str(), MNT_DETACH);
 }
 
 Result<KernelSession> mount_session(FileSystem& file_system,
@@ -171,6 +180,23 @@ Result<KernelSession> mount_session(FileSystem& file_system,
       needs_block_device_for_syncfs()
           ? create_block_session(file_system, source, mount_point, flags)
           : create_session(file_system, mount_point, flags));
+  attach_session(file_system, session, mount_point);
+  return session;
+}
+
+Result<KernelSession> adopt_session(FileSystem& file_system, int device) {
+  KernelSession session = make_session(file_system, /*flags=*/{});
+  if (!session || !intercept_replies(session.get(), device)) {
+    return make_error(
+        ErrorCode::kIoError,
+        "cannot create a session: libfuse wrote the cause to stderr");
+  }
+  session.get_deleter().is_adopted = true;
+  return session;
+}
+
+void attach_session(FileSystem& file_system, KernelSession& session,
+                    const std::string& mount_point) {
   MountLocation location = locate_mount(mount_point);
   location.clone_path = clone_mount(
       location,
@@ -184,7 +210,6 @@ Result<KernelSession> mount_session(FileSystem& file_system,
 
   file_system.attribute_cache.set_session(session.get());
   file_system.device_descriptor = fuse_session_fd(session.get());
-  return session;
 }
 
 }  // namespace arenafs::fuse

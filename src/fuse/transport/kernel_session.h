@@ -18,6 +18,8 @@ struct SessionDeleter {
 
   // Empty before the mount has succeeded.
   std::optional<MountLocation> location;
+  // Another daemon has mounted it, so libfuse does not know its path.
+  bool is_adopted = false;
 };
 using KernelSession = std::unique_ptr<fuse_session, SessionDeleter>;
 
@@ -27,5 +29,12 @@ Result<KernelSession> mount_session(FileSystem& file_system,
                                     const std::string& source,
                                     const std::string& mount_point,
                                     std::vector<std::string> flags);
+
+// Returns a session on `device`, the descriptor of another daemon's mount. It
+// has no effect on that mount before attach_session().
+Result<KernelSession> adopt_session(FileSystem& file_system, int device);
+// Gives `file_system` access to the mount of `session`. Blocks.
+void attach_session(FileSystem& file_system, KernelSession& session,
+                    const std::string& mount_point);
 
 }  // namespace arenafs::fuse

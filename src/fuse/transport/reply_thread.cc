@@ -96,6 +96,10 @@ ReplyThread::~ReplyThread() {
 
 void ReplyThread::stop() {
   is_stopping_ = true;
+  complete_reply();
+}
+
+void ReplyThread::complete_reply() {
   set_policy(SCHED_BATCH);
   while (state_ == State::kWriting) std::this_thread::yield();
 }

@@ -41,6 +41,8 @@ class ReplyThread {
   // Returns once the thread no longer uses the descriptor. Unlike the
   // destructor, this cannot wait for a caller that waits for the file system.
   void stop();
+  // Waits until the kernel has the forwarded reply, if any.
+  void complete_reply();
 
   // Makes the thread follow `caller_id` until its replies stop.
   void activate(pid_t caller_id);

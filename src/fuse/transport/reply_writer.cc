@@ -71,6 +71,12 @@ void ReplyWriter::stop() {
   }
 }
 
+void ReplyWriter::complete_replies() {
+  for (Caller& caller : callers_) {
+    if (caller.thread) caller.thread->complete_reply();
+  }
+}
+
 void ReplyWriter::observe_request(const fuse_in_header& request) {
   // The ID is zero for a request without a caller.
   if (device_descriptor_ < 0 || request.pid == 0 ||

@@ -26,6 +26,8 @@ class ReplyWriter {
   // Completes the forwarded replies, and ends forwarding. No call of
   // write_reply() may be in progress. Close the device before the destructor.
   void stop();
+  // The same, but forwarding continues.
+  void complete_replies();
 
   // Call it from a task, before the request's reply.
   void observe_request(const fuse_in_header& request);

@@ -51,7 +51,16 @@ void fail_request(fuse_session* session, uint64_t request_id) {
 
 BorrowedRequest::BorrowedRequest() : buffer_(current_buffer) {}
 
+void dispatch_request_copy(fuse_session* session, ByteSpan request) {
+  Buffer buffer = allocate_receive_buffer();
+  std::ranges::copy(request, buffer.data());
+  dispatch_request(session, std::move(buffer), request.size());
+}
+
 Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
+  gate_.set_waker([this] {
+    if (device_) device_->input.set_ready();
+  });
   CO_RETURN_IF_ERROR(watch_device(session));
   int64_t size = 0;
   // libfuse exits the session if it refuses the INIT request.
@@ -68,14 +77,19 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
     }
     Buffer buffer = allocate_receive_buffer();
     const MutableByteSpan bytes = buffer.get_span();
-    size = loop_.call_system(CallDuration::kShort, [&] {
+    const auto read_device = [&] {
       return read(device_->descriptor.get(), bytes.data(), bytes.size());
-    });
+    };
+    is_reading_ = true;
+    size = gate_.has_due_request()
+               ? gate_.take_request(bytes)
+               : loop_.call_system(CallDuration::kShort, read_device);
     // ENOENT is a request that was interrupted while it was read.
     if (size == -EAGAIN || size == -ENOENT) size = 0;
     if (size < 0) break;
     auto& header = *reinterpret_cast<fuse_in_header*>(bytes.data());
-    if (size > 0 && !sync_barrier_.try_handle_request(header)) {
+    if (size > 0 && !gate_.try_queue(bytes) &&
+        !sync_barrier_.try_handle_request(header)) {
       process_metrics.fuse_requests.count_kind(header.opcode);
       caller_meter.add_counts(header.pid, header.uid, {.operation_count = 1});
       // On a busy machine other threads take the CPUs of the reply threads.
@@ -94,6 +108,8 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
       }
     }
     buffer = {};
+    is_reading_ = false;
+    if (gate_.has_due_request()) continue;
     if (spool_start_time_ && !has_queued_request(session)) {
       spool_start_time_.reset();
     }

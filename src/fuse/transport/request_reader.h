@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "client/write/memory_budget.h"
 #include "fuse/sync_barrier.h"
+#include "fuse/takeover/request_gate.h"
 #include "fuse/transport/reply_writer.h"
 #include "fuse/write_spool.h"
 #include "fuse/writeback_barrier.h"
@@ -33,6 +34,9 @@ class BorrowedRequest {
   Buffer buffer_;
 };
 
+// Calls the session's callback for a request that was read earlier.
+void dispatch_request_copy(fuse_session* session, ByteSpan request);
+
 // Reads requests from the kernel, and calls the session's callback for each.
 //
 // While waiting writes fill their part of `write_budget`, all requests stay in
@@ -43,18 +47,23 @@ class RequestReader {
  public:
   RequestReader(EventLoop& loop, ReplyWriter& replies,
                 SyncBarrier& sync_barrier, WritebackBarrier& writeback,
-                MemoryBudget& write_budget)
+                MemoryBudget& write_budget, RequestGate& gate)
       : loop_(loop),
         replies_(replies),
         sync_barrier_(sync_barrier),
         writeback_(writeback),
-        write_budget_(write_budget) {}
+        write_budget_(write_budget),
+        gate_(gate) {}
 
   // Succeeds after stop(), or when the file system is unmounted.
   Task<Result<void>> read_requests(fuse_session* session);
   void stop();
   // Completes once the requests that the kernel has queued are dispatched.
   Task<void> wait_until_drained();
+  // Whether one can have left the kernel, and be neither started nor queued.
+  bool has_undispatched_request() const {
+    return is_reading_ || is_dispatching_spool_;
+  }
 
  private:
   Result<void> watch_device(fuse_session* session);
@@ -70,9 +79,12 @@ class RequestReader {
   SyncBarrier& sync_barrier_;
   WritebackBarrier& writeback_;
   MemoryBudget& write_budget_;
+  RequestGate& gate_;
   std::unique_ptr<WatchedDescriptor> device_;
   WriteSpool spool_{loop_};
   Condition queue_drained_{loop_.get_scheduler()};
+  // From the start of a read until the dispatch of its request.
+  bool is_reading_ = false;
   bool is_drain_awaited_ = false;
   bool is_dispatching_spool_ = false;
   // Set at the first wait for memory since the kernel's queue was empty.

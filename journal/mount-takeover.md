@@ -1,0 +1,26 @@
+# Upgrading a mount under running jobs
+
+## Problem
+
+A restart of the daemon ended the FUSE connection, and with it every descriptor, working directory and container on the node.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Membership | A new generation, to which the store moves the locks: a new log entry, and a gap for unlinked files and page leases | The same generation. The store sees a new cache session, as after an election, and needs no change |
+| Who starts the new daemon | The command itself: it would be in the administrator's login session, with other limits, log and mount namespace | The old daemon, as its child. Descriptors are inherited, so none is sent |
+| Same process ID | `execve` in place: nothing could continue after a failure | The first process becomes a supervisor, and forwards signals |
+| Point of no return | An exchange of messages, after whose timeout neither side knows the outcome | One eventfd, which only one of the two can read |
+| Pages | Dropping them needs the READs that have locked them, and every job would load its programs again | Page leases are transferred. Dirty pages stay in the kernel |
+| Draining | Not reading `/dev/fuse`: work in progress waits for the daemon's own calls, which are in the same queue | Requests are read and queued as bytes. A pause that does not become idle ends, and starts again |
+| Waiting locks | `EINTR`, which programs would see | The request's bytes are dispatched again |
+| Forgotten fields | `static_assert(sizeof)`, which padding defeats and libraries break | Structured bindings of each record |
+
+The old daemon holds the runtime's lock from the save to the decision. A failed takeover is therefore a pause, which the system already tolerates,
+and needs no undo. The new daemon loads the state before its first task runs, so it cannot send anything early.
+
+## Bugs found
+
+- A SIGTERM right after a takeover killed the new daemon, whose handler was installed only by its first task.
+- A test process that starts a command flushes its files, because the child closes them. The first tests of uncommitted data therefore had none.

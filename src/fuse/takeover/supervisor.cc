@@ -1,0 +1,240 @@
+#include "fuse/takeover/supervisor.h"
+
+#include <absl/strings/numbers.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/statfs.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "base/units.h"
+#include "system/descriptor.h"
+#include "system/system_runtime.h"
+
+namespace arenafs::fuse {
+namespace {
+
+// In a daemon, the ID of its supervisor.
+constexpr const char* kSupervisorVariable = "ARENAFS_SUPERVISOR_PID";
+// In a former daemon that becomes the supervisor, the ID of its successor.
+constexpr const char* kDaemonVariable = "ARENAFS_DAEMON_PID";
+constexpr int kFirstInheritedDescriptor = 3;
+constexpr Duration kMinRestartDelay = 100ms;
+constexpr Duration kMaxRestartDelay = 5s;
+
+pid_t read_process_variable(const char* name) {
+  const char* text = std::getenv(name);
+  pid_t process_id = 0;
+  return text != nullptr && absl::SimpleAtoi(text, &process_id) ? process_id
+                                                                : 0;
+}
+
+// The arguments and the environment for execve(2).
+struct Command {
+  Command(const std::string& executable_path, std::vector<std::string> added)
+      : arguments{executable_path}, variables(std::move(added)) {
+    // The tarball's launcher puts the loader's arguments first.
+    std::ifstream file("/proc/self/cmdline");
+    for (std::string text; std::getline(file, text, '\0');) {
+      if (arguments.size() > 1 || text == "mount") arguments.push_back(text);
+    }
+    for (char** entry = environ; *entry != nullptr; ++entry) {
+      const std::string_view text = *entry;
+      if (!text.starts_with("ARENAFS_LAUNCHER=") &&
+          !text.starts_with(kSupervisorVariable) &&
+          !text.starts_with(kSuccessorVariable))
+        variables.emplace_back(text);
+    }
+  }
+
+  static std::vector<char*> list_pointers(std::vector<std::string>& texts) {
+    std::vector<char*> pointers(texts.size() + 1);
+    std::ranges::transform(texts, pointers.begin(),
+                           [](std::string& text) { return text.data(); });
+    return pointers;
+  }
+
+  std::vector<std::string> arguments;
+  std::vector<std::string> variables;
+};
+
+// A daemon sends SIGRTMIN with the ID of its successor.
+sigset_t prepare_supervision() {
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT, SIGCHLD, SIGRTMIN})
+    sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+class Supervisor {
+ public:
+  // Returns the wait status of the last successor of `daemon_id`.
+  int wait_for_daemon(pid_t daemon_id) {
+    while (true) {
+      int status = 0;
+      const pid_t exited_id = waitpid(-1, &status, WNOHANG);
+      // A daemon names its successor before it exits.
+      daemon_id = handle_signals(daemon_id, exited_id > 0 ? 0s : 1s);
+      if (exited_id == daemon_id) return status;
+      if (exited_id < 0) return W_EXITCODE(EXIT_FAILURE, 0);
+    }
+  }
+
+  // Waits up to `timeout` for the first one. Returns the current daemon.
+  pid_t handle_signals(pid_t daemon_id, Duration timeout) {
+    timespec time{timeout / 1s, (timeout % 1s).count()};
+    for (siginfo_t info; sigtimedwait(&signals_, &info, &time) > 0; time = {}) {
+      if (info.si_signo == SIGCHLD) continue;
+      if (info.si_signo != SIGRTMIN) {
+        is_stopping_ = true;
+      } else if (info.si_pid == daemon_id) {
+        daemon_id = info.si_value.sival_int;
+      }
+      if (is_stopping_ && daemon_id != 0) kill(daemon_id, SIGTERM);
+    }
+    return daemon_id;
+  }
+
+  bool is_stopping() const { return is_stopping_; }
+
+ private:
+  const sigset_t signals_ = prepare_supervision();
+  bool is_stopping_ = false;
+};
+
+// Returns the wait status.
+int run_daemon(Supervisor& supervisor, const std::string& executable_path) {
+  const Result<pid_t> daemon_id = spawn_daemon(executable_path);
+  if (!daemon_id.has_error())
+    return supervisor.wait_for_daemon(daemon_id.get_value());
+  spdlog::error("{}", daemon_id.get_error().message);
+  return W_EXITCODE(EXIT_FAILURE, 0);
+}
+
+// The previous daemon is the parent until it has exited. Returns false if the
+// supervisor has ended, because its ID can have been reused.
+bool wait_for_adoption(pid_t supervisor_id) {
+  for (int count = 0; count < 1000 && getppid() != supervisor_id; ++count)
+    std::this_thread::sleep_for(10ms);
+  return getppid() == supervisor_id;
+}
+
+int convert_to_exit_code(int status) {
+  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+int run_daemons(const std::string& mount_point) {
+  Supervisor supervisor;
+  // An upgrade replaces the file, after which /proc no longer has its path.
+  const std::string executable_path = get_executable_path();
+  for (Duration delay = kMinRestartDelay;;
+       delay = std::min(2 * delay, kMaxRestartDelay)) {
+    const auto start_time = std::chrono::steady_clock::now();
+    const int code =
+        convert_to_exit_code(run_daemon(supervisor, executable_path));
+    if (std::chrono::steady_clock::now() - start_time > kMaxRestartDelay)
+      delay = kMinRestartDelay;
+    if (code == 0 || !is_dead_mount(mount_point)) return code;
+    if (!supervisor.is_stopping()) {
+      spdlog::error("the daemon has ended with exit_code={}; mounting {} again",
+                    code, mount_point);
+      supervisor.handle_signals(/*daemon_id=*/0, delay);
+    }
+    if (supervisor.is_stopping()) detach_dead_mount(mount_point);
+    // An unmount ends the restarts.
+    if (!is_dead_mount(mount_point)) return code;
+  }
+}
+
+}  // namespace
+
+std::string get_executable_path() {
+  // Under the tarball's launcher, /proc/self/exe is the loader.
+  const char* launcher = std::getenv("ARENAFS_LAUNCHER");
+  return std::filesystem::canonical(launcher != nullptr ? launcher
+                                                        : "/proc/self/exe");
+}
+
+Result<pid_t> spawn_daemon(const std::string& executable_path,
+                           const std::vector<int>& descriptors) {
+  const pid_t supervisor_id = read_process_variable(kSupervisorVariable);
+  std::vector variables{
+      fmt::format("{}={}", kSupervisorVariable,
+                  supervisor_id != 0 ? supervisor_id : getpid())};
+  if (!descriptors.empty())
+    variables.push_back(fmt::format("{}=1", kSuccessorVariable));
+  Command command(executable_path, std::move(variables));
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  const int end_number = kFirstInheritedDescriptor + descriptors.size();
+  // No copy has the number of a target.
+  std::vector<Descriptor> copies;
+  for (int number = kFirstInheritedDescriptor; const int source : descriptors) {
+    copies.emplace_back(fcntl(source, F_DUPFD_CLOEXEC, end_number));
+    posix_spawn_file_actions_adddup2(&actions, copies.back().get(), number++);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, end_number);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+  pid_t process_id = 0;
+  const int error_number =
+      posix_spawn(&process_id, executable_path.c_str(), &actions, &attributes,
+                  Command::list_pointers(command.arguments).data(),
+                  Command::list_pointers(command.variables).data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number == 0) return process_id;
+  return make_error(ErrorCode::kIoError, "cannot run {}: {}", executable_path,
+                    describe_errno(error_number));
+}
+
+std::optional<int> try_run_supervisor(const std::string& mount_point,
+                                      bool restarts) {
+  if (const pid_t daemon_id = read_process_variable(kDaemonVariable))
+    return convert_to_exit_code(Supervisor().wait_for_daemon(daemon_id));
+  if (!restarts || read_process_variable(kSupervisorVariable) != 0) return {};
+  return run_daemons(mount_point);
+}
+
+void exit_to_successor(pid_t successor_id, const std::string& executable_path) {
+  const pid_t supervisor_id = read_process_variable(kSupervisorVariable);
+  if (supervisor_id == 0) prepare_supervision();
+  if (SystemRuntime::has_stop_signal()) kill(successor_id, SIGTERM);
+  if (supervisor_id == 0) {
+    Command command(executable_path,
+                    {fmt::format("{}={}", kDaemonVariable, successor_id)});
+    execve(executable_path.c_str(),
+           Command::list_pointers(command.arguments).data(),
+           Command::list_pointers(command.variables).data());
+  } else if (wait_for_adoption(supervisor_id)) {
+    sigqueue(supervisor_id, SIGRTMIN, {.sival_int = successor_id});
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+bool is_dead_mount(const std::string& mount_point) {
+  struct statfs status {};
+  return statfs(mount_point.c_str(), &status) != 0 &&
+         (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
+void detach_dead_mount(const std::string& mount_point) {
+  if (is_dead_mount(mount_point)) umount2(mount_point.c_str(), MNT_DETACH);
+}
+
+}  // namespace arenafs::fuse

@@ -1,0 +1,44 @@
+// The process that was started for a mount lasts as long as the mount, through
+// takeovers and, if requested, crashes. Service managers and PID files
+// therefore need no update. It forwards SIGTERM and SIGINT to the current
+// daemon, and exits with its status.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace arenafs::fuse {
+
+// Set in the environment of a daemon that takes over a mount.
+inline constexpr const char* kSuccessorVariable = "ARENAFS_IS_SUCCESSOR";
+
+// The path that runs this program.
+std::string get_executable_path();
+
+// Runs `executable_path` with this process's arguments. It inherits the
+// standard streams, and `descriptors` from number 3 on. With those it is a
+// successor.
+Result<pid_t> spawn_daemon(const std::string& executable_path,
+                           const std::vector<int>& descriptors = {});
+
+// Returns the exit code of the mount if this process is its supervisor, and
+// nothing in a daemon. With `restarts`, a daemon that fails and leaves a dead
+// mount at `mount_point` is replaced.
+std::optional<int> try_run_supervisor(const std::string& mount_point,
+                                      bool restarts);
+
+// Ends this daemon after `successor_id`, which runs `executable_path`, has
+// taken the mount. Without a supervisor, this process becomes one.
+[[noreturn]] void exit_to_successor(pid_t successor_id,
+                                    const std::string& executable_path);
+
+// Whether a FUSE mount without a daemon is at `mount_point`.
+bool is_dead_mount(const std::string& mount_point);
+void detach_dead_mount(const std::string& mount_point);
+
+}  // namespace arenafs::fuse
