@@ -47,5 +47,12 @@ The first design had three faults, all found by reading it.
 
 An `ioctl` would need a readable descriptor of the directory, and `setxattr` takes the directory's exclusive lock.
 
-**Still open.** A process can keep a retired table mapped, and its pages stay charged to the daemon's cgroup. A sealed memfd cannot be punched, and an unsealed one can be
-reopened for writing by a container's root.
+## Tables inside `memory_limit`
+
+32 tables of 8 MiB were outside the limit. A process could also keep a retired table mapped, whose pages stay charged to the daemon, and get eight new ones every 10 s.
+
+| Option | Result |
+|---|---|
+| Free a retired table's pages | A sealed memfd cannot be punched, and an unsealed one can be reopened for writing by a container's root |
+| Let the program create the memory | The daemon would have to receive descriptors |
+| Count it until it is gone (chosen) | inotify reports `IN_DELETE_SELF` at the last unmap or close. Tables grow in steps of 256 KiB, so that the default holds 22 small ones |

@@ -6,9 +6,9 @@
 
 #include "client/session/membership.h"
 #include "client/session/session.h"
+#include "fuse/attachment_server.h"
 #include "fuse/killed_thread.h"
 #include "fuse/mount_privileges.h"
-#include "fuse/shared_tables/attachment_server.h"
 #include "fuse/takeover/successor.h"
 #include "fuse/takeover/supervisor.h"
 #include "fuse/transport/connection_watchdog.h"

@@ -56,9 +56,11 @@ struct FillRequest {
 // Every process of the domain can write it. A request that another one
 // overwrites only sends its call to the kernel.
 struct DomainMailbox {
+  static constexpr size_t kRequestCount = 128;
+
   CallCounters counters;
   std::atomic<uint32_t> request_count;
-  std::array<FillRequest, 128> requests;
+  std::array<FillRequest, kRequestCount> requests;
 };
 
 }  // namespace arenafs::shared_cache

@@ -16,7 +16,7 @@ void TableWriter::insert_record(const RecordKey& key, std::string_view value,
                             static_cast<uint32_t>(value.size()),
                             static_cast<uint16_t>(key.name.size()), key.kind};
   const size_t size = sizeof(header) + key.name.size() + value.size();
-  if (heap_offset_ + size > Table::kHeapSize) {
+  if (!has_space(key, value)) {
     COUNT_EVENT("preload.table_filled");
     remove_all_records();
   }

@@ -1,6 +1,6 @@
 include_directories(${PROJECT_SOURCE_DIR})
 arenafs_add_library(fuzz arenafs_simulation arenafs_metadata_server
-                    arenafs_block_server)
+                    arenafs_block_server arenafs_shared_tables)
 protobuf_generate(TARGET arenafs_fuzz PROTOS fuzz_inputs.proto
                   IMPORT_DIRS ${PROJECT_SOURCE_DIR}/src)
 arenafs_separate_protoc(arenafs_fuzz)

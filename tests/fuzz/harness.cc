@@ -10,8 +10,9 @@ const std::vector<Harness>& get_harnesses() {
   static const std::vector<Harness> harnesses = [] {
     google::protobuf::SetLogHandler(nullptr);
     std::vector<Harness> all_harnesses;
-    for (const auto make_group : {make_stream_harnesses, make_request_harnesses,
-                                  make_replica_harnesses, make_lun_harnesses}) {
+    for (const auto make_group :
+         {make_stream_harnesses, make_request_harnesses, make_replica_harnesses,
+          make_lun_harnesses, make_preload_harnesses}) {
       std::ranges::move(make_group(), std::back_inserter(all_harnesses));
     }
     return all_harnesses;

@@ -29,6 +29,7 @@ std::vector<Harness> make_stream_harnesses();
 std::vector<Harness> make_request_harnesses();
 std::vector<Harness> make_replica_harnesses();
 std::vector<Harness> make_lun_harnesses();
+std::vector<Harness> make_preload_harnesses();
 
 // Returns all of the above, and turns off Protobuf's log of parse errors.
 const std::vector<Harness>& get_harnesses();

@@ -1,10 +1,10 @@
 // Requests for extended attributes, which include POSIX ACLs.
 #include <sys/xattr.h>
 
+#include "fuse/attachment_server.h"
 #include "fuse/fenced_handles.h"
 #include "fuse/operations/operations.h"
 #include "fuse/owner_check.h"
-#include "fuse/shared_tables/attachment_server.h"
 #include "fuse/transport/request_filter.h"
 #include "fuse/truncation_check.h"
 #include "protocol/quota.h"

@@ -1,7 +1,4 @@
-#include "fuse/shared_tables/domain_set.h"
-
-#include <fcntl.h>
-#include <sys/mman.h>
+#include "shared_tables/domain_set.h"
 
 #include <algorithm>
 
@@ -9,16 +6,19 @@
 #include "protocol/permission_key.h"
 #include "shared_cache/attachment.h"
 
-namespace arenafs::fuse {
+namespace arenafs {
 namespace {
 
 using shared_cache::CallCounters;
 using shared_cache::DomainMailbox;
 using shared_cache::RecordKind;
 
-// Each takes the pages that it has used, at most 8 MiB.
-constexpr size_t kMaxDomainCount = 32;
-constexpr int64_t kMaxDomainCountPerUser = 8;
+// Each recall searches all of them.
+constexpr size_t kMaxDomainCount = 64;
+constexpr uint64_t kHeapStepSize = 256 * kKiB;
+// The index and the mailbox.
+constexpr uint64_t kFixedSize =
+    offsetof(shared_cache::Table, heap) + sizeof(DomainMailbox);
 // After its last call, a domain keeps the lease renewed for the first time, and
 // its table for the second.
 constexpr Duration kActiveTime = 10s;
@@ -31,8 +31,9 @@ bool collect_call_counts(Domain& domain) {
   static const std::array totals{&get_counter("preload.call_served"),
                                  &get_counter("preload.call_shortened"),
                                  &get_counter("preload.call_forwarded")};
-  const auto& counters =
-      domain.mailbox_memory.get_object<DomainMailbox>().counters;
+  CallCounters counters{};
+  domain.mailbox_memory.read_object(offsetof(DomainMailbox, counters),
+                                    counters);
   bool has_calls = false;
   for (size_t index = 0; index < totals.size(); ++index) {
     uint64_t sum = 0;
@@ -50,42 +51,19 @@ bool collect_call_counts(Domain& domain) {
 
 }  // namespace
 
-Result<SharedMemory> SharedMemory::create_memory(size_t size,
-                                                 bool is_writable_by_others) {
-  Descriptor descriptor(
-      memfd_create("arenafs-preload", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  const int number = descriptor.get();
-  void* const address =
-      number < 0 || ftruncate(number, size) != 0
-          ? MAP_FAILED
-          : mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, number, 0);
-  if (address != MAP_FAILED) {
-    SharedMemory memory(std::move(descriptor), address, size);
-    const int seals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL |
-                      (is_writable_by_others ? 0 : F_SEAL_FUTURE_WRITE);
-    if (fcntl(number, F_ADD_SEALS, seals) == 0) return memory;
-  }
-  return make_error(ErrorCode::kIoError,
-                    "cannot create shared memory of size={}: {}", size,
-                    describe_errno(errno));
-}
-
-void SharedMemory::Unmapper::operator()(void* address) const {
-  munmap(address, size);
-}
-
 Domain::Domain(const shared_cache::DomainCredentials& credentials,
                SharedMemory new_table_memory, SharedMemory new_mailbox_memory)
     : table_memory(std::move(new_table_memory)),
       mailbox_memory(std::move(new_mailbox_memory)),
       table(table_memory.get_object<shared_cache::Table>()),
-      writer(table),
-      caller{.uid = credentials.uid, .gids = {credentials.gid}} {
+      writer(table) {
   table.credentials = credentials;
-  caller.gids.insert(caller.gids.end(), credentials.groups.begin(),
-                     credentials.groups.begin() + credentials.group_count);
+  writer.set_heap_size(kHeapStepSize);
 }
 
+uint64_t Domain::get_memory_size() const {
+  return kFixedSize + writer.get_heap_size();
+}
 Result<std::shared_ptr<Domain>> DomainSet::acquire_domain(
     const shared_cache::DomainCredentials& credentials, InodeId root_id) {
   for (const std::shared_ptr<Domain>& domain : domains_) {
@@ -94,15 +72,12 @@ Result<std::shared_ptr<Domain>> DomainSet::acquire_domain(
     domain->last_use_time = runtime_.get_time();
     return domain;
   }
-  const auto is_full = [&] {
-    return domains_.size() >= kMaxDomainCount ||
-           std::ranges::count_if(domains_, [&](const auto& domain) {
-             return domain->caller.uid == credentials.uid;
-           }) >= kMaxDomainCountPerUser;
-  };
-  if (is_full()) retire_idle_domains(kActiveTime);
-  if (is_full()) {
-    return make_error(ErrorCode::kBusy, "too many domains for uid={}",
+  if (domains_.size() >= kMaxDomainCount) retire_idle_domains(kActiveTime);
+  if (domains_.size() >= kMaxDomainCount ||
+      !reclaim_memory(credentials.uid, kFixedSize + kHeapStepSize)) {
+    COUNT_EVENT("preload.domain_refused");
+    return make_error(ErrorCode::kBusy,
+                      "no memory for another domain of uid={}",
                       credentials.uid);
   }
   ASSIGN_OR_RETURN(SharedMemory table, SharedMemory::create_memory(
@@ -127,6 +102,40 @@ std::shared_ptr<Domain> DomainSet::find_domain(uint64_t token) {
   return *domain;
 }
 
+void DomainSet::insert_record(Domain& domain,
+                              const shared_cache::RecordKey& key,
+                              std::string_view value, int64_t retry_time_ns) {
+  domain.last_use_time = runtime_.get_time();
+  const uint64_t heap_size = domain.writer.get_heap_size() + kHeapStepSize;
+  if (!domain.writer.has_space(key, value) &&
+      heap_size <= shared_cache::Table::kHeapSize &&
+      reclaim_memory(domain.table.credentials.uid, kHeapStepSize)) {
+    domain.writer.set_heap_size(heap_size);
+  }
+  domain.writer.insert_record(key, value, retry_time_ns);
+}
+
+bool DomainSet::has_memory(uid_t uid, uint64_t size) {
+  uint64_t total_size = size;
+  uint64_t user_size = size;
+  const auto add_usage = [&](uid_t owner, uint64_t used_size) {
+    total_size += used_size;
+    if (owner == uid) user_size += used_size;
+  };
+  for (const auto& domain : domains_)
+    add_usage(domain->table.credentials.uid, domain->get_memory_size());
+  for (const auto& [watch, usage] : retired_memory_.poll_usage())
+    add_usage(usage.uid, usage.size);
+  return total_size <= memory_limit_ &&
+         user_size <= std::max(memory_limit_ / 2, kFixedSize + kHeapStepSize);
+}
+
+bool DomainSet::reclaim_memory(uid_t uid, uint64_t size) {
+  if (has_memory(uid, size)) return true;
+  retire_idle_domains(kActiveTime);
+  return has_memory(uid, size);
+}
+
 void DomainSet::retire_all_domains() { retire_idle_domains(Duration::zero()); }
 
 void DomainSet::retire_idle_domains(Duration idle_time) {
@@ -134,6 +143,12 @@ void DomainSet::retire_idle_domains(Duration idle_time) {
   domains_.remove_if([&](const std::shared_ptr<Domain>& domain) {
     if (now < domain->last_use_time + idle_time) return false;
     domain->writer.retire_table();
+    const uid_t uid = domain->table.credentials.uid;
+    retired_memory_.add_memory(
+        domain->table_memory,
+        {uid, domain->get_memory_size() - sizeof(DomainMailbox)});
+    retired_memory_.add_memory(domain->mailbox_memory,
+                               {uid, sizeof(DomainMailbox)});
     return true;
   });
 }
@@ -174,4 +189,4 @@ bool DomainSet::poll_activity() {
   return is_active;
 }
 
-}  // namespace arenafs::fuse
+}  // namespace arenafs

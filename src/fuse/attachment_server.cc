@@ -1,12 +1,10 @@
-#include "fuse/shared_tables/attachment_server.h"
+#include "fuse/attachment_server.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "base/counter.h"
 #include "client/session/session.h"
 #include "fuse/descriptor_transfer.h"
-#include "fuse/shared_tables/record_publisher.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -71,8 +69,8 @@ Task<Result<std::string>> AttachmentServer::serve_request(Request request,
                       parse_arguments(name));
   if (name.starts_with(shared_cache::kAttachPrefix))
     co_return attach_caller(request.get_context(), inode_id, arguments);
-  CO_RETURN_IF_ERROR(co_await fill_table(request.get_context().uid, inode_id,
-                                         arguments[0], arguments[1]));
+  CO_RETURN_IF_ERROR(co_await publisher_.fill_table(
+      request.get_context().uid, inode_id, arguments[0], arguments[1]));
   co_return std::string();
 }
 
@@ -90,34 +88,6 @@ Result<std::string> AttachmentServer::attach_caller(
       send_descriptors(caller.pid, descriptors, attachment.transfer));
   return std::string(reinterpret_cast<const char*>(&attachment),
                      sizeof(attachment));
-}
-
-Task<Result<void>> AttachmentServer::fill_table(uid_t uid, InodeId start_id,
-                                                uint64_t token,
-                                                uint64_t request_index) {
-  const std::shared_ptr<Domain> domain = domains_.find_domain(token);
-  if (!domain || domain->caller.uid != uid) {
-    co_return make_error(ErrorCode::kAccessDenied, "uid={} has no such domain",
-                         uid);
-  }
-  const auto& requests =
-      domain->mailbox_memory.get_object<shared_cache::DomainMailbox>().requests;
-  const shared_cache::FillRequest request =
-      requests[request_index % requests.size()];
-  // The compiler must not load a field again after its check.
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  std::string path(request.path.data(),
-                   std::min<size_t>(request.path_length, request.path.size()));
-  if (path.find('\0') != std::string::npos ||
-      request.goal > shared_cache::WalkGoal::kListing) {
-    co_return make_error(ErrorCode::kInvalidArgument, "invalid path or goal");
-  }
-  COUNT_EVENT("preload.fill_request");
-  const shared_cache::WalkOptions options{request.goal,
-                                          request.follows_last_link != 0};
-  co_await publish_path(file_system_, domain, to_integer(start_id),
-                        std::move(path), options);
-  co_return {};
 }
 
 }  // namespace arenafs::fuse

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "client/components.h"
 #include "fuse/file_system.h"
+#include "fuse/mount_view.h"
 #include "fuse/request.h"
-#include "fuse/shared_tables/domain_set.h"
-#include "shared_cache/attachment.h"
 
 namespace arenafs::fuse {
 
@@ -12,7 +12,9 @@ namespace arenafs::fuse {
 class AttachmentServer {
  public:
   explicit AttachmentServer(FileSystem& file_system)
-      : file_system_(file_system), domains_(file_system.runtime) {}
+      : file_system_(file_system),
+        domains_(file_system.runtime,
+                 file_system.client.get_components().memory_limit / 16) {}
 
   // `device` is the mount's st_dev.
   void start(dev_t device);
@@ -30,11 +32,12 @@ class AttachmentServer {
  private:
   Result<std::string> attach_caller(const fuse_ctx& caller, InodeId root_id,
                                     shared_cache::RequestArguments socket_id);
-  Task<Result<void>> fill_table(uid_t uid, InodeId start_id, uint64_t token,
-                                uint64_t request_index);
 
   FileSystem& file_system_;
   DomainSet domains_;
+  MountView view_;
+  RecordPublisher publisher_{file_system_.runtime, file_system_.client,
+                             domains_, view_};
   dev_t device_ = 0;
 };
 

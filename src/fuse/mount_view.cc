@@ -1,0 +1,60 @@
+#include "fuse/mount_view.h"
+
+#include <dirent.h>
+
+#include "fuse/conversion.h"
+#include "fuse/permissions.h"
+#include "fuse/short_offsets.h"
+
+namespace arenafs::fuse {
+namespace {
+
+void append_entry(std::string& listing, const std::string& name,
+                  uint64_t inode_id, mode_t mode, uint64_t cookie) {
+  dirent64 entry{};
+  entry.d_ino = inode_id;
+  entry.d_off = cookie;
+  entry.d_reclen =
+      round_up(offsetof(dirent64, d_name) + name.size() + 1, alignof(dirent64));
+  entry.d_type = IFTODT(mode);
+  name.copy(entry.d_name, NAME_MAX);
+  listing.append(reinterpret_cast<const char*>(&entry), entry.d_reclen);
+}
+
+}  // namespace
+
+shared_cache::InodeValue MountView::convert_inode(
+    const shared_cache::DomainCredentials& credentials,
+    const proto::Attributes& attributes,
+    const proto::QueryResult& result) const {
+  // Without capabilities.
+  Caller caller{.uid = credentials.uid, .gids = {credentials.gid}};
+  caller.gids.insert(caller.gids.end(), credentials.groups.begin(),
+                     credentials.groups.begin() + credentials.group_count);
+  std::string_view acl;
+  for (const auto& attribute : result.extended_attributes()) {
+    if (attribute.name() == kAccessAclName) acl = attribute.value();
+  }
+  shared_cache::InodeValue value{.has_status = 1,
+                                 .status = convert_to_stat(attributes)};
+  for (const uint32_t access : {R_OK, X_OK}) {
+    if (has_access(caller, attributes, acl, access)) value.access |= access;
+  }
+  return value;
+}
+
+std::optional<std::string> MountView::convert_listing(
+    uint64_t inode_id, const proto::QueryResult& result) const {
+  std::string listing;
+  append_entry(listing, ".", inode_id, S_IFDIR, kSelfCookie);
+  append_entry(listing, "..", result.parent_id(), S_IFDIR, kParentCookie);
+  for (const proto::DirectoryEntry& entry : result.entries()) {
+    // The kernel would get another offset.
+    if (ShortOffsets::is_short(entry.cookie())) return std::nullopt;
+    append_entry(listing, entry.name(), entry.inode_id(), entry.mode(),
+                 entry.cookie());
+  }
+  return listing;
+}
+
+}  // namespace arenafs::fuse

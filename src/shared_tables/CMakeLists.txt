@@ -1,0 +1,2 @@
+arenafs_add_library(shared_tables arenafs_client arenafs_shared_cache)
+target_link_libraries(shared_tables_test PRIVATE arenafs_simulation)

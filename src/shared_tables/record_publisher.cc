@@ -1,0 +1,160 @@
+#include "shared_tables/record_publisher.h"
+
+#include "base/counter.h"
+#include "client/session/session.h"
+
+namespace arenafs {
+namespace {
+
+using shared_cache::RecordKey;
+using shared_cache::RecordKind;
+
+// How long the calls that need an uncacheable record go straight to the kernel.
+constexpr Duration kRetryDelay = 50ms;
+// Bounds the work for a path whose records are recalled or evicted meanwhile.
+constexpr size_t kMaxWalkCount = 4 * shared_cache::kMaxPathDepth;
+
+template <typename Value>
+std::string encode_value(const Value& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+}  // namespace
+
+RecordPublisher::CachedValue RecordPublisher::find_entry_value(
+    const RecordKey& key) {
+  Session& session = client_.get_session();
+  proto::Query query;
+  query.mutable_lookup()->set_parent_id(key.inode_id);
+  query.mutable_lookup()->set_name(std::string(key.name));
+  const std::optional<InodeId> inode_id =
+      session.find_entry(key.inode_id, query.lookup().name());
+  if (inode_id == InodeId{}) return {encode_value(shared_cache::EntryValue{})};
+  if (!inode_id) return {.query = query};
+  SharedQueryResult result = session.find_leased_result(query);
+  if (!result) result = session.find_permissions(*inode_id);
+  if (!result) return {.query = make_inode_query(*inode_id)};
+  return {encode_value(shared_cache::EntryValue{
+      to_integer(*inode_id), result->attributes().mode() & S_IFMT})};
+}
+
+RecordPublisher::CachedValue RecordPublisher::find_inode_value(
+    const Domain& domain, InodeId inode_id) {
+  Session& session = client_.get_session();
+  proto::Query query = make_inode_query(inode_id);
+  SharedQueryResult result = session.find_leased_result(query);
+  const bool has_status = result != nullptr;
+  if (!result) result = session.find_permissions(inode_id);
+  if (!result) return {.query = query};
+  const proto::Attributes& attributes = result->attributes();
+  // A write changes the attributes without a recall.
+  if (client_.has_writer(inode_id)) return {};
+  SharedQueryResult extended = result;
+  if (attributes.has_extended_attributes()) {
+    query.mutable_get_inode()->set_with_extended_attributes(true);
+    extended = session.find_leased_result(query);
+    if (!extended) return {.query = query};
+  }
+  shared_cache::InodeValue value =
+      view_.convert_inode(domain.table.credentials, attributes, *extended);
+  if (!has_status)
+    value = {.access = value.access, .status = {.st_mode = attributes.mode()}};
+  return {encode_value(value)};
+}
+
+RecordPublisher::CachedValue RecordPublisher::find_listing_value(
+    uint64_t inode_id) {
+  Session& session = client_.get_session();
+  proto::Query query;
+  query.mutable_list_directory()->set_inode_id(inode_id);
+  const SharedQueryResult result = session.find_leased_result(query);
+  if (!result) return {.query = query};
+  std::optional<std::string> listing = view_.convert_listing(inode_id, *result);
+  if (!listing || listing->size() > shared_cache::Table::kMaxValueSize)
+    return {};
+  session.record_listing(query.list_directory(), *result);
+  return {std::move(listing)};
+}
+
+RecordPublisher::CachedValue RecordPublisher::find_value(const Domain& domain,
+                                                         const RecordKey& key) {
+  Session& session = client_.get_session();
+  if (key.kind == RecordKind::kEntry) return find_entry_value(key);
+  if (key.kind == RecordKind::kListing) {
+    return find_listing_value(key.inode_id);
+  }
+  if (key.kind == RecordKind::kInode) {
+    return find_inode_value(domain, InodeId{key.inode_id});
+  }
+  const proto::Query query = make_inode_query(InodeId{key.inode_id});
+  const SharedQueryResult result = session.find_leased_result(query);
+  if (!result) return {.query = query};
+  return {result->symlink_target()};
+}
+
+// Each record is published without a suspension after a whole walk that has
+// reached it, so the permissions that allow it are as current as its value.
+Task<void> RecordPublisher::publish_path(std::shared_ptr<Domain> domain,
+                                         uint64_t start_inode_id,
+                                         std::string path,
+                                         shared_cache::WalkOptions options) {
+  const Result<Operation> operation =
+      client_.get_membership().begin_operation();
+  if (operation.has_error()) co_return;
+  shared_cache::PathWalk walk;
+  std::string last_query;
+  for (size_t count = 0; count < kMaxWalkCount; ++count) {
+    if (domain->table.is_retired || !client_.has_cache_lease()) co_return;
+    const TimePoint now = runtime_.get_time();
+    const shared_cache::TableReader reader(domain->table);
+    const shared_cache::WalkOutcome outcome =
+        walk.resolve_path(reader, start_inode_id, path, options);
+    if (!walk.needs_record(outcome, now.time_since_epoch().count())) co_return;
+    const CachedValue value = find_value(*domain, walk.missing_key);
+    if (value.bytes) {
+      COUNT_EVENT("preload.record_published");
+      domains_.insert_record(*domain, walk.missing_key, *value.bytes);
+      continue;
+    }
+    // The same query again means that its result was not leased.
+    if (!value.query || value.query->SerializeAsString() == last_query) {
+      COUNT_EVENT("preload.record_uncacheable");
+      domains_.insert_record(*domain, walk.missing_key, "",
+                             (now + kRetryDelay).time_since_epoch().count());
+      co_return;
+    }
+    last_query = value.query->SerializeAsString();
+    // The kernel's call reports an error.
+    std::ignore = co_await client_.get_session().read(operation.get_value(),
+                                                      *value.query);
+  }
+}
+
+Task<Result<void>> RecordPublisher::fill_table(uid_t uid, InodeId start_id,
+                                               uint64_t token,
+                                               uint64_t request_index) {
+  const std::shared_ptr<Domain> domain = domains_.find_domain(token);
+  if (!domain || domain->table.credentials.uid != uid) {
+    co_return make_error(ErrorCode::kAccessDenied, "uid={} has no such domain",
+                         uid);
+  }
+  using shared_cache::DomainMailbox;
+  shared_cache::FillRequest request{};
+  domain->mailbox_memory.read_object(
+      offsetof(DomainMailbox, requests) +
+          request_index % DomainMailbox::kRequestCount * sizeof(request),
+      request);
+  std::string path(request.path.data(),
+                   std::min<size_t>(request.path_length, request.path.size()));
+  if (path.find('\0') != std::string::npos ||
+      request.goal > shared_cache::WalkGoal::kListing) {
+    co_return make_error(ErrorCode::kInvalidArgument, "invalid path or goal");
+  }
+  COUNT_EVENT("preload.fill_request");
+  const shared_cache::WalkOptions options{request.goal,
+                                          request.follows_last_link != 0};
+  co_await publish_path(domain, to_integer(start_id), std::move(path), options);
+  co_return {};
+}
+
+}  // namespace arenafs
