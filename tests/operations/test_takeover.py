@@ -62,6 +62,17 @@ def test_open_files_keep_working(mounts: list[Path], cluster: Cluster) -> None:
     cluster.run_command("fsck")
 
 
+def test_file_that_another_mount_resizes_stays_current(mounts: list[Path],
+                                                       cluster: Cluster) -> None:
+    (mounts[1] / "log").write_bytes(bytes(PAGE_SIZE))
+    with open_descriptor(mounts[0] / "log", os.O_RDONLY) as descriptor:
+        for size in (10, 20, 5):
+            os.truncate(mounts[1] / "log", size)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size
+            take_over(cluster)
+        assert os.read(descriptor, 1) == b""
+
+
 def test_unnamed_file_can_be_linked(cluster: Cluster) -> None:
     with open_descriptor(cluster.get_mount_path(0), os.O_TMPFILE | os.O_WRONLY) as descriptor:
         os.write(descriptor, b"text")
