@@ -17,8 +17,6 @@ namespace {
 
 // A new mount is found after this many calls on other file systems.
 constexpr uint32_t kRefreshCallCount = 1024;
-// A call needs a few microseconds, unless it waits for a daemon.
-constexpr int kYieldCount = 1000;
 
 // Only the pages of those in use take memory.
 constinit std::array<ProcessState, 64> process_states;
@@ -34,10 +32,26 @@ bool try_lock(ProcessState& state) {
          !state.is_locked.exchange(true, std::memory_order_acquire);
 }
 
+// Requires the lock of `state`.
+void complete_reset(ProcessState& state) {
+  if (!state.needs_reset || get_verified_process_id() == 0) return;
+  const int saved_errno = errno;
+  state.needs_reset = false;
+  state.release_resources();
+  errno = saved_errno;
+}
+
 void handle_fork() {
   if (owner_process_id == 0) return;
+  const int saved_errno = errno;
   owner_process_id = syscall(SYS_getpid);
   reset_process_state();
+  // The threads that use these do not exist here, so they stay locked.
+  for (ProcessState& state :
+       std::span(process_states).first(used_state_count)) {
+    if (state.is_locked) state.release_directories();
+  }
+  errno = saved_errno;
 }
 
 __attribute__((constructor)) void initialize_library() {
@@ -96,11 +110,13 @@ StateLock::StateLock() {
        count <= index &&
        !used_state_count.compare_exchange_weak(count, index + 1);) {
   }
+  complete_reset(*state_);
 }
 
 StateLock::~StateLock() {
-  if (state_ != nullptr)
-    state_->is_locked.store(false, std::memory_order_release);
+  if (state_ == nullptr) return;
+  complete_reset(*state_);
+  state_->is_locked.store(false, std::memory_order_release);
 }
 
 pid_t get_verified_process_id() {
@@ -110,22 +126,13 @@ pid_t get_verified_process_id() {
 
 void reset_process_state() {
   if (get_verified_process_id() == 0) return;
-  const int saved_errno = errno;
   for (ProcessState& state :
        std::span(process_states).first(used_state_count)) {
-    int count = 0;
-    while (count < kYieldCount && !try_lock(state)) {
-      syscall(SYS_sched_yield);
-      ++count;
-    }
-    if (count == kYieldCount) {
-      owner_process_id = 0;
-      continue;
-    }
-    state.release_resources();
+    state.needs_reset = true;
+    if (!try_lock(state)) continue;
+    complete_reset(state);
     state.is_locked = false;
   }
-  errno = saved_errno;
 }
 
 extern "C" int wrap_unshare(int flags) {

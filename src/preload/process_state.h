@@ -20,6 +20,7 @@ struct alignas(shared_cache::kCacheLineSize) ProcessState {
   void release_resources();
 
   std::atomic<bool> is_locked = false;
+  std::atomic<bool> needs_reset = false;
   // Of calls on other file systems. The mounts are read again at zero.
   uint32_t remaining_call_count = 0;
   uint64_t use_count = 0;
@@ -47,8 +48,8 @@ class StateLock {
 // descriptors: in a child of vfork(2) or of a raw clone(2), for example.
 pid_t get_verified_process_id();
 
-// Calls release_resources() of each state. If one stays in use, the library
-// serves no more calls.
+// Calls release_resources() of each state. For one that is in use, the end of
+// that call does.
 void reset_process_state();
 
 }  // namespace arenafs::preload

@@ -67,10 +67,25 @@ void check_signal_handlers() {
   }
 }
 
+// Whether the library has a descriptor of a directory.
+bool has_path_descriptor() {
+  for (int number = 3; number < 1024; ++number) {
+    const int flags = fcntl(number, F_GETFL);
+    if (flags >= 0 && (flags & O_PATH) != 0) return true;
+  }
+  return false;
+}
+
 // The child has other descriptors and credentials than the state that it has
 // inherited or, after vfork(2), shares.
-[[noreturn]] void run_child() {
-  check_calls();
+[[noreturn]] void run_child(bool shares_memory) {
+  const bool had_descriptor = !shares_memory && has_path_descriptor();
+  require_condition(!had_descriptor,
+                    "a child of fork(2) has inherited a descriptor");
+  // Without a cache lease, the library forwards the calls.
+  do {
+    check_calls();
+  } while (!shares_memory && !has_path_descriptor());
   syscall(SYS_close_range, 3, ~0U, 0);
   check_calls();
   require_condition(syscall(SYS_setuid, kUnprivilegedId) == 0, "setuid failed");
@@ -83,7 +98,7 @@ void check_signal_handlers() {
 void check_child(bool shares_memory) {
   // NOLINTBEGIN(clang-analyzer-*fork): programs make such calls after vfork.
   const pid_t process_id = shares_memory ? vfork() : fork();
-  if (process_id == 0) run_child();
+  if (process_id == 0) run_child(shares_memory);
   // NOLINTEND(clang-analyzer-*fork)
   int status = -1;
   waitpid(process_id, &status, 0);
