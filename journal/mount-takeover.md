@@ -8,7 +8,7 @@ A restart of the daemon ended the FUSE connection, and with it every descriptor,
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| Membership | A new generation, to which the store moves the locks: a new log entry, and a gap for unlinked files and page leases | The same generation. The store sees a new cache session, as after an election, and needs no change |
+| Membership | A new generation, to which the store moves the locks: a new log entry, and a gap for unlinked files and page leases | The same generation and cache session. The store needs no change |
 | Who starts the new daemon | The command itself: it would be in the administrator's login session, with other limits, log and mount namespace | The old daemon, as its child. Descriptors are inherited, so none is sent |
 | Same process ID | `execve` in place: nothing could continue after a failure | The first process becomes a supervisor, and forwards signals |
 | Point of no return | An exchange of messages, after whose timeout neither side knows the outcome | One eventfd, which only one of the two can read |
@@ -24,3 +24,6 @@ and needs no undo. The new daemon loads the state before its first task runs, so
 
 - A SIGTERM right after a takeover killed the new daemon, whose handler was installed only by its first task.
 - A test process that starts a command flushes its files, because the child closes them. The first tests of uncommitted data therefore had none.
+- The first version started a new cache session. That settled the leader's pending notices, so another mount's append or `chown` completed without
+  the kernel's update: `sendfile` found the old end, and `fchmod` gave EPERM. Running `tests/posix` beside a loop of takeovers showed it in 5 tests.
+- `CachedFile::early_refresh` counted as work in progress, but lasts until the first page load. With appends from two mounts, no pause became idle.

@@ -1,5 +1,6 @@
 """Programs on A notice no `mount --takeover`."""
 
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -7,8 +8,10 @@ import os
 import shutil
 import signal
 import stat
+import struct
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -19,12 +22,13 @@ from event_counts import read_event_count
 from file_agent import FileAgent, generate_data
 from harness import (ARENAFS, TIMEOUT_SECONDS, Cluster, expect_failure, get_process_state,
                      list_mount_points, wait_until)
-from system_calls import (PAGE_SIZE, expect_errno, link_descriptor, open_descriptor, requires_root,
-                          try_lock, wait_for_reclaim)
+from system_calls import (PAGE_SIZE, call_libc, expect_errno, link_descriptor, open_descriptor,
+                          requires_root, try_lock, wait_for_reclaim)
 from takeovers import start_takeover, take_over
 
 pytestmark = requires_root
 
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
 WAITER_SCRIPT = """
 import fcntl, signal, sys
 signal.signal(signal.SIGUSR1, lambda *_: sys.exit(3))
@@ -38,6 +42,13 @@ def mounts(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> l
     if request.param == "baseline":
         monkeypatch.setenv("ARENAFS_BASELINE_KERNEL", "1")
     return list(request.getfixturevalue("cluster").get_mount_paths())
+
+
+def read_cached_size(descriptor: int) -> int:
+    """Sends no request."""
+    status = ctypes.create_string_buffer(256)
+    call_libc("statx", descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, status)
+    return int(struct.unpack_from("Q", status, 40)[0])
 
 
 def test_open_files_keep_working(mounts: list[Path], cluster: Cluster) -> None:
@@ -71,6 +82,23 @@ def test_file_that_another_mount_resizes_stays_current(mounts: list[Path],
             assert os.lseek(descriptor, 0, os.SEEK_END) == size
             take_over(cluster)
         assert os.read(descriptor, 1) == b""
+
+
+def test_remote_appends_reach_the_kernel_during_takeovers(cluster: Cluster) -> None:
+    paths = [path / "log" for path in cluster.get_mount_paths()]
+    paths[1].write_bytes(b"x")
+    with open_descriptor(paths[0], os.O_PATH) as inode:
+        job = FileAgent(cluster)
+        job.run_call("open", paths[0], os.O_RDONLY)
+        # The mount gets its cache lease.
+        time.sleep(1.5)
+        for _ in range(10):
+            takeover = start_takeover(cluster)
+            while takeover.poll() is None:
+                with paths[1].open("ab") as file:
+                    file.write(b"x")
+                assert read_cached_size(inode) == paths[1].stat().st_size
+            assert takeover.returncode == 0
 
 
 def test_unnamed_file_can_be_linked(cluster: Cluster) -> None:

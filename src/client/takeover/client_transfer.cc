@@ -115,6 +115,7 @@ void ClientTransfer::load_state(const State& state) {
     const std::shared_ptr<OpenInode>& inode = inodes_.emplace_back(
         client_.inodes.acquire(InodeId{message.inode_id()}));
     inode->validated_generation = Generation{message.validated_generation()};
+    inode->is_close_awaited = message.is_close_awaited();
     if (message.has_writer())
       load_writer(message.writer(), client_.inodes.get_writer(inode));
   }
@@ -149,7 +150,13 @@ void ClientTransfer::save_membership(State& state) const {
       save_time(membership.previous_epoch_lapse_time_));
   message.set_epoch_resume_time(save_time(membership.epoch_resume_time_));
   message.set_next_sequence(client_.metadata.next_sequence_);
-  message.set_session_id(client_.session.last_requested_id_);
+  const Session& session = client_.session;
+  message.set_session_id(session.last_requested_id_);
+  State::Session& saved_session = *state.mutable_session();
+  saved_session.set_id(session.id_);
+  saved_session.set_processed_sequence(session.processed_sequence_);
+  saved_session.set_last_recall_sequence(session.last_recall_sequence_);
+  saved_session.set_cache_expiry(save_time(session.cache_expiry_));
 
   const PageLeases& leases = client_.session.get_page_leases();
   message.set_page_lease_id(leases.last_lease_id_);
@@ -180,7 +187,14 @@ void ClientTransfer::load_membership(const State& state) {
       load_time(message.previous_epoch_lapse_time());
   membership.epoch_resume_time_ = load_time(message.epoch_resume_time());
   client_.metadata.next_sequence_ = message.next_sequence();
-  client_.session.last_requested_id_ = message.session_id();
+  Session& session = client_.session;
+  session.last_requested_id_ = message.session_id();
+  session.id_ = state.session().id();
+  session.processed_sequence_ = state.session().processed_sequence();
+  session.last_recall_sequence_ = state.session().last_recall_sequence();
+  session.cache_expiry_ = load_time(state.session().cache_expiry());
+  // The first renewal includes the cache lease.
+  session.is_active_ = true;
 
   PageLeases& leases = client_.session.get_page_leases();
   leases.last_lease_id_ = message.page_lease_id();
@@ -198,12 +212,13 @@ void ClientTransfer::load_membership(const State& state) {
 }
 
 void ClientTransfer::save_inode(const OpenInode& inode, State::Inode& message) {
-  // A new session clears `is_close_awaited`, and the handles give the counts.
+  // The handles give the counts.
   const auto& [table, id, validated_generation, is_close_awaited, writer,
                lock_owners, pending_unlock_count, handle_count,
                writable_handles, read_retry_end] = inode;
   message.set_inode_id(to_integer(id));
   message.set_validated_generation(to_integer(validated_generation));
+  message.set_is_close_awaited(is_close_awaited);
   if (writer) save_writer(*writer, *message.mutable_writer());
   for (const auto& [key, handle] : lock_owners) {
     State::LockOwner& owner = *message.add_lock_owners();

@@ -15,7 +15,7 @@ class FileWriter;
 struct OpenInode;
 
 // Moves a generation, with its locks, page leases and open files, from one
-// process to another on the same machine. The store notices only a new session.
+// process to another on the same machine. The cache session continues too.
 class ClientTransfer {
  public:
   explicit ClientTransfer(Client& client) : client_(client.get_components()) {}
@@ -28,7 +28,7 @@ class ClientTransfer {
   // Names what prevents save_state(), or returns an empty string.
   std::string_view find_pending_work() const;
 
-  // Also empties the caches, because the next session ends their recalls. No
+  // Also empties the caches, because the successor gets their recalls. No
   // task may run until the successor has given up.
   void save_state(proto::ClientState& state);
   static uint64_t get_handle_id(const FileHandle* handle) {

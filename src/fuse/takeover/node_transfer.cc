@@ -164,8 +164,10 @@ void StateTransfer::save_directories(NodeState& state) const {
   state.set_location_count(location_count);
   state.set_alias_count(alias_count);
   const DirectoryTracker& tracker = file_system_.directories;
-  for (const auto& [inode_id, record] : tracker.records_)
+  for (const auto& [inode_id, record] : tracker.records_) {
     state.add_tracked_nodes(record.node);
+    if (record.is_verified) state.add_verified_nodes(record.node);
+  }
   state.mutable_secondary_nodes()->Add(tracker.secondary_nodes_.begin(),
                                        tracker.secondary_nodes_.end());
 }
@@ -186,6 +188,10 @@ void StateTransfer::load_directories(const NodeState& state) {
   // No entry has a lease, so each is checked before its next use.
   for (const fuse_ino_t node : state.tracked_nodes())
     file_system_.directories.record_location(node);
+  for (const fuse_ino_t node : state.verified_nodes()) {
+    if (auto* record = file_system_.directories.find_record(node))
+      record->is_verified = true;
+  }
   file_system_.directories.secondary_nodes_.insert(
       state.secondary_nodes().begin(), state.secondary_nodes().end());
 }
