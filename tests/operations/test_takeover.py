@@ -5,14 +5,17 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import shutil
 import signal
+import socket
 import stat
 import struct
 import subprocess
 import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -22,8 +25,8 @@ from event_counts import read_event_count
 from file_agent import FileAgent, generate_data
 from harness import (ARENAFS, TIMEOUT_SECONDS, Cluster, expect_failure, get_process_state,
                      list_mount_points, wait_until)
-from system_calls import (PAGE_SIZE, call_libc, expect_errno, link_descriptor, open_descriptor,
-                          requires_root, try_lock, wait_for_reclaim)
+from system_calls import (PAGE_SIZE, UNPRIVILEGED_ID, call_libc, expect_errno, link_descriptor,
+                          open_descriptor, requires_root, switch_user, try_lock, wait_for_reclaim)
 from takeovers import start_takeover, take_over
 
 pytestmark = requires_root
@@ -270,3 +273,17 @@ def test_old_daemon_continues_after_a_refusal(cluster: Cluster, scratch_director
     job.run_call("close", descriptor)
     expected = generate_data("text", PAGE_SIZE) * 3
     assert (cluster.get_mount_path(1) / "frame").read_bytes() == expected
+
+
+def test_daemon_runs_no_program_for_another_user(cluster: Cluster) -> None:
+    device = cluster.get_mount_path(0).stat().st_dev
+    name = max(re.findall(f"@(arenafs-takeover-{device}-.*)", Path("/proc/net/unix").read_text()))
+    with socket.socket(socket.AF_UNIX) as connection:
+        with switch_user(UNPRIVILEGED_ID, [UNPRIVILEGED_ID]):
+            connection.connect(f"\0{name}")
+        # A TakeoverRequest with an `executable_path`.
+        with suppress(ConnectionError):
+            connection.sendall(struct.pack("I", 11) + b"\x0a\x09/bin/true")
+            assert connection.recv(1) == b""
+    assert "passing the mount" not in cluster.read_log("mount-0")
+    take_over(cluster)

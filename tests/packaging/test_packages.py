@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -51,6 +52,8 @@ def check_tarball(directory, cluster):
     assert {Path(path).parent for path in mapped_paths} == {directory / "lib/arenafs"}
     config_path = cluster.write_config_variant("names.toml", {"127.0.0.1": "localhost"})
     run_program(executable, "status", "--config", config_path)
+    for _ in range(2):
+        run_program(executable, "mount", "--takeover", cluster.get_mount_path(0))
     run_program(executable, "cluster", "down", cluster.directory)
 
 
@@ -60,6 +63,8 @@ def check_installation(prefix):
     assert not [path for path in list_library_paths(executable).values() if "/build/" in path]
     unit = (prefix / "lib/systemd/system/arenafs-block-server@.service").read_text()
     assert "ExecStart=arenafs block-server" in unit
+    unit = (prefix / "lib/systemd/system/arenafs-mount@.service").read_text()
+    assert "--restart %f" in unit and "ExecReload=arenafs mount --takeover %f" in unit
     manual = (prefix / "share/man/man8/arenafs.8").read_text()
     assert r".SS \&scrub run" in manual and r"\-\-wait" in manual
 
@@ -114,6 +119,13 @@ def check_debian_package(directory, cluster, cleanups):
     expect_success(f"arenafs-bench farm 'a b' {cluster.get_mount_path(0)} --duration 1 "
                    + " ".join(SMALL_FARM))
 
+    expect_success("cd 'a b'; exec 3>log; arenafs mount --takeover \"$PWD\"; echo text >&3; ls")
+    assert (cluster.get_mount_path(0) / "log").read_text() == "text\n"
+    daemon_id = re.findall(r"pid=(\d+) has taken", (directory / "mount.log").read_text())[-1]
+    os.kill(int(daemon_id), signal.SIGKILL)
+    wait_until(lambda: cluster.get_status()["fence_count"] == 1
+               and run_script("cat 'a b/log'").stdout == "text\n", "the mount has returned")
+
     expect_error(f"mount -t arenafs arenafs other -o {options}", "arenafs:VOLUME_ID")
     expect_error(f"mount -t arenafs arenafs:archive other -o {options},name=viewer",
                  'expected "archive"')
@@ -127,7 +139,7 @@ def check_debian_package(directory, cluster, cleanups):
     expect_success("umount 'a b' other")
     for name in (host_name, "viewer"):
         wait_until(lambda: cluster.get_member(name)["state"] == "left", f"{name} left")
-    assert cluster.get_status()["fence_count"] == 0
+    assert cluster.get_status()["fence_count"] == 1
 
 
 # One test, because all three write the same files in the build directory.

@@ -1,6 +1,7 @@
 #include "fuse/takeover/message_stream.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <climits>
 #include <span>
@@ -59,19 +60,6 @@ Result<void> receive_message(int socket, google::protobuf::MessageLite& message,
   return make_error(ErrorCode::kInvalidArgument,
                     "it has sent a malformed {} of size={}",
                     message.GetTypeName(), size);
-}
-
-sockaddr_un make_takeover_address(dev_t device) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(address.sun_path + 1, "arenafs-takeover-{}", device);
-  return address;
-}
-
-ucred get_peer_identity(int socket) {
-  ucred peer{.uid = static_cast<uid_t>(-1)};
-  socklen_t size = sizeof(peer);
-  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
-  return peer;
 }
 
 }  // namespace arenafs::fuse

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <google/protobuf/message_lite.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -17,11 +15,5 @@ Result<void> send_message(int socket,
                           Duration timeout);
 Result<void> receive_message(int socket, google::protobuf::MessageLite& message,
                              Duration timeout);
-
-// The abstract address at which the daemon of the mount with `device` accepts a
-// TakeoverRequest.
-sockaddr_un make_takeover_address(dev_t device);
-// Returns a uid of -1 on failure.
-ucred get_peer_identity(int socket);
 
 }  // namespace arenafs::fuse

@@ -6,6 +6,7 @@
 #include "fuse/init_flags.h"
 #include "fuse/takeover/message_stream.h"
 #include "fuse/takeover/supervisor.h"
+#include "fuse/takeover/takeover_socket.h"
 #include "net/leader_channel.h"
 
 namespace arenafs::fuse {
@@ -116,14 +117,7 @@ Result<KernelSession> take_mount(const proto::TakeoverOffer& offer,
 }
 
 Result<proto::TakeoverReply> request_takeover(dev_t device, Duration timeout) {
-  const Descriptor daemon(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_un address = make_takeover_address(device);
-  if (connect(daemon.get(), reinterpret_cast<const sockaddr*>(&address),
-              sizeof(address)) != 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "its daemon has ended, is older than 0.6.0, or runs in "
-                      "another network namespace");
-  }
+  ASSIGN_OR_RETURN(const Descriptor daemon, connect_to_daemon(device));
   proto::TakeoverRequest request;
   request.set_executable_path(get_executable_path());
   request.set_timeout_ns(timeout.count());

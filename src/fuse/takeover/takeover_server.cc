@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -11,6 +12,7 @@
 #include "fuse/init_flags.h"
 #include "fuse/takeover/message_stream.h"
 #include "fuse/takeover/supervisor.h"
+#include "fuse/takeover/takeover_socket.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -55,19 +57,10 @@ Result<void> TakeoverServer::start(MountLocation mount, bool is_successor,
                                    std::function<void()> release_resources) {
   mount_ = std::move(mount);
   release_resources_ = std::move(release_resources);
-  Descriptor listener(
-      is_successor
-          ? kListenerDescriptor
-          : socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_un address = make_takeover_address(mount_.device);
-  if ((!is_successor &&
-       bind(listener.get(), reinterpret_cast<const sockaddr*>(&address),
-            sizeof(address)) != 0) ||
-      listen(listener.get(), SOMAXCONN) != 0) {
-    return make_error(ErrorCode::kIoError, "cannot listen on a Unix socket: {}",
-                      describe_errno(errno));
-  }
   SystemRuntime& runtime = file_system_.runtime;
+  ASSIGN_OR_RETURN(Descriptor listener,
+                   is_successor ? Descriptor(kListenerDescriptor)
+                                : listen_for_takeovers(runtime, mount_.device));
   ASSIGN_OR_RETURN(listener_,
                    runtime.get_event_loop().watch(std::move(listener)));
   runtime.spawn(accept_requests());
@@ -77,7 +70,6 @@ Result<void> TakeoverServer::start(MountLocation mount, bool is_successor,
 void TakeoverServer::stop() {
   is_stopped_ = true;
   file_system_.gate.open_gate();
-  // The device's number is free after the unmount.
   if (listener_) listener_->input.set_ready();
 }
 
@@ -87,7 +79,7 @@ Task<void> TakeoverServer::accept_requests() {
         accept4(listener_->descriptor.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (socket.get() < 0 && errno == EAGAIN) {
       co_await listener_->input.changed.wait();
-    } else if (socket.get() >= 0 && get_peer_identity(socket.get()).uid == 0) {
+    } else if (socket.get() >= 0 && has_root_peer(socket.get())) {
       file_system_.runtime.spawn(serve_request(std::move(socket)));
     } else {
       co_await file_system_.runtime.sleep_for(kAcceptDelay);
