@@ -29,6 +29,12 @@ def pytest_configure() -> None:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    has_library = "libarenafs_preload" in os.environ.get("LD_PRELOAD", "")
+    if has_library and item.get_closest_marker("plain_mount"):
+        pytest.skip("the preload library avoids the FUSE requests under test")
+
+
 @pytest.fixture
 def scratch_directory() -> Iterator[Path]:
     """A new directory that every user can search. Unlike tmp_path, it is always removed."""

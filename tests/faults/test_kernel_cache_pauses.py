@@ -72,6 +72,7 @@ class PausedReader:
 each_cached_item = pytest.mark.parametrize("kind", ["entry", "attributes"])
 
 
+@pytest.mark.plain_mount
 @each_cached_item
 def test_daemon_paused_before_its_reply(start_cluster, kind):
     reader = PausedReader(start_cluster(mounts=2), "shot")
@@ -81,6 +82,7 @@ def test_daemon_paused_before_its_reply(start_cluster, kind):
     reader.check_result()
 
 
+@pytest.mark.plain_mount
 @each_cached_item
 def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kind):
     reader = PausedReader(start_cluster(mounts=2), "shot")
@@ -97,6 +99,7 @@ def test_daemon_and_caller_frozen_after_a_reply(start_cluster, kind):
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2,
                     reason="occupies one CPU with a real-time process")
+@pytest.mark.plain_mount
 @each_cached_item
 def test_caller_that_wakes_after_the_lease_has_ended(start_cluster, kind):
     """The kernel starts a timeout when the caller wakes. No signal can delay that, but a

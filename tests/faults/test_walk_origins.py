@@ -7,6 +7,8 @@ import re
 import time
 from urllib.request import ProxyHandler, build_opener
 
+import pytest
+
 from file_agent import AT_FDCWD, FileAgent, call_c_library
 from harness import wait_until
 from system_calls import open_descriptor
@@ -89,6 +91,7 @@ REFERENCES = [change_directory, open_without_request, duplicate_closed_descripto
               bind_directory, mount_onto_descriptor_of_child, move_mount_point]
 
 
+@pytest.mark.plain_mount
 def test_cached_walk_sends_one_request_until_the_lease_lapses(start_cluster):
     reader = Reader(start_cluster(mounts=2))
     (reader.other_root / "show/sequence/shot").mkdir(parents=True)
@@ -98,6 +101,7 @@ def test_cached_walk_sends_one_request_until_the_lease_lapses(start_cluster):
     assert reader.count_requests(path) == 4
 
 
+@pytest.mark.plain_mount
 def test_closed_directory_is_cached_again_but_a_working_directory_is_not(start_cluster):
     cluster = start_cluster(mounts=2)
     reader = Reader(cluster)
