@@ -27,3 +27,19 @@ and needs no undo. The new daemon loads the state before its first task runs, so
 - The first version started a new cache session. That settled the leader's pending notices, so another mount's append or `chown` completed without
   the kernel's update: `sendfile` found the old end, and `fchmod` gave EPERM. Running `tests/posix` beside a loop of takeovers showed it in 5 tests.
 - `CachedFile::early_refresh` counted as work in progress, but lasts until the first page load. With appends from two mounts, no pause became idle.
+- A pause asked for the release of each write lease at once. That blocks the file's next write until its whole backlog is committed, long after
+  the pause. The release now follows the commit, and the write budget shrinks to what each failed pause leaves.
+
+## Measurements
+
+On a busy machine with 32 cores and Linux 6.18, 2 mounts, a takeover every 0.3 s. The probe opens a file every 2 ms.
+
+| Load | Takeovers | Longest reported pause, ms | Probe's longest call, ms |
+|---|--:|--:|--:|
+| `farm` | 23 | 31 | 36 |
+| `job-start` | 16 | 8 | 16 |
+| `studio-job-start` | 22 | 11 | 24 |
+| `hot-directory` | 19 | 15 | 26 |
+| Four `dd` streams | 8 | 82 | 95 |
+| 302,000 cached inodes, transferred | 3 | 218 | 233 |
+| 210,000 cached inodes, pruned first | 1 | 46 | |

@@ -16,6 +16,8 @@ constexpr uint64_t kMinRequestCount = 2000;
 constexpr Duration kMinInterval = 10s;
 constexpr Duration kIdleTime = 100ms;
 
+}  // namespace
+
 // A reconfiguration, even without a parameter, shrinks the dentry cache of the
 // mount. A failure only leaves the entries.
 void prune_entries(const MountLocation& mount) {
@@ -30,8 +32,6 @@ void prune_entries(const MountLocation& mount) {
   }
   clear_descriptor_table();
 }
-
-}  // namespace
 
 void EntryPruner::count_request(bool is_avoidable) {
   has_new_request_ = true;

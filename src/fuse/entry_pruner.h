@@ -7,6 +7,9 @@
 
 namespace arenafs::fuse {
 
+// Does the same as EntryPruner at once. Blocks, and needs a thread of its own.
+void prune_entries(const MountLocation& mount);
+
 // Makes the kernel drop the entries that nothing refers to. The FORGET of a
 // directory is the only proof that no walk can start there any more.
 class EntryPruner {

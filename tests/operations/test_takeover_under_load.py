@@ -10,8 +10,9 @@ from contextlib import suppress
 import pytest
 
 from checked_load import CheckedLoad
+from fault_cluster import MIB, FaultCluster
 from harness import TIMEOUT_SECONDS, Cluster, get_thread_states, wait_until
-from system_calls import requires_root
+from system_calls import requires_root, run_in_parallel
 from takeovers import can_still_fail, list_successor_ids, start_takeover, take_over
 
 pytestmark = requires_root
@@ -61,3 +62,32 @@ def test_interrupted_takeovers_lose_nothing(start_cluster: Callable[..., Cluster
         interrupt_takeover(cluster, generator)
         take_over(cluster)
     load.stop_and_check()
+
+
+def test_writer_that_outruns_the_array_allows_a_takeover(
+        create_cluster: Callable[..., FaultCluster]) -> None:
+    cluster = create_cluster(cluster_type=FaultCluster)
+    cluster.start(mounts=1, size="2G")
+    cluster.enable_disk_limits()
+    for name in cluster.get_names("block-"):
+        cluster.limit_disk(name, 20 * MIB)
+    path = cluster.get_mount_path(0) / "frame"
+    writer = cluster.start_child("dd", "if=/dev/zero", f"of={path}", "bs=1M")
+    wait_until(lambda: path.exists() and path.stat().st_size > 100 * MIB, "writes are waiting")
+    take_over(cluster)
+    assert writer.poll() is None
+    for name in cluster.get_names("block-"):
+        cluster.limit_disk(name, 0)
+
+
+@pytest.mark.long
+def test_unused_inodes_are_not_transferred(cluster: Cluster) -> None:
+    def create_files(index: int) -> None:
+        (cluster.get_mount_path(0) / str(index)).mkdir()
+        for number in range(7000):
+            os.mknod(cluster.get_mount_path(0) / f"{index}/{number}")
+
+    run_in_parallel(create_files, range(30))
+    for _ in range(2):
+        take_over(cluster)
+        assert cluster.read_log("mount-0").count("pruning the kernel's cache") == 1

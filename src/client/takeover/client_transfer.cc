@@ -10,6 +10,8 @@ namespace {
 
 using State = proto::ClientState;
 
+constexpr uint64_t kMinWriteBudget = 4 * kMiB;
+
 void save_handle(const FileHandle& handle, State::Handle& message) {
   // `reader` has only readahead.
   const auto& [inode, reader, is_writable, generation, open_cursor,
@@ -55,12 +57,24 @@ FileHandle* load_handle(ClientComponents& client,
 
 void ClientTransfer::request_commits() { client_.inodes.request_commits(); }
 
+void ClientTransfer::reduce_write_budget() {
+  MemoryBudget& budget = client_.write_budget;
+  const uint64_t size = std::min(budget.get_limit(), budget.get_used_size());
+  if (size >= kMinWriteBudget) budget.set_limit(size);
+}
+
+void ClientTransfer::restore_write_budget() {
+  client_.divided_size = 0;
+  client_.divide_memory();
+}
+
 void ClientTransfer::release_leases() {
   bool has_lease = false;
   for (const auto& inode : client_.inodes.list_written_inodes()) {
     if (!inode->writer->has_lease()) continue;
     has_lease = true;
-    inode->writer->request_commit(/*release=*/true);
+    // A release would delay the next write until all data is committed.
+    inode->writer->request_commit(!inode->writer->get_pending_attributes());
   }
   if (!has_lease) client_.allocator.retire_grants();
 }

@@ -22,6 +22,10 @@ class ClientTransfer {
 
   // Starts to commit the accepted writes.
   void request_commits();
+  // Keeps writers from refilling the memory that a pause has freed, until
+  // restore_write_budget().
+  void reduce_write_budget();
+  void restore_write_budget();
   // Starts to release the write leases and then the grants, which are not
   // transferred. Call it until find_pending_work() is empty.
   void release_leases();

@@ -1,10 +1,32 @@
 #include "fuse/takeover/state_transfer.h"
 
+#include <spdlog/spdlog.h>
+
 namespace arenafs::fuse {
+namespace {
+
+// Their transfer takes about 0.15 s.
+constexpr size_t kMaxUnprunedInodeCount = 200'000;
+
+}  // namespace
 
 void StateTransfer::set_preparing(bool is_preparing) {
   file_system_.entry_cache.is_suspended_ = is_preparing;
-  if (is_preparing) client_.request_commits();
+  if (is_preparing) {
+    client_.request_commits();
+  } else {
+    client_.restore_write_budget();
+  }
+}
+
+Task<void> StateTransfer::prune_inodes(const MountLocation& mount) {
+  const size_t inode_count = file_system_.kernel_inodes.inodes_.size();
+  if (inode_count <= kMaxUnprunedInodeCount) co_return;
+  spdlog::info("pruning the kernel's cache of inode_count={}", inode_count);
+  const auto prune = [&] {
+    run_on_isolated_thread([&] { prune_entries(mount); });
+  };
+  co_await file_system_.barrier.run_system_calls(prune);
 }
 
 std::string_view StateTransfer::advance_preparation() {

@@ -22,6 +22,10 @@ class StateTransfer {
 
   // While this is set, the kernel gets no new timeouts for entries.
   void set_preparing(bool is_preparing);
+  // Makes the kernel forget its unused inodes, if they would prolong the pause.
+  Task<void> prune_inodes(const MountLocation& mount);
+  // Call it after a pause that was too short.
+  void reduce_write_budget() { client_.reduce_write_budget(); }
   // Call it repeatedly, also before the gate closes. Starts the work that
   // remains, and names it. save_state() requires an empty result.
   std::string_view advance_preparation();

@@ -169,6 +169,7 @@ Task<Result<void>> TakeoverServer::check_successor(Successor& successor,
 
 Task<Result<void>> TakeoverServer::pause_mount(TimePoint deadline) {
   SystemRuntime& runtime = file_system_.runtime;
+  co_await transfer_.prune_inodes(mount_);
   std::string_view work = co_await wait_until_idle(deadline);
   for (Duration drain_time = kMinDrainTime;
        !is_stopped_ && runtime.get_time() < deadline;
@@ -178,6 +179,7 @@ Task<Result<void>> TakeoverServer::pause_mount(TimePoint deadline) {
     file_system_.gate.close_gate();
     work = co_await wait_until_idle(pause_start_time_ + drain_time);
     if (work.empty()) co_return {};
+    transfer_.reduce_write_budget();
     spdlog::debug("resuming after a pause: {}", work);
     file_system_.gate.open_gate();
     co_await runtime.sleep_for(drain_time);
