@@ -10,6 +10,7 @@ import subprocess
 import time
 
 from c_library import LIBC
+from case_calls import try_call
 from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 
@@ -63,17 +64,21 @@ def run_case():
         # The new job changes other bytes of the page, under the lock.
         fcntl.flock(new_descriptor, fcntl.LOCK_EX)
         ctypes.memmove(new_address + 100, b"new", 3)
-        fcntl.flock(new_descriptor, fcntl.LOCK_UN)
+        # The mount cannot tell whose store it has refused, so the unlock fails as the close does.
+        is_unlock_ok = try_call(fcntl.flock, new_descriptor, fcntl.LOCK_UN) == "ok"
         LIBC.munmap(new_address, mmap.PAGESIZE)
         new_result = LIBC.close(new_descriptor)
         with open(b + "/table", "rb") as file:
-            prefix = file.read(7)
+            data = file.read()
+        prefix = data[:7]
     print(
         f"the fenced job's store {'succeeded' if is_stored else 'raised SIGBUS'}; close returned "
         f"{old_result} to the fenced job and {new_result} to the new one"
     )
     print(f"B reads {prefix}, expected b'owner-B'")
-    assert_correct(prefix == b"owner-B")
+    print(f"{is_unlock_ok=}; the new job's bytes are {data[100:103]!r}")
+    assert_correct(prefix == b"owner-B" and data[100:103] == b"new"
+                   and is_unlock_ok == (new_result == 0))
 
 
 if __name__ == "__main__":
