@@ -96,7 +96,7 @@ void add_mount_metrics(MetricSet& metrics) {
                       "Bytes of files that the kernel has read.",
                       recorded.file_read_bytes.get_value());
   metrics.add_counter("arenafs_mount_written_bytes_total",
-                      "Bytes of files that the kernel has written.",
+                      "Bytes of files that programs have written.",
                       recorded.file_written_bytes.get_value());
   metrics.add_histogram("arenafs_mount_flush_duration_seconds",
                         "Duration of close and fsync of writable files.",
@@ -115,6 +115,9 @@ void add_mount_metrics(MetricSet& metrics) {
                         get_counter("preload.call_" + result),
                         {{"result", result}});
   }
+  add_path_counter(metrics, "arenafs_mount_preload_written_bytes_total",
+                   "Written bytes that the preload library has passed.",
+                   "preload.byte_written");
   add_path_counter(metrics, "arenafs_mount_io_errors_total",
                    "Requests that failed with EIO.", "fuse.io_error");
   add_path_counter(metrics, "arenafs_mount_failed_closes_total",

@@ -16,8 +16,9 @@ Result<SharedMemory> SharedMemory::create_memory(size_t size,
           : mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, number, 0);
   if (address != MAP_FAILED) {
     SharedMemory memory(std::move(descriptor), address, size);
-    const int seals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL |
-                      (is_writable_by_others ? 0 : F_SEAL_FUTURE_WRITE);
+    const int seals =
+        F_SEAL_SHRINK | F_SEAL_GROW |
+        (is_writable_by_others ? 0 : F_SEAL_FUTURE_WRITE | F_SEAL_SEAL);
     if (fcntl(number, F_ADD_SEALS, seals) == 0) return memory;
   }
   return make_error(ErrorCode::kIoError,

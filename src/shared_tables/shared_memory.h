@@ -11,6 +11,7 @@ namespace arenafs {
 class SharedMemory {
  public:
   // Unless `is_writable_by_others`, only this mapping can ever change it.
+  // Otherwise they can add that seal.
   static Result<SharedMemory> create_memory(size_t size,
                                             bool is_writable_by_others);
 

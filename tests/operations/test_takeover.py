@@ -21,6 +21,7 @@ from pathlib import Path
 import pytest
 
 import file_agent
+import preload_write_agent
 from event_counts import read_event_count
 from file_agent import FileAgent, generate_data
 from harness import (ARENAFS, TIMEOUT_SECONDS, Cluster, expect_failure, get_process_state,
@@ -125,6 +126,21 @@ def test_preload_library_attaches_again(cluster: Cluster) -> None:
         paths[1].write_bytes(bytes(size))
         wait_until(lambda: is_served(size), "the library serves the file")
         take_over(cluster)
+
+
+def test_write_log_loses_nothing(cluster: Cluster) -> None:
+    job = FileAgent(cluster, (ARENAFS, "run", "--", sys.executable, preload_write_agent.__file__))
+    descriptor = job.run_call("open", cluster.get_mount_path(0) / "frame", os.O_WRONLY | os.O_CREAT)
+    count = 100_000
+    for value in range(2):
+        job.start_call("write_records", descriptor, value, count)
+        take_over(cluster)
+        assert job.wait_for_outcome().error_number == 0
+    job.run_call("write_records", descriptor, 2, count)
+    job.run_call("close", descriptor)
+    assert read_event_count(cluster, "preload.byte_written") > 0
+    assert (cluster.get_mount_path(1) / "frame").read_bytes() == b"".join(
+        bytes([value]) * preload_write_agent.RECORD_SIZE * count for value in range(3))
 
 
 def test_directories_keep_working(mounts: list[Path], cluster: Cluster) -> None:

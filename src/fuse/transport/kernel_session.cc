@@ -74,6 +74,7 @@ fuse_lowlevel_ops make_operations() {
   add_directory_operations(operations);
   add_open_operations(operations);
   add_data_operations(operations);
+  add_ioctl_operations(operations);
   add_lock_operations(operations);
   add_retrieval_operations(operations);
   return operations;
