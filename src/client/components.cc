@@ -22,6 +22,7 @@ ClientComponents::ClientComponents(Runtime& process_runtime,
     : runtime(process_runtime),
       timers(config.timers),
       memory_limit(config.mount.memory_limit),
+      has_automatic_memory_limit(!config.mount.is_memory_limit_set),
       leader(runtime, credentials, config.metadata_servers),
       membership(runtime, timers, leader),
       metadata(runtime, leader, membership),
@@ -94,18 +95,26 @@ Result<void> ClientComponents::check_open_file_limit() const {
 // The shares are 3/8 for uncommitted writes, 2/8 for cached data, 1/8 for
 // readahead and 1/8 for metadata. The rest is slack for requests in flight, for
 // the allocator and for the first open files. Cached chunks take what writes
-// and readahead leave of 7/16.
+// and readahead leave of 7/16. Chunks and short reads each get half of the
+// extra memory, after the shared cache has taken its part.
 void ClientComponents::divide_memory() {
   const uint64_t step_size = memory_limit / 32;
   const uint64_t size = memory_limit - std::min(estimate_open_file_memory() /
                                                     step_size * step_size,
                                                 memory_limit / 8 * 7);
-  if (std::exchange(divided_size, size) == size) return;
+  const uint64_t data_size = size / 4 + extra_cache_size;
+  const uint64_t cache_size =
+      data_size -
+      std::min(round_up(shared_cache_size, step_size), data_size - size / 32);
+  if (size == divided_size && cache_size == data_cache_size) return;
+  divided_size = size;
+  data_cache_size = cache_size;
+  const uint64_t chunk_size = (cache_size - std::min(cache_size, size / 4)) / 2;
   write_budget.set_limit(size / 8 * 3);
-  extents.set_cache_capacity(size / 4);
+  extents.set_cache_capacity(cache_size - chunk_size);
   readahead_budget.set_limit(size / 8);
   session.set_cache_capacity(size / 8);
-  chunks.set_limit(size / 16 * 7);
+  chunks.set_limit(size / 16 * 7 + chunk_size);
   if (write_budget.is_exhausted()) inodes.free_write_memory();
 }
 

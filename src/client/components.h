@@ -50,8 +50,14 @@ struct ClientComponents {
   Runtime& runtime;
   TimerConfig timers;
   const uint64_t memory_limit;
-  // The part of it that divide_memory() has last divided.
+  const bool has_automatic_memory_limit;
+  // See Client.
+  uint64_t extra_cache_size = 0;
+  uint64_t shared_cache_size = 0;
+  // The part of `memory_limit` that divide_memory() has last divided, and what
+  // it has given to the data caches, apart from the chunks' borrowed memory.
   uint64_t divided_size = 0;
+  uint64_t data_cache_size = 0;
   LeaderChannel leader;
   Membership membership;
   MetadataClient metadata;

@@ -131,7 +131,7 @@ class ExtentMover {
           std::min<uint64_t>(kTransferSize, extent.data_length() - offset);
       for (int attempt_count = 1;; ++attempt_count) {
         Result<BufferList> part = co_await components_.extents.read(
-            begin_operation(), extent, offset, length, /*should_cache=*/false);
+            begin_operation(), extent, offset, length, CachePolicy::kChunks);
         if (!part.has_error()) {
           parts.push_back(std::move(part.get_value()));
           break;

@@ -76,6 +76,9 @@ enum class KernelCacheMode {
 struct MountConfig {
   // Bounds write buffers and caches together.
   uint64_t memory_limit = 512 * kMiB;
+  // If the file sets none, a mount adds memory for cached data by the
+  // machine's.
+  bool is_memory_limit_set = false;
   KernelCacheMode kernel_cache = KernelCacheMode::kDirectories;
   // Before Linux 6.6, false makes reads faster and shared mappings fail. See
   // journal/buffered-reads.md.

@@ -209,6 +209,7 @@ void read_mount_options(TableReader& root, MountConfig& mount) {
   reader.read_boolean("shared_mmap", mount.shared_mmap);
   read_kernel_cache_mode(reader, mount.kernel_cache);
   reader.read_size("memory_limit", mount.memory_limit);
+  mount.is_memory_limit_set = reader.has_key("memory_limit");
   if (mount.memory_limit < kMinMemoryLimit) {
     reader.report_error("memory_limit",
                         fmt::format("{} is below the minimum of {}",

@@ -52,7 +52,8 @@ Result<shared_cache::DomainCredentials> read_credentials(
 void AttachmentServer::start(dev_t device) {
   device_ = device;
   Session& session = file_system_.client.get_session();
-  session.set_cache_mirror(domains_);
+  session.add_cache_mirror(domains_);
+  file_system_.block_stores.start();
   session.update_usability();
   file_system_.attachments = this;
 }
@@ -60,6 +61,7 @@ void AttachmentServer::start(dev_t device) {
 void AttachmentServer::stop() {
   file_system_.attachments = nullptr;
   domains_.retire_all_domains();
+  file_system_.block_stores.stop();
 }
 
 Task<Result<std::string>> AttachmentServer::serve_request(Request request,

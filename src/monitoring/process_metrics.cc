@@ -93,7 +93,7 @@ void add_fuse_metrics(MetricSet& metrics) {
 void add_mount_metrics(MetricSet& metrics) {
   add_fuse_metrics(metrics);
   metrics.add_counter("arenafs_mount_read_bytes_total",
-                      "Bytes of files that the kernel has read.",
+                      "Bytes of files that programs have read.",
                       recorded.file_read_bytes.get_value());
   metrics.add_counter("arenafs_mount_written_bytes_total",
                       "Bytes of files that programs have written.",
@@ -118,6 +118,9 @@ void add_mount_metrics(MetricSet& metrics) {
   add_path_counter(metrics, "arenafs_mount_preload_written_bytes_total",
                    "Written bytes that the preload library has passed.",
                    "preload.byte_written");
+  add_path_counter(metrics, "arenafs_mount_preload_read_bytes_total",
+                   "Read bytes that the preload library has served.",
+                   "preload.byte_read");
   add_path_counter(metrics, "arenafs_mount_io_errors_total",
                    "Requests that failed with EIO.", "fuse.io_error");
   add_path_counter(metrics, "arenafs_mount_failed_closes_total",

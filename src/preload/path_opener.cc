@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "preload/descriptor_check.h"
 #include "preload/interposition.h"
 #include "preload/path_resolver.h"
 #include "preload/process_state.h"
@@ -136,6 +137,7 @@ std::optional<int> open_path(int directory, const char* path, int flags,
     // program can have closed its descriptor.
     if (descriptor >= 0 || (errno != ENOENT && errno != ESTALE &&
                             errno != EBADF && errno != EMFILE)) {
+      expect_mount_descriptor(descriptor);
       return descriptor;
     }
   }

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 
+#include "preload/block_attachments.h"
 #include "preload/interposition.h"
 
 // Only the arenafs executable defines it.
@@ -65,7 +66,10 @@ __attribute__((constructor)) void initialize_library() {
 template <typename Function, typename... Arguments>
 int change_environment(Function function, Arguments... arguments) {
   const int result = function(arguments...);
-  if (result == 0) reset_process_state();
+  if (result == 0) {
+    reset_process_state();
+    detach_all_block_caches();
+  }
   return result;
 }
 

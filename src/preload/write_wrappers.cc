@@ -13,6 +13,7 @@
 #include "preload/descriptor_check.h"
 #include "preload/file_write.h"
 #include "preload/interposition.h"
+#include "preload/stream_read_wrappers.h"
 #include "preload/system_calls.h"
 
 namespace arenafs::preload {
@@ -215,6 +216,7 @@ int wrap_fflush(FILE* stream) {
 }
 
 int wrap_fseeko(FILE* stream, off_t offset, int origin) {
+  if (seek_input_stream(stream, offset, origin)) return 0;
   return flush_stream(stream)
              ? GET_NEXT_FUNCTION(wrap_fseeko, fseeko)(stream, offset, origin)
              : -1;

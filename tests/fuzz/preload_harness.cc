@@ -39,7 +39,7 @@ class PreloadRun {
     simulation_
         .run_task(process_, client_.wait_until_live(process_.get_time() + 30s))
         .get_value();
-    client_.get_session().set_cache_mirror(domains_);
+    client_.get_session().add_cache_mirror(domains_);
     create_node(create_node(kRootInodeId, "private", S_IFDIR | 0700), "link",
                 S_IFLNK, kSecretTarget);
     create_node(create_node(kRootInodeId, "shot", S_IFDIR | 0755), "frame",

@@ -53,7 +53,7 @@ TEST(AbandonedMutationTest, MirrorHasNoLeaseUntilBarrier) {
   scenario.checkers.are_faults_expected = true;
   Node& holder = *scenario.clients[0];
   Node& sender = *scenario.clients[1];
-  sender.client->get_client().get_session().set_cache_mirror(mirror);
+  sender.client->get_client().get_session().add_cache_mirror(mirror);
   const auto has_lease = [&] {
     return mirror.expiry > sender.process->get_time();
   };

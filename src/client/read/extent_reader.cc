@@ -25,7 +25,8 @@ Buffer clip(const Buffer& data, uint64_t data_offset, uint64_t start,
 Task<Result<BufferList>> ExtentReader::read(Operation operation,
                                             proto::Extent extent,
                                             uint64_t offset, uint64_t length,
-                                            bool should_cache) {
+                                            CachePolicy policy) {
+  const bool should_cache = policy == CachePolicy::kBlocks;
   const ExtentKey key(extent.nonce(), extent.root_checksum());
   const uint64_t end = offset + length;
   const uint64_t chunk_start = round_down(offset, ChunkCache::kChunkSize);
@@ -53,7 +54,8 @@ Task<Result<BufferList>> ExtentReader::read(Operation operation,
 
   const uint64_t block_end = std::min<uint64_t>(
       round_up(end, kChecksumBlockSize), extent.data_length());
-  if (should_keep_chunk(chunk_key, chunk_end, start, block_end, should_cache)) {
+  if (policy != CachePolicy::kNone &&
+      should_keep_chunk(chunk_key, chunk_end, start, block_end, should_cache)) {
     const Result<Buffer> chunk =
         co_await fetch_blocks(operation, extent, chunk_start, chunk_end);
     if (!chunk.has_error()) {

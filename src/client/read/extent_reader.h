@@ -9,6 +9,15 @@
 
 namespace arenafs {
 
+// What a read adds to the caches.
+enum class CachePolicy : uint8_t {
+  kNone,
+  // Whole chunks that are read often.
+  kChunks,
+  // Also the blocks that it reads.
+  kBlocks,
+};
+
 // Reads extents and verifies every byte against their root checksums (I7).
 // Extents are immutable, so its caches need no invalidation.
 class ExtentReader {
@@ -21,13 +30,12 @@ class ExtentReader {
     blocks_.set_capacity(capacity - capacity / 16);
   }
 
-  // Returns [offset, offset + length) of the extent's data, and keeps its
-  // blocks if `should_cache`. A chunk that is read often is kept whole.
+  // Returns [offset, offset + length) of the extent's data.
   // kChecksumMismatch means that the extent is damaged, or that it has been
   // freed and its space reused.
   Task<Result<BufferList>> read(Operation operation, proto::Extent extent,
                                 uint64_t offset, uint64_t length,
-                                bool should_cache);
+                                CachePolicy policy);
 
  private:
   // (nonce, root checksum).

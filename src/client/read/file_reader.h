@@ -44,6 +44,9 @@ class FileReader {
   Task<Result<uint64_t>> seek(Operation operation, uint64_t start,
                               bool is_hole);
 
+  // See ReadWindow.
+  void set_external_cache() { window_.set_external_cache(); }
+
   // Returns the highest write version that read() has used.
   uint64_t get_max_write_version() const { return max_write_version_; }
 

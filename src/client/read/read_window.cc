@@ -81,9 +81,15 @@ ReadWindow::PieceList ReadWindow::start_read(
   const uint64_t share = is_streaming ? claim_readahead_share() : 0;
 
   const uint64_t limit = std::min(attributes.size(), map.end_offset());
+  const bool is_load =
+      has_external_cache_ && start % kChecksumBlockSize == 0 &&
+      (end % kChecksumBlockSize == 0 || end == attributes.size());
+  const CachePolicy policy =
+      is_load ? CachePolicy::kNone : CachePolicy::kChunks;
   // Without readahead, short reads would fetch each block repeatedly.
-  const bool should_cache = !is_streaming || (budget_.memory.is_exhausted() &&
-                                              end - start < kChecksumBlockSize);
+  const bool should_cache =
+      !is_load && (!is_streaming || (budget_.memory.is_exhausted() &&
+                                     end - start < kChecksumBlockSize));
   const uint64_t readahead =
       is_sequential ? std::min(2 * sequential_length_, share) : 0;
   // Only whole chunks are cached.
@@ -93,7 +99,7 @@ ReadWindow::PieceList ReadWindow::start_read(
   while (end_ < end) {
     add_piece(operation,
               cut_piece(map, end_, reads_whole_chunks ? limit : end, limit),
-              should_cache);
+              should_cache ? CachePolicy::kBlocks : policy);
   }
   // Refilling only at half of the target keeps the requests large.
   if (readahead > 0 && end_ - end <= readahead / 2) {
@@ -103,7 +109,7 @@ ReadWindow::PieceList ReadWindow::start_read(
       add_piece(
           operation,
           cut_piece(map, end_, reads_whole_chunks ? limit : target, limit),
-          /*should_cache=*/false);
+          policy);
     }
   }
 
@@ -163,7 +169,7 @@ void ReadWindow::update_holders() {
 }
 
 void ReadWindow::add_piece(Operation operation, const proto::Slice& slice,
-                           bool should_cache) {
+                           CachePolicy policy) {
   const bool is_hole = !slice.has_extent();
   uint64_t size = is_hole ? 0 : slice.length() + kChecksumBlockSize;
   if (TransferPool::is_pooled(size)) size = TransferPool::kSlotSize;
@@ -171,8 +177,7 @@ void ReadWindow::add_piece(Operation operation, const proto::Slice& slice,
   if (is_hole) {
     piece->result = BufferList{get_zeros(slice.length())};
   } else {
-    runtime_.spawn(fetch(reader_, operation, piece, should_cache,
-                         budget_.transfers,
+    runtime_.spawn(fetch(reader_, operation, piece, policy, budget_.transfers,
                          budget_.transfers.start_transfer(slice.length())));
   }
   pieces_.push_back(std::move(piece));
@@ -180,13 +185,12 @@ void ReadWindow::add_piece(Operation operation, const proto::Slice& slice,
 }
 
 Task<void> ReadWindow::fetch(ExtentReader& reader, Operation operation,
-                             std::shared_ptr<Piece> piece, bool should_cache,
+                             std::shared_ptr<Piece> piece, CachePolicy policy,
                              TransferWindow& transfers,
                              TransferWindow::Position transfer) {
   const proto::Slice& slice = piece->slice;
-  piece->result =
-      co_await reader.read(operation, slice.extent(), slice.extent_offset(),
-                           slice.length(), should_cache);
+  piece->result = co_await reader.read(
+      operation, slice.extent(), slice.extent_offset(), slice.length(), policy);
   transfers.end_transfer(transfer, piece->result->has_error()
                                        ? TransferWindow::Outcome::kFailed
                                        : TransferWindow::Outcome::kTransferred);

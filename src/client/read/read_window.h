@@ -68,6 +68,9 @@ class ReadWindow {
                        const proto::ExtentMap& map, uint64_t start,
                        uint64_t end);
 
+  // The caller of later reads of whole blocks keeps their data itself.
+  void set_external_cache() { has_external_cache_ = true; }
+
   // Discards the pieces. The next read fetches only its own range.
   void clear();
 
@@ -78,9 +81,9 @@ class ReadWindow {
   // Makes `budget_.holders` reflect `pieces_`.
   void update_holders();
   void add_piece(Operation operation, const proto::Slice& slice,
-                 bool should_cache);
+                 CachePolicy policy);
   static Task<void> fetch(ExtentReader& reader, Operation operation,
-                          std::shared_ptr<Piece> piece, bool should_cache,
+                          std::shared_ptr<Piece> piece, CachePolicy policy,
                           TransferWindow& transfers,
                           TransferWindow::Position transfer);
 
@@ -89,6 +92,7 @@ class ReadWindow {
   ReadaheadBudget& budget_;
   std::optional<std::list<ReadWindow*>::iterator> holder_position_;
   TimePoint last_read_time_;
+  bool has_external_cache_ = false;
 
   uint64_t data_version_ = 0;
   // Contiguous, ending at `end_`.

@@ -22,7 +22,7 @@ void Session::start(Delegate& delegate) {
 
 void Session::drop_all_keys() {
   cache_.clear();
-  if (mirror_ != nullptr) mirror_->drop_all_keys();
+  for (CacheMirror* mirror : mirrors_) mirror->drop_all_keys();
   if (external_cache_ != nullptr) external_cache_->recall_all();
   if (observer_ != nullptr) observer_->end_all_leases();
 }
@@ -107,7 +107,7 @@ void Session::report_closed(InodeId inode_id) {
 }
 
 void Session::prepare_renewal(proto::Renew& request) {
-  if (mirror_ != nullptr && mirror_->poll_activity()) is_active_ = true;
+  for (CacheMirror* mirror : mirrors_) is_active_ |= mirror->poll_activity();
   // Without a lease, the leader would not wait for a kernel's new size.
   if (change_handler_ && delegate_->has_open_inodes()) is_active_ = true;
   if (!std::exchange(is_active_, false)) return;
@@ -129,11 +129,11 @@ void Session::complete_renewal(const proto::Renew& request,
 }
 
 void Session::update_usability() {
-  if (mirror_ == nullptr) return;
-  mirror_->set_lease_expiry(
+  const TimePoint expiry =
       metadata_.is_settled()
           ? std::min(cache_expiry_, membership_.get_lease_expiry())
-          : TimePoint::min());
+          : TimePoint::min();
+  for (CacheMirror* mirror : mirrors_) mirror->set_lease_expiry(expiry);
 }
 
 uint64_t Session::begin_update(proto::Mutation& mutation) {
@@ -204,8 +204,8 @@ void Session::drop_key(const proto::CacheKey& key, bool is_recall) {
     return;
   }
   cache_.erase(key);
-  if (mirror_ != nullptr) {
-    mirror_->drop_key(InodeId{key.inode_id()}, key.name());
+  for (CacheMirror* mirror : mirrors_) {
+    mirror->drop_key(InodeId{key.inode_id()}, key.name());
   }
   if (observer_ != nullptr && !key.name().empty()) {
     observer_->end_lease(InodeId{key.inode_id()}, key.name(), is_recall);

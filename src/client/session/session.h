@@ -61,14 +61,14 @@ class Session : public Membership::Observer,
   void set_change_handler(ChangeHandler handler) {
     change_handler_ = std::move(handler);
   }
-  void set_cache_mirror(CacheMirror& mirror) { mirror_ = &mirror; }
+  void add_cache_mirror(CacheMirror& mirror) { mirrors_.push_back(&mirror); }
   // Returns what the cache has for `query`, or null. The mirror may keep it.
   SharedQueryResult find_leased_result(const proto::Query& query) {
     return use_cache() ? cache_.find(query) : nullptr;
   }
   // Call it before this member can change the inode without a mutation.
   void drop_mirrored_inode(InodeId inode_id) {
-    if (mirror_ != nullptr) mirror_->drop_key(inode_id, "");
+    for (CacheMirror* mirror : mirrors_) mirror->drop_key(inode_id, "");
   }
   // See Client::get_lease_expiry().
   TimePoint get_lease_expiry(const proto::Attributes& attributes);
@@ -156,7 +156,7 @@ class Session : public Membership::Observer,
   DroppedKeyTable dropped_keys_;
   ExternalCache* external_cache_ = nullptr;
   EntryObserver* observer_ = nullptr;
-  CacheMirror* mirror_ = nullptr;
+  std::vector<CacheMirror*> mirrors_;
   uint64_t id_ = 0;
   uint64_t last_requested_id_ = 0;
   uint64_t processed_sequence_ = 0;

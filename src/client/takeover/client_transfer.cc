@@ -105,13 +105,15 @@ std::string_view ClientTransfer::find_pending_work() const {
 void ClientTransfer::save_state(State& state) {
   // A new component needs a place in find_pending_work() or in `state`, unless
   // it is a cache.
-  [[maybe_unused]] const auto& [runtime, timers, memory_limit, divided_size,
-                                leader, membership, metadata, failures, session,
-                                losses, array, allocator, chunks, extents,
-                                compactor, write_budget, readahead_budget,
-                                writer_context, reader_context, inodes,
-                                unlock_completed, flock_handles, lock_waits,
-                                handles] = client_;
+  [[maybe_unused]] const auto& [runtime, timers, memory_limit,
+                                has_automatic_memory_limit, extra_cache_size,
+                                shared_cache_size, divided_size,
+                                data_cache_size, leader, membership, metadata,
+                                failures, session, losses, array, allocator,
+                                chunks, extents, compactor, write_budget,
+                                readahead_budget, writer_context,
+                                reader_context, inodes, unlock_completed,
+                                flock_handles, lock_waits, handles] = client_;
   client_.session.drop_all_keys();
   save_membership(state);
   for (const auto& [inode_id, reference] : client_.inodes.inodes_) {

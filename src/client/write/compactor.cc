@@ -170,7 +170,7 @@ Task<Result<void>> Compactor::read_plan(Operation operation,
     for (const proto::Slice& part : std::span(parts).subspan(first, count)) {
       reads.push_back(extents_.read(operation, part.extent(),
                                     part.extent_offset(), part.length(),
-                                    /*should_cache=*/false));
+                                    CachePolicy::kChunks));
     }
     const std::vector<Result<BufferList>> results =
         co_await collect_all(runtime_, std::move(reads));

@@ -6,6 +6,7 @@
 
 #include "client/open_inode.h"
 #include "fuse/operations/operations.h"
+#include "fuse/shared_reads/block_loader.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -78,6 +79,10 @@ bool dispatch_command(unsigned command, Request request, OpenHandle& handle,
       return start_command(create_write_log, request, handle, input);
     case shared_cache::kOpenWriteBuffer:
       return start_command(open_write_buffer, request, handle, input);
+    case shared_cache::kAttachCommand:
+      return start_command(attach_block_cache, request, handle, input);
+    case shared_cache::kLoadCommand:
+      return start_command(load_blocks, request, handle, input);
     default:
       return false;
   }

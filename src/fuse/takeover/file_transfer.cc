@@ -42,8 +42,8 @@ void StateTransfer::save_handles(FileState& state) const {
   state.set_handle_tag(handle_ids.tag);
   for (const OpenHandle& handle : file_system_.handles_) {
     const auto& [id, file, inode_id, can_dirty_pages, is_buffered, split_append,
-                 stale_append_end, opener_id, is_listed, has_short_offsets,
-                 is_closing, position] = handle;
+                 stale_append_end, stream, opener_id, is_listed,
+                 has_short_offsets, is_closing, position] = handle;
     FileState::Handle& message = *state.add_handles();
     message.set_id(id);
     message.set_client_handle_id(ClientTransfer::get_handle_id(file));

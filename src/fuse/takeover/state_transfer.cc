@@ -56,10 +56,11 @@ void StateTransfer::save_state(proto::MountState& state) {
   // A new member needs a place in find_pending_work() or in `state`, unless it
   // is a cache or belongs to the requests in progress.
   [[maybe_unused]] const auto& [runtime, replies, client, device_descriptor,
-                                needs_shared_mmap, attachments, gate, nodes,
-                                barrier, timeouts, entry_cache, directories,
-                                mover, attribute_cache, kernel_inodes,
-                                inspector, origins, lookups, short_offsets,
+                                needs_shared_mmap, attachments, gate,
+                                block_stores, nodes, barrier, timeouts,
+                                entry_cache, directories, mover,
+                                attribute_cache, kernel_inodes, inspector,
+                                origins, lookups, short_offsets,
                                 race_loss_times, file_names, removal_tracker,
                                 unnamed_files, copy_targets, listed_pages,
                                 writeback, pages, owners, sync_barrier,

@@ -1,0 +1,112 @@
+// read(2) and its variants.
+#include <pthread.h>
+
+#include <cerrno>
+#include <climits>
+
+#include "preload/file_reads.h"
+#include "preload/interposition.h"
+#include "preload/system_calls.h"
+
+namespace arenafs::preload {
+namespace {
+
+// Without `offset`, reads at the descriptor's. Returns nothing if the kernel
+// must get the call.
+std::optional<size_t> read_vectors(int descriptor, const iovec* vectors,
+                                   int count, std::optional<off_t> offset) {
+  const int saved_errno = errno;
+  std::optional<size_t> length;
+  CachedReader reader(descriptor);
+  if (reader.is_usable() && count > 0 && count <= IOV_MAX &&
+      is_readable_memory(vectors, count * sizeof(*vectors))) {
+    pthread_testcancel();
+    const std::span span(vectors, count);
+    length = offset ? reader.read_at(span, *offset) : reader.read_next(span);
+  }
+  errno = saved_errno;
+  return length;
+}
+
+std::optional<size_t> read_buffer(int descriptor, void* buffer, size_t size,
+                                  std::optional<off_t> offset) {
+  const int saved_errno = errno;
+  std::optional<size_t> length;
+  if (CachedReader reader(descriptor); reader.is_usable()) {
+    pthread_testcancel();
+    const std::array vectors{iovec{buffer, size}};
+    length =
+        offset ? reader.read_at(vectors, *offset) : reader.read_next(vectors);
+  }
+  errno = saved_errno;
+  return length;
+}
+
+}  // namespace
+
+extern "C" ssize_t wrap_read(int descriptor, void* buffer, size_t size) {
+  if (const auto length = read_buffer(descriptor, buffer, size, {}))
+    return *length;
+  return GET_NEXT_FUNCTION(wrap_read, read)(descriptor, buffer, size);
+}
+EXPORT_FUNCTION(wrap_read, read);
+
+extern "C" ssize_t wrap_pread(int descriptor, void* buffer, size_t size,
+                              off_t offset) {
+  if (const auto length = read_buffer(descriptor, buffer, size, offset))
+    return *length;
+  return GET_NEXT_FUNCTION(wrap_pread, pread)(descriptor, buffer, size, offset);
+}
+EXPORT_FUNCTION(wrap_pread, pread);
+EXPORT_FUNCTION(wrap_pread, pread64);
+
+// libc reports an overflow.
+extern "C" ssize_t wrap_checked_read(int descriptor, void* buffer, size_t size,
+                                     size_t capacity) {
+  if (size <= capacity) return wrap_read(descriptor, buffer, size);
+  return GET_NEXT_FUNCTION(wrap_checked_read, __read_chk)(descriptor, buffer,
+                                                          size, capacity);
+}
+EXPORT_FUNCTION(wrap_checked_read, __read_chk);
+
+extern "C" ssize_t wrap_checked_pread(int descriptor, void* buffer, size_t size,
+                                      off_t offset, size_t capacity) {
+  if (size <= capacity) return wrap_pread(descriptor, buffer, size, offset);
+  return GET_NEXT_FUNCTION(wrap_checked_pread, __pread_chk)(
+      descriptor, buffer, size, offset, capacity);
+}
+EXPORT_FUNCTION(wrap_checked_pread, __pread_chk);
+EXPORT_FUNCTION(wrap_checked_pread, __pread64_chk);
+
+extern "C" ssize_t wrap_readv(int descriptor, const iovec* vectors, int count) {
+  if (const auto length = read_vectors(descriptor, vectors, count, {}))
+    return *length;
+  return GET_NEXT_FUNCTION(wrap_readv, readv)(descriptor, vectors, count);
+}
+EXPORT_FUNCTION(wrap_readv, readv);
+
+extern "C" ssize_t wrap_preadv(int descriptor, const iovec* vectors, int count,
+                               off_t offset) {
+  if (const auto length = read_vectors(descriptor, vectors, count, offset))
+    return *length;
+  return GET_NEXT_FUNCTION(wrap_preadv, preadv)(descriptor, vectors, count,
+                                                offset);
+}
+EXPORT_FUNCTION(wrap_preadv, preadv);
+EXPORT_FUNCTION(wrap_preadv, preadv64);
+
+extern "C" ssize_t wrap_preadv2(int descriptor, const iovec* vectors, int count,
+                                off_t offset, int flags) {
+  const auto length =
+      flags != 0
+          ? std::nullopt
+          : read_vectors(descriptor, vectors, count,
+                         offset == -1 ? std::nullopt : std::optional(offset));
+  if (length) return *length;
+  return GET_NEXT_FUNCTION(wrap_preadv2, preadv2)(descriptor, vectors, count,
+                                                  offset, flags);
+}
+EXPORT_FUNCTION(wrap_preadv2, preadv2);
+EXPORT_FUNCTION(wrap_preadv2, preadv64v2);
+
+}  // namespace arenafs::preload
