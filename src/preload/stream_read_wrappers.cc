@@ -45,7 +45,7 @@ class StreamLock {
 // Whether `stream` only reads bytes of a descriptor, and has no pushed-back
 // ones.
 bool is_plain_input(const FILE* stream) {
-  return (stream->_flags & (kNoWritesFlag | kUnbufferedFlag | _IO_EOF_SEEN)) ==
+  return (stream->_flags & (kNoWritesFlag | kUnbufferedFlag)) ==
              kNoWritesFlag &&
          (stream->_flags2 & kMappedFlag) == 0 && stream->_fileno >= 0 &&
          stream->_mode <= 0 && stream->_IO_save_base == nullptr &&
@@ -93,6 +93,16 @@ std::optional<size_t> read_stream(FILE* stream, char* destination, size_t size,
   if (!is_plain_input(stream) || size <= get_buffered_size(stream)) return {};
   CachedReader reader(stream->_fileno);
   if (!reader.is_usable()) return std::nullopt;
+  if ((stream->_flags & _IO_EOF_SEEN) != 0) {
+    // If the file has grown, libc decides by the size whether to read again.
+    char byte = 0;
+    const std::array vectors{iovec{&byte, 1}};
+    const int64_t offset =
+        syscall(SYS_lseek, stream->_fileno, off_t{0}, SEEK_CUR);
+    if (get_buffered_size(stream) > 0 || reader.read_at(vectors, offset) != 0)
+      return {};
+    return 0;
+  }
   fwide(stream, -1);
   size_t done = 0;
   while (true) {
@@ -160,6 +170,7 @@ bool seek_input_stream(FILE* stream, off_t offset, int whence) {
   if (!is_moved) return false;
   clear_buffer(stream);
   stream->_offset = offset;
+  stream->_flags &= ~_IO_EOF_SEEN;
   return true;
 }
 
