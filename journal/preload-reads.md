@@ -13,7 +13,7 @@ The default cache of 512 MiB held a small part of the 2 GiB of inputs.
 | Replacement | A FIFO of 64 MiB for streams, and CLOCK for short reads and blocks that return | With one LRU, each frame that is read back evicts inputs, and takes new pages |
 | Use counts | Processes write an epoch per slot, and the daemon copies them with `pread` | The first version cleared flags through a mapping. A process that punches holes could then delay the daemon's page faults (reasoned) |
 | A reused device number | The entry's change time must equal the kernel's | A unique mount ID needs Linux 6.8 |
-| stdio | Fill libc's own buffer, in `fread`, and move it without a read in `fseek` | libc checks its tables of functions. `fgets` and `getc` still fill their buffer through the kernel |
+| stdio | Fill libc's own buffer, before each read of a block, line or character, and move it without a read in `fseek` | Replacing the stream's functions, which libc checks. `fscanf` and wide streams still use the kernel |
 
 **Shared offsets.** `read` copies at the current offset, and then claims the range with a relative `lseek`. If that shows another caller, it reads the claimed range from the kernel instead.
 No system call claims a range only up to the file's size, so a claim at the end is partly given back. That is wrong if the file grows in between. A process therefore stops serving `read` after its first race.

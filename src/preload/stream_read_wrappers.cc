@@ -1,4 +1,4 @@
-// fread(3) and fseek(3) on libc's own streams. libc calls no wrapper to fill a
+// Reads and seeks of libc's own streams. libc calls no wrapper to fill a
 // stream's buffer, so these fill it, through the fields that its headers
 // expose.
 #include "preload/stream_read_wrappers.h"
@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <cwchar>
 
 #include "preload/file_reads.h"
@@ -142,6 +143,40 @@ std::optional<size_t> read_items(void* destination, size_t item_size,
   return length ? std::optional(*length / item_size) : std::nullopt;
 }
 
+// Moves the unread bytes to the buffer's start, and appends cached ones.
+void refill_buffer(FILE* stream) {
+  if (!is_plain_input(stream) || (stream->_flags & _IO_EOF_SEEN) != 0) return;
+  CachedReader reader(stream->_fileno);
+  if (!reader.is_usable()) return;
+  fwide(stream, -1);
+  _IO_doallocbuf(stream);
+  const size_t size = get_buffered_size(stream);
+  if (size > 0) std::memmove(stream->_IO_buf_base, stream->_IO_read_ptr, size);
+  clear_buffer(stream);
+  const std::array vectors{
+      iovec{stream->_IO_buf_base + size, get_buffer_capacity(stream) - size}};
+  const size_t count = reader.read_next(vectors).value_or(0);
+  stream->_IO_read_end += size + count;
+  if (stream->_offset >= 0) stream->_offset += count;
+}
+
+// Precedes libc's read of a line, or without `delimiter` of a character. libc
+// then asks the kernel only for a long line, and at the end of the file.
+void prepare_stream(FILE* stream, std::optional<int> delimiter,
+                    bool needs_lock) {
+  constexpr size_t kMaxLineSize = 1024;
+  // Without the lock, this is only a hint.
+  if (get_buffered_size(stream) >= (delimiter ? kMaxLineSize : 1)) return;
+  const int saved_errno = errno;
+  const StreamLock lock(stream, needs_lock);
+  const size_t size = get_buffered_size(stream);
+  if (size == 0 || (delimiter && std::memchr(stream->_IO_read_ptr, *delimiter,
+                                             size) == nullptr)) {
+    refill_buffer(stream);
+  }
+  errno = saved_errno;
+}
+
 }  // namespace
 
 bool seek_input_stream(FILE* stream, off_t offset, int whence) {
@@ -212,5 +247,39 @@ extern "C" size_t wrap_checked_unlocked_fread(void* destination,
       destination, capacity, size, count, stream);
 }
 EXPORT_FUNCTION(wrap_checked_unlocked_fread, __fread_unlocked_chk);
+
+extern "C" int wrap_fgetc(FILE* stream) {
+  prepare_stream(stream, std::nullopt, /*needs_lock=*/true);
+  return GET_NEXT_FUNCTION(wrap_fgetc, fgetc)(stream);
+}
+EXPORT_FUNCTION(wrap_fgetc, fgetc);
+EXPORT_FUNCTION(wrap_fgetc, getc);
+
+// The inline getc_unlocked(3) calls it for an empty buffer.
+extern "C" int wrap_uflow(FILE* stream) {
+  prepare_stream(stream, std::nullopt, /*needs_lock=*/false);
+  return GET_NEXT_FUNCTION(wrap_uflow, __uflow)(stream);
+}
+EXPORT_FUNCTION(wrap_uflow, __uflow);
+
+extern "C" char* wrap_fgets(char* line, int size, FILE* stream) {
+  prepare_stream(stream, '\n', /*needs_lock=*/true);
+  return GET_NEXT_FUNCTION(wrap_fgets, fgets)(line, size, stream);
+}
+EXPORT_FUNCTION(wrap_fgets, fgets);
+
+extern "C" ssize_t wrap_getdelim(char** line, size_t* size, int delimiter,
+                                 FILE* stream) {
+  prepare_stream(stream, delimiter, /*needs_lock=*/true);
+  return GET_NEXT_FUNCTION(wrap_getdelim, getdelim)(line, size, delimiter,
+                                                    stream);
+}
+EXPORT_FUNCTION(wrap_getdelim, getdelim);
+EXPORT_FUNCTION(wrap_getdelim, __getdelim);
+
+extern "C" ssize_t wrap_getline(char** line, size_t* size, FILE* stream) {
+  return wrap_getdelim(line, size, '\n', stream);
+}
+EXPORT_FUNCTION(wrap_getline, getline);
 
 }  // namespace arenafs::preload

@@ -54,7 +54,7 @@ def run_descriptor_calls(path: str, seed: int) -> list[object]:
 
 
 def run_stream_calls(path: str, seed: int) -> list[object]:
-    """The same for stdio, with calls that the library does not wrap in between."""
+    """The same for stdio, also with calls that the library does not wrap."""
     generator = random.Random(seed)
     stream = ctypes.c_void_p(LIBC.fopen(path.encode(), b"rb"))
     size = os.stat(path).st_size
@@ -79,6 +79,16 @@ def run_stream_calls(path: str, seed: int) -> list[object]:
                         LIBC.ferror(stream), LIBC.ftell(stream) if seed % 2 else None])
     LIBC.fclose(stream)
     return results
+
+
+def read_lines(path: str) -> str:
+    stream = ctypes.c_void_p(LIBC.fopen(path.encode(), b"r"))
+    line, capacity = ctypes.c_char_p(), ctypes.c_size_t()
+    text = ""
+    while LIBC.getline(ctypes.byref(line), ctypes.byref(capacity), stream) > 0:
+        text += (line.value or b"").decode()
+    LIBC.fclose(stream)
+    return text
 
 
 def read_records(descriptor: int) -> list[int]:
@@ -135,4 +145,4 @@ def request_load(descriptor: int, token: int, offset: int, length: int) -> None:
 
 if __name__ == "__main__":
     serve_calls(hash_file, run_descriptor_calls, run_stream_calls, share_offset, read_into_null,
-                has_shared_text, attach_cache, request_load)
+                read_lines, has_shared_text, attach_cache, request_load)

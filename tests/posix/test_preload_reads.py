@@ -67,6 +67,16 @@ def test_results_are_those_of_a_local_file(cluster: FaultCluster, agent: FileAge
     wait_until(lambda: read_event_count(cluster, "preload.byte_read") > MIB, "reads were served")
 
 
+def test_lines_are_read_without_requests(cluster: FaultCluster, agent: FileAgent,
+                                         paths: list[Path]) -> None:
+    paths[1].write_text(text := "".join(f"{'x' * (index % 300)}\n" for index in range(3000)))
+    open_served_file(cluster, agent, paths[0])
+    initial_count = read_event_count(cluster, "read")
+    assert agent.run_call("read_lines", paths[0]) == text
+    # Without the library, each of about 100 buffers takes one. A lapse of the lease adds some.
+    assert read_event_count(cluster, "read") - initial_count < 50
+
+
 def test_each_change_is_visible_in_the_next_read(cluster: FaultCluster, agent: FileAgent,
                                                  paths: list[Path]) -> None:
     paths[1].write_bytes(generate_data(0, 200_000))
