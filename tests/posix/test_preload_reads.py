@@ -15,7 +15,7 @@ import preload_read_agent
 from event_counts import read_event_count
 from fault_cluster import FaultCluster
 from file_agent import FileAgent, generate_data
-from harness import ARENAFS, wait_until
+from harness import ARENAFS, run_arenafs, wait_until
 from system_calls import UNPRIVILEGED_ID, repeat_in_background, requires_root
 
 MIB = 2**20
@@ -175,6 +175,17 @@ def test_killed_daemon_gives_no_stale_data(cluster: FaultCluster, agent: FileAge
     cluster.kill("mount-0")
     paths[1].write_bytes(b"new")
     assert agent.try_call("read_data", descriptor, 100).error_number == errno.ENOTCONN
+
+
+@requires_root
+def test_reads_are_served_after_a_takeover(cluster: FaultCluster, agent: FileAgent,
+                                           paths: list[Path]) -> None:
+    paths[1].write_bytes(b"old")
+    descriptor = open_served_file(cluster, agent, paths[0])
+    run_arenafs("mount", "--takeover", paths[0].parent)
+    paths[1].write_bytes(b"new")
+    assert agent.run_call("read_data", descriptor, 100) == b"new".hex()
+    open_served_file(cluster, agent, paths[0])
 
 
 def test_files_larger_than_the_cache(cluster: FaultCluster, mounts: list[Path]) -> None:
