@@ -43,8 +43,19 @@ see an ordinary tree, and needed only the errno of `kReadOnly`.
 
 ## Measured
 
-`metadata_benchmark --files 200000 --snapshots`: the state grows by 245 bytes per deleted file of one extent that a snapshot keeps. The machine was overloaded,
-so its times are not recorded here.
+`metadata_benchmark --files 200000 --snapshots`: the state grows by 245 bytes per deleted file of one extent that a snapshot keeps.
+
+One run of `--files 9000000 --snapshots --no-restore` on 32 idle cores. These are times of the state machine, without the commit:
+
+| Step | Mean | Longest |
+|---|--:|--:|
+| A new snapshot | 18 µs | 59 µs |
+| A diff of 1,000 changes | 16 ms | 22 ms |
+| One command of a deletion's pruning | 2.9 ms | 13 ms |
+| A file's removal with 24 snapshots; without | 15 µs; 8 µs | 12 ms; 5 ms |
+
+`farm` on one cluster with a tmpfs array, in alternating runs of 6 s. Without the trash: 83, 115 and 128 frames/s. With it, 23 snapshots of the root and a
+schedule of one per second: 88, 129 and 130. The rise comes from the tmpfs, whose pages were still new, and it favours the second series. Only the last pair is near a steady state.
 
 ## What failed
 
