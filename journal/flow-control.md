@@ -64,3 +64,11 @@ With the final code and `--mode cached`, `saturation` gave 32.9, 34.1, 38.9 and 
 
 Each defence alone, by its mutant: without the limit on unsynced data, the buffered case gives 13.7 MiB/s and a read of 9.5 s. Without leaving a slow server, 22.1 to 25.0.
 Without the window for writes, the goodput of 192 writers is unchanged, but two of the tests of fairness and of a slow mount's link fail.
+
+## More grants for a mount whose queues are all in use
+
+`WritesLeaveSlowServer/Link` missed its 27 MiB/s in 5 of 16 seeds: 25.6 to 30.4, mean 28.1.
+
+- **Wrong guess:** the retry of the slow server, after 15 s, holds several writers. Allowing it one extent at a time changed nothing (25.6 to 30.1).
+- **Cause:** a mount took a third grant only when both of its queues held 24 MiB, which four writers of 8 MiB never reach. It therefore used two of the three healthy servers,
+  and one of them was often idle. With a threshold of 4 MiB, the same seeds give 27.2 to 30.4, mean 29.3.

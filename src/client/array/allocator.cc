@@ -13,6 +13,8 @@ constexpr size_t kMinGrantCount = 2;
 constexpr size_t kMaxGrantCount = 4;
 // Two extents, so that one is sent while the other is flushed.
 constexpr uint64_t kFullQueueSize = 24 * kMiB;
+// If every grant has such a queue, a server without one of them may be idle.
+constexpr uint64_t kBusyQueueSize = 4 * kMiB;
 constexpr uint64_t kPrefetchThreshold = 64 * kMiB;
 constexpr Duration kPrefetchBackoff = 1s;
 
@@ -177,15 +179,17 @@ std::optional<Allocator::Reservation> Allocator::take_range(uint64_t length) {
 bool Allocator::should_prefetch() const {
   size_t usable_count = 0;
   uint64_t free_bytes = 0;
+  uint64_t min_queued_size = UINT64_MAX;
   for (const auto& grant : grants_) {
     if (!is_usable(*grant)) continue;
     ++usable_count;
+    min_queued_size = std::min(min_queued_size, grant->queued_size);
     free_bytes += grant->free_ranges.get_total_length();
   }
   return runtime_.get_time() >= next_prefetch_time_ &&
          usable_count < kMaxGrantCount &&
          (usable_count < kMinGrantCount || free_bytes < kPrefetchThreshold ||
-          is_congested());
+          min_queued_size >= kBusyQueueSize);
 }
 
 void Allocator::start_acquisition(bool is_prefetch) {
