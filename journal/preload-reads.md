@@ -23,6 +23,20 @@ Only the data cache grows, so the write budget and the timing of commits stay th
 
 **Wrong guess.** `fread` after the end of a file was left to libc, which sends a READ for it. That was 7,312 requests in about 190 jobs of `studio-farm`.
 
+## Gains
+
+`farm` on 2 mounts of 4 threads, with the array and the log on tmpfs, for 4 s after a warm-up of 5 s. Three alternating rounds at a load average of 65 to 95 on 32 cores, so the rates are weak evidence.
+An `RLIMIT_AS` turned the library's reads off.
+
+| Each row adds to the previous | Frames | The mounts' CPU ms per frame | The program's | MB from the array per frame |
+|---|--:|--:|--:|--:|
+| `memory_limit = "512M"` | 156, 179, 152 | 44, 44, 46 | 11.7, 12.7, 12.3 | 28 |
+| The cache sized by the machine | 158, 187, 161 | 39, 41, 42 | 11.1, 12.7, 12.3 | 21 to 22 |
+| The library's metadata and writes | 222, 179, 192 | 32, 38, 34 | 11.4, 14.8, 12.7 | 21 to 22 |
+| Its reads | 271, 272, 250 | 28, 29, 31 | 13.0, 13.9, 14.7 | 23 |
+
+One stream read 2.7 GB/s without the library (one run), and 5.8 and 5.9 with it, on the same machine at a load average of about 35.
+
 ## Not built
 
 - **Reads on the program's own socket.** In a profile of `farm` with the library on a busy machine, a frame took 75 CPU ms: mounts 34, block servers 20, the program 14, metadata 7.
