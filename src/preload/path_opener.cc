@@ -2,13 +2,8 @@
 
 #include <fcntl.h>
 
-#include <algorithm>
-#include <cerrno>
-
-#include "preload/descriptor_check.h"
 #include "preload/interposition.h"
-#include "preload/path_resolver.h"
-#include "preload/process_state.h"
+#include "preload/parent_directory.h"
 
 namespace arenafs::preload {
 namespace {
@@ -21,87 +16,6 @@ constexpr int kKnownFlags = O_ACCMODE | O_APPEND | O_CLOEXEC | O_CREAT |
                             O_NOCTTY | O_NOFOLLOW | O_NONBLOCK | O_PATH |
                             O_SYNC | O_TRUNC;
 
-// The descriptor of one step of a walk.
-class StepDescriptor {
- public:
-  StepDescriptor(const PathResolver& resolver, int start_directory)
-      : resolver_(resolver),
-        state_(resolver.get_state()),
-        number_(start_directory) {}
-
-  // Opens the steps from the deepest cached one to `depth`.
-  bool move_to_step(size_t depth) {
-    const bool is_absolute = resolver_.mount_point[0] != '\0';
-    const size_t first_index = is_absolute ? 0 : 1;
-    size_t index = depth + 1;
-    while (index > first_index && !use_cached_step(index - 1)) --index;
-    for (; index <= depth; ++index) {
-      if (!open_step(index)) return false;
-    }
-    return true;
-  }
-
-  int get_number() const { return number_; }
-
- private:
-  bool is_step(const CachedDirectory& directory, size_t index) const {
-    return directory.descriptor.has_inode(resolver_.start_status.stx_mnt_id,
-                                          resolver_.walk.get_inode_id(index));
-  }
-
-  bool use_directory(CachedDirectory& directory) {
-    const int number = directory.descriptor.get_verified_number();
-    if (number < 0) return false;
-    number_ = number;
-    directory.last_use_index = ++state_.use_count;
-    return true;
-  }
-
-  bool use_cached_step(size_t index) {
-    for (CachedDirectory& directory : state_.directories) {
-      if (is_step(directory, index)) return use_directory(directory);
-    }
-    return false;
-  }
-
-  bool open_step(size_t index) {
-    CachedDirectory& oldest = find_oldest_directory();
-    if (!oldest.descriptor.is_open() && !PrivateDescriptor::has_free_number())
-      return false;
-    const int number =
-        open_descriptor(number_,
-                        index == 0 ? resolver_.mount_point.data()
-                                   : resolver_.walk.get_name(index),
-                        O_PATH | O_DIRECTORY | O_NOFOLLOW);
-    if (number < 0) return false;
-    oldest.descriptor.release_descriptor();
-    // After a rename, the name leads to another directory than the walk's.
-    return oldest.descriptor.adopt_descriptor(number) &&
-           is_step(oldest, index) && use_directory(oldest);
-  }
-
-  // Prefers a free entry only while the process may take another descriptor.
-  CachedDirectory& find_oldest_directory() const {
-    const uint64_t free_rank =
-        PrivateDescriptor::has_free_number() ? 0 : UINT64_MAX;
-    return *std::ranges::min_element(
-        state_.directories, {}, [&](const CachedDirectory& directory) {
-          return directory.descriptor.is_open() ? directory.last_use_index
-                                                : free_rank;
-        });
-  }
-
-  const PathResolver& resolver_;
-  ProcessState& state_;
-  int number_;
-};
-
-// Whether the walk's last step is the path's last component, with its meaning.
-bool ends_with_name(std::string_view path) {
-  path.remove_prefix(path.rfind('/') + 1);
-  return !path.empty() && path != "." && path != "..";
-}
-
 }  // namespace
 
 std::optional<int> open_path(int directory, const char* path, int flags,
@@ -111,39 +25,12 @@ std::optional<int> open_path(int directory, const char* path, int flags,
       (is_create && (flags & (O_DIRECTORY | O_PATH)) != 0)) {
     return std::nullopt;
   }
-  // The kernel follows a link in the last component.
-  PathResolver resolver;
-  const Resolution resolution = resolver.resolve_call(
-      {.directory = directory,
-       .path = path,
-       .options = {is_create ? WalkGoal::kParent : WalkGoal::kEntry},
-       .is_open = true});
-  if (resolution == Resolution::kUnknown || !ends_with_name(path)) {
-    return std::nullopt;
-  }
-  if (resolution == Resolution::kAbsent) {
-    errno = ENOENT;
-    return -1;
-  }
-
-  const int saved_errno = errno;
-  const size_t depth = resolver.walk.get_depth();
-  StepDescriptor parent(resolver, directory);
-  if (parent.move_to_step(depth - 1)) {
-    errno = saved_errno;
-    const int descriptor = GET_NEXT_FUNCTION(openat, openat)(
-        parent.get_number(), resolver.walk.get_name(depth), flags, mode);
-    // Another node can have replaced the directory since the walk, and the
-    // program can have closed its descriptor.
-    if (descriptor >= 0 || (errno != ENOENT && errno != ESTALE &&
-                            errno != EBADF && errno != EMFILE)) {
-      expect_mount_descriptor(descriptor);
-      return descriptor;
-    }
-  }
-  if (errno == EMFILE) resolver.get_state().release_directories();
-  errno = saved_errno;
-  return std::nullopt;
+  ParentDirectory parent;
+  return parent.run_call(
+      directory, path, is_create ? WalkGoal::kParent : WalkGoal::kEntry,
+      [&](int descriptor, const char* name) {
+        return GET_NEXT_FUNCTION(openat, openat)(descriptor, name, flags, mode);
+      });
 }
 
 }  // namespace arenafs::preload

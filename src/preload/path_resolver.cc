@@ -137,7 +137,7 @@ PathResolver::Step PathResolver::read_table() {
     CallResult result = CallResult::kServed;
     if (resolution_ == Resolution::kUnknown) {
       result = CallResult::kForwarded;
-    } else if (resolution_ == Resolution::kFound && call_->is_open) {
+    } else if (resolution_ == Resolution::kFound && call_->is_shortened) {
       result = CallResult::kShortened;
     }
     auto& shards = mount->memory.mailbox->counters.shards;

@@ -17,7 +17,7 @@ struct PathCall {
   // What the call needs of R_OK and X_OK. Requires WalkGoal::kAccess.
   uint32_t required_access = 0;
   // If the path exists, the kernel completes the call.
-  bool is_open = false;
+  bool is_shortened = false;
   // Receives PathWalk::content.
   std::span<char> content_buffer;
 };
