@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include <fstream>
+
 #include "fuse/conversion.h"
 #include "fuse/permissions.h"
 #include "fuse/short_offsets.h"
@@ -19,6 +21,14 @@ void append_entry(std::string& listing, const std::string& name,
   entry.d_type = IFTODT(mode);
   name.copy(entry.d_name, NAME_MAX);
   listing.append(reinterpret_cast<const char*>(&entry), entry.d_reclen);
+}
+
+// Unlike /sys/fs, this list is the same in a container.
+bool can_kernel_label_files() {
+  std::ifstream stream("/proc/filesystems");
+  const std::string types(std::istreambuf_iterator<char>(stream), {});
+  return types.empty() || types.find("selinuxfs") != std::string::npos ||
+         types.find("smackfs") != std::string::npos;
 }
 
 }  // namespace
@@ -39,6 +49,12 @@ shared_cache::InodeValue MountView::convert_inode(
                                  .status = convert_to_stat(attributes)};
   for (const uint32_t access : {R_OK, X_OK}) {
     if (has_access(caller, attributes, acl, access)) value.access |= access;
+  }
+  static const bool has_labels = can_kernel_label_files();
+  if (!attributes.has_extended_attributes() &&
+      (S_ISREG(attributes.mode()) || S_ISDIR(attributes.mode()))) {
+    value.absent_attributes = has_labels ? shared_cache::AbsentAttributes::kAcls
+                                         : shared_cache::AbsentAttributes::kAll;
   }
   return value;
 }

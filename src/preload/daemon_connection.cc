@@ -59,14 +59,8 @@ bool DomainMemory::request_records(int directory, const char* start_path,
                                    std::string_view path,
                                    shared_cache::WalkOptions options) const {
   // fgetxattr(2) refuses a descriptor with O_PATH.
-  std::array<char, 40> link{"/proc/thread-self/fd/"};
-  if (start_path == nullptr && directory == AT_FDCWD) {
-    start_path = "/proc/thread-self/cwd";
-  } else if (start_path == nullptr) {
-    std::to_chars(link.data() + std::strlen(link.data()), &link.back(),
-                  directory);
-    start_path = link.data();
-  }
+  const auto link = make_descriptor_path(directory);
+  if (start_path == nullptr) start_path = link.data();
   const size_t index = mailbox->request_count++ % mailbox->requests.size();
   shared_cache::FillRequest& request = mailbox->requests[index];
   request.goal = options.goal;

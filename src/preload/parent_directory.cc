@@ -27,6 +27,12 @@ class StepDescriptor {
     return true;
   }
 
+  // A path through /proc needs no request.
+  void copy_step(size_t index, int descriptor) {
+    if (!use_cached_step(index))
+      add_step(index, make_descriptor_path(descriptor).data(), 0);
+  }
+
   int get_number() const { return number_; }
 
  private:
@@ -51,19 +57,27 @@ class StepDescriptor {
   }
 
   bool open_step(size_t index) {
+    return add_step(index,
+                    index == 0 ? resolver_.mount_point.data()
+                               : resolver_.walk.get_name(index),
+                    O_NOFOLLOW);
+  }
+
+  bool add_step(size_t index, const char* path, int flags) {
     CachedDirectory& oldest = find_oldest_directory();
     if (!oldest.descriptor.is_open() && !PrivateDescriptor::has_free_number())
       return false;
     const int number =
-        open_descriptor(number_,
-                        index == 0 ? resolver_.mount_point.data()
-                                   : resolver_.walk.get_name(index),
-                        O_PATH | O_DIRECTORY | O_NOFOLLOW);
+        open_descriptor(number_, path, O_PATH | O_DIRECTORY | flags);
     if (number < 0) return false;
     oldest.descriptor.release_descriptor();
     // After a rename, the name leads to another directory than the walk's.
-    return oldest.descriptor.adopt_descriptor(number) &&
-           is_step(oldest, index) && use_directory(oldest);
+    if (!oldest.descriptor.adopt_descriptor(number) ||
+        !is_step(oldest, index)) {
+      oldest.descriptor.release_descriptor();
+      return false;
+    }
+    return use_directory(oldest);
   }
 
   // Prefers a free entry only while the process may take another descriptor.
@@ -107,6 +121,15 @@ Resolution ParentDirectory::resolve_path(int directory, const char* path,
   descriptor_ = parent.get_number();
   errno = saved_errno;
   return is_open ? resolution : Resolution::kUnknown;
+}
+
+void ParentDirectory::remember_directory(int descriptor) {
+  const size_t depth = resolver_.walk.get_depth();
+  // A program that names one component keeps its own descriptors.
+  if (depth == 1 && resolver_.mount_point[0] == '\0') return;
+  const int saved_errno = errno;
+  StepDescriptor(resolver_, AT_FDCWD).copy_step(depth, descriptor);
+  errno = saved_errno;
 }
 
 // Another node can have replaced the directory since the walk, and the program

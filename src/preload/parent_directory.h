@@ -38,6 +38,8 @@ class ParentDirectory {
     errno = saved_errno;
     return std::nullopt;
   }
+  // Keeps the program's new `descriptor` of the path for calls below it.
+  void remember_directory(int descriptor);
 
  private:
   bool needs_retry(int error_number);

@@ -29,7 +29,11 @@ std::optional<int> open_path(int directory, const char* path, int flags,
   return parent.run_call(
       directory, path, is_create ? WalkGoal::kParent : WalkGoal::kEntry,
       [&](int descriptor, const char* name) {
-        return GET_NEXT_FUNCTION(openat, openat)(descriptor, name, flags, mode);
+        const int result =
+            GET_NEXT_FUNCTION(openat, openat)(descriptor, name, flags, mode);
+        if (result >= 0 && (flags & O_DIRECTORY) != 0)
+          parent.remember_directory(result);
+        return result;
       });
 }
 

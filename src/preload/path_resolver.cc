@@ -15,6 +15,8 @@ using shared_cache::WalkOutcome;
 
 constexpr int64_t kRetryDelayNs = 1'000'000'000;
 constexpr int kMaxAbsoluteLinkCount = 3;
+constexpr uint32_t kForeignStartsPerSkip = 16;
+constexpr uint32_t kMaxSkippedStartCount = 32;
 // A removal of any record repeats a walk.
 constexpr int kMaxWalkCount = 4;
 
@@ -88,10 +90,24 @@ bool PathResolver::select_mount_point() {
 // directory and permissions.
 bool PathResolver::locate_start() {
   mount_point[0] = '\0';
-  return (!path_.starts_with('/') || select_mount_point()) &&
-         read_cached_status(call_->directory, mount_point.data(),
-                            start_status) &&
-         S_ISDIR(start_status.stx_mode);
+  const auto read_start = [&] {
+    return read_cached_status(call_->directory, mount_point.data(),
+                              start_status) &&
+           S_ISDIR(start_status.stx_mode);
+  };
+  if (path_.starts_with('/')) return select_mount_point() && read_start();
+  ProcessState& state = get_state();
+  if (state.skipped_start_count > 0) {
+    --state.skipped_start_count;
+    return false;
+  }
+  const bool is_on_mount =
+      read_start() &&
+      state.mounts.find_by_id(start_status.stx_mnt_id) != nullptr;
+  state.foreign_start_count = is_on_mount ? 0 : state.foreign_start_count + 1;
+  state.skipped_start_count = std::min(
+      state.foreign_start_count / kForeignStartsPerSkip, kMaxSkippedStartCount);
+  return is_on_mount;
 }
 
 bool PathResolver::attach_to_mount(Mount& mount) {

@@ -1,5 +1,6 @@
 #include "preload/system_calls.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <charconv>
 #include <cstring>
 #include <ctime>
 
@@ -23,6 +25,18 @@ constexpr rlim_t kDescriptorRangeSize = 160;
 constexpr rlim_t kDescriptorDivisor = 8;
 
 constinit std::atomic<rlim_t> private_descriptor_count;
+
+using ClockFunction = int (*)(clockid_t, timespec*);
+// libc's own needs no system call. Another library, such as libfaketime, can
+// replace the symbol.
+constinit std::atomic<ClockFunction> read_clock;
+
+__attribute__((constructor)) void find_clock_function() {
+  if (void* const library = dlopen("libc.so.6", RTLD_LAZY | RTLD_NOLOAD)) {
+    read_clock =
+        reinterpret_cast<ClockFunction>(dlsym(library, "clock_gettime"));
+  }
+}
 
 rlim_t read_descriptor_limit() {
   rlimit limit{};
@@ -43,7 +57,12 @@ bool is_readable_page(uintptr_t address) {
 
 int64_t read_time_ns() {
   timespec time{};
-  if (syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &time) != 0) return INT64_MAX;
+  const auto function = read_clock.load(std::memory_order_relaxed);
+  if ((function != nullptr
+           ? function(CLOCK_BOOTTIME, &time)
+           : syscall(SYS_clock_gettime, CLOCK_BOOTTIME, &time)) != 0) {
+    return INT64_MAX;
+  }
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
@@ -72,6 +91,14 @@ bool read_cached_status(int directory, const char* path, struct statx& status) {
                  AT_EMPTY_PATH | AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,
                  STATX_BASIC_STATS | STATX_MNT_ID, &status) == 0 &&
          (status.stx_mask & STATX_MNT_ID) != 0;
+}
+
+std::array<char, 40> make_descriptor_path(int descriptor) {
+  if (descriptor == AT_FDCWD) return {"/proc/thread-self/cwd"};
+  std::array<char, 40> path{"/proc/thread-self/fd/"};
+  std::to_chars(path.data() + std::strlen(path.data()), &path.back(),
+                descriptor);
+  return path;
 }
 
 int open_descriptor(int directory, const char* path, int flags) {

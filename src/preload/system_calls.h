@@ -4,6 +4,7 @@
 
 #include <sys/stat.h>
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -19,6 +20,9 @@ size_t measure_string(const char* text, size_t max_length);
 
 // Sends no FUSE request for a mount point or an empty `path`.
 bool read_cached_status(int directory, const char* path, struct statx& status);
+
+// Returns the path in /proc of `descriptor`, which can be AT_FDCWD.
+std::array<char, 40> make_descriptor_path(int descriptor);
 
 // Returns a descriptor with O_CLOEXEC, or -1.
 int open_descriptor(int directory, const char* path, int flags);

@@ -18,10 +18,10 @@ namespace arenafs::shared_cache {
 //
 // On the root of a mount, with DescriptorTransfer::socket_id. The value is an
 // Attachment.
-inline constexpr std::string_view kAttachPrefix = "system.arenafs.attach2";
+inline constexpr std::string_view kAttachPrefix = "system.arenafs.attach3";
 // On the start of a walk, with Attachment::token and the index of a
 // FillRequest. The daemon publishes the records of that walk.
-inline constexpr std::string_view kFillPrefix = "system.arenafs.fill2";
+inline constexpr std::string_view kFillPrefix = "system.arenafs.fill3";
 
 using RequestArguments = std::array<uint64_t, 2>;
 using RequestName = std::array<char, 64>;

@@ -55,12 +55,17 @@ struct EntryValue {
   uint32_t padding = 0;
 };
 
+// The extended attributes that an inode is known not to have. A security module
+// can add some.
+enum class AbsentAttributes : uint64_t { kNone, kAcls, kAll };
+
 struct InodeValue {
   // The combination of R_OK and X_OK that the domain has.
   uint32_t access = 0;
   // If zero, only `st_mode` is set.
   uint32_t has_status = 0;
   struct stat status {};
+  AbsentAttributes absent_attributes{};
 };
 
 // Precedes the name and the value. A record never changes while it is indexed.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "shared_cache/listing_cursor.h"
+
 namespace arenafs::shared_cache {
 namespace {
 
@@ -56,6 +58,25 @@ bool PathWalk::read_inode(uint64_t inode_id) {
   return true;
 }
 
+bool PathWalk::read_entry(const RecordKey& key, bool is_last,
+                          EntryValue& entry) {
+  Record record;
+  if (read_record(key, record)) {
+    entry = record.copy_value<EntryValue>();
+    return true;
+  }
+  const std::optional<Record> listing =
+      reader_->find_record({RecordKind::kListing, key.inode_id});
+  if (!listing || listing->retry_time_ns != 0 || key.name == kUnlistedName)
+    return false;
+  ListingCursor cursor(listing->value);
+  if (!cursor.find_name(key.name)) return true;
+  entry = cursor.entry;
+  // Otherwise the walk needs the inode, which the lookup of its name fetches
+  // together with those of the next names.
+  return is_last && options_.goal == WalkGoal::kEntry && entry.type != S_IFLNK;
+}
+
 bool PathWalk::prepend_path(std::string_view prefix) {
   if (prefix.size() > path_offset_) return stop_walk(WalkOutcome::kUnsupported);
   path_offset_ -= prefix.size();
@@ -87,9 +108,9 @@ bool PathWalk::enter_component(std::string_view name, bool is_last) {
   if (!add_step(name)) return false;
   if (is_last && options_.goal == WalkGoal::kParent) return true;
 
-  Record record;
-  if (!read_record({RecordKind::kEntry, parent_id, name}, record)) return false;
-  const auto entry = record.copy_value<EntryValue>();
+  EntryValue entry;
+  if (!read_entry({RecordKind::kEntry, parent_id, name}, is_last, entry))
+    return false;
   if (entry.inode_id == 0) return stop_walk(WalkOutcome::kAbsent);
   steps_[depth_].inode_id = entry.inode_id;
   type_ = entry.type;

@@ -9,6 +9,9 @@ namespace arenafs::shared_cache {
 inline constexpr size_t kMaxPathLength = 1023;
 inline constexpr size_t kMaxPathDepth = 48;
 
+// The only name that a directory can resolve without listing it.
+inline constexpr std::string_view kUnlistedName = ".snapshots";
+
 // What a call needs to know about the last component of its path.
 enum class WalkGoal : uint8_t {
   // Only its directory.
@@ -78,6 +81,7 @@ class PathWalk {
   // These return false after they have set `outcome_`.
   bool read_record(const RecordKey& key, Record& record);
   bool read_inode(uint64_t inode_id);
+  bool read_entry(const RecordKey& key, bool is_last, EntryValue& entry);
   bool prepend_path(std::string_view prefix);
   bool add_step(std::string_view name);
   bool enter_component(std::string_view name, bool is_last);

@@ -2,6 +2,8 @@
 
 #include "base/counter.h"
 #include "client/session/session.h"
+#include "protocol/directory_snapshot.h"
+#include "shared_cache/listing_cursor.h"
 
 namespace arenafs {
 namespace {
@@ -13,6 +15,11 @@ using shared_cache::RecordKind;
 constexpr Duration kRetryDelay = 50ms;
 // Bounds the work for a path whose records are recalled or evicted meanwhile.
 constexpr size_t kMaxWalkCount = 4 * shared_cache::kMaxPathDepth;
+
+// Of the names that follow a requested one in a listing.
+constexpr size_t kMaxSiblingCount = 64;
+
+static_assert(shared_cache::kUnlistedName == kSnapshotListName);
 
 template <typename Value>
 std::string encode_value(const Value& value) {
@@ -92,6 +99,30 @@ RecordPublisher::CachedValue RecordPublisher::find_value(const Domain& domain,
   return {result->symlink_target()};
 }
 
+// The table has a listing only while the domain may read and search the
+// directory.
+void RecordPublisher::publish_siblings(Domain& domain, uint64_t parent_id,
+                                       std::string_view name) {
+  const shared_cache::TableReader reader(domain.table);
+  const auto listing = reader.find_record({RecordKind::kListing, parent_id});
+  if (!listing) return;
+  // An insertion can empty the table.
+  const std::string bytes(listing->value);
+  shared_cache::ListingCursor cursor(bytes);
+  if (!cursor.find_name(name)) return;
+  for (size_t count = 0; count < kMaxSiblingCount && cursor.read_entry();
+       ++count) {
+    for (const RecordKey& key :
+         {RecordKey{RecordKind::kEntry, parent_id, cursor.name},
+          RecordKey{RecordKind::kInode, cursor.entry.inode_id}}) {
+      if (reader.find_record(key)) continue;
+      const CachedValue value = find_value(domain, key);
+      if (!value.bytes) return;
+      domains_.insert_record(domain, key, *value.bytes);
+    }
+  }
+}
+
 // Each record is published without a suspension after a whole walk that has
 // reached it, so the permissions that allow it are as current as its value.
 Task<void> RecordPublisher::publish_path(std::shared_ptr<Domain> domain,
@@ -109,6 +140,11 @@ Task<void> RecordPublisher::publish_path(std::shared_ptr<Domain> domain,
     const shared_cache::TableReader reader(domain->table);
     const shared_cache::WalkOutcome outcome =
         walk.resolve_path(reader, start_inode_id, path, options);
+    if (outcome == shared_cache::WalkOutcome::kFound && walk.get_depth() > 0 &&
+        options.goal == shared_cache::WalkGoal::kStatus) {
+      publish_siblings(*domain, walk.get_inode_id(walk.get_depth() - 1),
+                       walk.get_name(walk.get_depth()));
+    }
     if (!walk.needs_record(outcome, now.time_since_epoch().count())) co_return;
     const CachedValue value = find_value(*domain, walk.missing_key);
     if (value.bytes) {

@@ -49,6 +49,9 @@ class RecordPublisher {
   CachedValue find_listing_value(uint64_t inode_id);
   CachedValue find_value(const Domain& domain,
                          const shared_cache::RecordKey& key);
+  // Publishes what the client has prefetched for a scan such as ls -l.
+  void publish_siblings(Domain& domain, uint64_t parent_id,
+                        std::string_view name);
   Task<void> publish_path(std::shared_ptr<Domain> domain,
                           uint64_t start_inode_id, std::string path,
                           shared_cache::WalkOptions options);

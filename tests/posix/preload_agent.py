@@ -14,7 +14,7 @@ STATX_BASIC_STATS_AND_MOUNT_ID = 0x17ff
 CLONE_NEWNET = 0x40000000
 # The fields up to stx_mnt_id.
 STATX_COMPARED_SIZE = 152
-for function_name in ["fopen", "opendir", "readdir"]:
+for function_name in ["fopen", "opendir", "readdir", "realpath"]:
     getattr(LIBC, function_name).restype = ctypes.c_void_p
 LIBC.telldir.restype = ctypes.c_long
 
@@ -52,6 +52,31 @@ def read_with_stdio(path):
     character = LIBC.fgetc(stream)
     LIBC.fclose(stream)
     return character
+
+
+def resolve_path(path):
+    buffer = ctypes.create_string_buffer(4096)
+    allocated = LIBC.realpath(path.encode(), None)
+    if not LIBC.realpath(path.encode(), buffer):
+        return os.strerror(ctypes.get_errno()), buffer.value.decode(), allocated
+    return buffer.value.decode(), ctypes.string_at(allocated).decode()
+
+
+def describe_attributes(path):
+    names = ["system.posix_acl_access", "system.posix_acl_default", "security.selinux", "user.a"]
+    return [[try_call(os.listxattr, path, follow_symlinks=follows_link),
+             *(str(try_call(os.getxattr, path, name, follow_symlinks=follows_link))
+               for name in names)] for follows_link in [True, False]]
+
+
+def change_entries(paths):
+    """Leaves the tree as it was."""
+    return [[try_call(os.mkdir, f"{path}/a"), try_call(os.mkdir, f"{path}/a"),
+             try_call(os.unlink, f"{path}/a"), try_call(os.rename, f"{path}/a", f"{path}/.."),
+             try_call(os.rename, f"{path}/a", f"{path}/b"), try_call(os.rmdir, f"{path}/a"),
+             try_call(os.rmdir, f"{path}/b/."), try_call(os.rmdir, f"{path}/b"),
+             try_call(os.symlink, "x", f"{path}/a"), try_call(os.unlink, f"{path}/a")]
+            for path in paths]
 
 
 def list_entries(path):
@@ -96,6 +121,7 @@ def describe_paths(paths):
                           for mode in [os.R_OK, os.W_OK, os.X_OK]]
         results[path] += [try_call(identify_opened_file, path, flags) for flags in
                           [os.O_RDONLY, os.O_NOFOLLOW, os.O_DIRECTORY, os.O_PATH]]
+        results[path] += [resolve_path(path), describe_attributes(path)]
         results[path] += [try_call(list_entries, path), try_call(read_with_stdio, path)]
     return results
 
@@ -159,7 +185,8 @@ def set_file_system_user(uid):
 
 
 if __name__ == "__main__":
-    sys.exit(serve_calls(query_paths, describe_paths, list_with_seeks, call_with_invalid_pointers,
+    sys.exit(serve_calls(change_entries, describe_attributes, resolve_path,
+                         query_paths, describe_paths, list_with_seeks, call_with_invalid_pointers,
                          read_file, can_stat_in_children, read_in_threads, read_shared_tables,
                          replace_other_descriptors, set_file_system_user,
                          count_entries_after_removal, enter_network_namespace))

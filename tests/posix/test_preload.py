@@ -1,6 +1,7 @@
 """A program with the preload library on A gets the results of one without it."""
 
 import errno
+import itertools
 import mmap
 import os
 import random
@@ -69,7 +70,7 @@ def open_mailbox(mount_point):
     socket_id = random.getrandbits(64)
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver:
         receiver.bind(f"\0arenafs-transfer-{socket_id:x}-0")
-        attachment = os.getxattr(mount_point, f"system.arenafs.attach2.{socket_id:x}.0")
+        attachment = os.getxattr(mount_point, f"system.arenafs.attach3.{socket_id:x}.0")
         descriptors = socket.recv_fds(receiver, 1, 2)[1]
     with mmap.mmap(descriptors[1], 0) as mailbox:
         for descriptor in descriptors:
@@ -119,6 +120,7 @@ def test_results_equal_those_of_kernel(cluster, mounts, agents, uid):
     agents.compare_call("describe_paths", paths)
     agents.fill_table(join_paths(mounts[0], SERVED_PATHS) + SERVED_PATHS)
     agents.compare_call("describe_paths", paths + join_paths(mounts[1], SERVED_PATHS))
+    agents.compare_call("change_entries", [path for path in paths if path.strip(".")])
     agents.compare_call("list_with_seeks", mounts[0] / "shot")
     agents.compare_call("call_with_invalid_pointers", mounts[0] / "shot")
     for result in ["served", "shortened", "forwarded"]:
@@ -134,6 +136,43 @@ def test_listing_sends_no_readdir(cluster, mounts, agents):
 
     wait_until(is_served, "a listing from the table")
     assert agents.preloaded.run_call("count_entries_after_removal", mounts[0] / "shot/empty") == 0
+
+
+def test_listing_answers_for_its_names(cluster, mounts, agents):
+    names = [f"{index}.exr" for index in range(100)]
+    for name in names:
+        (mounts[1] / "shot" / name).touch()
+    absent_paths = (mounts[0] / f"shot/absent{index}" for index in itertools.count())
+
+    def count_fills(call_name, *arguments):
+        start_count = read_event_count(cluster, "preload.fill_request")
+        agents.preloaded.run_call("listdir", mounts[0] / "shot")
+        agents.preloaded.try_call(call_name, *arguments)
+        return read_event_count(cluster, "preload.fill_request") - start_count
+
+    agents.fill_table([str(mounts[0] / "shot")])
+    wait_until(lambda: count_fills("stat", next(absent_paths)) == 0, "a new name was absent")
+    paths = join_paths(mounts[0] / "shot", os.listdir(mounts[0] / "shot"))
+    assert count_fills("query_paths", paths) < len(names) / 2
+    cluster.run_command("snapshot", "create", "/shot", "daily")
+    agents.preloaded.run_call("listdir", mounts[0] / "shot")
+    assert agents.compare_call("listdir", mounts[0] / "shot/.snapshots") == ["daily"]
+
+
+@pytest.mark.parametrize("call_name", ["resolve_path", "describe_attributes", "change_entries"])
+def test_depth_of_path_adds_few_requests(cluster, mounts, agents, call_name):
+    """describe_attributes also asks for names that only the kernel answers."""
+    path = mounts[0] / ("d/" * 30)
+    path.mkdir(parents=True)
+    os.listdir(path)
+
+    def count_requests(agent):
+        start_count = read_event_count(cluster, "getattr")
+        agent.run_call(call_name, [str(path)] if call_name == "change_entries" else path)
+        return read_event_count(cluster, "getattr") - start_count
+
+    plain_count = count_requests(agents.plain)
+    wait_until(lambda: count_requests(agents.preloaded) < plain_count * 0.7, "fewer requests")
 
 
 def replace_link(root):
@@ -153,6 +192,7 @@ CHANGES = [lambda root: (root / "shot/frame").write_text("a longer frame"),
            lambda root: (root / "shot/new").unlink(),
            lambda root: (root / "shot/empty").rmdir(),
            lambda root: (root / "absent").mkdir(),
+           lambda root: os.setxattr(root / "shot/frame", "user.a", b"value"),
            replace_directory, replace_link,
            lambda root: deny_user(root / "shot", UNPRIVILEGED_ID),
            lambda root: root.chmod(0o700)]
@@ -266,7 +306,7 @@ def test_daemon_refuses_invalid_requests(mounts, agents):
             request = struct.pack("BBH", goal, 1, len(path) if length is None else length) + path
             mailbox[FIRST_REQUEST_OFFSET:FIRST_REQUEST_OFFSET + len(request)] = request
             return preload_agent.try_call(os.getxattr, mounts[0],
-                                          f"system.arenafs.fill2.{name}") == b""
+                                          f"system.arenafs.fill3.{name}") == b""
 
         assert is_accepted(3, b"shot")
         assert not is_accepted(255, b"shot") and not is_accepted(3, b"a\0b")
