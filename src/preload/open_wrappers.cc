@@ -1,4 +1,4 @@
-// The open family and fopen.
+// The open family and fopen, and the isatty that follows each open of Python.
 #include <fcntl.h>
 
 #include <cerrno>
@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <string_view>
 
+#include "preload/descriptor_check.h"
 #include "preload/interposition.h"
 #include "preload/path_opener.h"
 #include "preload/system_calls.h"
@@ -85,8 +86,16 @@ FILE* wrap_fopen(const char* path, const char* mode) {
   return stream;
 }
 
+int wrap_isatty(int descriptor) {
+  const int saved_errno = errno;
+  const bool is_mount_file = check_descriptor(descriptor).has_value();
+  errno = is_mount_file ? ENOTTY : saved_errno;
+  return is_mount_file ? 0 : GET_NEXT_FUNCTION(wrap_isatty, isatty)(descriptor);
+}
+
 }  // extern "C"
 
+EXPORT_FUNCTION(wrap_isatty, isatty);
 EXPORT_FUNCTION(wrap_open, open);
 EXPORT_FUNCTION(wrap_open, open64);
 EXPORT_FUNCTION(wrap_openat, openat);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "preload/descriptor_check.h"
 #include "preload/interposition.h"
 #include "preload/parent_directory.h"
 
@@ -31,6 +32,7 @@ std::optional<int> open_path(int directory, const char* path, int flags,
       [&](int descriptor, const char* name) {
         const int result =
             GET_NEXT_FUNCTION(openat, openat)(descriptor, name, flags, mode);
+        if (result >= 0) expect_mount_descriptor(result);
         if (result >= 0 && (flags & O_DIRECTORY) != 0)
           parent.remember_directory(result);
         return result;

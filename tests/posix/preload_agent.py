@@ -40,7 +40,7 @@ def read_extended_status(path):
 def identify_opened_file(path, flags):
     descriptor = os.open(path, flags | os.O_NONBLOCK)
     try:
-        return descriptor, os.fstat(descriptor).st_ino
+        return descriptor, os.fstat(descriptor).st_ino, LIBC.isatty(descriptor), ctypes.get_errno()
     finally:
         os.close(descriptor)
 
