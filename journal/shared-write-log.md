@@ -37,3 +37,24 @@ Two mounts, tmpfs array and metadata log, one run each, on a machine with a load
 | 4 KiB `write` from Python, us | 21.3 | 3.3 |
 | One stream, GB/s | 2.3 | 5.0 |
 | `studio-farm`, frames/s (the library also serves its metadata calls) | 9.3 | 26.2 |
+
+On 32 quiet cores (EPYC, Linux 6.18), with 8 mounts of 4 threads, and the array and the metadata log on tmpfs. Reads still went through FUSE. Each cell is the range of
+three alternating runs of 3 s on one build, with temporary switches.
+
+| | Plain | Library without the log | Library | Plain, 2 MiB block writes | Library, 2 MiB block writes |
+|---|--:|--:|--:|--:|--:|
+| `farm`, frames/s | 110 to 116 | 134 to 150 | 150 to 170 | 106 to 119 | 150 to 159 |
+| `studio-farm`, frames/s | | 33 to 38 | 43 to 49 | | |
+| One stream of 1 GiB, GB/s | 1.7 to 1.8 | | 2.7 to 3.0 | 1.8 to 2.1 | 2.8 to 3.3 |
+| 32 streams, GB/s | 7.4 to 7.7 | | 5.8 to 6.8 | 7.5 to 7.9 | 6.5 to 6.7 |
+
+By itself, the log gains 6 to 13% on `farm`, 22 to 40% on `studio-farm` and about 60% on one stream. The 5 GB/s above was for files of 171 MiB, and did not recur here.
+
+## What did not work
+
+- **32 saturating streams of 1 MiB writes lose 12 to 25%,** and the cause is not established. The guess was the second copy, which a WRITE of that size avoids. But
+  sending 64 large writes to the kernel after each refused grant made eight `dd` processes slower on the busy machine (2.7 to 3.8 GB/s against 3.0 to 4.5), and raised the mounts'
+  CPU time from 0.52 to 0.59 s/GB. It was not kept. The next suspect is that a refusal copies up to 2 MiB under the runtime's lock.
+- **Block writes of 2 MiB** leave `farm` within its noise, so they stay at 1 MiB.
+- **Small WRITE requests on the plain mount** have little to save in their handler. In a profile of 60,000 sequential writes of 4 KiB, the largest entries were all scheduling, polling and
+  spinning. No handler function reached 1%, and the copies and checksums were about 5%.
