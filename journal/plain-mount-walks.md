@@ -1,6 +1,6 @@
 # What limits path walks on a plain mount
 
-`walk-origins.md` has the current design. This entry has measurements and analysis only: no change for speed was built.
+`walk-origins.md` has the current design.
 
 ## Problem
 
@@ -45,9 +45,16 @@ A throwaway daemon of 100 lines answered GETATTR and GETXATTR with constants, an
 More threads gained nothing, so a concurrent table would not either. At 15,600 requests, that daemon would allow 100 to 110 jobs/s if nothing else took time. Twice MooseFS's rate is therefore
 out of reach of cheaper requests alone, and needs the preload library, with 1,842 requests per job.
 
-## What remains worth building
+## Built: replies without a task
 
-- **Stored replies.** The request reader can answer the GETATTR of an origin, and the absence of its ACL, from the last such reply, with no task. A recall, an unsettled mutation, a FORGET and each
-  change in `DirectoryTracker` must drop those replies. They must also expire with the lease and after about 50 ms, so that `EntryCache`, the pruner and the renewals still see requests.
-  `TimeoutTracker::observe_request`, `LookupTracker::end_lookups` and `DirectoryTracker::end_attempt` must still run, and an origin that inspects its callers needs the ordinary handler.
+`cached_replies.cc` answers the GETATTR of an origin that inspects no callers, and the absence of an ACL, in libfuse's callback. It tests the same state as the handlers, under the lock, and
+falls back to them if any step would wait. A table of stored replies was the first plan, but every recall, FORGET, unsettled mutation and change of `DirectoryTracker` would have had to invalidate it.
+
+It takes about 11,900 of a job's 16,000 requests. With 1 mount of 4 threads, array and log on tmpfs, at a load average of 80 to 100, in alternating runs of 5 s, the daemon used 245 and 217 ms
+of CPU time per job before, and 190 and 161 ms after. The earlier binary also lacks that day's other changes.
+
+## Not built
+
+- **Replies without a task for LOOKUP, OPEN, FLUSH and RELEASE**, and for the root, whose callers are inspected.
+- **A cold path in one round trip.**
 - **Absent names from a leased listing**, except names that listings omit, such as `.snapshots`. A job makes 150 to 220 queries, so this matters to cold mounts, not to this workload.

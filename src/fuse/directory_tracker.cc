@@ -185,6 +185,21 @@ DirectoryTracker::check_directory(fuse_ino_t directory, uint64_t version) {
   co_return moves;
 }
 
+bool DirectoryTracker::is_settled(fuse_ino_t directory) {
+  if (!displacements_.empty() || !recalled_nodes_.empty() ||
+      secondary_nodes_.contains(directory)) {
+    return false;
+  }
+  if (unleased_children_.empty()) return true;
+  if (has_nodes(unleased_children_, get_inode_id(directory))) return false;
+  const Record* record = find_record(directory);
+  for (int count = 0; record != nullptr; ++count) {
+    if (count == kMaxAncestorCount || !is_current(record->node)) return false;
+    record = find_record(record->location.first);
+  }
+  return true;
+}
+
 bool DirectoryTracker::is_pending(const PendingMove& move) const {
   const auto position = displacements_.find(move.node);
   return position != displacements_.end() &&

@@ -65,6 +65,9 @@ class DirectoryTracker : public EntryObserver {
   // current data version, or zero.
   Task<Result<std::vector<PendingMove>>> check_directory(fuse_ino_t directory,
                                                          uint64_t version);
+  // Whether check_directory() would make no query and return no move. Requires
+  // the cache lease.
+  bool is_settled(fuse_ino_t directory);
   bool is_pending(const PendingMove& move) const;
   // Completes at `deadline`, or when any move has ended.
   Waiter wait_for_move(TimePoint deadline) {

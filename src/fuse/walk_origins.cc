@@ -88,7 +88,7 @@ Task<void> WalkOrigins::check_walk(fuse_ino_t node, pid_t thread_id) {
   if (position == directories_.end()) co_return;
   if (is_origin(position->second)) {
     cache_.check_lease();
-    pruner_.count_request(/*is_avoidable=*/node != FUSE_ROOT_ID);
+    count_request(node);
     if (!prepare_inspection(position->second)) co_return;
     co_await inspect_caller(thread_id);
   }
@@ -99,6 +99,12 @@ Task<void> WalkOrigins::check_walk(fuse_ino_t node, pid_t thread_id) {
     position->second.retention =
         std::max(position->second.retention, retaining->second.call.retention);
   }
+}
+
+bool WalkOrigins::is_uninspected_origin(fuse_ino_t node) const {
+  const auto position = directories_.find(node);
+  return position != directories_.end() &&
+         position->second.retention == Retention::kEntry;
 }
 
 bool WalkOrigins::is_cacheable(fuse_ino_t node) const {

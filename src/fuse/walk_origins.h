@@ -43,6 +43,11 @@ class WalkOrigins {
   // Call it at the start of each GETATTR of a directory. Afterwards the system
   // call of `thread_id` may use all attributes that the kernel has cached.
   Task<void> check_walk(fuse_ino_t node, pid_t thread_id);
+  // Whether count_request() can replace check_walk() under a cache lease.
+  bool is_uninspected_origin(fuse_ino_t node) const;
+  void count_request(fuse_ino_t node) {
+    pruner_.count_request(/*is_avoidable=*/node != FUSE_ROOT_ID);
+  }
   // Returns whether the attributes of `node` may get a timeout now.
   bool is_cacheable(fuse_ino_t node) const;
 

@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "fuse/cached_replies.h"
 #include "fuse/conversion.h"
 #include "fuse/fenced_handles.h"
 #include "fuse/inode_overwrite.h"
@@ -172,6 +173,7 @@ void dispatch_get_attributes(fuse_req_t raw_request, fuse_ino_t inode,
   const OpenHandle* handle =
       info == nullptr || info->fh == 0 ? nullptr : &get_handle(*info);
   const Request request(raw_request);
+  if (handle == nullptr && try_reply_origin_attributes(request, inode)) return;
   request.start_handler(get_attributes(request, inode, handle));
 }
 

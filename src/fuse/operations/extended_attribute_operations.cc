@@ -2,6 +2,7 @@
 #include <sys/xattr.h>
 
 #include "fuse/attachment_server.h"
+#include "fuse/cached_replies.h"
 #include "fuse/fenced_handles.h"
 #include "fuse/operations/operations.h"
 #include "fuse/owner_check.h"
@@ -80,6 +81,16 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
   CO_ASSIGN_OR_RETURN(const std::string value, std::move(result));
   co_await reply_value(request, value, capacity);
   co_return {};
+}
+
+void dispatch_get_attribute(fuse_req_t raw_request, fuse_ino_t inode,
+                            const char* name, size_t capacity) {
+  const Request request(raw_request);
+  if (std::string_view(name) == kAccessAclName &&
+      try_reply_absent_acl(request, inode)) {
+    return;
+  }
+  request.start_handler(get_attribute(request, inode, name, capacity));
 }
 
 Task<Result<void>> list_attributes(Request request, fuse_ino_t inode,
@@ -164,7 +175,7 @@ Task<Result<std::string>> read_extended_attribute(Client& client,
 }
 
 void add_extended_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getxattr = dispatch<get_attribute>;
+  operations.getxattr = dispatch_get_attribute;
   operations.listxattr = dispatch<list_attributes>;
   operations.setxattr = dispatch_set_attribute;
   operations.removexattr = dispatch<remove_attribute>;
