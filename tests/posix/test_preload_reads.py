@@ -39,7 +39,9 @@ def open_served_file(cluster: FaultCluster, agent: FileAgent, path: Path) -> int
     descriptor = agent.run_call("open", path, os.O_RDONLY)
 
     def count_requests() -> int:
-        return sum(read_event_count(cluster, name) for name in ["read", "preload.load_request"])
+        # Before Linux 6.6, a read of cached pages sends only a GETATTR.
+        return sum(read_event_count(cluster, name)
+                   for name in ["read", "getattr", "preload.load_request"])
 
     def is_served() -> bool:
         request_count = count_requests()
