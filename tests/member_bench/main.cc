@@ -28,6 +28,9 @@ void add_options(CLI::App& app, Options& options) {
   app.add_option("--rate", options.calls_per_second,
                  "Calls per second in an open loop, or 0 for a closed loop")
       ->check(CLI::Range(0.0, 1e9));
+  app.add_option("--hot-share", options.hot_share,
+                 "The share of lookups that go to 1% of the files")
+      ->check(CLI::Range(0.0, 1.0));
   app.add_option("--warmup", options.warmup_seconds, "Seconds")
       ->check(CLI::Range(0.0, 1e6));
   app.add_option("--duration", options.duration_seconds, "Seconds")

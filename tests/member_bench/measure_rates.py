@@ -3,10 +3,13 @@
 
 import argparse
 import json
+import os
+import statistics
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +19,7 @@ MEMBER_CASES = {
     "studio": "mix --members 120 --rate 40000",
     "mix-120": "mix --members 120",
     "mix-1000": "mix --members 1000 --workers 8",
+    "skewed-1000": "mix --members 1000 --workers 8 --hot-share 0.5",
     "poll-1000": "poll --members 1000 --workers 1 --rate 3000",
 }
 HOT_DIRECTORY = "hot-directory"
@@ -40,9 +44,41 @@ def run_cluster(build_directory: Path, flags: str) -> Iterator[Path]:
             run_command(arenafs, "cluster", "down", directory)
 
 
+def read_replica_cpu_seconds(directory: Path) -> dict[str, float]:
+    """Returns the CPU time of each metadata server of the cluster, by process id."""
+    cpu_seconds = {}
+    for path in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            command = (path / "cmdline").read_bytes()
+            if b"metadata-server" in command and bytes(directory) in command:
+                user_ticks, system_ticks = (path / "stat").read_text().split()[13:15]
+                ticks = int(user_ticks) + int(system_ticks)
+                cpu_seconds[path.name] = ticks / os.sysconf("SC_CLK_TCK")
+    return cpu_seconds
+
+
+def run_members(directory: Path, duration: float, *command: object) -> tuple[Any, float]:
+    """Returns the report, and the busiest replica's median cores in its busiest seconds."""
+    core_counts = []
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
+        previous, previous_time = read_replica_cpu_seconds(directory), time.monotonic()
+        output = None
+        while output is None:
+            with suppress(subprocess.TimeoutExpired):
+                output = process.communicate(timeout=1)[0]
+            current, now = read_replica_cpu_seconds(directory), time.monotonic()
+            core_counts.append(max(current[pid] - previous[pid] for pid in current)
+                               / (now - previous_time))
+            previous, previous_time = current, now
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, process.args, output)
+    return json.loads(output), statistics.median(sorted(core_counts)[-max(1, int(duration)):])
+
+
 def describe_report(report: Any) -> str:
     calls = " ".join(
-        f"{name}={call['per_second']}/s,p50={call['p50_ms']}ms,p99={call['p99_ms']}ms"
+        f"{name}={call['per_second']}/s,p50={call['p50_ms']}ms,p99={call['p99_ms']}ms,"
+        f"max={call['max_ms']}ms"
         for name, call in report["calls"].items() if name in ("all", "create"))
     return (f"{report['store_operations_per_second']}/s "
             f"mutations={report['mutation_share']:.0%} "
@@ -60,8 +96,9 @@ def measure_members(arguments: argparse.Namespace, names: list[str]) -> None:
         run_command(*command, "populate", "--files", arguments.files,
                     "--extents", arguments.extents, "--workers", 32)
         for name in names * arguments.runs:
-            report = json.loads(run_command(*command, *MEMBER_CASES[name].split()))
-            print(name, describe_report(report), flush=True)
+            report, core_count = run_members(directory, arguments.duration, *command,
+                                             *MEMBER_CASES[name].split())
+            print(name, describe_report(report), f"leader_cores={core_count:.1f}", flush=True)
 
 
 def measure_hot_directory(arguments: argparse.Namespace) -> None:

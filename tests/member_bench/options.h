@@ -25,6 +25,7 @@ struct Options {
   uint64_t worker_count = 16;
   // Of all workers together. Zero selects a closed loop.
   double calls_per_second = 0;
+  double hot_share = 0;
   double warmup_seconds = 1;
   double duration_seconds = 5;
   uint64_t file_size = 1000;

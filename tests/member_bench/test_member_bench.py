@@ -30,7 +30,7 @@ def test_workloads_run_without_errors(start_cluster: Callable[..., Cluster]) -> 
     assert get_report(cluster, "lookups")["mutations_per_second"] == 0
     get_report(cluster, "mutations")
     get_report(cluster, "mix")
-    get_report(cluster, "mix", "--rate", 500)
+    get_report(cluster, "mix", "--rate", 500, "--hot-share", 0.5)
     get_report(cluster, "poll", "--writers", 1)
     cluster.run_command("fsck")
 

@@ -69,6 +69,12 @@ class Worker {
     return absl::Uniform<uint64_t>(random_, 0, bound);
   }
 
+  // As draw_index(), but with probability `hot_share` among the lowest 1%.
+  uint64_t draw_skewed_index(uint64_t bound) {
+    const bool is_hot = absl::Bernoulli(random_, plan.options.hot_share);
+    return draw_index(is_hot ? bound / 100 + 1 : bound);
+  }
+
   // Awaits `call` when it is due, and records its latency under `name`.
   template <typename T>
   Task<T> measure_call(std::string_view name, Task<T> call) {

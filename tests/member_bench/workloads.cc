@@ -149,7 +149,7 @@ Task<Result<void>> replace_empty_file(Worker& worker, Output& output) {
 Task<Result<void>> access_random_file(Worker& worker, bool should_open) {
   Client& client = worker.member.client;
   const FileTree& tree = worker.plan.tree;
-  const uint64_t index = worker.draw_index(tree.file_count);
+  const uint64_t index = worker.draw_skewed_index(tree.file_count);
   const Result<proto::Attributes> result = co_await client.look_up(
       tree.directory_ids[index / kFilesPerDirectory], get_file_name(index));
   if (result.has_error() && !result.has_error(ErrorCode::kNotFound)) {
@@ -180,7 +180,7 @@ Task<Result<void>> look_up_absent_name(Worker& worker) {
   const std::string name =
       absl::StrCat("module_", worker.draw_index(uint64_t{1} << 32), ".py");
   const InodeId parent_id =
-      tree.directory_ids[worker.draw_index(tree.directory_ids.size())];
+      tree.directory_ids[worker.draw_skewed_index(tree.directory_ids.size())];
   CO_ASSIGN_OR_RETURN(
       const InodeId inode_id,
       co_await worker.measure_call(
