@@ -6,6 +6,8 @@ namespace arenafs::metadata {
 
 std::optional<PendingHole> find_pending_hole(const State& state,
                                              InodeId inode_id) {
+  // Each lookup of a file and each step of the leader's scan comes here.
+  if (state.pending_holes.get_rows().empty()) return std::nullopt;
   const auto rows =
       state.pending_holes.get_range({inode_id, 0}, {inode_id, kMaxUint64});
   if (rows.empty()) return std::nullopt;

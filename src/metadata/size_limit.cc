@@ -31,8 +31,11 @@ uint64_t compute_state_size(const State& state) {
 Result<void> check_state_size(const Context& context,
                               const proto::Mutation& mutation) {
   if (context.state_size_limit == 0) return {};
+  const uint64_t refusal_size =
+      get_refusal_size(mutation, context.state_size_limit);
+  if (refusal_size == kMaxUint64) return {};
   const uint64_t size = compute_state_size(context.state);
-  if (size < get_refusal_size(mutation, context.state_size_limit)) return {};
+  if (size < refusal_size) return {};
   COUNT_EVENT("metadata.growth_refused");
   return make_error(ErrorCode::kNoSpace,
                     "the metadata takes size={} of the replicas' memory, and "
