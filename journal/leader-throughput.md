@@ -194,3 +194,41 @@ Its followers still answer it, so it kept its term. Handing over whenever all me
 for ever while they are dead, and restart the fence timers each time. A mount probes the other replicas only while
 the leader does not answer, so that is the evidence: when most members have been silent for half a lease, the
 leader asks each follower how many mounts keep probing it, and hands over if they outnumber its own.
+
+## The figures of version 0.1.0
+
+```sh
+scripts/build.sh arenafs arenafs-bench arenafs-member-bench
+sudo tests/member_bench/measure_rates.py --files 100000 --duration 2
+```
+
+Three runs of 2 s each over 100,000
+files: median (range). One 32-core EPYC (Zen 3) virtual machine with Linux 6.18 ran the three replicas, the block
+servers, a scrubber and all members, over loopback TCP. The three logs share one ext4 disk, with fsync on. **The array is a
+tmpfs.** The host withheld CPU time in five of the six runs, up to 16%, which widens the ranges. No run had an error,
+a wrong result or a fence.
+
+| Load | Members × calls in flight | Per second | Mutations | Cache hits/s, apart |
+|---|---|--:|--:|--:|
+| Cold lookups | 64 × 32 | 378,000 (311,000 to 500,000) | 0% | 59,000 |
+| Durable mutations | 64 × 32 | 88,000 (71,000 to 108,000) | 100% | 0 |
+| Mix | 120 × 16 | 231,000 (152,000 to 234,000) | 22% | 26,000 |
+| Mix | 1,000 × 8 | 214,000 (163,000 to 224,000) | 21 to 23% | 23,000 |
+
+**Open loop.** At 40,000 operations/s of the mix from 120 members, the p99 is 4.0 ms, and the
+median 0.43 ms. That is one run of 4 s over 500,000 files, on the same machine type.
+
+### Over 9 million files
+
+```sh
+sudo tests/member_bench/measure_rates.py --files 9000000 --extents unwritten --runs 3 --duration 2 --cases studio mix-120 mix-1000
+```
+
+On another such machine, with the scrubber paused: median (range) of three runs. 22% of the operations
+are mutations. At this size, a random lookup [costs more](../docs/sizing.md#the-state-machine-alone).
+
+| Load | Measured | Cache hits/s, apart |
+|---|--:|--:|
+| Mix, 120 members, per second | 122,000 (115,000 to 156,000) | 13,000 |
+| Mix, 1,000 members, per second | 141,000 (138,000 to 149,000) | 16,000 |
+| Open loop at 40,000/s, p99 in ms | 8.6 (6.4 to 38) | 4,500 |

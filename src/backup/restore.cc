@@ -264,7 +264,8 @@ Task<Result<RestoreReport>> restore_backup(AdminContext context,
         context.config.volume_id, backup.header.volume_id());
   }
   // A replica would refuse the snapshot, after the restore has ended its epoch.
-  for (const metadata::InvariantCheck check : metadata::kInvariantChecks) {
+  for (const metadata::InvariantCheck& check :
+       metadata::list_invariant_checks(*backup.state.get_state())) {
     CO_RETURN_IF_ERROR(
         metadata::check_state_usable(*backup.state.get_state(), check));
   }

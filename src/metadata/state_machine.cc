@@ -1,6 +1,7 @@
 // Command dispatch. query.cc and inspection.cc define the read-only methods.
 #include "metadata/state_machine.h"
 
+#include <google/protobuf/wire_format_lite.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -144,17 +145,27 @@ Result<proto::MetadataResponse> dispatch_command(
 }  // namespace
 
 Result<void> check_rules_version(std::string_view serialized_command) {
-  proto::CommandHeader header;
-  // Every version rejects a malformed command in the same way.
-  if (!header.ParseFromArray(serialized_command.data(),
-                             static_cast<int>(serialized_command.size())) ||
-      header.rules_version() <= kRulesVersion) {
-    return {};
+  using google::protobuf::internal::WireFormatLite;
+  constexpr uint32_t kVersionTag =
+      WireFormatLite::MakeTag(proto::CommandHeader::kRulesVersionFieldNumber,
+                              WireFormatLite::WIRETYPE_VARINT);
+  // A parse would copy every other field.
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const uint8_t*>(serialized_command.data()),
+      static_cast<int>(serialized_command.size()));
+  uint32_t version = 0;
+  while (const uint32_t tag = input.ReadTag()) {
+    const bool is_valid = tag == kVersionTag
+                              ? input.ReadVarint32(&version)
+                              : WireFormatLite::SkipField(&input, tag);
+    // Every version rejects a malformed command in the same way.
+    if (!is_valid) return {};
   }
+  if (version <= kRulesVersion || !input.ConsumedEntireMessage()) return {};
   return make_error(ErrorCode::kNotSupported,
                     "the log has a command with rules_version={}, and this "
                     "program supports at most {}: upgrade it",
-                    header.rules_version(), kRulesVersion);
+                    version, kRulesVersion);
 }
 
 StateMachine::StateMachine() : state_(std::make_shared<State>()) {}

@@ -16,7 +16,7 @@ constexpr Duration kIdleTimeout = 10s;
 
 void CheckpointTable::record_command(const proto::Command& command) {
   if (checkpoints_.empty() && !command.has_open_checkpoint()) return;
-  const TimePoint now = scheduler_.get_time();
+  const TimePoint now = runtime_.get_time();
   std::erase_if(checkpoints_, [now](const auto& entry) {
     return now - entry.second.last_use_time > kIdleTimeout;
   });
@@ -30,7 +30,7 @@ void CheckpointTable::record_command(const proto::Command& command) {
         }));
   }
   checkpoints_[state_.get_applied_index()] = {
-      std::make_unique<metadata::SnapshotReader>(state_), now};
+      std::make_shared<CheckpointReader>(runtime_, readers_, state_), now};
   checkpoint_opened_.notify_all();
 }
 
@@ -41,9 +41,9 @@ Task<Result<proto::CheckpointChunk>> CheckpointTable::read_checkpoint(
     co_return make_error(ErrorCode::kAccessDenied,
                          "role={} may not send read_checkpoint", role);
   }
-  const TimePoint deadline = scheduler_.get_time() + kMaxServerWait;
+  const TimePoint deadline = runtime_.get_time() + kMaxServerWait;
   while (state_.get_applied_index() < request.log_index() &&
-         scheduler_.get_time() < deadline) {
+         runtime_.get_time() < deadline) {
     co_await checkpoint_opened_.wait(deadline);
   }
   const auto entry = checkpoints_.find(request.log_index());
@@ -53,13 +53,14 @@ Task<Result<proto::CheckpointChunk>> CheckpointTable::read_checkpoint(
                          request.log_index(), state_.get_applied_index());
   }
   Checkpoint& checkpoint = entry->second;
-  checkpoint.last_use_time = scheduler_.get_time();
+  checkpoint.last_use_time = runtime_.get_time();
   proto::CheckpointChunk response;
   if (request.mode() == proto::ReadCheckpoint::PROBE) co_return response;
-  std::optional<std::string> chunk = checkpoint.reader->read_chunk();
+  const std::shared_ptr<CheckpointReader> reader = checkpoint.reader;
+  std::optional<std::string> chunk = co_await reader->read_chunk();
   if (!chunk) {
-    response.set_digest(checkpoint.reader->get_digest());
-    checkpoints_.erase(entry);
+    response.set_digest(reader->get_digest());
+    checkpoints_.erase(request.log_index());
   } else if (request.mode() == proto::ReadCheckpoint::READ) {
     response.set_chunk(std::move(*chunk));
   }

@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include "metadata/tables/snapshot.h"
+#include "metadata_server/checkpoint_reader.h"
 #include "net/credentials.h"
 #include "runtime/synchronization.h"
 
@@ -15,8 +15,9 @@ namespace arenafs::metadata_server {
 class CheckpointTable {
  public:
   // The references must outlive the table.
-  CheckpointTable(Scheduler& scheduler, const metadata::StateMachine& state)
-      : scheduler_(scheduler), state_(state) {}
+  CheckpointTable(Runtime& runtime, StateReaders& readers,
+                  const metadata::StateMachine& state)
+      : runtime_(runtime), readers_(readers), state_(state) {}
 
   // Must follow the application of every command.
   void record_command(const proto::Command& command);
@@ -29,15 +30,16 @@ class CheckpointTable {
 
  private:
   struct Checkpoint {
-    std::unique_ptr<metadata::SnapshotReader> reader;
+    std::shared_ptr<CheckpointReader> reader;
     TimePoint last_use_time;
   };
 
-  Scheduler& scheduler_;
+  Runtime& runtime_;
+  StateReaders& readers_;
   const metadata::StateMachine& state_;
   // By log index.
   std::map<uint64_t, Checkpoint> checkpoints_;
-  Condition checkpoint_opened_{scheduler_};
+  Condition checkpoint_opened_{runtime_};
 };
 
 }  // namespace arenafs::metadata_server

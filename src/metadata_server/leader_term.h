@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <set>
@@ -18,6 +19,7 @@
 #include "metadata_server/pipeline/admission_control.h"
 #include "metadata_server/pipeline/direct_mutations.h"
 #include "metadata_server/pipeline/proposer.h"
+#include "metadata_server/pipeline/request_batcher.h"
 #include "metadata_server/reclaim_tracker.h"
 #include "metadata_server/requests/lock_releases.h"
 #include "metadata_server/write_lease_queue.h"
@@ -28,16 +30,27 @@ namespace arenafs::metadata_server {
 
 class ArrayWatermarkStore;
 
+struct TermOptions {
+  SessionLimits session_limits;
+  // See RequestBatcher.
+  size_t min_parallel_count = 0;
+};
+
 // All that a leader keeps in memory for one term. Each task that uses it holds
 // a shared pointer, and must stop with kNotLeader if is_active() is false after
 // a suspension: `state` then changes without notice.
+//
+// A reader is a thread that runs under StateReaders, without the lock. It may
+// use `state`, `member_principals`, which only commands change, and the
+// functions that say so.
 class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
  public:
   // `state` must include every command of earlier terms. The references must
   // outlive the term.
   LeaderTerm(Runtime& runtime, const TimerConfig& timers,
              raft::Replica& replica, ArrayWatermarkStore& watermark_store,
-             const metadata::StateMachine& state, size_t max_keys_per_session);
+             const metadata::StateMachine& state, StateReaders& readers,
+             const TermOptions& options);
 
   // Spawns the tasks that run the timers until the term is abandoned.
   void start_tasks();
@@ -71,6 +84,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   Proposer proposer;
   AdmissionControl admission;
   DirectMutations direct_mutations{*this};
+  RequestBatcher requests;
   LeaderHealth health;
   FenceController fences;
   MoveController moves{health, timers.failback_delay, runtime.get_time()};
@@ -127,7 +141,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   void advance_timers();
   void commit_in_background(proto::Command command);
 
-  bool is_active_ = true;
+  std::atomic<bool> is_active_ = true;
   Condition timers_advanced_;
 };
 

@@ -18,7 +18,6 @@
 #include "metadata_server/array/retired_name_updates.h"
 #include "metadata_server/array/witness_updates.h"
 #include "metadata_server/checkpoint_table.h"
-#include "metadata_server/pipeline/query_batcher.h"
 #include "metadata_server/requests/requests.h"
 #include "metadata_server/snapshot_adapters.h"
 #include "net/server.h"
@@ -123,7 +122,7 @@ class MetadataServer::Implementation final : public raft::Application {
                                                 runtime_.get_wall_time_ns())};
   }
 
-  Task<void> prepare_to_apply() override { return queries_.wait_for_readers(); }
+  Task<void> prepare_to_apply() override { return readers_.wait_for_readers(); }
 
   Result<void> check_command(std::string_view serialized) const override {
     RETURN_IF_ERROR(state_.check_replay());
@@ -132,7 +131,7 @@ class MetadataServer::Implementation final : public raft::Application {
 
   void apply_command(raft::LogPosition position,
                      std::string_view serialized) override {
-    CHECK(!queries_.has_readers());
+    CHECK(!readers_.has_readers());
     google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
     proto::Command& command =
         *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
@@ -159,11 +158,12 @@ class MetadataServer::Implementation final : public raft::Application {
   }
 
   std::unique_ptr<raft::SnapshotSource> begin_snapshot() override {
-    return std::make_unique<metadata_server::StateSnapshotSource>(state_);
+    return std::make_unique<metadata_server::CheckpointSource>(
+        runtime_, readers_, state_);
   }
 
   Task<void> discard_state() override {
-    co_await queries_.wait_for_readers();
+    co_await readers_.wait_for_readers();
     checkpoints_.close_checkpoints();
     std::optional<metadata::StateMachine> discarded = std::exchange(state_, {});
     const auto free_state = [&] { discarded.reset(); };
@@ -178,9 +178,13 @@ class MetadataServer::Implementation final : public raft::Application {
 
   void on_leadership_gained(uint64_t /*term*/) override {
     COUNT_EVENT("metadata_server.term_started");
+    const metadata_server::TermOptions term_options{
+        .session_limits = metadata_server::compute_session_limits(
+            options_.max_keys_per_session, options_.state_size_limit),
+        .min_parallel_count = options_.min_parallel_query_count};
     term_ = std::make_shared<LeaderTerm>(runtime_, config_.timers, *replica_,
-                                         watermark_store_, state_,
-                                         options_.max_keys_per_session);
+                                         watermark_store_, state_, readers_,
+                                         term_options);
     term_->proposer.set_initial_trash_seconds(options_.initial_trash_seconds);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
@@ -212,9 +216,9 @@ class MetadataServer::Implementation final : public raft::Application {
     }
     call.get_connection().mark_as_bulk();
     if (is_query) {
-      queries_.add_call(term_, std::move(call));
+      term_->requests.add_query(std::move(call));
     } else {
-      term_->direct_mutations.add_call(std::move(call));
+      term_->requests.add_mutation(std::move(call));
     }
   }
 
@@ -320,11 +324,10 @@ class MetadataServer::Implementation final : public raft::Application {
   const Key cluster_key_;
   const MetadataServerOptions options_;
   metadata::StateMachine state_;
-  metadata_server::CheckpointTable checkpoints_{runtime_, state_};
+  metadata_server::StateReaders readers_{runtime_};
+  metadata_server::CheckpointTable checkpoints_{runtime_, readers_, state_};
   metadata_server::Reachability reachability_;
   Server server_;
-  metadata_server::QueryBatcher queries_{runtime_,
-                                         options_.min_parallel_query_count};
   metadata_server::ArrayWatermarkStore watermark_store_;
   std::unique_ptr<raft::Replica> replica_;
   // Null unless the replica leads.

@@ -47,8 +47,8 @@ struct MetadataServerOptions {
   uint64_t initial_trash_seconds = kDefaultTrashSeconds;
   size_t max_keys_per_session =
       metadata_server::SessionLimits().max_keys_per_session;
-  // The smallest batch of queries that another thread answers.
-  size_t min_parallel_query_count = 4;
+  // The smallest batch of requests that another thread takes.
+  size_t min_parallel_query_count = 16;
   // See metadata/size_limit.h and memory_limit.h. Zero is no limit.
   uint64_t state_size_limit = 0;
   // If set, every replica calls it after it applies a command.

@@ -155,7 +155,7 @@ void ReclaimTracker::end_grace_periods(TimePoint now) {
            inode_ids.size() < kPrefetchCount;
          ++entry) {
       inode_ids.push_back(entry->second);
-      sessions_.prefetch_key(entry->second);
+      sessions_.prefetch_inode(entry->second);
     }
     if (inode_ids.empty()) return;
     prefetch_inodes(inode_ids);

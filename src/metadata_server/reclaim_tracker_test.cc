@@ -178,10 +178,12 @@ TEST_F(ReclaimTrackerTest, InodeIsPendingUntilItIsKnownToBeOpen) {
 TEST_F(ReclaimTrackerTest, RevealedInodesAreBoundedButOpenOnesAreExempt) {
   replace_session(kFirst, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
   sessions_.reveal_inode(kFirst, InodeId{100});
+  sessions_.expire_leases();
   EXPECT_TRUE(sessions_.has_active_session(kFirst));
   for (uint64_t id = 101; id < 110; ++id) {
     sessions_.reveal_inode(kFirst, InodeId{id});
   }
+  sessions_.expire_leases();
   EXPECT_TRUE(sessions_.has_member_without_session());
 }
 

@@ -3,6 +3,7 @@
 
 #include "metadata/invariants/invariants.h"
 #include "metadata/tables/snapshot.h"
+#include "metadata_server/checkpoint_reader.h"
 #include "raft/application.h"
 
 namespace arenafs::metadata_server {
@@ -18,6 +19,23 @@ class StateSnapshotSource final : public raft::SnapshotSource {
 
  private:
   metadata::SnapshotReader reader_;
+};
+
+// The source of a running replica.
+class CheckpointSource final : public raft::SnapshotSource {
+ public:
+  CheckpointSource(Runtime& runtime, StateReaders& readers,
+                   const metadata::StateMachine& state)
+      : reader_(runtime, readers, state) {}
+
+  Task<void> prepare_chunk() override {
+    chunk_ = co_await reader_.read_chunk();
+  }
+  std::optional<std::string> read_chunk() override { return std::move(chunk_); }
+
+ private:
+  CheckpointReader reader_;
+  std::optional<std::string> chunk_;
 };
 
 class StateSnapshotSink final : public raft::SnapshotSink {
@@ -39,8 +57,8 @@ class StateSnapshotSink final : public raft::SnapshotSink {
     }
     loaded_ = std::move(loaded);
     std::vector<StateCheck> checks;
-    checks.reserve(metadata::kInvariantChecks.size());
-    for (const metadata::InvariantCheck check : metadata::kInvariantChecks) {
+    for (const metadata::InvariantCheck& check :
+         metadata::list_invariant_checks(*loaded_.get_state())) {
       checks.emplace_back([state = loaded_.get_state(), check] {
         return metadata::check_state_usable(*state, check);
       });

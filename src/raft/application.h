@@ -24,6 +24,8 @@ class SnapshotSource {
  public:
   virtual ~SnapshotSource() = default;
 
+  // A replica awaits it before each read_chunk(), whose work it may do.
+  virtual Task<void> prepare_chunk() { co_return; }
   // Returns the next chunk, or nothing after the last.
   virtual std::optional<std::string> read_chunk() = 0;
 };
@@ -57,8 +59,8 @@ class Application {
  public:
   virtual ~Application() = default;
 
-  // Precedes each batch of apply_command() calls. On a leader, no other task
-  // runs between its completion and the batch.
+  // Precedes each batch of apply_command() calls. No other task runs
+  // between its completion and the batch.
   virtual Task<void> prepare_to_apply() { co_return; }
   // Precedes each apply_command(). After an error, the replica applies nothing
   // more and stops participating.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
+
 namespace arenafs::raft {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr Duration kMaxStoredBatchDuration = 40ms;
 // The runtime polls the network only after many tasks, or when none is ready.
 // After a longer batch, the applier waits for a timer, which needs that poll.
 constexpr Duration kMaxUnpolledDuration = 1ms;
+constexpr uint64_t kPrefetchDistance = 2;
 
 }  // namespace
 
@@ -119,6 +122,10 @@ Result<void> Applier::apply_cached_entries() {
       std::min(state.commit_index, applied_index + kApplyBatchCount);
   const TimePoint deadline = context_.runtime.get_time() + kMaxBatchDuration;
   for (uint64_t index = applied_index + 1; index <= last_index; ++index) {
+    if (index + kPrefetchDistance <= last_index) {
+      prefetch_bytes(state.log.get_command(index + kPrefetchDistance).data(),
+                     3 * kCacheLineSize);
+    }
     RETURN_IF_ERROR(apply_entry(state.log.get_terms().get_position(index),
                                 state.log.get_command(index)));
     if (context_.runtime.get_time() >= deadline) break;
@@ -135,6 +142,7 @@ Task<Result<void>> Applier::apply_stored_entries() {
       std::min(core.get_state().commit_index,
                core.get_state().log.get_uncached_index()),
       batch);
+  co_await context_.application.prepare_to_apply();
   // A snapshot can have replaced the state meanwhile.
   if (index != core.get_applied_index()) co_return {};
   const TimePoint deadline =

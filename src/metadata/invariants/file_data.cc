@@ -10,10 +10,8 @@
 namespace arenafs::metadata {
 namespace {
 
-// Returns the number of slices.
-size_t check_file(const State& state, InodeId inode_id, const InodeRow& inode,
-                  Violations& violations) {
-  size_t slice_count = 0;
+void check_file(const State& state, InodeId inode_id, const InodeRow& inode,
+                Violations& violations) {
   uint64_t mapped_bytes = 0;
   uint64_t previous_end = 0;
   for (const auto& [key, slice] :
@@ -37,31 +35,32 @@ size_t check_file(const State& state, InodeId inode_id, const InodeRow& inode,
         state.extent_owners.find_row({slice.extent_address, key}) != nullptr,
         "slice at file_offset={} of inode_id={} has no owner row",
         key.file_offset, inode_id);
-    ++slice_count;
     mapped_bytes += slice.length;
     previous_end = end;
   }
   violations.expect_true(inode.mapped_bytes == mapped_bytes,
                          "inode_id={} has mapped_bytes={}, expected {}",
                          inode_id, inode.mapped_bytes, mapped_bytes);
-  return slice_count;
 }
 
 }  // namespace
 
-void check_file_data(const State& state, Violations& violations) {
-  size_t orphan_count = state.slices.get_rows().size();
-  for (const auto& [inode_id, inode] : state.inodes.get_rows()) {
-    orphan_count -= check_file(state, inode_id, inode, violations);
+void check_file_data(TablePart part, const State& state,
+                     Violations& violations) {
+  for (const auto& [inode_id, inode] : part.get_rows(state.inodes)) {
+    check_file(state, inode_id, inode, violations);
   }
-  violations.expect_true(orphan_count == 0, "{} slices have no inode",
-                         orphan_count);
+  for (const auto& [key, slice] : part.get_rows(state.slices)) {
+    violations.expect_true(state.inodes.find_row(key.inode_id) != nullptr,
+                           "slices have no inode: inode_id={}", key.inode_id);
+  }
   violations.expect_true(
-      state.extent_owners.get_rows().size() == state.slices.get_rows().size(),
+      part.index > 0 || state.extent_owners.get_rows().size() ==
+                            state.slices.get_rows().size(),
       "owner rows={} differ from slices={}",
       state.extent_owners.get_rows().size(), state.slices.get_rows().size());
 
-  for (const auto& [address, extent] : state.extents.get_rows()) {
+  for (const auto& [address, extent] : part.get_rows(state.extents)) {
     const auto owners = get_extent_owners(state, address);
     const auto saved_owners = get_saved_extent_owners(state, address);
     const uint64_t slice_count =
@@ -77,12 +76,12 @@ void check_file_data(const State& state, Violations& violations) {
           extent.reference_count, slice_count);
     }
   }
-  for (const auto& [key, end] : state.pending_holes.get_rows()) {
+  for (const auto& [key, end] : part.get_rows(state.pending_holes)) {
     violations.expect_harmless(
         state.inodes.find_row(key.inode_id) != nullptr && key.file_offset < end,
         "pending hole of inode_id={} has no inode or is empty", key.inode_id);
   }
-  for (const auto& [key, finding] : state.findings.get_rows()) {
+  for (const auto& [key, finding] : part.get_rows(state.findings)) {
     violations.expect_true(
         state.extents.find_row(key.extent_address) != nullptr,
         "finding at address={} has no extent", key.extent_address);

@@ -4,7 +4,7 @@
 
 #include <fmt/core.h>
 
-#include <array>
+#include <functional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -45,14 +45,33 @@ class Violations {
   std::vector<std::string> messages_;
 };
 
+// One of `count` disjoint parts of each table, of about equal size.
+struct TablePart {
+  template <typename Table>
+  auto get_rows(const Table& table) const {
+    const auto& rows = table.get_rows();
+    const size_t page_count = rows.get_page_count();
+    return IteratorRange<decltype(rows.begin())>{
+        rows.find_page_start(page_count * index / count),
+        rows.find_page_start(page_count * (index + 1) / count)};
+  }
+
+  size_t index = 0;
+  size_t count = 1;
+};
+
 // Entries against inodes, links and lookups.
-void check_entries(const State& state, Violations& violations);
-// Link counts, reachability and per-inode side tables.
-void check_namespace(const State& state, Violations& violations);
+void check_entries(TablePart part, const State& state, Violations& violations);
+// Link counts and per-inode side tables.
+void check_namespace(TablePart part, const State& state,
+                     Violations& violations);
+// A path from the root to each directory with a link.
+void check_reachability(const State& state, Violations& violations);
 // The totals of directories against their contents, and quotas.
 void check_directory_totals(const State& state, Violations& violations);
 // Slices against inodes and extents, reference counts and findings.
-void check_file_data(const State& state, Violations& violations);
+void check_file_data(TablePart part, const State& state,
+                     Violations& violations);
 // Saved rows against their snapshots, their change rows and extents.
 void check_directory_snapshots(const State& state, Violations& violations);
 // The entries of the trash against their inodes and parents.
@@ -62,13 +81,13 @@ void check_space(const State& state, Violations& violations);
 // Grants, write leases, locks and retry records against their members.
 void check_members(const State& state, Violations& violations);
 
-using InvariantCheck = void (*)(const State&, Violations&);
-inline constexpr std::array<InvariantCheck, 8> kInvariantChecks = {
-    check_entries, check_namespace, check_directory_totals,    check_file_data,
-    check_space,   check_members,   check_directory_snapshots, check_trash};
+using InvariantCheck = std::function<void(const State&, Violations&)>;
+// Returns all checks, which may run in parallel. A larger state has more.
+std::vector<InvariantCheck> list_invariant_checks(const State& state);
 
 // Returns kChecksumMismatch if `check` finds a violation that could make a
 // command abort or free referenced space. Only reads `state`.
-Result<void> check_state_usable(const State& state, InvariantCheck check);
+Result<void> check_state_usable(const State& state,
+                                const InvariantCheck& check);
 
 }  // namespace arenafs::metadata

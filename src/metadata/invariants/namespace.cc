@@ -54,7 +54,7 @@ absl::flat_hash_set<InodeId> find_reachable_directories(const State& state) {
 
 void check_directory(const State& state, InodeId inode_id,
                      const InodeRow& inode, uint64_t name_count,
-                     bool is_reachable, Violations& violations) {
+                     Violations& violations) {
   const auto entries = get_entries(state, inode_id);
   if (inode.link_count == 0) {
     violations.expect_true(
@@ -62,10 +62,9 @@ void check_directory(const State& state, InodeId inode_id,
         "removed directory inode_id={} has a name or entries", inode_id);
     return;
   }
-  violations.expect_true(
-      is_reachable && name_count == (inode_id == kRootInodeId ? 0 : 1),
-      "directory inode_id={} is unreachable or has name_count={}", inode_id,
-      name_count);
+  violations.expect_true(name_count == (inode_id == kRootInodeId ? 0 : 1),
+                         "directory inode_id={} has name_count={}", inode_id,
+                         name_count);
   uint64_t expected_count = 2;
   for (const auto& [key, entry] : entries) {
     if (S_ISDIR(entry.file_type)) ++expected_count;
@@ -93,14 +92,15 @@ void check_inode(const State& state, InodeId inode_id, const InodeRow& inode,
   }
 }
 
-void check_side_tables(const State& state, Violations& violations) {
-  for (const auto& [inode_id, target] : state.symlink_targets.get_rows()) {
+void check_side_tables(TablePart part, const State& state,
+                       Violations& violations) {
+  for (const auto& [inode_id, target] : part.get_rows(state.symlink_targets)) {
     const InodeRow* inode = state.inodes.find_row(inode_id);
     violations.expect_harmless(
         inode != nullptr && S_ISLNK(inode->mode),
         "symlink target of inode_id={} has no symbolic link", inode_id);
   }
-  for (const auto& [key, value] : state.extended_attributes.get_rows()) {
+  for (const auto& [key, value] : part.get_rows(state.extended_attributes)) {
     const InodeRow* inode = state.inodes.find_row(key.inode_id);
     if (!violations.expect_true(inode != nullptr,
                                 "extended attribute of missing inode_id={}",
@@ -119,17 +119,18 @@ void check_side_tables(const State& state, Violations& violations) {
 
 }  // namespace
 
-void check_entries(const State& state, Violations& violations) {
-  for (const auto& [key, entry] : state.entries.get_rows()) {
+void check_entries(TablePart part, const State& state, Violations& violations) {
+  for (const auto& [key, entry] : part.get_rows(state.entries)) {
     check_entry(state, key, entry, violations);
   }
-  violations.expect_true(
-      state.links.get_rows().size() == state.entries.get_rows().size(),
-      "link rows={} differ from entries={}", state.links.get_rows().size(),
-      state.entries.get_rows().size());
+  violations.expect_true(part.index > 0 || state.links.get_rows().size() ==
+                                               state.entries.get_rows().size(),
+                         "link rows={} differ from entries={}",
+                         state.links.get_rows().size(),
+                         state.entries.get_rows().size());
 }
 
-void check_namespace(const State& state, Violations& violations) {
+void check_reachability(const State& state, Violations& violations) {
   const InodeRow* root = state.inodes.find_row(kRootInodeId);
   violations.expect_true(
       root != nullptr && S_ISDIR(root->mode) && root->link_count > 0,
@@ -137,19 +138,27 @@ void check_namespace(const State& state, Violations& violations) {
   const absl::flat_hash_set<InodeId> reachable =
       find_reachable_directories(state);
   for (const auto& [inode_id, inode] : state.inodes.get_rows()) {
+    violations.expect_true(!S_ISDIR(inode.mode) || inode.link_count == 0 ||
+                               reachable.contains(inode_id),
+                           "directory inode_id={} is unreachable", inode_id);
+  }
+}
+
+void check_namespace(TablePart part, const State& state,
+                     Violations& violations) {
+  for (const auto& [inode_id, inode] : part.get_rows(state.inodes)) {
     check_inode(state, inode_id, inode, violations);
     const auto links = get_links(state, inode_id);
     const uint64_t name_count = std::distance(links.begin(), links.end());
     if (S_ISDIR(inode.mode)) {
-      check_directory(state, inode_id, inode, name_count,
-                      reachable.contains(inode_id), violations);
+      check_directory(state, inode_id, inode, name_count, violations);
     } else {
       violations.expect_true(inode.link_count == name_count,
                              "inode_id={} has link_count={}, expected {}",
                              inode_id, inode.link_count, name_count);
     }
   }
-  check_side_tables(state, violations);
+  check_side_tables(part, state, violations);
 }
 
 }  // namespace arenafs::metadata

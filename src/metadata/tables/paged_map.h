@@ -217,6 +217,13 @@ class PagedMap {
   }
 
   size_t get_page_count() const { return separators_.size() + 1; }
+  // Returns the first row of a page, or end() for get_page_count(). Takes time
+  // in proportion to `page_index`.
+  const_iterator find_page_start(size_t page_index) const {
+    if (page_index == 0) return begin();
+    if (page_index == get_page_count()) return end();
+    return {std::next(separators_.begin(), page_index - 1)->second, 0};
+  }
 
  private:
   static constexpr size_t kCacheLineSize = 64;

@@ -120,8 +120,13 @@ SnapshotReader::SnapshotReader(const StateMachine& state_machine)
 SnapshotReader::~SnapshotReader() = default;
 
 std::optional<std::string> SnapshotReader::read_chunk() {
+  if (!copy_rows()) return std::nullopt;
+  return encode_rows();
+}
+
+bool SnapshotReader::copy_rows() {
   Progress& progress = *progress_;
-  if (progress.table_index == progress.readers.size()) return std::nullopt;
+  if (progress.table_index == progress.readers.size()) return false;
   proto::StateChunk& chunk = progress.chunk;
   chunk.Clear();
   chunk.set_version(kSnapshotVersion);
@@ -129,7 +134,12 @@ std::optional<std::string> SnapshotReader::read_chunk() {
   chunk.set_table_index(progress.table_index);
   RowEncoder encoder(chunk);
   if (progress.readers[progress.table_index](encoder)) ++progress.table_index;
-  std::string serialized = chunk.SerializeAsString();
+  return true;
+}
+
+std::string SnapshotReader::encode_rows() {
+  Progress& progress = *progress_;
+  std::string serialized = progress.chunk.SerializeAsString();
   progress.checksum = compute_checksum(to_bytes(serialized), progress.checksum);
   return serialized;
 }

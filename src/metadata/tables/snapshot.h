@@ -24,6 +24,10 @@ class SnapshotReader {
   // Returns the next chunk, of at most about 1 MiB, or nothing after the
   // last. Equal states yield equal chunks.
   std::optional<std::string> read_chunk();
+  // The steps of read_chunk(). The first returns false after the last chunk.
+  // The second does not access the state, so commands may run beside it.
+  bool copy_rows();
+  std::string encode_rows();
 
   // The checksum of the chunks so far. After the last chunk it is the state
   // digest, which is equal on all replicas at one log index.

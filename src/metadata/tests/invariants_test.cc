@@ -1,3 +1,5 @@
+#include "metadata/invariants/invariants.h"
+
 #include <functional>
 
 #include "metadata/acl.h"
@@ -125,6 +127,21 @@ TEST_F(InvariantsTest, EachKindOfDamageIsReported) {
                 testing::Contains(testing::HasSubstr(expected_message)));
     machine = load_chunks(chunks).get_value();
   }
+}
+
+TEST_F(InvariantsTest, DividedChecksReportEachDamagedRowOnce) {
+  constexpr uint64_t kInodeCount = 5000;
+  State& state = get_state();
+  const size_t undivided_count = list_invariant_checks(state).size();
+  // Each lies above `last_inode_id`.
+  for (uint64_t index = 0; index < kInodeCount; ++index) {
+    state.inodes.put_row(InodeId{kUnknownId + index}, {.mode = S_IFREG});
+  }
+  EXPECT_GT(list_invariant_checks(state).size(), undivided_count);
+  EXPECT_THAT(machine.check_invariants(),
+              testing::Contains(testing::HasSubstr("has not been allocated"))
+                  .Times(kInodeCount));
+  state.inodes.erase_range(InodeId{kUnknownId}, InodeId{kMaxUint64});
 }
 
 }  // namespace

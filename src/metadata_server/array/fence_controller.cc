@@ -38,7 +38,7 @@ bool FenceController::renew_lease(Generation generation, TimePoint now) {
 bool FenceController::is_expired(Generation generation, TimePoint now) const {
   const Member& member = members_.at(generation);
   return member.state != State::kLive ||
-         now - member.renewal_time >= add_drift_margin(member.lease);
+         now - member.renewal_time.get() >= add_drift_margin(member.lease);
 }
 
 void FenceController::record_lock_waiter(Generation holder, TimePoint now) {
@@ -86,7 +86,7 @@ std::vector<Generation> FenceController::collect_releases(TimePoint now) {
   std::vector<Generation> generations;
   for (auto& [generation, member] : members_) {
     if (member.state == State::kFenced &&
-        now - member.renewal_time >= longest_lease &&
+        now - member.renewal_time.get() >= longest_lease &&
         now >= member.inherited_expiry) {
       member.state = State::kReleaseProposed;
       generations.push_back(generation);
@@ -102,7 +102,7 @@ std::vector<Generation> FenceController::collect_releases(TimePoint now) {
 bool FenceController::is_silent(const Member& member, TimePoint now) const {
   return member.state == State::kLive &&
          health_.get_healthy_duration(member.renewal_time, now) >=
-             member.lease / 2;
+             member.lease.get() / 2;
 }
 
 size_t FenceController::count_live_mounts() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/published_value.h"
 #include "config/config.h"
 #include "metadata_server/leader_health.h"
 
@@ -40,6 +41,7 @@ class FenceController {
   // Returns false, and renews nothing, once a fence is proposed.
   bool renew_lease(Generation generation, TimePoint now);
   // Whether the lease has ended on the real clock, or a fence is proposed.
+  // Any thread may call it while no member is added or removed.
   bool is_expired(Generation generation, TimePoint now) const;
   TimePoint get_renewal_time(Generation generation) const {
     return members_.at(generation).renewal_time;
@@ -64,10 +66,10 @@ class FenceController {
   enum class State { kLive, kFenceProposed, kFenced, kReleaseProposed };
 
   struct Member {
-    State state = State::kLive;
-    TimePoint renewal_time;
+    PublishedValue<State> state = State::kLive;
+    PublishedValue<TimePoint> renewal_time;
     // The longest lease that can have begun at `renewal_time`.
-    Duration lease{};
+    PublishedValue<Duration> lease;
     // The member keeps an earlier leader's lease if it misses the later
     // replies.
     TimePoint inherited_expiry;

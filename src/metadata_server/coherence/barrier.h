@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -26,12 +27,13 @@ class Barrier {
   // Makes `dependent` wait for this barrier, which must not be settled.
   void add_dependent(BarrierPointer dependent);
 
+  // Any thread may call it.
   bool is_settled() const { return pending_count_ == 0; }
   // Requires !is_settled().
   Waiter wait_until_settled() { return settled_.wait(); }
 
  private:
-  uint64_t pending_count_ = 0;
+  std::atomic<uint64_t> pending_count_ = 0;
   std::vector<BarrierPointer> dependents_;
   Condition settled_;
 };

@@ -46,9 +46,7 @@ BarrierPointer CacheCoherence::apply_changes(
     barriers.push_back(std::move(recalls));
   }
   BarrierPointer barrier = combine_barriers(barriers);
-  if (barrier != nullptr) {
-    for (const KeyDigest& key : changed) key_barriers_[key] = barrier;
-  }
+  if (barrier != nullptr) set_key_barriers(changed, barrier);
   return barrier;
 }
 
@@ -80,7 +78,9 @@ BarrierPointer CacheCoherence::send_inode_change(
   if (!is_settled(barrier)) barrier->add_dependent(notices);
   // A member can need the other keys to apply the change.
   for (const CacheKey& key : keys) {
-    if (key.inode_id == change.inode_id) key_barriers_[key] = notices;
+    if (key.inode_id != change.inode_id) continue;
+    const KeyDigest digest(key);
+    set_key_barriers({&digest, 1}, notices);
   }
   return notices;
 }
@@ -100,9 +100,12 @@ BarrierPointer CacheCoherence::get_barrier(
 }
 
 bool CacheCoherence::has_barrier(std::span<const KeyDigest> read_keys) const {
-  BarrierList barriers;
-  collect_barriers(read_keys, barriers);
-  return !barriers.empty();
+  const std::shared_lock lock(mutex_);
+  return !is_settled(initial_barrier_) ||
+         std::ranges::any_of(read_keys, [this](const KeyDigest& key) {
+           const auto entry = key_barriers_.find(key);
+           return entry != key_barriers_.end() && !is_settled(entry->second);
+         });
 }
 
 bool CacheCoherence::lease_key(Generation generation, const KeyDigest& key) {
@@ -116,6 +119,7 @@ void CacheCoherence::expire_leases() {
     settle_initial_barrier();
   }
   sessions_.expire_leases();
+  const std::scoped_lock lock(mutex_);
   hot_keys_.remove_expired(now);
   absl::erase_if(key_barriers_,
                  [](const auto& entry) { return is_settled(entry.second); });
@@ -163,6 +167,7 @@ BarrierPointer CacheCoherence::recall_keys(std::span<const CacheKey> keys,
     const KeyDigest& digest = digests[index];
     const HolderList holders = sessions_.take_key_holders(digest);
     if (holders.empty() && !hot_keys_.has_key(digest)) continue;
+    const std::scoped_lock lock(mutex_);
     hot_keys_.record_change(digest, /*caused_recall=*/!holders.empty(),
                             scheduler_.get_time());
     for (const Generation generation : holders) {
@@ -182,7 +187,14 @@ BarrierPointer CacheCoherence::recall_keys(std::span<const CacheKey> keys,
   return barrier;
 }
 
+void CacheCoherence::set_key_barriers(std::span<const KeyDigest> keys,
+                                      const BarrierPointer& barrier) {
+  const std::scoped_lock lock(mutex_);
+  for (const KeyDigest& key : keys) key_barriers_[key] = barrier;
+}
+
 void CacheCoherence::settle_initial_barrier() {
+  const std::scoped_lock lock(mutex_);
   if (const BarrierPointer barrier = std::exchange(initial_barrier_, nullptr)) {
     barrier->decrement_count();
   }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <shared_mutex>
 #include <span>
 
 #include "metadata/effects.h"
@@ -14,6 +15,8 @@ namespace arenafs::metadata_server {
 
 // Decides what each reply must wait for, so that none reveals a mutation while
 // a member can still serve the old value from its cache.
+//
+// Any thread may call has_barrier(), is_hot() and lease_key().
 class CacheCoherence {
  public:
   // `inherited_members` may hold cache leases from earlier terms. Every barrier
@@ -43,6 +46,7 @@ class CacheCoherence {
   bool has_barrier(std::span<const KeyDigest> read_keys) const;
   // Returns whether `key` changes too often to be leased.
   bool is_hot(const KeyDigest& key) const {
+    const std::shared_lock lock(mutex_);
     return hot_keys_.has_key(key) &&
            hot_keys_.is_hot(key, scheduler_.get_time());
   }
@@ -62,10 +66,14 @@ class CacheCoherence {
   BarrierPointer combine_barriers(const BarrierList& barriers);
   BarrierPointer recall_keys(std::span<const metadata::CacheKey> keys,
                              std::span<const KeyDigest> digests);
+  void set_key_barriers(std::span<const KeyDigest> keys,
+                        const BarrierPointer& barrier);
   void settle_initial_barrier();
 
   Scheduler& scheduler_;
   SessionTable& sessions_;
+  // Other threads read `hot_keys_` and the barriers under it.
+  mutable std::shared_mutex mutex_;
   HotKeyDetector hot_keys_;
   absl::flat_hash_map<KeyDigest, BarrierPointer> key_barriers_;
   absl::flat_hash_set<Generation> unsynchronized_members_;

@@ -115,6 +115,7 @@ TEST_F(CacheCoherenceTest, FencedMemberIsCoveredUntilItsLeaseExpires) {
 
 TEST_F(CacheCoherenceTest, KeyOverflowEndsTheSessionAndKeepsItsKeysCovered) {
   EXPECT_EQ(lease_until_refused(kFirst), kLimits.max_keys_per_session);
+  coherence_.expire_leases();
   EXPECT_FALSE(sessions_.has_active_session(kFirst));
   const BarrierPointer barrier = change_keys({{InodeId{100}}});
   EXPECT_FALSE(is_settled(barrier));

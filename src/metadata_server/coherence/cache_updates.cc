@@ -6,35 +6,18 @@
 #include "protocol/limits.h"
 
 namespace arenafs::metadata_server {
-namespace {
-
-// Returns the digests of the first kMaxPrefetchedKeyCount keys, and starts to
-// load their holders into the CPU's cache.
-KeyDigestList load_keys(const LeaderTerm& term, const CacheKeys& keys) {
-  KeyDigestList digests;
-  for (int index = 0; index < std::min(keys.size(), kMaxPrefetchedKeyCount);
-       ++index) {
-    term.sessions.prefetch_key(digests.emplace_back(
-        InodeId{keys[index].inode_id()}, keys[index].name()));
-  }
-  return digests;
-}
-
-}  // namespace
 
 PendingUpdate begin_cache_update(LeaderTerm& term, proto::Mutation& mutation) {
   if (!mutation.has_cache_update()) return {};
   const proto::CacheUpdate& update = mutation.cache_update();
   const Generation generation{mutation.generation()};
-  const KeyDigestList dropped_keys = load_keys(term, update.dropped_keys());
-  // The mutation's application uses these.
-  load_keys(term, update.prefetched_keys());
-  if (term.sessions.is_current(generation, update.session_id()) &&
-      term.sessions.advance_update_sequence(generation, mutation.sequence())) {
-    for (const KeyDigest& key : dropped_keys) {
-      term.sessions.release_key(generation, key);
-    }
+  KeyDigestList dropped_keys;
+  for (const proto::CacheKey& key : update.dropped_keys()) {
+    if (dropped_keys.size() == kMaxPrefetchedKeyCount) break;
+    dropped_keys.emplace_back(InodeId{key.inode_id()}, key.name());
   }
+  term.sessions.release_keys(generation, update.session_id(),
+                             mutation.sequence(), dropped_keys);
   PendingUpdate pending{generation, update.session_id(),
                         update.prefetched_keys()};
   mutation.clear_cache_update();
@@ -59,10 +42,11 @@ void prefetch_keys(LeaderTerm& term, Generation generation, uint64_t session_id,
     query.set_session_id(session_id);
     metadata::QueryOutcome outcome = term.state.run_query(query);
     const KeyDigestList digests = compute_digests(outcome.read_keys);
-    record_query_outcome(term, query, outcome, digests);
-    if (outcome.result.has_error() || term.coherence.has_barrier(digests)) {
+    if (outcome.result.has_error() || is_unlinked(outcome) ||
+        term.coherence.has_barrier(digests)) {
       continue;
     }
+    record_query_outcome(term, query, outcome, digests);
     proto::QueryResult& result = outcome.result.get_value();
     if (!result.is_entry_leased() && !result.is_inode_leased()) continue;
     COUNT_EVENT("metadata_server.key_prefetched");

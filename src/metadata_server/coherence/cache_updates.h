@@ -1,4 +1,5 @@
-// The parts of a request that only concern the sender's cache.
+// The parts of a request that only concern the sender's cache. A reader may
+// call these functions.
 #pragma once
 
 #include "base/identifiers.h"

@@ -67,7 +67,7 @@ metadata::CacheKeyList predict_changed_keys(const LeaderTerm& term,
 
 // The log write takes longer than a recall, so it starts first.
 Task<void> recall_after_appends(std::shared_ptr<LeaderTerm> term,
-                                metadata::CacheKeyList keys) {
+                                std::vector<metadata::CacheKey> keys) {
   for (int count = 0; count < kAppendTaskCount; ++count) {
     co_await term->runtime.yield();
   }
@@ -76,15 +76,26 @@ Task<void> recall_after_appends(std::shared_ptr<LeaderTerm> term,
 
 }  // namespace
 
-void send_early_recalls(LeaderTerm& term, const proto::Mutation& mutation) {
-  if (term.proposer.get_pending_count() >= kMaxPendingProposalCount) return;
-  metadata::CacheKeyList keys = predict_changed_keys(term, mutation);
-  if (std::ranges::any_of(keys, [&](const metadata::CacheKey& key) {
+bool has_short_proposal_queue(const LeaderTerm& term) {
+  return term.proposer.get_pending_count() < kMaxPendingProposalCount;
+}
+
+std::vector<metadata::CacheKey> predict_recalls(
+    const LeaderTerm& term, const proto::Mutation& mutation) {
+  const metadata::CacheKeyList keys = predict_changed_keys(term, mutation);
+  const bool has_holder =
+      std::ranges::any_of(keys, [&](const metadata::CacheKey& key) {
         return term.sessions.has_key_holder(key);
-      })) {
-    term.runtime.spawn(
-        recall_after_appends(term.shared_from_this(), std::move(keys)));
-  }
+      });
+  if (!has_holder) return {};
+  return {keys.begin(), keys.end()};
+}
+
+void send_early_recalls(LeaderTerm& term,
+                        std::vector<metadata::CacheKey> keys) {
+  if (keys.empty()) return;
+  term.runtime.spawn(
+      recall_after_appends(term.shared_from_this(), std::move(keys)));
 }
 
 }  // namespace arenafs::metadata_server

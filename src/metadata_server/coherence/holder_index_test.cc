@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 #include <set>
+#include <thread>
 
 namespace arenafs::metadata_server {
 namespace {
@@ -65,6 +66,38 @@ TEST(HolderIndexTest, PairsOfRemovedMembersDoNotAccumulate) {
     }
     EXPECT_LT(index.get_stored_pair_count(), 2 * kKeyCount);
   }
+}
+
+TEST(HolderIndexTest, ConcurrentThreadsLoseNoPair) {
+  constexpr uint64_t kThreadCount = 4;
+  constexpr uint64_t kKeyCount = 50000;
+  constexpr Generation kRemovedMember{kThreadCount + 1};
+  HolderIndex index;
+  size_t taken_count = 0;
+  const auto take_holders = [&](uint64_t number) {
+    const HolderList holders = index.take_holders(InodeId{number});
+    taken_count += holders.size() - std::ranges::count(holders, kRemovedMember);
+  };
+  {
+    std::vector<std::jthread> threads;
+    for (uint64_t member = 1; member <= kThreadCount; ++member) {
+      threads.emplace_back([&index, member] {
+        for (uint64_t number = 0; number < kKeyCount; ++number) {
+          index.add_holder(InodeId{number}, Generation{member});
+          index.add_holder(InodeId{number * member}, kRemovedMember);
+        }
+      });
+    }
+    for (uint64_t number = 0; number < kKeyCount; ++number) {
+      take_holders(number);
+      if (number % 1000 == 0) index.remove_holder(kRemovedMember);
+    }
+  }
+  for (uint64_t number = 0; number < kKeyCount * kThreadCount; ++number) {
+    take_holders(number);
+  }
+  EXPECT_EQ(taken_count, kThreadCount * kKeyCount);
+  EXPECT_EQ(index.get_stored_pair_count(), 0U);
 }
 
 TEST(HolderIndexTest, MassRemovalIsSweptGradually) {

@@ -8,7 +8,8 @@ constexpr uint64_t kNoticeOverhead = 128;
 }  // namespace
 
 void NoticeQueue::push_notice(proto::Notice notice) {
-  notice.set_sequence(++last_sequence_);
+  last_sequence_ = last_sequence_ + 1;
+  notice.set_sequence(last_sequence_);
   if (notice.has_release_grants()) grant_recall_sequence_ = last_sequence_;
   byte_count_ += notice.ByteSizeLong() + kNoticeOverhead;
   notices_.push_back(std::move(notice));

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "base/published_value.h"
 #include "protocol/metadata.pb.h"
 
 namespace arenafs::metadata_server {
@@ -24,6 +25,7 @@ class NoticeQueue {
   bool has_grant_recall() const {
     return grant_recall_sequence_ > get_acknowledged_sequence();
   }
+  // Any thread may call it.
   uint64_t get_last_sequence() const { return last_sequence_; }
   uint64_t get_acknowledged_sequence() const {
     return last_sequence_ - notices_.size();
@@ -33,7 +35,7 @@ class NoticeQueue {
 
  private:
   std::deque<proto::Notice> notices_;
-  uint64_t last_sequence_ = 0;
+  PublishedValue<uint64_t> last_sequence_ = 0;
   uint64_t grant_recall_sequence_ = 0;
   uint64_t byte_count_ = 0;
 };

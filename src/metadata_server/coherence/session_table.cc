@@ -16,6 +16,16 @@ constexpr uint64_t kMaxSequence = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
 
+SessionLimits compute_session_limits(size_t max_keys_per_session,
+                                     uint64_t state_size_limit) {
+  // Both indexes then take at most about an eighth of the state's memory.
+  constexpr uint64_t kStateBytesPerKey = 512;
+  SessionLimits limits{.max_keys_per_session = max_keys_per_session};
+  limits.max_total_keys = std::max<size_t>(
+      limits.max_total_keys, state_size_limit / kStateBytesPerKey);
+  return limits;
+}
+
 SessionTable::SessionTable(Scheduler& scheduler, Duration cache_lease,
                            SessionLimits limits)
     : scheduler_(scheduler),
@@ -57,9 +67,11 @@ Result<void> SessionTable::start_session(
   }
   end_session(generation);
   drop_cache_state(generation);
-  session = {.state = State::kStarted,
-             .session_id = session_id,
-             .open_inode_count = open_inode_ids.size()};
+  session.session_id = session_id;
+  session.open_inode_count = open_inode_ids.size();
+  session.overflow = nullptr;
+  session.cache_expiry = TimePoint::min();
+  session.state = State::kStarted;
   for (const uint64_t inode_id : open_inode_ids) {
     revealed_inodes_.add_holder(InodeId{inode_id}, generation);
   }
@@ -74,6 +86,7 @@ bool SessionTable::activate_session(Generation generation,
     return false;
   }
   session->state = State::kActive;
+  session->active_id = session_id;
   sessionless_.erase(generation);
   return true;
 }
@@ -81,8 +94,8 @@ bool SessionTable::activate_session(Generation generation,
 bool SessionTable::is_current(Generation generation,
                               uint64_t session_id) const {
   const Session* session = find_session(generation);
-  return session != nullptr && session->state == State::kActive &&
-         session->session_id == session_id;
+  return session != nullptr && session_id != 0 &&
+         session->active_id == session_id;
 }
 
 bool SessionTable::has_active_session(Generation generation) const {
@@ -142,13 +155,28 @@ const NoticeQueue& SessionTable::get_notices(Generation generation) const {
 }
 
 bool SessionTable::lease_key(Generation generation, const KeyDigest& key) {
-  if (!has_active_session(generation)) return false;
+  Session* session = find_session(generation);
+  if (session == nullptr || session->state != State::kActive) return false;
   const size_t key_count = leased_keys_.add_holder(key, generation);
   if (exceeds_limits(key_count, leased_keys_.get_pair_count())) {
-    end_overflowed_session(generation, "leased keys");
+    record_overflow(*session, "leased keys");
     return false;
   }
   return true;
+}
+
+void SessionTable::release_keys(Generation generation, uint64_t session_id,
+                                uint64_t sequence,
+                                std::span<const KeyDigest> keys) {
+  Session* session = find_session(generation);
+  if (session == nullptr) return;
+  const std::scoped_lock lock(session->update_mutex);
+  if (!is_current(generation, session_id) ||
+      sequence <= session->last_update_sequence) {
+    return;
+  }
+  session->last_update_sequence = sequence;
+  for (const KeyDigest& key : keys) leased_keys_.remove_pair(key, generation);
 }
 
 HolderList SessionTable::list_cache_holders(const KeyDigest& key) const {
@@ -162,14 +190,15 @@ HolderList SessionTable::list_cache_holders(const KeyDigest& key) const {
 }
 
 void SessionTable::reveal_inode(Generation generation, InodeId inode_id) {
-  const Session* session = find_session(generation);
+  Session* session = find_session(generation);
   if (session == nullptr || session->state == State::kEnded) return;
   const size_t key_count = revealed_inodes_.add_holder(inode_id, generation);
   // The open inodes are exempt: the next session would list them again.
-  if (key_count > session->open_inode_count &&
-      exceeds_limits(key_count - session->open_inode_count,
+  const size_t open_count = session->open_inode_count;
+  if (key_count > open_count &&
+      exceeds_limits(key_count - open_count,
                      revealed_inodes_.get_pair_count())) {
-    end_overflowed_session(generation, "revealed inodes");
+    record_overflow(*session, "revealed inodes");
   }
 }
 
@@ -192,6 +221,7 @@ HolderList SessionTable::take_inode_holders(InodeId inode_id) {
 }
 
 void SessionTable::expire_leases() {
+  end_overflowed_sessions();
   const TimePoint now = scheduler_.get_time();
   for (auto iterator = expiring_.begin(); iterator != expiring_.end();) {
     Session& session = sessions_.at(*iterator);
@@ -239,6 +269,11 @@ const SessionTable::Session* SessionTable::find_session(
 void SessionTable::end_session(Generation generation) {
   Session& session = sessions_.at(generation);
   session.state = State::kEnded;
+  {
+    const std::scoped_lock lock(session.update_mutex);
+    session.active_id = 0;
+    session.last_update_sequence = 0;
+  }
   session.notices = {};
   revealed_inodes_.remove_holder(generation);
   end_unlisted_creates(generation);
@@ -253,6 +288,25 @@ void SessionTable::end_overflowed_session(Generation generation,
   spdlog::info("ending the session of generation={}: too many {}",
                to_integer(generation), resource);
   end_session(generation);
+}
+
+void SessionTable::record_overflow(Session& session, const char* resource) {
+  session.overflow = resource;
+  has_overflow_ = true;
+}
+
+void SessionTable::end_overflowed_sessions() {
+  if (!has_overflow_.exchange(false)) return;
+  absl::btree_set<Generation> generations;
+  for (const auto& [generation, session] : sessions_) {
+    if (session.overflow != nullptr && session.state != State::kEnded) {
+      generations.insert(generation);
+    }
+  }
+  for (const Generation generation : generations) {
+    end_overflowed_session(generation,
+                           sessions_.at(generation).overflow.load());
+  }
 }
 
 void SessionTable::drop_cache_state(Generation generation) {

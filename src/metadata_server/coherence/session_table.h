@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <mutex>
 #include <span>
 
 #include "base/result.h"
@@ -25,6 +26,10 @@ struct SessionLimits {
   size_t max_open_inode_count = 1024 * 1024;
 };
 
+// Lets the total grow with the memory of the replica. See size_limit.h.
+SessionLimits compute_session_limits(size_t max_keys_per_session,
+                                     uint64_t state_size_limit);
+
 // The cache sessions of one term: what each member caches and may have open,
 // its cache lease, and its notices.
 //
@@ -32,6 +37,10 @@ struct SessionLimits {
 // request that names it. Only that request proves that the StartSession was not
 // a delayed one from an earlier term. A session that has ended grants nothing,
 // but its keys stay tracked until its cache lease expires or it is replaced.
+//
+// While no member is added or removed, any thread may call is_current(),
+// lease_key(), has_key_holder(), release_keys(), reveal_inode() and
+// get_notices().get_last_sequence().
 class SessionTable {
  public:
   SessionTable(Scheduler& scheduler, Duration cache_lease,
@@ -78,34 +87,24 @@ class SessionTable {
     return notice_sent_.wait_for_key(generation, deadline);
   }
 
-  // Tracking. An overflow ends the session.
+  // Tracking. After an overflow, expire_leases() ends the session.
 
-  // Shortens a following lease_key() and reveal_inode().
+  // Shortens a following take_key_holders() or take_inode_holders().
   void prefetch_key(const KeyDigest& key) const {
     leased_keys_.prefetch_key(key);
-    if (key.is_inode()) revealed_inodes_.prefetch_key(key);
   }
-  // See HolderIndex::prefetch_holders().
-  void prefetch_holders(const KeyDigest& key) const {
-    leased_keys_.prefetch_holders(key);
-    if (key.is_inode()) revealed_inodes_.prefetch_holders(key);
+  void prefetch_inode(InodeId inode_id) const {
+    revealed_inodes_.prefetch_key(inode_id);
   }
   // Returns whether the key is leased, which requires an active session.
   bool lease_key(Generation generation, const KeyDigest& key);
   bool has_key_holder(const KeyDigest& key) const {
     return !leased_keys_.get_holders(key).empty();
   }
-  // Requires that the member no longer caches `key`.
-  void release_key(Generation generation, const KeyDigest& key) {
-    leased_keys_.remove_pair(key, generation);
-  }
-  // Returns whether `sequence` is above that of the session's earlier cache
-  // updates. Requires an active session.
-  bool advance_update_sequence(Generation generation, uint64_t sequence) {
-    uint64_t& last_sequence = sessions_.at(generation).last_update_sequence;
-    return sequence >
-           std::exchange(last_sequence, std::max(last_sequence, sequence));
-  }
+  // Requires that the member no longer caches `keys`. Does nothing unless the
+  // session is current, and `sequence` is above that of its earlier calls.
+  void release_keys(Generation generation, uint64_t session_id,
+                    uint64_t sequence, std::span<const KeyDigest> keys);
   HolderList take_key_holders(const KeyDigest& key) {
     return leased_keys_.take_holders(key);
   }
@@ -146,9 +145,15 @@ class SessionTable {
   };
 
   struct Session {
-    State state = State::kEnded;
+    std::atomic<State> state = State::kEnded;
+    // `session_id` while the state is kActive, and zero otherwise.
+    std::atomic<uint64_t> active_id = 0;
     uint64_t session_id = 0;
-    size_t open_inode_count = 0;
+    std::atomic<size_t> open_inode_count = 0;
+    // The resource of which it has too much, or null.
+    std::atomic<const char*> overflow = nullptr;
+    // Orders release_keys() with itself and with the end of the session.
+    std::mutex update_mutex;
     uint64_t last_update_sequence = 0;
     TimePoint cache_expiry = TimePoint::min();
     NoticeQueue notices;
@@ -163,6 +168,8 @@ class SessionTable {
   const Session* find_session(Generation generation) const;
   void end_session(Generation generation);
   void end_overflowed_session(Generation generation, std::string_view resource);
+  void record_overflow(Session& session, const char* resource);
+  void end_overflowed_sessions();
   void drop_cache_state(Generation generation);
   bool exceeds_limits(size_t key_count, size_t total_key_count) const;
 
@@ -179,6 +186,7 @@ class SessionTable {
   HolderIndex revealed_inodes_;
   KeyedCondition<Generation> notice_sent_;
   NoticeQueue empty_notices_;
+  std::atomic<bool> has_overflow_ = false;
 };
 
 }  // namespace arenafs::metadata_server

@@ -13,8 +13,8 @@ namespace arenafs::metadata_server {
 
 struct AdmissionLimits {
   // Mutations between their proposal and their application.
-  uint64_t max_total_proposals = 4096;
-  uint64_t max_member_proposals = 64;
+  uint64_t max_total_proposals = 16384;
+  uint64_t max_member_proposals = 256;
   // Queries and mutations of one member, in any stage.
   uint64_t max_member_requests = 4096;
   // Queries that wait for a heartbeat round or for the start of the term. They

@@ -1,10 +1,7 @@
 #include "metadata_server/pipeline/direct_mutations.h"
 
-#include <google/protobuf/arena.h>
-
-#include <array>
-
 #include "metadata_server/coherence/early_recall.h"
+#include "metadata_server/pipeline/request_arena.h"
 #include "metadata_server/quota_moves.h"
 #include "metadata_server/requests/requests.h"
 #include "metadata_server/time_updates.h"
@@ -21,13 +18,16 @@ bool is_plain(const proto::Mutation& mutation) {
           !mutation.set_attributes().has_size());
 }
 
-void send_response(const LeaderTerm& term, ServerCall call, Response response) {
-  if (!response.has_error()) {
-    response.get_value().set_group_version(
-        term.replica.get_configuration().version());
+void send_response(LeaderTerm& term, ServerCall&& call, PendingUpdate&& update,
+                   const Response& response) {
+  if (response.has_error()) {
+    EncodedFrame reply =
+        encode_error_frame(call.get_request_id(), response.get_error());
+    std::move(call).send_reply(std::move(reply));
+  } else {
+    term.requests.add_reply(std::move(call), std::move(update),
+                            response.get_value());
   }
-  EncodedFrame reply = encode_result(call.get_request_id(), response);
-  std::move(call).send_reply(std::move(reply));
 }
 
 Task<void> reply_after_barrier(std::shared_ptr<LeaderTerm> term,
@@ -36,21 +36,39 @@ Task<void> reply_after_barrier(std::shared_ptr<LeaderTerm> term,
                                PendingUpdate update, AppliedCommand applied) {
   const Result<void> settled = co_await term->wait_for_barrier(applied.barrier);
   if (settled.has_error()) applied.result = settled.get_error();
-  complete_cache_update(*term, update, applied.result);
-  send_response(*term, std::move(call), std::move(applied.result));
+  send_response(*term, std::move(call), std::move(update), applied.result);
 }
 
 }  // namespace
 
-void DirectMutations::add_call(ServerCall call) {
-  if (!try_propose(call)) std::move(call).run_handler();
+std::optional<PreparedMutation> prepare_mutation(LeaderTerm& term,
+                                                 const ServerCall& call,
+                                                 bool should_recall_early) {
+  RequestArena arena;
+  proto::MetadataRequest* request = arena.parse_request(call);
+  if (request == nullptr || !is_plain(request->mutation())) return std::nullopt;
+  proto::Mutation& mutation = *request->mutable_mutation();
+  PreparedMutation prepared{Generation{mutation.generation()}};
+  if (!is_admissible(term, call.get_principal(), prepared.generation) ||
+      updates_time_of_leased_file(term, mutation) ||
+      !list_entering_inodes(term, mutation).empty()) {
+    return std::nullopt;
+  }
+  prepared.update = begin_cache_update(term, mutation);
+  if (should_recall_early)
+    prepared.early_keys = predict_recalls(term, mutation);
+  auto& command = arena.create_message<proto::Command>();
+  command.unsafe_arena_set_allocated_mutation(
+      request->unsafe_arena_release_mutation());
+  prepared.command = prepare_command(command);
+  return prepared;
 }
 
 void DirectMutations::complete_call(AppliedCommand applied) {
   PendingCall& pending = calls_.front();
   if (is_settled(applied.barrier)) {
-    complete_cache_update(term_, pending.update, applied.result);
-    send_response(term_, std::move(pending.call), std::move(applied.result));
+    send_response(term_, std::move(pending.call), std::move(pending.update),
+                  applied.result);
   } else {
     term_.runtime.spawn(reply_after_barrier(
         term_.shared_from_this(), std::move(pending.call), pending.ticket,
@@ -61,42 +79,28 @@ void DirectMutations::complete_call(AppliedCommand applied) {
 
 void DirectMutations::abandon_calls() {
   for (; !calls_.empty(); calls_.pop_front()) {
-    send_response(term_, std::move(calls_.front().call),
+    send_response(term_, std::move(calls_.front().call), {},
                   make_not_leader_error());
   }
 }
 
-bool DirectMutations::try_propose(ServerCall& call) {
-  using google::protobuf::Arena;
-  // Holds a typical request, so that parsing allocates nothing.
-  alignas(std::max_align_t) std::array<char, 2 * kKiB> block;
-  Arena arena(block.data(), block.size());
-  auto& request = *Arena::CreateMessage<proto::MetadataRequest>(&arena);
-  if (parse_message(call.get_message(), request).has_error()) return false;
-  const Generation generation{request.mutation().generation()};
-  if (!is_plain(request.mutation()) || !has_epoch_lease(term_) ||
-      updates_time_of_leased_file(term_, request.mutation()) ||
-      !list_entering_inodes(term_, request.mutation()).empty() ||
-      !is_admissible(term_, call.get_principal(), generation)) {
-    return false;
-  }
+bool DirectMutations::try_propose(ServerCall& call,
+                                  PreparedMutation& mutation) {
+  if (!has_epoch_lease(term_) || !term_.is_active()) return false;
   Result<AdmissionControl::Ticket> ticket =
-      term_.admission.admit_request(generation);
+      term_.admission.admit_request(mutation.generation);
   if (ticket.has_error()) return false;
   std::optional<AdmissionControl::ProposalPermit> permit =
       term_.admission.try_acquire_permit(ticket.get_value());
   if (!permit) return false;
 
-  PendingUpdate update = begin_cache_update(term_, *request.mutable_mutation());
-  send_early_recalls(term_, request.mutation());
-  auto& command = *Arena::CreateMessage<proto::Command>(&arena);
-  command.unsafe_arena_set_allocated_mutation(
-      request.unsafe_arena_release_mutation());
-  const Result<uint64_t> log_index = term_.proposer.propose_command(command);
+  send_early_recalls(term_, std::move(mutation.early_keys));
+  const Result<uint64_t> log_index =
+      term_.proposer.propose_command(std::move(mutation.command));
   if (log_index.has_error()) return false;
   calls_.push_back({log_index.get_value(), std::move(call),
                     std::move(ticket.get_value()), std::move(*permit),
-                    std::move(update)});
+                    std::move(mutation.update)});
   return true;
 }
 

@@ -11,6 +11,19 @@ namespace arenafs::metadata_server {
 
 class LeaderTerm;
 
+struct PreparedMutation {
+  Generation generation{};
+  PreparedCommand command;
+  PendingUpdate update;
+  // For send_early_recalls().
+  std::vector<metadata::CacheKey> early_keys;
+};
+
+// Returns nothing if the call needs the handler. A reader may call it.
+std::optional<PreparedMutation> prepare_mutation(LeaderTerm& term,
+                                                 const ServerCall& call,
+                                                 bool should_recall_early);
+
 // Serves the mutations that wait for nothing but the log, without a task for
 // each: they are proposed on receipt and answered at their application. See
 // journal/leader-throughput.md.
@@ -18,8 +31,9 @@ class DirectMutations {
  public:
   explicit DirectMutations(LeaderTerm& term) : term_(term) {}
 
-  // Proposes the call's mutation, or else passes the call to its handler.
-  void add_call(ServerCall call);
+  // Moves from the arguments, or else returns false: the call then needs the
+  // handler. No command may have been applied since prepare_mutation().
+  bool try_propose(ServerCall& call, PreparedMutation& mutation);
 
   bool is_next(uint64_t log_index) const {
     return !calls_.empty() && calls_.front().log_index == log_index;
@@ -37,8 +51,6 @@ class DirectMutations {
     AdmissionControl::ProposalPermit permit;
     PendingUpdate update;
   };
-
-  bool try_propose(ServerCall& call);
 
   LeaderTerm& term_;
   // In log order.

@@ -5,9 +5,35 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "base/prefetch.h"
 #include "metadata/size_limit.h"
 
 namespace arenafs::metadata_server {
+
+PreparedCommand prepare_command(const proto::Command& command) {
+  // Covers the header of every command but a volume's first.
+  constexpr size_t kHeaderSize = 24;
+  PreparedCommand prepared;
+  const size_t size = command.ByteSizeLong();
+  prepared.bytes.reserve(size + kHeaderSize);
+  prepared.bytes.resize(size);
+  command.SerializeWithCachedSizesToArray(
+      reinterpret_cast<uint8_t*>(prepared.bytes.data()));
+  const proto::Mutation& mutation = command.mutation();
+  if (mutation.has_link()) {
+    prepared.linked_inode_id = InodeId{mutation.link().inode_id()};
+  } else if (command.trash().has_restore()) {
+    prepared.linked_inode_id = InodeId{command.trash().restore().inode_id()};
+  } else if (mutation.commit().release_write_lease()) {
+    prepared.released_inode_id = InodeId{mutation.commit().inode_id()};
+  }
+  return prepared;
+}
+
+void prefetch_command(const PreparedCommand& command) {
+  prefetch_bytes(command.bytes.data(),
+                 std::min(command.bytes.capacity(), 4 * kCacheLineSize));
+}
 
 Error make_not_leader_error() {
   return make_error(ErrorCode::kNotLeader, "this replica is not the leader");
@@ -15,7 +41,8 @@ Error make_not_leader_error() {
 
 Task<Result<AppliedCommand>> Proposer::execute_command(proto::Command command) {
   Proposal proposal(runtime_);
-  CO_ASSIGN_OR_RETURN(proposal.log_index, propose_command(command));
+  CO_ASSIGN_OR_RETURN(proposal.log_index,
+                      propose_command(prepare_command(command)));
   proposals_.push_back(&proposal);
   co_await proposal.finished.wait();
   if (!proposal.applied.has_value()) co_return make_not_leader_error();
@@ -37,35 +64,43 @@ void Proposer::abandon_commands() {
   proposals_.clear();
 }
 
-Result<uint64_t> Proposer::propose_command(proto::Command& command) {
+Result<uint64_t> Proposer::propose_command(PreparedCommand command) {
   if (is_abandoned_) return make_not_leader_error();
-  command.set_wall_time_ns(runtime_.get_wall_time_ns());
-  command.set_rules_version(metadata::kRulesVersion);
-  command.set_state_size_limit(replica_.compute_state_size_limit());
-  warn_if_state_full(command.state_size_limit());
-  if (!state_.is_initialized()) {
-    std::string& entropy = *command.mutable_entropy();
-    entropy.resize(metadata::kEntropySize);
-    runtime_.fill_random(std::as_writable_bytes(std::span(entropy)));
-    command.set_trash_keep_seconds(initial_trash_seconds_);
-  }
+  append_header(command.bytes);
   const Result<raft::LogPosition> position =
-      replica_.propose(command.SerializeAsString());
+      replica_.propose(std::move(command.bytes));
   if (position.has_error(ErrorCode::kBusy)) {
     COUNT_EVENT("metadata_server.backlog_full");
     return Error{ErrorCode::kUnavailable, position.get_error().message};
   }
   if (position.has_error()) return position.get_error();
   last_index_ = position.get_value().index;
-  const proto::Mutation& mutation = command.mutation();
-  if (mutation.has_link()) {
-    record_last_command(links_, InodeId{mutation.link().inode_id()});
-  } else if (command.trash().has_restore()) {
-    record_last_command(links_, InodeId{command.trash().restore().inode_id()});
-  } else if (mutation.commit().release_write_lease()) {
-    record_last_command(releases_, InodeId{mutation.commit().inode_id()});
+  if (command.linked_inode_id != InodeId{}) {
+    record_last_command(links_, command.linked_inode_id);
+  }
+  if (command.released_inode_id != InodeId{}) {
+    record_last_command(releases_, command.released_inode_id);
   }
   return last_index_;
+}
+
+// A parser merges concatenated messages.
+void Proposer::append_header(std::string& bytes) {
+  if (header_index_ != state_.get_applied_index()) {
+    header_index_ = state_.get_applied_index();
+    header_.Clear();
+    header_.set_rules_version(metadata::kRulesVersion);
+    header_.set_state_size_limit(replica_.compute_state_size_limit());
+    warn_if_state_full(header_.state_size_limit());
+    if (!state_.is_initialized()) {
+      std::string& entropy = *header_.mutable_entropy();
+      entropy.resize(metadata::kEntropySize);
+      runtime_.fill_random(std::as_writable_bytes(std::span(entropy)));
+      header_.set_trash_keep_seconds(initial_trash_seconds_);
+    }
+  }
+  header_.set_wall_time_ns(runtime_.get_wall_time_ns());
+  header_.AppendToString(&bytes);
 }
 
 // An application sees only ENOSPC, which does not name the cause.

@@ -18,6 +18,20 @@ struct AppliedCommand {
   bool is_retry = false;
 };
 
+// A command that lacks the fields of the proposer.
+struct PreparedCommand {
+  std::string bytes;
+  // The inode to which it gives a name, or zero.
+  InodeId linked_inode_id{};
+  // The inode whose write lease it releases, or zero.
+  InodeId released_inode_id{};
+};
+
+// Needs no lock.
+PreparedCommand prepare_command(const proto::Command& command);
+// Shortens a following Proposer::propose_command().
+void prefetch_command(const PreparedCommand& command);
+
 // The error of every request that a replica cannot finish as the leader.
 Error make_not_leader_error();
 
@@ -43,7 +57,7 @@ class Proposer {
   //   kInvalidArgument: the command is too large.
   Task<Result<AppliedCommand>> execute_command(proto::Command command);
   // The same without the wait. Returns the log index.
-  Result<uint64_t> propose_command(proto::Command& command);
+  Result<uint64_t> propose_command(PreparedCommand command);
 
   // The commands that are proposed and not yet applied.
   uint64_t get_pending_count() const {
@@ -75,6 +89,7 @@ class Proposer {
   void record_last_command(InodeCommands& commands, InodeId inode_id) const;
   bool has_pending_command(const InodeCommands& commands,
                            InodeId inode_id) const;
+  void append_header(std::string& bytes);
   void warn_if_state_full(uint64_t state_size_limit);
 
   Runtime& runtime_;
@@ -84,6 +99,9 @@ class Proposer {
   std::deque<Proposal*> proposals_;
   InodeCommands links_;
   InodeCommands releases_;
+  // The fields that every command gets, as of `header_index_`.
+  proto::Command header_;
+  std::optional<uint64_t> header_index_;
   uint64_t initial_trash_seconds_ = 0;
   uint64_t last_index_ = 0;
   TimePoint next_warning_time_{};

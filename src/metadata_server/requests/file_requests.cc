@@ -84,6 +84,29 @@ void lease_result(LeaderTerm& term, const proto::Query& request,
   }
 }
 
+bool needs_confirmation(const LeaderTerm& term, const proto::Query& request) {
+  return !request.has_cache_lease() ||
+         !term.sessions.is_current(Generation{request.generation()},
+                                   request.session_id());
+}
+
+bool is_open_refused(const LeaderTerm& term, const proto::Query& request) {
+  return request.get_inode().is_open() &&
+         term.reclaim.is_open_refused(InodeId{request.get_inode().inode_id()});
+}
+
+Response make_query_response(LeaderTerm& term, const proto::Query& request,
+                             metadata::QueryOutcome outcome) {
+  proto::MetadataResponse response;
+  proto::QueryResult& result = *response.mutable_query_result();
+  ASSIGN_OR_RETURN(result, std::move(outcome.result));
+  if (request.prefetched_keys_size() > 0) {
+    prefetch_keys(term, Generation{request.generation()}, request.session_id(),
+                  request.prefetched_keys(), *result.mutable_prefetched_keys());
+  }
+  return response;
+}
+
 metadata::QueryOutcome run_query(LeaderTerm& term,
                                  const proto::Query& request) {
   if (is_open_refused(term, request)) {
@@ -94,6 +117,12 @@ metadata::QueryOutcome run_query(LeaderTerm& term,
             .read_keys = {{InodeId{request.get_inode().inode_id()}}}};
   }
   metadata::QueryOutcome outcome = term.state.run_query(request);
+  if (outcome.result.has_error()) return outcome;
+  use_session(term, Generation{request.generation()}, request.session_id());
+  proto::QueryResult& result = outcome.result.get_value();
+  if (result.usage().has_unlinked_bytes()) {
+    describe_quota_reclaim(term, request, *result.mutable_usage());
+  }
   record_query_outcome(term, request, outcome,
                        compute_digests(outcome.read_keys));
   return outcome;
@@ -139,15 +168,10 @@ Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
 
 }  // namespace
 
-bool needs_confirmation(const LeaderTerm& term, const proto::Query& request) {
-  return !request.has_cache_lease() ||
-         !term.sessions.is_current(Generation{request.generation()},
-                                   request.session_id());
-}
-
-bool is_open_refused(const LeaderTerm& term, const proto::Query& request) {
-  return request.get_inode().is_open() &&
-         term.reclaim.is_open_refused(InodeId{request.get_inode().inode_id()});
+bool is_unlinked(const metadata::QueryOutcome& outcome) {
+  if (outcome.result.has_error()) return false;
+  const proto::QueryResult& result = outcome.result.get_value();
+  return result.has_attributes() && result.attributes().link_count() == 0;
 }
 
 void record_query_outcome(LeaderTerm& term, const proto::Query& request,
@@ -156,24 +180,33 @@ void record_query_outcome(LeaderTerm& term, const proto::Query& request,
   if (outcome.result.has_error()) return;
   const Generation generation{request.generation()};
   proto::QueryResult& result = outcome.result.get_value();
-  const bool is_session_current =
-      use_session(term, generation, request.session_id());
   if (result.has_attributes()) {
     term.sessions.reveal_inode(generation,
                                InodeId{result.attributes().inode_id()});
   }
-  if (result.usage().has_unlinked_bytes()) {
-    describe_quota_reclaim(term, request, *result.mutable_usage());
-  }
-  if (is_session_current) {
+  if (term.sessions.is_current(generation, request.session_id())) {
     lease_result(term, request, outcome.read_keys, digests, result);
   }
 }
 
-Response make_query_response(metadata::QueryOutcome outcome) {
-  proto::MetadataResponse response;
-  ASSIGN_OR_RETURN(*response.mutable_query_result(), std::move(outcome.result));
-  return response;
+std::optional<Response> try_serve_query(LeaderTerm& term,
+                                        const Principal& principal,
+                                        const proto::Query& request) {
+  const bool reads_inode = request.has_lookup() || request.has_get_inode() ||
+                           request.has_list_directory();
+  if (!reads_inode ||
+      !is_admissible(term, principal, Generation{request.generation()}) ||
+      needs_confirmation(term, request)) {
+    return std::nullopt;
+  }
+  metadata::QueryOutcome outcome = term.state.run_query(request);
+  const KeyDigestList digests = compute_digests(outcome.read_keys);
+  // The reclaim of an inode advances while readers run.
+  if (is_unlinked(outcome) || term.coherence.has_barrier(digests)) {
+    return std::nullopt;
+  }
+  record_query_outcome(term, request, outcome, digests);
+  return make_query_response(term, request, std::move(outcome));
 }
 
 Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
@@ -207,12 +240,7 @@ Task<Response> serve_query(LeaderTerm& term, const proto::Query& request) {
   if (BarrierPointer barrier = term.coherence.get_barrier(outcome.read_keys)) {
     CO_RETURN_IF_ERROR(co_await term.wait_for_barrier(std::move(barrier)));
   }
-  if (!outcome.result.has_error()) {
-    prefetch_keys(term, generation, request.session_id(),
-                  request.prefetched_keys(),
-                  *outcome.result.get_value().mutable_prefetched_keys());
-  }
-  co_return make_query_response(std::move(outcome));
+  co_return make_query_response(term, request, std::move(outcome));
 }
 
 Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {

@@ -138,7 +138,9 @@ Task<Result<AppliedCommand>> propose_mutation(
   const AdmissionControl::ProposalPermit permit =
       co_await term.admission.acquire_permit(ticket);
   CO_RETURN_IF_ERROR(check_lease(term, Generation{request.generation()}));
-  send_early_recalls(term, request);
+  if (has_short_proposal_queue(term)) {
+    send_early_recalls(term, predict_recalls(term, request));
+  }
   if (lease) {
     request.set_has_page_conflict(!list_shared_conflicts(term, *lease).empty());
     term.page_leases.begin_proposal(lease->inode_id);

@@ -25,6 +25,7 @@ Task<Result<void>> authorize_member(LeaderTerm& term,
 // Returns kFenced or kSuspended unless the member holds a membership lease.
 Result<void> check_lease(const LeaderTerm& term, Generation generation);
 // Returns whether authorize_member() and check_lease() would succeed at once.
+// A reader may call it.
 bool is_admissible(const LeaderTerm& term, const Principal& principal,
                    Generation generation);
 // Returns whether `session_id` is the member's current session. Its first use
@@ -40,17 +41,20 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request);
 
 // Members: file_requests.cc.
 
-// The steps of serve_query() that QueryBatcher shares.
-bool needs_confirmation(const LeaderTerm& term, const proto::Query& request);
-bool is_open_refused(const LeaderTerm& term, const proto::Query& request);
+// Whether the result has the attributes of an inode without links.
+bool is_unlinked(const metadata::QueryOutcome& outcome);
 // Records what the member learns, and sets the leases of the result. No command
 // may be applied between the read of the state and this call. `digests` are
-// those of the read keys.
+// those of the read keys. A reader may call it, unless is_unlinked(outcome).
 void record_query_outcome(LeaderTerm& term, const proto::Query& request,
                           metadata::QueryOutcome& outcome,
                           std::span<const KeyDigest> digests);
-Response make_query_response(metadata::QueryOutcome outcome);
 
+// Returns nothing, and changes nothing, if the query needs serve_query(). A
+// reader may call it.
+std::optional<Response> try_serve_query(LeaderTerm& term,
+                                        const Principal& principal,
+                                        const proto::Query& request);
 Task<Response> serve_query(LeaderTerm& term, const proto::Query& request);
 // Moves from `request`.
 Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request);

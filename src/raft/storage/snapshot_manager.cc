@@ -147,6 +147,10 @@ Task<Result<void>> SnapshotManager::take_snapshot() {
   // A snapshot from a leader can overtake this one.
   while (source_ != nullptr && position.index > position_.index) {
     const TimePoint start_time = context_.runtime.get_time();
+    std::shared_ptr<SnapshotSource> source = source_;
+    co_await source->prepare_chunk();
+    source.reset();
+    if (source_ == nullptr) break;
     if (std::optional<std::string> data = source_->read_chunk()) {
       CHECK(data->size() <= kMaxRecordSize, "chunk size={}", data->size());
       chunk.set_data(std::move(*data));

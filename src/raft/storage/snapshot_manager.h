@@ -66,7 +66,7 @@ class SnapshotManager {
   std::optional<Configuration> loaded_configuration_;
   Semaphore publish_mutex_;
   // Non-null while take_snapshot() reads the state.
-  std::unique_ptr<SnapshotSource> source_;
+  std::shared_ptr<SnapshotSource> source_;
   std::unique_ptr<Transfer> transfer_;
   bool is_receiving_ = false;
 };
