@@ -29,6 +29,8 @@ and needs no undo. The new daemon loads the state before its first task runs, so
 - `CachedFile::early_refresh` counted as work in progress, but lasts until the first page load. With appends from two mounts, no pause became idle.
 - A pause asked for the release of each write lease at once. That blocks the file's next write until its whole backlog is committed, long after
   the pause. The release now follows the commit, and the write budget shrinks to what each failed pause leaves.
+- I took `race_loss_times` for a dispensable heuristic. Without it, the kernel's one retry of a rename got ESTALE again. The same loop of takeovers showed
+  that, and that scheduled compactions were dropped.
 
 ## Measurements
 

@@ -303,3 +303,14 @@ def test_daemon_runs_no_program_for_another_user(cluster: Cluster) -> None:
             assert connection.recv(1) == b""
     assert "passing the mount" not in cluster.read_log("mount-0")
     take_over(cluster)
+
+
+def test_scheduled_compaction_continues(cluster: Cluster) -> None:
+    path = cluster.get_mount_path(0) / "log"
+    with open(path, "ab", 0) as file:
+        for _ in range(40):
+            file.write(b"x" * 100)
+            os.fsync(file)
+    take_over(cluster)
+    wait_until(lambda: len(cluster.run_json_command("info", path)["extents"]) < 20,
+               "the file is compacted")

@@ -123,6 +123,15 @@ void ClientTransfer::save_state(State& state) {
     save_handle(*handle, *state.add_handles());
   }
   save_losses(state);
+  const Compactor& scheduled = client_.compactor;
+  for (const auto* changes : {&scheduled.due_changes_, &scheduled.changes_}) {
+    for (const auto& [inode_id, range] : *changes) {
+      State::FileRange& message = *state.add_compaction_ranges();
+      message.set_inode_id(to_integer(inode_id));
+      message.set_offset(range.start);
+      message.set_length(range.end - range.start);
+    }
+  }
 }
 
 void ClientTransfer::load_state(const State& state) {
@@ -145,6 +154,10 @@ void ClientTransfer::load_state(const State& state) {
     }
   }
   load_losses(state);
+  for (const State::FileRange& range : state.compaction_ranges()) {
+    client_.compactor.record_change(InodeId{range.inode_id()}, range.offset(),
+                                    range.length());
+  }
   client_.divide_memory();
 }
 

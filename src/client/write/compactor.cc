@@ -122,8 +122,9 @@ Task<void> Compactor::run() {
   while (true) {
     while (changes_.empty()) co_await change_recorded_.wait();
     co_await runtime_.sleep_for(kExaminationDelay);
-    const auto changes = std::exchange(changes_, {});
-    for (const auto& [inode_id, range] : changes) {
+    for (due_changes_ = std::exchange(changes_, {}); !due_changes_.empty();
+         due_changes_.erase(due_changes_.begin())) {
+      const auto& [inode_id, range] = *due_changes_.begin();
       std::ignore = co_await compact_range(inode_id, range);
     }
   }

@@ -23,6 +23,8 @@ class Compactor {
   void record_change(InodeId inode_id, uint64_t offset, uint64_t length);
 
  private:
+  friend class ClientTransfer;
+
   struct ChangedRange {
     uint64_t start;
     uint64_t end;
@@ -51,6 +53,8 @@ class Compactor {
   // One plan is in memory at a time, so this only satisfies WriteLog.
   MemoryBudget budget_{runtime_, UINT64_MAX};
   absl::btree_map<InodeId, ChangedRange> changes_;
+  // Those that run() has taken, and not completed.
+  absl::btree_map<InodeId, ChangedRange> due_changes_;
   Condition change_recorded_{runtime_};
 };
 

@@ -278,6 +278,9 @@ void StateTransfer::save_calls(NodeState& state) {
                 message.set_node(node);
                 message.set_thread_id(removal.thread_id);
               });
+  visit_items(file_system_.race_loss_times, [&](size_t key, TimePoint time) {
+    (*state.mutable_race_loss_times())[key] = save_time(time);
+  });
   visit_items(file_system_.truncations.checks_,
               [&](const std::pair<InodeId, pid_t>& key, std::monostate) {
                 NodeState::Call& message = *state.add_truncation_checks();
@@ -320,6 +323,8 @@ void StateTransfer::load_calls(const NodeState& state) {
     removals.unverified_removals.insert(message.node(), {message.thread_id()},
                                         /*heap_size=*/0);
   }
+  for (const auto& [key, time] : state.race_loss_times())
+    file_system_.race_loss_times.insert(key, load_time(time), /*heap_size=*/0);
   for (const NodeState::Call& message : state.truncation_checks()) {
     file_system_.truncations.record_check(InodeId{message.node()},
                                           message.thread_id());
