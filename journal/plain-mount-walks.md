@@ -50,8 +50,15 @@ out of reach of cheaper requests alone, and needs the preload library, with 1,84
 `cached_replies.cc` answers the GETATTR of an origin that inspects no callers, and the absence of an ACL, in libfuse's callback. It tests the same state as the handlers, under the lock, and
 falls back to them if any step would wait. A table of stored replies was the first plan, but every recall, FORGET, unsettled mutation and change of `DirectoryTracker` would have had to invalidate it.
 
-It takes about 11,900 of a job's 16,000 requests. With 1 mount of 4 threads, array and log on tmpfs, at a load average of 80 to 100, in alternating runs of 5 s, the daemon used 245 and 217 ms
-of CPU time per job before, and 190 and 161 ms after. The earlier binary also lacks that day's other changes.
+It takes about 11,900 of a job's 16,000 requests. Its own gain, against its parent commit, with 4 mounts of 4 threads, array and log on tmpfs, in three alternating runs of 5 s:
+
+| | Before | After |
+|---|--:|--:|
+| The daemons' CPU time per job, ms | 189; 200; 200 | 176; 163; 171 |
+| Jobs/s, while other work raised the load average from 40 to 146 | 19.1; 13.7; 14.6 | 14.8; 16.9; 17.0 |
+
+That is 13% less CPU time, far from the floor above. The rates show nothing at that load, and no quiet machine was measured. The reader now writes these replies itself, where a
+helper thread could before, which may cost a mount with many callers on an idle machine.
 
 ## Not built
 
