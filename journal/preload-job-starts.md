@@ -14,9 +14,11 @@ A new process also pays the first two for each directory that it enters.
 | Absent extended attributes come from the table | Warm `ls -lR` of Python's library, relative to a plain mount | 0.62 | 0.05 |
 | The same, and a fill publishes the names that follow | The first `ls -lR`, likewise | 0.73 | 0.12 |
 | A listing answers for its names | Fills per studio job, which also depend on the run's length | 39 | 23 |
+| A stream's buffer is allocated without `fstat` (a later build, with shared reads) | GETATTR minus GETXATTR per studio job | 84 | 0 |
+| An open of a name that keeps changing still starts at its directory (the same) | Forwarded calls per `job-start` job | 4.9 | 2.0 |
 | libc's own `clock_gettime`, and no system call | A clock reading | 205 ns | 40 ns |
 
-`realpath`, `isatty`, the shortened changes of directories and the skipped checks of local relative paths were not timed alone.
+`realpath`, `isatty`, the shortened changes of directories, the single read of `mountinfo` at the start and the skipped checks of local relative paths were not timed alone.
 
 **Not built.**
 

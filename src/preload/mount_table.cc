@@ -63,6 +63,8 @@ void MountTable::refresh_mounts() {
   void* const buffer = mmap(nullptr, kMaxTextSize, PROT_READ | PROT_WRITE,
                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (buffer == MAP_FAILED) return;
+  // A huge page would take longer to clear than the text to read.
+  madvise(buffer, kMaxTextSize, MADV_NOHUGEPAGE);
   char* const text = static_cast<char*>(buffer);
   const int descriptor =
       open_descriptor(AT_FDCWD, "/proc/thread-self/mountinfo", O_RDONLY);

@@ -127,6 +127,7 @@ void ParentDirectory::remember_directory(int descriptor) {
   const size_t depth = resolver_.walk.get_depth();
   // A program that names one component keeps its own descriptors.
   if (depth == 1 && resolver_.mount_point[0] == '\0') return;
+  if (resolver_.walk.get_inode_id(depth) == 0) return;
   const int saved_errno = errno;
   StepDescriptor(resolver_, AT_FDCWD).copy_step(depth, descriptor);
   errno = saved_errno;

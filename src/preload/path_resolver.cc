@@ -62,6 +62,7 @@ bool is_directory_on_mount(int descriptor) {
 Resolution PathResolver::resolve_call(const PathCall& call) {
   const int saved_errno = errno;
   call_ = &call;
+  options_ = call.options;
   resolution_ = Resolution::kUnknown;
   const size_t length =
       lock_.get_state() != nullptr && get_state().discover_mounts()
@@ -146,7 +147,13 @@ PathResolver::Step PathResolver::read_table() {
                    mount->memory.request_records(
                        call_->directory,
                        mount_point[0] == '\0' ? nullptr : mount_point.data(),
-                       path_, call_->options));
+                       path_, options_));
+    step = run_walk(*mount, /*may_request=*/false);
+  }
+  // The directory of a name that keeps changing is still known.
+  if (step == Step::kDone && resolution_ == Resolution::kUnknown &&
+      call_->is_shortened && options_.goal != shared_cache::WalkGoal::kParent) {
+    options_.goal = shared_cache::WalkGoal::kParent;
     step = run_walk(*mount, /*may_request=*/false);
   }
   if (step == Step::kDone) {
@@ -174,7 +181,7 @@ PathResolver::Step PathResolver::run_walk(const Mount& mount,
   for (int count = 0; count < kMaxWalkCount; ++count) {
     const shared_cache::TableReader reader(table);
     const WalkOutcome outcome =
-        walk.resolve_path(reader, start_status.stx_ino, path_, call_->options);
+        walk.resolve_path(reader, start_status.stx_ino, path_, options_);
     content_size = outcome == WalkOutcome::kFound ? walk.content.size() : 0;
     if (content_size > call_->content_buffer.size()) return Step::kDone;
     std::copy_n(walk.content.data(), content_size,

@@ -57,6 +57,7 @@ class PathResolver {
 
   const StateLock lock_;
   const PathCall* call_ = nullptr;
+  shared_cache::WalkOptions options_;
   Resolution resolution_{};
   std::string_view path_;
   std::array<char, shared_cache::kMaxPathLength> link_path_;

@@ -16,8 +16,10 @@ const bool kArenafsRefusesPreload;
 namespace arenafs::preload {
 namespace {
 
-// A new mount is found after this many calls on other file systems.
+// A new mount is found after this many calls on other file systems, and this
+// much time.
 constexpr uint32_t kRefreshCallCount = 1024;
+constexpr int64_t kRefreshIntervalNs = 1'000'000'000;
 
 // Only the pages of those in use take memory.
 constinit std::array<ProcessState, 64> process_states;
@@ -79,9 +81,10 @@ bool ProcessState::discover_mounts() {
   if (remaining_call_count == 0) {
     if (get_verified_process_id() == 0) return false;
     remaining_call_count = kRefreshCallCount;
-    mounts.refresh_mounts();
-    // A program that uses no mount has no descriptor of the library.
-    if (use_count == 0) mounts.stop_watching();
+    if (const int64_t now_ns = read_time_ns(); now_ns >= refresh_time_ns) {
+      refresh_time_ns = now_ns + kRefreshIntervalNs;
+      mounts.refresh_mounts();
+    }
   }
   --remaining_call_count;
   return !mounts.get_mounts().empty();
@@ -96,6 +99,7 @@ void ProcessState::release_resources() {
   release_directories();
   mounts.clear_mounts();
   remaining_call_count = 0;
+  refresh_time_ns = 0;
 }
 
 StateLock::StateLock() {
@@ -120,6 +124,12 @@ StateLock::StateLock() {
 StateLock::~StateLock() {
   if (state_ == nullptr) return;
   complete_reset(*state_);
+  // A program that uses no mount has no descriptor of the library.
+  if (state_->use_count == 0 && state_->mounts.is_watching()) {
+    const int saved_errno = errno;
+    state_->mounts.stop_watching();
+    errno = saved_errno;
+  }
   state_->is_locked.store(false, std::memory_order_release);
 }
 

@@ -23,6 +23,7 @@ struct alignas(shared_cache::kCacheLineSize) ProcessState {
   std::atomic<bool> needs_reset = false;
   // Of calls on other file systems. The mounts are read again at zero.
   uint32_t remaining_call_count = 0;
+  int64_t refresh_time_ns = 0;
   // Of consecutive relative paths on other file systems, and of the next
   // relative paths that go to the kernel unchecked.
   uint32_t foreign_start_count = 0;

@@ -9,14 +9,12 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <cwchar>
 
 #include "preload/file_reads.h"
 #include "preload/interposition.h"
-
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" void _IO_doallocbuf(FILE* stream);
 
 namespace arenafs::preload {
 namespace {
@@ -59,6 +57,14 @@ size_t get_buffered_size(const FILE* stream) {
 
 size_t get_buffer_capacity(const FILE* stream) {
   return stream->_IO_buf_end - stream->_IO_buf_base;
+}
+
+// As libc, which also frees it, but without its fstat(2). That is a request.
+void allocate_buffer(FILE* stream) {
+  if (stream->_IO_buf_base != nullptr) return;
+  stream->_IO_buf_base = static_cast<char*>(std::malloc(BUFSIZ));
+  if (stream->_IO_buf_base != nullptr)
+    stream->_IO_buf_end = stream->_IO_buf_base + BUFSIZ;
 }
 
 void clear_buffer(FILE* stream) {
@@ -112,7 +118,7 @@ std::optional<size_t> read_stream(FILE* stream, char* destination, size_t size,
     stream->_IO_read_ptr += length;
     done += length;
     if (done == size) break;
-    if (size - done < BUFSIZ) _IO_doallocbuf(stream);
+    if (size - done < BUFSIZ) allocate_buffer(stream);
     const size_t capacity = get_buffer_capacity(stream);
     const bool is_direct = size - done >= capacity;
     const size_t count = read_descriptor(
@@ -149,7 +155,8 @@ void refill_buffer(FILE* stream) {
   CachedReader reader(stream->_fileno);
   if (!reader.is_usable()) return;
   fwide(stream, -1);
-  _IO_doallocbuf(stream);
+  allocate_buffer(stream);
+  if (get_buffer_capacity(stream) == 0) return;
   const size_t size = get_buffered_size(stream);
   if (size > 0) std::memmove(stream->_IO_buf_base, stream->_IO_read_ptr, size);
   clear_buffer(stream);

@@ -175,6 +175,15 @@ def test_depth_of_path_adds_few_requests(cluster, mounts, agents, call_name):
     wait_until(lambda: count_requests(agents.preloaded) < plain_count * 0.7, "fewer requests")
 
 
+def test_stream_needs_no_request_for_its_buffer(cluster, mounts, agents):
+    def count_requests():
+        start_count = read_event_count(cluster, "getattr")
+        assert agents.preloaded.run_call("read_with_stdio", mounts[0] / "shot/frame") == ord("s")
+        return read_event_count(cluster, "getattr") - start_count
+
+    wait_until(lambda: count_requests() <= 2, "only the checks of the directory and the file")
+
+
 def replace_link(root):
     (root / "staged").symlink_to("unlisted")
     (root / "staged").rename(root / "latest")
