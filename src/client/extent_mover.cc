@@ -48,7 +48,9 @@ class ExtentMover {
         workers.push_back(move_queued_extents());
       const std::vector<Result<void>> results =
           co_await collect_all(components_.runtime, std::move(workers));
-      for (const Result<void>& result : results) CO_RETURN_IF_ERROR(result);
+      for (const Result<void>& result : results) {
+        if (result.has_error()) co_return result;
+      }
     }
   }
 
@@ -88,7 +90,7 @@ class ExtentMover {
     Result<Parts> parts = co_await read_extent(source);
     if (parts.has_error() && is_damage(parts.get_error()))
       co_return co_await report_damage(source, parts.get_error());
-    CO_RETURN_IF_ERROR(parts);
+    if (parts.has_error()) co_return parts.get_error();
     const Operation operation = begin_operation();
     const uint64_t footprint = get_footprint(source.data_length());
     CO_ASSIGN_OR_RETURN(std::optional<Allocator::Reservation> reservation,
@@ -107,7 +109,7 @@ class ExtentMover {
       co_await upload->append(std::move(part), is_last);
     }
     while (!upload->get_outcome()) co_await settled->wait();
-    CO_RETURN_IF_ERROR(*upload->get_outcome());
+    if (upload->get_outcome()->has_error()) co_return *upload->get_outcome();
     CO_RETURN_IF_ERROR(co_await read_extent(upload->get_extent()));
 
     proto::Mutation mutation;
