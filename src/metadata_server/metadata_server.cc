@@ -30,6 +30,7 @@ using metadata_server::LeaderTerm;
 
 // Covers two attempts to transfer the leadership.
 constexpr Duration kResignationTimeout = 1500ms;
+constexpr Duration kChunkTimeout = 100ms;
 
 Result<MetadataServerConfig> find_server_config(const Config& config,
                                                 const std::string& name) {
@@ -166,6 +167,13 @@ class MetadataServer::Implementation final : public raft::Application {
     co_await readers_.wait_for_readers();
     checkpoints_.close_checkpoints();
     std::optional<metadata::StateMachine> discarded = std::exchange(state_, {});
+    // A checkpoint's chunk in progress shares the state. As its last owner, it
+    // would free the state under the lock.
+    const std::weak_ptr<const metadata::State> owners = discarded->get_state();
+    const TimePoint deadline = runtime_.get_time() + kChunkTimeout;
+    while (owners.use_count() > 1 && runtime_.get_time() < deadline) {
+      co_await runtime_.sleep_for(1ms);
+    }
     const auto free_state = [&] { discarded.reset(); };
     co_await runtime_.run_unlocked(/*byte_count=*/kGiB, free_state);
   }
