@@ -16,9 +16,13 @@ A new process also pays the first two for each directory that it enters.
 | A listing answers for its names | Fills per studio job, which also depend on the run's length | 39 | 23 |
 | A stream's buffer is allocated without `fstat` (a later build, with shared reads) | GETATTR minus GETXATTR per studio job | 84 | 0 |
 | An open of a name that keeps changing still starts at its directory (the same) | Forwarded calls per `job-start` job | 4.9 | 2.0 |
+| A path on the heap or the main stack needs no probe for `EFAULT` | Probes of a local `ls -lR` of 1,500 files | 7,911 | 200 |
 | libc's own `clock_gettime`, and no system call | A clock reading | 205 ns | 40 ns |
 
 `realpath`, `isatty`, the shortened changes of directories, the single read of `mountinfo` at the start and the skipped checks of local relative paths were not timed alone.
+
+The probes had made that local `ls -lR` about 50% slower, and a local `find` 35%. Afterwards two rounds of 20 runs gave 8.3 and 12.8 ms of CPU time for `ls` without the library and
+13.1 and 12.8 with it, and 5.4 and 5.6 against 5.9 and 5.2 for `find`. The load was too uneven to show that no cost remains.
 
 **Not built.**
 

@@ -12,32 +12,28 @@ namespace {
 
 using shared_cache::AbsentAttributes;
 
-bool lacks_attributes(const char* path, bool follows_link,
-                      AbsentAttributes attributes) {
+AbsentAttributes find_absent_attributes(const char* path, bool follows_link) {
   PathResolver resolver;
   return resolver.resolve_call({AT_FDCWD,
                                 path,
                                 {shared_cache::WalkGoal::kStatus,
-                                 follows_link}}) == Resolution::kFound &&
-         resolver.walk.inode.absent_attributes >= attributes;
+                                 follows_link}}) == Resolution::kFound
+             ? resolver.walk.inode.absent_attributes
+             : AbsentAttributes::kNone;
 }
 
 // Other names need permissions that these do not.
 bool lacks_attribute(const char* path, bool follows_link, const char* name) {
+  const AbsentAttributes absent = find_absent_attributes(path, follows_link);
+  if (absent == AbsentAttributes::kNone) return false;
   const int saved_errno = errno;
   const size_t length = measure_string(name, 32);
-  errno = saved_errno;
   const std::string_view text(name, length == SIZE_MAX ? 0 : length);
-  const bool is_acl =
-      text == "system.posix_acl_access" || text == "system.posix_acl_default";
-  if ((!is_acl && text != "security.selinux") ||
-      !lacks_attributes(
-          path, follows_link,
-          is_acl ? AbsentAttributes::kAcls : AbsentAttributes::kAll)) {
-    return false;
-  }
-  errno = ENODATA;
-  return true;
+  const bool is_absent =
+      text == "system.posix_acl_access" || text == "system.posix_acl_default" ||
+      (text == "security.selinux" && absent == AbsentAttributes::kAll);
+  errno = is_absent ? ENODATA : saved_errno;
+  return is_absent;
 }
 
 }  // namespace
@@ -59,13 +55,15 @@ ssize_t wrap_lgetxattr(const char* path, const char* name, void* value,
 }
 
 ssize_t wrap_listxattr(const char* path, char* names, size_t capacity) {
-  if (lacks_attributes(path, /*follows_link=*/true, AbsentAttributes::kAll))
+  if (find_absent_attributes(path, /*follows_link=*/true) ==
+      AbsentAttributes::kAll)
     return 0;
   return GET_NEXT_FUNCTION(wrap_listxattr, listxattr)(path, names, capacity);
 }
 
 ssize_t wrap_llistxattr(const char* path, char* names, size_t capacity) {
-  if (lacks_attributes(path, /*follows_link=*/false, AbsentAttributes::kAll))
+  if (find_absent_attributes(path, /*follows_link=*/false) ==
+      AbsentAttributes::kAll)
     return 0;
   return GET_NEXT_FUNCTION(wrap_llistxattr, llistxattr)(path, names, capacity);
 }

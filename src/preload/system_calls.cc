@@ -44,6 +44,27 @@ rlim_t read_descriptor_limit() {
   return limit.rlim_cur;
 }
 
+// Of the main thread's frames and of the program break, when the library was
+// loaded.
+constinit uintptr_t initial_frame = 0;
+constinit uintptr_t initial_break = UINTPTR_MAX;
+
+__attribute__((constructor)) void record_initial_addresses() {
+  initial_frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+  initial_break = reinterpret_cast<uintptr_t>(sbrk(0));
+}
+
+// Most paths are there, so a call on another file system needs no probe.
+bool is_on_heap_or_main_stack(uintptr_t address) {
+  // The kernel keeps other mappings further from the main stack.
+  constexpr uintptr_t kMaxStackDepth = 1024 * 1024;
+  const auto frame = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+  return (address >= initial_break &&
+          address < reinterpret_cast<uintptr_t>(sbrk(0))) ||
+         (address >= frame && address < initial_frame &&
+          initial_frame - frame < kMaxStackDepth);
+}
+
 // rt_sigprocmask(2) copies its argument before it rejects the operation.
 bool is_readable_page(uintptr_t address) {
   const uintptr_t page = address & ~(kMinPageSize - 1);
@@ -77,7 +98,7 @@ bool is_readable_memory(const void* address, size_t size) {
 size_t measure_string(const char* text, size_t max_length) {
   for (size_t length = 0; length <= max_length;) {
     const uintptr_t address = reinterpret_cast<uintptr_t>(text) + length;
-    if (!is_readable_page(address)) break;
+    if (!is_on_heap_or_main_stack(address) && !is_readable_page(address)) break;
     const size_t page_rest = kMinPageSize - address % kMinPageSize;
     const size_t part_length = strnlen(text + length, page_rest);
     length += part_length;
