@@ -46,12 +46,15 @@ Task<Result<proto::Attributes>> apply_mutation(ClientComponents& client,
                                                proto::Mutation mutation,
                                                InodeId inode_id = {}) {
   CO_ASSIGN_OR_RETURN(Operation operation, client.membership.begin_operation());
-  // tar and cp set the time after their last write. If this commit releases the
-  // write lease, their close needs no mutation.
+  // tar and cp set the time after their last write. One commit does that and
+  // releases the write lease, so that their close needs no mutation.
   if (const auto inode = client.inodes.find(inode_id);
       inode && inode->writer && inode->writer->get_pending_attributes() &&
       mutation.set_attributes().has_modification_time()) {
-    inode->writer->request_commit(/*release=*/true);
+    CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes,
+                        co_await inode->writer->flush_with_update(
+                            operation, mutation.set_attributes()));
+    if (attributes) co_return std::move(*attributes);
   }
   CO_RETURN_IF_ERROR(
       co_await client.commit_pending_writes(operation, inode_id));

@@ -10,6 +10,7 @@ namespace arenafs::metadata {
 
 // Applies `is_file_open` and `is_close_report` of a successful commit.
 void update_open_writer(Context& context, const proto::Commit& commit);
+void apply_close_report(Context& context, InodeId inode_id, LeaseEpoch epoch);
 // Records a failed close of each listed file whose writer holds no lease on it.
 void report_open_writers(Context& context, std::string_view cause);
 

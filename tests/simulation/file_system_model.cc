@@ -270,6 +270,8 @@ void FileSystemModel::apply_mutation(uint64_t log_index,
     if (!mutation.commit().is_close_report()) {
       apply_commit(mutation.commit(), result);
     }
+    if (result.has_applied_update())
+      apply_set_attributes(mutation.commit().attribute_update());
   } else if (mutation.has_copy_range()) {
     apply_copy(mutation.copy_range(), result.copied_length());
   }

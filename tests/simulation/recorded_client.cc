@@ -264,12 +264,16 @@ Task<Result<void>> RecordedClient::rename_entry(EntryName source,
 
 Task<Result<void>> RecordedClient::set_attributes(InodeId inode_id,
                                                   std::optional<uint64_t> size,
-                                                  OpenFile* file) {
+                                                  OpenFile* file,
+                                                  bool must_set_time) {
   TaggedMutation& mutation = checkers_.model.add_mutation(begin_call());
   proto::SetAttributes request;
   request.set_inode_id(to_integer(inode_id));
   request.set_uid(mutation.tag);
   if (size) request.set_size(*size);
+  // A time makes the update travel with the commit of pending writes.
+  if (must_set_time || (!size && mutation.tag % 2 == 0))
+    request.mutable_modification_time();
   FileHandle* handle = file == nullptr ? nullptr : file->handle;
   const Result<proto::Attributes> result =
       co_await client_.set_attributes(request, handle);

@@ -53,7 +53,7 @@ class RecordedClient {
   // Sets a new owner, and `size` if it is present. `file` may be null.
   Task<Result<void>> set_attributes(InodeId inode_id,
                                     std::optional<uint64_t> size,
-                                    OpenFile* file);
+                                    OpenFile* file, bool must_set_time = false);
   Task<Result<void>> set_extended_attribute(InodeId inode_id);
 
   // Files (recorded_client_files.cc).

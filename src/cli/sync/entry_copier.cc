@@ -166,14 +166,20 @@ Task<Result<void>> EntryCopier::create_entry(const SourceEntry& source,
         const OpenedFile file,
         co_await client_.create_file(create, {.is_writable = true}));
     copy = file.attributes;
-    const Result<void> written = co_await write_file(source, file);
+    Result<void> written = co_await write_file(source, file);
+    if (!written.has_error()) written = Client::check_lost_writes(file.handle);
+    // The attributes then travel with the last commit.
+    if (!written.has_error() && !should_verify_) {
+      const Result<bool> updated = co_await update_attributes(source, copy);
+      if (updated.has_error()) written = updated.get_error();
+    }
     const Result<void> closed = co_await client_.close_file(file.handle);
     if (written.has_error()) co_return written;
-    if (closed.has_error()) co_return closed;
+    if (closed.has_error() || !should_verify_) co_return closed;
   } else {
     CO_ASSIGN_OR_RETURN(copy, co_await client_.create_node(create));
   }
-  if (has_data && should_verify_) {
+  if (has_data) {
     CO_ASSIGN_OR_RETURN(
         const bool is_equal,
         co_await compare_data(source, InodeId{copy.inode_id()}));

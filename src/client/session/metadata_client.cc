@@ -6,6 +6,13 @@
 #include "base/metrics.h"
 
 namespace arenafs {
+namespace {
+
+// A program that writes many files sends its next mutation sooner.
+constexpr Duration kCloseReportDelay = 5ms;
+constexpr int kMaxCloseReportCount = 1024;
+
+}  // namespace
 
 Task<Result<proto::MetadataResponse>> MetadataClient::call(
     Operation operation, proto::MetadataRequest& request) {
@@ -55,12 +62,82 @@ Task<Result<proto::QueryResult>> MetadataClient::run_query(Operation operation,
 Task<Result<proto::MutationResult>> MetadataClient::run_mutation(
     Operation operation, proto::Mutation mutation) {
   COUNT_EVENT("client.mutation");
-  while (true) {
+  for (bool is_aborted = false;; is_aborted = true) {
+    if (mutation.has_commit() && (is_aborted || !is_settled()))
+      mutation.mutable_commit()->clear_attribute_update();
     CO_RETURN_IF_ERROR(co_await wait_for_barrier(operation));
+    attach_close_reports(mutation);
     Result<proto::MutationResult> result =
         co_await send_mutation(operation, mutation);
-    if (!result.has_error(ErrorCode::kAborted)) co_return std::move(result);
-    COUNT_EVENT("client.mutation_resequenced");
+    if (result.has_error(ErrorCode::kAborted)) {
+      COUNT_EVENT("client.mutation_resequenced");
+      continue;
+    }
+    // The mutation may not have reached the log. A fence closes every file.
+    if (result.has_error() && !result.has_error(ErrorCode::kFenced) &&
+        !mutation.commit().is_close_report()) {
+      for (const proto::CloseReport& report : mutation.close_reports()) {
+        report_close(InodeId{report.inode_id()},
+                     LeaseEpoch{report.lease_epoch()});
+      }
+    }
+    co_return std::move(result);
+  }
+}
+
+void MetadataClient::report_close(InodeId inode_id, LeaseEpoch epoch) {
+  if (close_reports_.empty())
+    close_report_deadline_ = runtime_.get_time() + kCloseReportDelay;
+  proto::CloseReport& report = close_reports_.emplace_back();
+  report.set_inode_id(to_integer(inode_id));
+  report.set_lease_epoch(to_integer(epoch));
+  if (!std::exchange(is_close_reporter_running_, true))
+    runtime_.spawn(run_close_reporter());
+}
+
+void MetadataClient::attach_close_reports(proto::Mutation& mutation) {
+  // The leader can delay these.
+  if (mutation.has_acquire_grant() || mutation.has_acquire_write_lease())
+    return;
+  while (!close_reports_.empty() &&
+         mutation.close_reports_size() < kMaxCloseReportCount) {
+    *mutation.add_close_reports() = std::move(close_reports_.back());
+    close_reports_.pop_back();
+  }
+}
+
+Task<void> MetadataClient::run_close_reporter() {
+  while (!close_reports_.empty()) {
+    if (runtime_.get_time() < close_report_deadline_) {
+      co_await runtime_.sleep_until(close_report_deadline_);
+      continue;
+    }
+    proto::Mutation mutation;
+    proto::Commit& commit = *mutation.mutable_commit();
+    commit.set_inode_id(close_reports_.back().inode_id());
+    commit.set_lease_epoch(close_reports_.back().lease_epoch());
+    commit.set_is_close_report(true);
+    close_reports_.pop_back();
+    attach_close_reports(mutation);
+    spawn_mutation(std::move(mutation));
+  }
+  is_close_reporter_running_ = false;
+}
+
+void MetadataClient::abandon_sent_mutations(Generation generation) {
+  start_barrier({generation, kNoDeadline}, next_sequence_ - 1);
+}
+
+void MetadataClient::start_barrier(const Operation& operation,
+                                   uint64_t abandoned_sequence) {
+  if (operation.generation != membership_.get_generation()) return;
+  COUNT_EVENT("client.mutation_abandoned");
+  last_abandoned_sequence_ =
+      std::max(last_abandoned_sequence_, abandoned_sequence);
+  if (barrier_generation_ != operation.generation) {
+    barrier_generation_ = operation.generation;
+    if (observer_ != nullptr) observer_->update_usability();
+    runtime_.spawn(commit_barrier(membership_.begin_background_operation()));
   }
 }
 
@@ -108,16 +185,9 @@ Task<Result<proto::MutationResult>> MetadataClient::send_mutation(
   if (!response.has_error()) {
     co_return std::move(*response.get_value().mutable_mutation_result());
   }
-  if ((response.has_error(ErrorCode::kSuspended) ||
-       response.has_error(ErrorCode::kTimeout)) &&
-      operation.generation == membership_.get_generation()) {
-    COUNT_EVENT("client.mutation_abandoned");
-    last_abandoned_sequence_ = std::max(last_abandoned_sequence_, sequence);
-    if (barrier_generation_ != operation.generation) {
-      barrier_generation_ = operation.generation;
-      if (observer_ != nullptr) observer_->update_usability();
-      runtime_.spawn(commit_barrier(membership_.begin_background_operation()));
-    }
+  if (response.has_error(ErrorCode::kSuspended) ||
+      response.has_error(ErrorCode::kTimeout)) {
+    start_barrier(operation, sequence);
   }
   co_return response.get_error();
 }

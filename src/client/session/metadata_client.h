@@ -55,6 +55,13 @@ class MetadataClient {
   // its result.
   void spawn_mutation(proto::Mutation mutation);
 
+  // Sends the report with the next mutation, or soon by itself.
+  void report_close(InodeId inode_id, LeaseEpoch epoch);
+
+  // Starts a barrier, as after a mutation whose caller has got an error. A
+  // commit that it refuses is repeated without its `attribute_update`.
+  void abandon_sent_mutations(Generation generation);
+
   // Returns whether every abandoned mutation has been applied or refused.
   bool is_settled() const { return barrier_generation_ == Generation{}; }
 
@@ -64,8 +71,11 @@ class MetadataClient {
   // Sends `mutation` under one new sequence.
   Task<Result<proto::MutationResult>> send_mutation(
       Operation operation, const proto::Mutation& mutation);
+  void start_barrier(const Operation& operation, uint64_t abandoned_sequence);
   Task<Result<void>> wait_for_barrier(Operation operation);
   Task<void> commit_barrier(Operation operation);
+  void attach_close_reports(proto::Mutation& mutation);
+  Task<void> run_close_reporter();
   Task<void> run_ignored_mutation(Operation operation,
                                   proto::Mutation mutation);
 
@@ -82,6 +92,10 @@ class MetadataClient {
   // The generation whose barrier is in progress, or zero.
   Generation barrier_generation_{};
   Condition barrier_committed_{runtime_};
+  std::vector<proto::CloseReport> close_reports_;
+  // When the oldest of them stops waiting for another mutation.
+  TimePoint close_report_deadline_;
+  bool is_close_reporter_running_ = false;
 };
 
 }  // namespace arenafs

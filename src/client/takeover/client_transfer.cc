@@ -94,6 +94,7 @@ std::string_view ClientTransfer::find_pending_work() const {
   if (!client_.allocator.grants_.empty() || client_.allocator.is_acquiring_)
     return "a grant is in use";
   if (!client_.metadata.pending_sequences_.empty() ||
+      !client_.metadata.close_reports_.empty() ||
       !client_.metadata.is_settled() ||
       client_.failures.pending_report_count_ > 0 ||
       !client_.failures.loss_reports_.empty()) {

@@ -35,12 +35,6 @@ proto::Mutation make_empty_commit(InodeId inode_id, LeaseEpoch epoch) {
   return mutation;
 }
 
-proto::Mutation make_close_report(InodeId inode_id, LeaseEpoch epoch) {
-  proto::Mutation mutation = make_empty_commit(inode_id, epoch);
-  mutation.mutable_commit()->set_is_close_report(true);
-  return mutation;
-}
-
 }  // namespace
 
 // One tenure of the write lease.
@@ -101,6 +95,9 @@ struct FileWriter::Lease {
   // A write waits for a read or for a quota, until its own deadline.
   bool is_preparing_write = false;
   std::optional<Error> failure;
+  // Set while flush_with_update() waits, and once its update is applied.
+  const proto::SetAttributes* update = nullptr;
+  std::optional<proto::Attributes> updated_attributes;
 };
 
 proto::Mutation make_lease_release(InodeId inode_id, LeaseEpoch epoch) {
@@ -193,6 +190,25 @@ Task<Result<void>> FileWriter::flush(Operation& operation, bool release) {
     CO_RETURN_IF_ERROR(co_await wait_for_progress(operation, *lease));
   }
   co_return {};
+}
+
+Task<Result<std::optional<proto::Attributes>>> FileWriter::flush_with_update(
+    Operation& operation, const proto::SetAttributes& update) {
+  const std::shared_ptr<Lease> lease = lease_;
+  // A requested release can have been sent, and a deferred one would wait.
+  if (!lease || lease->is_release_requested || lease->has_next_part ||
+      lease->update != nullptr) {
+    request_commit(/*release=*/true);
+    co_return std::nullopt;
+  }
+  lease->update = &update;
+  const Result<void> flushed = co_await flush(operation, /*release=*/true);
+  lease->update = nullptr;
+  if (!flushed.has_error()) co_return std::move(lease->updated_attributes);
+  // The commit continues, but the update must not follow a later call.
+  if (is_committing_)
+    context_.metadata.abandon_sent_mutations(operation.generation);
+  co_return flushed.get_error();
 }
 
 Task<Result<void>> FileWriter::flush_or_drop(Operation operation) {
@@ -731,6 +747,9 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     is_committing_ = true;
     Result<proto::MutationResult> result = proto::MutationResult();
     do {
+      mutation.mutable_commit()->clear_attribute_update();
+      if (release && lease->update != nullptr)
+        *mutation.mutable_commit()->mutable_attribute_update() = *lease->update;
       result =
           co_await context_.metadata.run_mutation(lease->operation, mutation);
       if (result.has_error()) break;
@@ -752,6 +771,8 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       break;
     }
     lease->quota = QuotaAllowance(result.get_value());
+    if (result.get_value().has_applied_update())
+      lease->updated_attributes = result.get_value().attributes();
     lease->progress_time = context_.runtime.get_time();
     lease->log.trim(end);
     lease->uploader.pop_extents(end);
@@ -767,8 +788,7 @@ void FileWriter::set_file_open(bool is_open) {
 
 void FileWriter::report_close_if_due() {
   if (is_file_open_ || !open_release_epoch_ || lease_ || is_committing_) return;
-  context_.metadata.spawn_mutation(
-      make_close_report(inode_id_, *open_release_epoch_));
+  context_.metadata.report_close(inode_id_, *open_release_epoch_);
   open_release_epoch_.reset();
 }
 

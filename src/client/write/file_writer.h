@@ -84,6 +84,10 @@ class FileWriter {
   // Commits every accepted write, then releases the lease if `release`. Like
   // every wait for uploads, it extends `operation` while they advance.
   Task<Result<void>> flush(Operation& operation, bool release);
+  // As flush() with `release`. The last commit also applies `update`, if it
+  // can: then the result has the new attributes.
+  Task<Result<std::optional<proto::Attributes>>> flush_with_update(
+      Operation& operation, const proto::SetAttributes& update);
   // As flush() with `release`, for a background `operation`. Drops the writes
   // once is_stalled() holds, so that their lock does not outlive its process.
   Task<Result<void>> flush_or_drop(Operation operation);

@@ -7,6 +7,7 @@
 #include "base/counter.h"
 #include "metadata/lun_removal.h"
 #include "metadata/members.h"
+#include "metadata/open_writers.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
 #include "metadata/size_limit.h"
@@ -14,6 +15,24 @@
 
 namespace arenafs::metadata {
 namespace {
+
+MutationOutcome apply_commit_with_update(Context& context,
+                                         const proto::Commit& commit) {
+  if (!commit.has_attribute_update()) return apply_commit(context, commit);
+  const proto::SetAttributes& update = commit.attribute_update();
+  if (update.inode_id() != commit.inode_id() || update.has_size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "attribute_update has a size, or not inode_id={}",
+                      commit.inode_id());
+  }
+  ASSIGN_OR_RETURN(proto::MutationResult result, apply_commit(context, commit));
+  if (result.is_partial()) return result;
+  MutationOutcome updated = apply_set_attributes(context, update);
+  if (updated.has_error()) return result;
+  result.mutable_attributes()->Swap(updated.get_value().mutable_attributes());
+  result.set_has_applied_update(true);
+  return result;
+}
 
 MutationOutcome apply_operation(Context& context,
                                 const proto::Mutation& mutation) {
@@ -39,7 +58,7 @@ MutationOutcome apply_operation(Context& context,
     case proto::Mutation::kAcquireWriteLease:
       return apply_acquire_write_lease(context, mutation.acquire_write_lease());
     case proto::Mutation::kCommit:
-      return apply_commit(context, mutation.commit());
+      return apply_commit_with_update(context, mutation.commit());
     case proto::Mutation::kCopyRange:
       return apply_copy_range(context, mutation.copy_range());
     case proto::Mutation::kMoveExtent:
@@ -180,6 +199,10 @@ MutationOutcome apply_mutation(Context& context,
   RETURN_IF_ERROR(check_sequence(member, mutation));
 
   context.sender = sender;
+  for (const proto::CloseReport& report : mutation.close_reports()) {
+    apply_close_report(context, InodeId{report.inode_id()},
+                       LeaseEpoch{report.lease_epoch()});
+  }
   MutationOutcome outcome = apply_operation(context, mutation);
   if (!outcome.has_error() && context.sparse_start < context.sparse_end) {
     proto::Range& range = *outcome.get_value().mutable_sparse_range();

@@ -40,6 +40,20 @@ TEST_F(StoreEpochTest, ReportsOnlyFilesThatAreStillOpen) {
   EXPECT_TRUE(get_state().open_writers.get_rows().empty());
 }
 
+TEST_F(StoreEpochTest, AnyMutationCanCarryACloseReport) {
+  const LeasedFile file = create_leased_file("frame");
+  get_result(
+      "commit {inode_id: $ lease_epoch: $ release_write_lease: true "
+      "is_file_open: true}",
+      file.inode_id, file.lease_epoch);
+  get_result("barrier {} close_reports {inode_id: $ lease_epoch: $}",
+             file.inode_id, file.lease_epoch - 1);
+  EXPECT_FALSE(get_state().open_writers.get_rows().empty());
+  get_result("barrier {} close_reports {inode_id: $ lease_epoch: $}",
+             file.inode_id, file.lease_epoch);
+  EXPECT_TRUE(get_state().open_writers.get_rows().empty());
+}
+
 TEST_F(StoreEpochTest, FencesEveryMemberAndReusesNoIdentifier) {
   const LeasedFile file = create_leased_file("frame");
   const proto::Grant grant = acquire_grant();
