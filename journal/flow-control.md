@@ -72,3 +72,6 @@ Without the window for writes, the goodput of 192 writers is unchanged, but two 
 - **Wrong guess:** the retry of the slow server, after 15 s, holds several writers. Allowing it one extent at a time changed nothing (25.6 to 30.1).
 - **Cause:** a mount took a third grant only when both of its queues held 24 MiB, which four writers of 8 MiB never reach. It therefore used two of the three healthy servers,
   and one of them was often idle. With a threshold of 4 MiB, the same seeds give 27.2 to 30.4, mean 29.3.
+
+`WritersKeepGoodputAndShortReadsStayFast/BufferedDisk` remains marginal: 16.9 to 19.7 MiB/s over 12 seeds, of which 2 miss the 18.0. The log of the worst shows the
+known cause, a mount that leaves a healthy server at the start of a burst. It failed one CI run, and passed again when the leader's changes altered the trace. It is not fixed.

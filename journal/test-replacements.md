@@ -66,3 +66,15 @@ The review did not compare those citations with the kernel's source. N21 and N32
 
 Reading found no way to lose acknowledged data or to abort a replica in the commit rule, the election, the witness quorum, LUN moves or the trash.
 In the trash's first version, any wait for a grant renewed the purge budget on each pass, so it could erase every entry on a volume with free space.
+
+## Reviewed for 0.6.0
+
+| Change | Verdict of a reader who did not write it |
+|---|---|
+| The page lease tests load pages by a fault, not by `sendfile` | As strict |
+| The unlock in `fenced_mapping_overwrites_confirmed_data` may fail | Weaker, because it accepted any errno. It now requires EIO, and only if the close fails |
+| The tests of the kernel's cache are skipped under the preload library | The default run still has them |
+| `test_daemon_refuses_invalid_requests` uses `getxattr` | Slightly weaker: nothing replaces the forged proof of another directory. A request no longer names its directory, so none can be forged. An oversized length is clamped |
+| `RENAME_WHITEOUT` is no longer expected to fail | `test_overlays.py` checks it, as root only |
+| The fuzz harness accepts the refusal of a later snapshot format | Right, but too wide: it also accepts that of a too old one. Not narrowed yet |
+| `insert_write_protection` waits for every witness | As strict |

@@ -22,6 +22,7 @@ namespace {
 // Of FILE::_flags, from glibc's libio.h.
 constexpr int kNoWritesFlag = 0x8;
 constexpr int kUnbufferedFlag = 0x2;
+constexpr int kInBackupFlag = 0x100;
 // Of FILE::_flags2. The mode "m" maps the file.
 constexpr int kMappedFlag = 0x1;
 
@@ -44,7 +45,7 @@ class StreamLock {
 // Whether `stream` only reads bytes of a descriptor, and has no pushed-back
 // ones.
 bool is_plain_input(const FILE* stream) {
-  return (stream->_flags & (kNoWritesFlag | kUnbufferedFlag)) ==
+  return (stream->_flags & (kNoWritesFlag | kUnbufferedFlag | kInBackupFlag)) ==
              kNoWritesFlag &&
          (stream->_flags2 & kMappedFlag) == 0 && stream->_fileno >= 0 &&
          stream->_mode <= 0 && stream->_IO_save_base == nullptr &&

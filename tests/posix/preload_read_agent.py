@@ -81,6 +81,15 @@ def run_stream_calls(path: str, seed: int) -> list[object]:
     return results
 
 
+def read_after_pushback(path: str) -> str:
+    """Pushes "x" back before the stream has a buffer."""
+    stream = ctypes.c_void_p(LIBC.fopen(path.encode(), b"r"))
+    LIBC.ungetc(ord("x"), stream)
+    text = "".join(map(chr, iter(lambda: LIBC.getc(stream), -1)))
+    LIBC.fclose(stream)
+    return text
+
+
 def read_lines(path: str) -> str:
     stream = ctypes.c_void_p(LIBC.fopen(path.encode(), b"r"))
     line, capacity = ctypes.c_char_p(), ctypes.c_size_t()
@@ -145,4 +154,4 @@ def request_load(descriptor: int, token: int, offset: int, length: int) -> None:
 
 if __name__ == "__main__":
     serve_calls(hash_file, run_descriptor_calls, run_stream_calls, share_offset, read_into_null,
-                read_lines, has_shared_text, attach_cache, request_load)
+                read_lines, read_after_pushback, has_shared_text, attach_cache, request_load)

@@ -69,6 +69,13 @@ def test_results_are_those_of_a_local_file(cluster: FaultCluster, agent: FileAge
     wait_until(lambda: read_event_count(cluster, "preload.byte_read") > MIB, "reads were served")
 
 
+def test_pushback_before_first_read_is_kept(cluster: FaultCluster, agent: FileAgent,
+                                            paths: list[Path]) -> None:
+    paths[1].write_text(text := "frame" * 5000)
+    open_served_file(cluster, agent, paths[0])
+    assert agent.run_call("read_after_pushback", paths[0]) == "x" + text
+
+
 def test_lines_are_read_without_requests(cluster: FaultCluster, agent: FileAgent,
                                          paths: list[Path]) -> None:
     paths[1].write_text(text := "".join(f"{'x' * (index % 300)}\n" for index in range(3000)))

@@ -62,6 +62,11 @@ class Session : public Membership::Observer,
     change_handler_ = std::move(handler);
   }
   void add_cache_mirror(CacheMirror& mirror) { mirrors_.push_back(&mirror); }
+  // Makes the mirrors unusable until the next update_usability().
+  void suspend_mirrors() {
+    for (CacheMirror* mirror : mirrors_)
+      mirror->set_lease_expiry(TimePoint::min());
+  }
   // Returns what the cache has for `query`, or null. The mirror may keep it.
   SharedQueryResult find_leased_result(const proto::Query& query) {
     return use_cache() ? cache_.find(query) : nullptr;

@@ -219,6 +219,9 @@ Task<std::string_view> TakeoverServer::wait_until_idle(TimePoint deadline) {
 // Holds the runtime's lock throughout. To the cluster, that is a pause.
 Result<void> TakeoverServer::pass_mount(Successor& successor, int socket) {
   file_system_.replies.complete_replies();
+  // The successor can acknowledge recalls while this process is paused.
+  Session& session = file_system_.client.get_session();
+  session.suspend_mirrors();
   google::protobuf::Arena arena;
   auto& state =
       *google::protobuf::Arena::CreateMessage<proto::MountState>(&arena);
@@ -229,6 +232,7 @@ Result<void> TakeoverServer::pass_mount(Successor& successor, int socket) {
   if (!result.has_error())
     result = receive_reply(successor.socket.get(), reply, kLoadTimeout);
   if (eventfd_t value = 0; eventfd_read(successor.token.get(), &value) == 0) {
+    session.update_usability();
     return describe_successor_failure(
         result.has_error() ? result.get_error()
                            : Error{ErrorCode::kIoError, "it has no token"});

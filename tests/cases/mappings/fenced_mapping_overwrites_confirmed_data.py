@@ -3,6 +3,7 @@ data (P3, P1).
 """
 
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
@@ -65,7 +66,7 @@ def run_case():
         fcntl.flock(new_descriptor, fcntl.LOCK_EX)
         ctypes.memmove(new_address + 100, b"new", 3)
         # The mount cannot tell whose store it has refused, so the unlock fails as the close does.
-        is_unlock_ok = try_call(fcntl.flock, new_descriptor, fcntl.LOCK_UN) == "ok"
+        unlock_result = try_call(fcntl.flock, new_descriptor, fcntl.LOCK_UN)
         LIBC.munmap(new_address, mmap.PAGESIZE)
         new_result = LIBC.close(new_descriptor)
         with open(b + "/table", "rb") as file:
@@ -76,9 +77,9 @@ def run_case():
         f"{old_result} to the fenced job and {new_result} to the new one"
     )
     print(f"B reads {prefix}, expected b'owner-B'")
-    print(f"{is_unlock_ok=}; the new job's bytes are {data[100:103]!r}")
+    print(f"{unlock_result=}; the new job's bytes are {data[100:103]!r}")
     assert_correct(prefix == b"owner-B" and data[100:103] == b"new"
-                   and is_unlock_ok == (new_result == 0))
+                   and unlock_result == ("ok" if new_result == 0 else os.strerror(errno.EIO)))
 
 
 if __name__ == "__main__":
