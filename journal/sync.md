@@ -16,10 +16,13 @@ One `rsync` into a mount copied 100 small files/s on a busy machine, so a show o
 | One stack of directories for 512 workers | Depth first bounds the open directories. Passes by depth, as in a snapshot's restore, need every path in memory |
 | Nothing is deleted | A wrong source must not empty a show |
 
-Figures from a shared 32-core machine (load 10 to 25), tmpfs array and source, log on disk, one run each:
+Figures from a shared 32-core machine (load 10 to 25), tmpfs array and source, log on disk, one run unless stated:
 
 | Version | Work | Rate |
 |---|---|--:|
 | 4 mutations per file, 64 proposals per member | 40,000 files of 4 KB (three runs) | 4,400 to 6,500 files/s |
 | The same | A second run, which finds nothing to copy | 45,000 files/s |
 | The same | 60 frames of 26 MB | 4.5 GB/s |
+| [2 mutations per file](small-file-mutations.md), 256 proposals, at load 80 | 40,000 files of 4 KB (three runs) | 7,000 to 7,700 files/s |
+
+The target of 20,000 files/s was not reached here, and no quiet machine was tried. The command's one event loop is the likely next limit.
