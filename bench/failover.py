@@ -177,6 +177,8 @@ def start_measurement(arguments: argparse.Namespace) -> Iterator[Measurement]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_layout_arguments(parser)
+    # The frames that 120 mounts retain exceed the usual default.
+    parser.set_defaults(size="48G")
     add_argument = parser.add_argument
     add_argument("--mounts", type=int, default=120, help="default: %(default)s")
     add_argument("--block-servers", type=int, default=4, help="default: %(default)s")

@@ -42,3 +42,9 @@ those mechanisms refuse the second server. The owner record also still selects t
 - Two processes with one name on two hosts would have replaced each other's path for ever. The leader refuses the second while the first sends heartbeats.
 - Standby paths were opened once, at the start. A rolling upgrade then left the first server without any, because the second still held exclusive locks.
 - The simulation's checker reported 3 of 100 seeds for a grant in a quarantined arena. All were a scrubber's claims, which only discard, so the checker was too strict.
+
+## 120 mounts
+
+Version 0.5.0, three runs of `bench/failover.py` on 32 cores with a tmpfs array, at 70% of a peak that varied from 52 to 118 frames/s. A killed block server caused
+no error, and the slowest frame of all runs took 475 ms. The first attempts used a volume of 16 GiB, which is below the working set: they gave about 500 ENOSPC
+with no fault at all. The default is now 48 GiB. A dead leader at that size was not measured.
