@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/version.h"
+#include "client/session/session.h"
 #include "fuse/init_flags.h"
 #include "fuse/takeover/message_stream.h"
 #include "fuse/takeover/supervisor.h"
