@@ -29,10 +29,6 @@ constexpr size_t kMaxSpareHelperCount = 2;
 constexpr size_t kMaxHelperCount = 8;
 // This many idle threads never exit, so that a light load starts none.
 constexpr size_t kMinStandbyThreadCount = 1;
-// A poller that has not waited for kMinIdleDuration within kMaxBusyDuration
-// needs more threads. See journal/poller-sleep-and-bulk-calls.md.
-constexpr Duration kMinIdleDuration = 20us;
-constexpr Duration kMaxBusyDuration = 1ms;
 constexpr Duration kTakeoverDelay = 2ms;
 // This many queued calls per thread justify waking another helper.
 constexpr uint64_t kBacklogLimit = 6;
@@ -144,7 +140,6 @@ Task<void> EventLoop::run_main_task(Task<void> main_task) {
 
 void EventLoop::call_unlocked(CallDuration duration,
                               absl::FunctionRef<void()> function) {
-  if (duration == CallDuration::kBulk) duration = classify_bulk_call();
   if (duration >= CallDuration::kLong) {
     hand_off_and_release_lock();
   } else if (duration == CallDuration::kUsuallyShort) {
@@ -240,7 +235,6 @@ bool EventLoop::poll() {
     should_spin_ = now - *wait_start_time_ < 2 * kSpinDuration;
     burst_length_ =
         now - *wait_start_time_ < kBurstSpinDuration ? burst_length_ + 1 : 0;
-    if (now - *wait_start_time_ >= kMinIdleDuration) idle_end_time_ = now;
     wait_start_time_.reset();
   }
   // After the events, so that a reply wins over a simultaneous timeout.
@@ -299,16 +293,6 @@ void EventLoop::dispatch_event(uint64_t event_id, uint32_t event_mask) {
   if (is_hang_up) watched.is_hung_up = true;
   if (is_hang_up || (event_mask & EPOLLIN) != 0) watched.input.set_ready();
   if (is_hang_up || (event_mask & EPOLLOUT) != 0) watched.output.set_ready();
-}
-
-CallDuration EventLoop::classify_bulk_call() {
-  if (!is_poller()) return CallDuration::kLong;
-  const TimePoint now = runtime_.get_time();
-  if (now - idle_end_time_ >= kMaxBusyDuration || !cpu_load_.is_busy(now)) {
-    return CallDuration::kLong;
-  }
-  COUNT_EVENT("system.bulk_call_on_poller");
-  return CallDuration::kUsuallyShort;
 }
 
 bool EventLoop::should_queue_call() const {

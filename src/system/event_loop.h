@@ -30,9 +30,6 @@ enum class CallDuration {
   kShort,
   // As kShort, but it can block. Another thread takes over within 2 ms then.
   kUsuallyShort,
-  // A copy or checksum of up to a few MiB. It is kUsuallyShort for a poller
-  // that keeps up on a busy machine, and otherwise kLong.
-  kBulk,
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
   // Only for submit_call(). A thread of the BlockingPool makes the call, so
@@ -42,8 +39,7 @@ enum class CallDuration {
 
 // Returns the duration of a call that copies or checksums `byte_count` bytes.
 constexpr CallDuration estimate_duration(uint64_t byte_count) {
-  if (byte_count < 128 * kKiB) return CallDuration::kShort;
-  return byte_count < 4 * kMiB ? CallDuration::kBulk : CallDuration::kLong;
+  return byte_count >= 128 * kKiB ? CallDuration::kLong : CallDuration::kShort;
 }
 
 // Whether an I/O call in one direction may succeed. Events are edge-triggered:
@@ -177,7 +173,6 @@ class EventLoop {
                       bool may_sleep);
   void dispatch_event(uint64_t event_id, uint32_t event_mask);
 
-  CallDuration classify_bulk_call();
   bool should_queue_call() const;
   void queue_call(SubmittedCall& call);
   void request_helper();
@@ -251,8 +246,6 @@ class EventLoop {
   size_t standby_thread_count_ = 0;
   // Submitted calls whose tasks have not been resumed.
   size_t suspended_call_count_ = 0;
-  // When the poller last ended a wait of at least kMinIdleDuration.
-  TimePoint idle_end_time_;
   // When the poller ran out of work, if no event has arrived since.
   std::optional<TimePoint> wait_start_time_;
   // The latest wait for an event was short enough to be worth spinning.

@@ -116,7 +116,7 @@ class SocketStream final : public Stream {
     };
     while (pipe->size > 0 || !unpinned.empty()) {
       CO_ASSIGN_OR_RETURN(const uint64_t size,
-                          co_await send_some(CallDuration::kBulk, call));
+                          co_await send_some(CallDuration::kLong, call));
       pipe->size -= size;
     }
     co_return {};

@@ -235,25 +235,6 @@ TEST(SystemRuntimeTest, TasksRunWhileAUsuallyShortCallBlocks) {
   runtime.run(block_in_usually_short_calls(runtime));
 }
 
-// On a busy machine the poller keeps the first call, and must be replaced.
-Task<void> block_in_bulk_calls(SystemRuntime& runtime) {
-  for (int index = 0; index < 20; ++index) {
-    co_await runtime.sleep_for(1ms);
-    std::promise<void> promise;
-    const std::future<void> future = promise.get_future();
-    runtime.spawn(fulfil_after_delay(runtime, promise));
-    const auto wait_for_task = [&] {
-      EXPECT_EQ(future.wait_for(10s), std::future_status::ready);
-    };
-    co_await runtime.run_unlocked(kMiB, wait_for_task);
-  }
-}
-
-TEST(SystemRuntimeTest, TasksRunWhileABulkCallBlocks) {
-  SystemRuntime runtime;
-  runtime.run(block_in_bulk_calls(runtime));
-}
-
 Task<void> raise_after_delay(Runtime& runtime, bool& is_raised) {
   co_await set_after_delay(runtime, 10ms, is_raised);
   raise(SIGTERM);

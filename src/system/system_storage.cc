@@ -52,8 +52,7 @@ class DiskExecutor {
   explicit DiskExecutor(EventLoop& loop) : loop_(loop) {}
 
   // Returns what retry_system_call() returns.
-  Task<int64_t> run_call(SystemCall system_call,
-                         CallDuration duration = CallDuration::kLong) {
+  Task<int64_t> run_call(SystemCall system_call) {
     if (loop_.should_yield()) co_await get_scheduler().yield();
     // Hung files must not delay the others, so no call waits for a thread of
     // the event loop. Each file limits its own calls.
@@ -63,7 +62,7 @@ class DiskExecutor {
     }
     ++loop_call_count_;
     const absl::Cleanup release_thread = [this] { --loop_call_count_; };
-    co_return co_await loop_.submit_call(duration, system_call);
+    co_return co_await loop_.submit_call(CallDuration::kLong, system_call);
   }
 
   Scheduler& get_scheduler() { return loop_.get_scheduler(); }
@@ -158,7 +157,7 @@ class SystemFile : public File {
         if (status == 0) drop_passed_pages(INT64_MAX);
         return status;
       };
-      const int64_t result = co_await executor_.run_call(call, get_duration());
+      const int64_t result = co_await executor_.run_call(call);
       if (result < 0) COUNT_EVENT("system.sync_failed");
       sync_result_ = check_result(result, "sync", path_);
     }
@@ -259,11 +258,6 @@ class SystemFile : public File {
   const std::string& get_path() const { return path_; }
 
  private:
-  // A file in memory has no device to wait for.
-  CallDuration get_duration() const {
-    return mapping_ ? CallDuration::kBulk : CallDuration::kLong;
-  }
-
   void drop_passed_pages(uint64_t end_offset) const {
     if (!is_single_pass_ || end_offset == 0) return;
     // A failure only leaves the pages cached.
@@ -293,8 +287,7 @@ class SystemFile : public File {
   Task<Result<uint64_t>> run_call(const char* operation,
                                   SystemCall system_call) {
     const Semaphore::Permit permit = co_await calls_.acquire();
-    const int64_t result =
-        co_await executor_.run_call(system_call, get_duration());
+    const int64_t result = co_await executor_.run_call(system_call);
     CO_RETURN_IF_ERROR(check_result(result, operation, path_));
     co_return static_cast<uint64_t>(result);
   }

@@ -1,0 +1,42 @@
+# The poller's sleep, spinning, and bulk calls
+
+## Problem
+
+Wake-ups, `epoll` and hand-offs are about a quarter of a frame's CPU time. On a busy node nothing spins, so the
+poller often sleeps between requests. It resigned for each sleep: an empty `epoll_wait`, an `epoll_ctl` to arm the
+standby descriptor, a wait on that descriptor, and another `epoll_wait` for the event.
+
+## Changes
+
+| Change | Kept |
+|---|---|
+| A. The poller blocks on its own descriptor while no other thread has a call in progress. Only an event can then make a task ready, so nobody has to wake it | Yes |
+| B. On a busy machine the poller makes copies and checksums below 4 MiB, and a tmpfs LUN's calls, itself, unless it has not been idle for 1 ms | No |
+| C. No spinning and no reply threads under a cgroup CPU quota | Yes |
+| D. A loaded leader's pool spins for 60 µs instead of 500, and takes no short calls | Yes |
+
+## Measurements
+
+`farm` with 2 mounts of 4 threads, array on tmpfs, Linux 7.3, 32 cores with a load average above 80 from other work.
+Three clusters of one binary alternated five times, for 1.5 s each. Cells are median (range). CPU time and time slices
+are sums of `schedstat` over the live threads, so a thread that exits makes a sample too low.
+
+| | Frames per run | Mounts, CPU ms per frame | Their time slices | Block servers, CPU ms | Their time slices |
+|---|--:|--:|--:|--:|--:|
+| Before | 64 (62 to 68) | 49.4 (46.0 to 50.6) | 516 | 19.4 (18.0 to 20.6) | 253 |
+| A | 67 (62 to 68) | 46.4 (45.8 to 50.1) | 511 | 17.5 (16.9 to 20.1) | 191 |
+| A and B | 58 (56 to 64) | 43.1 (33.2 to 45.5) | 392 | 15.6 (15.1 to 18.0) | 84 |
+
+- A's medians are 6 to 10% lower in CPU time, but the ranges overlap, and it shows no gain in rate.
+- `job-start` showed nothing: 128 (110 to 207), 117 (114 to 171) and 132 (114 to 204) jobs per run.
+- **Wrong guess.** B was expected to cost no rate when no core is idle. It saved another 8% of the CPU time, and lost
+  13% of the frames. The probable cause is that requests wait behind the poller's copies. The commit "Let the poller
+  sleep on its own descriptor, and spin less" has it, and the next one removes it.
+- C was not measured. `/proc/loadavg` shows idle CPUs to a daemon whose spinning spends its quota.
+- D, on 32 quiet cores at 40,000 operations/s, took the leader from 6.0 to 2.3 cores, at the same median latency
+  (0.42 ms) and peak rate.
+
+## What remains
+
+B and [the earlier attempt](farm-profile.md) both trade parallelism for fewer hand-offs on one loop, and neither
+raises the rate. Running to completion needs several loops that own their connections. They are not built.
