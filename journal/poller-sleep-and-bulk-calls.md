@@ -28,6 +28,7 @@ are sums of `schedstat` over the live threads, so a thread that exits makes a sa
 | A and B | 58 (56 to 64) | 43.1 (33.2 to 45.5) | 392 | 15.6 (15.1 to 18.0) | 84 |
 
 - A's medians are 6 to 10% lower in CPU time, but the ranges overlap, and it shows no gain in rate.
+- For 500 `stat` calls 2 ms apart, `strace` counts 4,092 `epoll` calls in the mount before A, and 1,035 with it.
 - `job-start` showed nothing: 128 (110 to 207), 117 (114 to 171) and 132 (114 to 204) jobs per run.
 - **Wrong guess.** B was expected to cost no rate when no core is idle. It saved another 8% of the CPU time, and lost
   13% of the frames. The probable cause is that requests wait behind the poller's copies. The commit "Let the poller
@@ -35,6 +36,11 @@ are sums of `schedstat` over the live threads, so a thread that exits makes a sa
 - C was not measured. `/proc/loadavg` shows idle CPUs to a daemon whose spinning spends its quota.
 - D, on 32 quiet cores at 40,000 operations/s, took the leader from 6.0 to 2.3 cores, at the same median latency
   (0.42 ms) and peak rate.
+
+## Unexplained failure
+
+With A, C and D, `test_stale_writes_do_not_change_regranted_arenas[wake_first]` failed once: the paused mount no longer
+ran when it was to be resumed. Its log and the kernel's show no crash. 28 further runs of the two variants did not repeat it.
 
 ## What remains
 
