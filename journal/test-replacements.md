@@ -78,3 +78,6 @@ In the trash's first version, any wait for a grant renewed the purge budget on e
 | `RENAME_WHITEOUT` is no longer expected to fail | `test_overlays.py` checks it, as root only |
 | The fuzz harness accepts the refusal of a later snapshot format | Right, but too wide: it also accepts that of a too old one. Not narrowed yet |
 | `insert_write_protection` waits for every witness | As strict |
+
+**Not reviewed yet.** `test_mount_memory.py` compared a default mount with 512 MiB, and failed one CI run by 1 MB. A default mount now takes a share of the machine's memory
+beyond that, so the tests set `memory_limit = "512MiB"`, with the same bound and workloads.

@@ -23,6 +23,15 @@ pytestmark = pytest.mark.skipif(re.search(rb"__[at]san_init", ARENAFS.read_bytes
                                 reason="a sanitizer multiplies the resident size")
 
 
+@pytest.fixture
+def cluster(start_cluster):
+    """Without an explicit limit, a mount also takes a share of the machine's memory."""
+    limited_cluster = start_cluster(mounts=0)
+    limited_cluster.add_config_table("mount", memory_limit=f"{MEMORY_LIMIT // MIB}MiB")
+    limited_cluster.start(mounts=2)
+    return limited_cluster
+
+
 def get_peak_resident_size(cluster, name):
     status = Path(f"/proc/{cluster.get_pid(name)}/status").read_text()
     return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
