@@ -87,3 +87,20 @@ so they do not show whether the lower plain rates of 0.6.0 are a regression.
 These runs had 6 s of warm-up, so that the trash was full. Without a trash, `farm` made 145 (139) frames/s.
 Job starts of users who do not own their inputs are far slower: `studio-job-start` makes about 20 jobs/s, against
 46 to 94 on MooseFS ([journal](studio-workloads.md)).
+
+## Two later series
+
+Both have the same machine type and layout, and runs of 3 s. The cells are the three rounds. In the first round of the first table and the last of the second,
+the virtual CPUs waited for the host for over 100 s.
+
+| Plain mount, alternating | 0.5.0 | `eddf977` |
+|---|--:|--:|
+| `farm`, frames/s | 77.5, 100, 131 | 80.3, 108, 137 |
+| `job-start`, jobs/s | 86.4, 145, 184 | 92.8, 178, 197 |
+
+They show no regression, and are too noisy to show a gain.
+
+| `613c9b8`, after 4 s of warm-up | Plain mount | With the library | MooseFS, default mode |
+|---|--:|--:|--:|
+| `farm`, frames/s | 145, 145, 106 | 195, 193, 131 | 105, 112, 84.2 |
+| `hot-directory`, creates/s | 2,868, 3,002, 2,075 | 2,935, 3,055, 2,049 | 2,571, 76 with 32 errors, 2,799 |
