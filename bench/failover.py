@@ -27,6 +27,7 @@ FAULT_SECONDS = 25
 # Throughput has recovered once each later window reaches this fraction of its target.
 RECOVERY_FRACTION = 0.9
 WINDOW_SECONDS = 3
+FAILBACK_TIMEOUT_SECONDS = 60
 FAULTS = ["none", "kill", "pause", "cut-off", "slow"]
 REPLICA_HOST = "10.99.255.1"
 NAMESPACE_VARIABLE = "ARENAFS_BENCH_HAS_NAMESPACE"
@@ -85,6 +86,10 @@ class Measurement:
         return json.loads(subprocess.check_output(
             [self.system.executable, "status", "--json", "--config", self.config_path]))
 
+    def count_luns_by_server(self) -> list[int]:
+        owners = [lun["server"] for lun in self.get_status()["luns"]]
+        return [owners.count(f"block-{index}") for index in range(len(self.links))]
+
     def repair_cluster(self) -> None:
         """Starts every process, and waits until block-0 has its LUNs."""
         for index, link in enumerate(self.links):
@@ -103,7 +108,12 @@ class Measurement:
         time.sleep(1)
         self.system.start_cluster(self.layout)
         self.system.run_executable("wait-healthy", "--config", self.config_path)
-        time.sleep(4)
+        deadline = time.monotonic() + FAILBACK_TIMEOUT_SECONDS
+        while len(set(self.count_luns_by_server())) > 1:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no failback within {FAILBACK_TIMEOUT_SECONDS} s")
+            time.sleep(0.5)
+        time.sleep(1)
 
     def start_farm(self, *options: str) -> subprocess.Popen[bytes]:
         command = [str(BUILD_DIRECTORY / "arenafs-bench"), "farm", "--json", *options,
@@ -138,7 +148,7 @@ class Measurement:
         self.repair_cluster()
         frames = report["phases"]["frames"]
         survivors_rate = peak_rate * (len(self.links) - 1) / len(self.links)
-        return {
+        results = {
             "Errors": sum(report[key] for key in
                           ("error_count", "wrong_byte_count", "stale_result_count")),
             "Dropped frames": frames["dropped_count"],
@@ -147,6 +157,9 @@ class Measurement:
                 frames["timeline"], fault_time - report["start_unix_seconds"],
                 min(rate, survivors_rate)),
         }
+        frame_counts = [entry["operation_count"] for entry in frames["timeline"]]
+        print(f"{rate=:.0f} {fault=} {leader=} {results=} {frame_counts=}", file=sys.stderr)
+        return results
 
 
 def compute_recovery_seconds(timeline: list[Any], fault_second: float, target_rate: float) -> float:

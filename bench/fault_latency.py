@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures open-loop `farm` at half of its peak rate, with a mount paused or the leader killed.
 
-See docs/performance.md.
+See journal/speed-of-0.1.0.md.
 """
 
 import argparse

@@ -17,7 +17,8 @@ from http.client import HTTPConnection
 from pathlib import Path
 from tempfile import mkdtemp
 
-BUILD_DIRECTORY = Path(__file__).resolve().parent.parent / "build/release"
+BUILD_DIRECTORY = Path(os.environ.get(
+    "ARENAFS_BUILD_DIRECTORY", Path(__file__).resolve().parent.parent / "build/release")).resolve()
 
 
 class CommandError(Exception):
@@ -189,14 +190,16 @@ def create_temporary_directory(parent: Path) -> Iterator[Path]:
 
 
 @contextmanager
-def create_array(parent: Path, tmpfs_size: str | None) -> Iterator[Path]:
+def create_array(
+    parent: Path, tmpfs_size: str | None, huge_pages: str = "always"
+) -> Iterator[Path]:
     """Yields an empty directory in `parent`, which is a new tmpfs if `tmpfs_size` is set."""
     with create_temporary_directory(parent) as directory:
         if tmpfs_size is None:
             yield directory
             return
-        run_command(
-            ["mount", "-t", "tmpfs", "-o", f"huge=always,size={tmpfs_size}", "array", directory])
+        options = f"huge={huge_pages},size={tmpfs_size}"
+        run_command(["mount", "-t", "tmpfs", "-o", options, "array", directory])
         try:
             yield directory
         finally:

@@ -17,6 +17,11 @@ if(ARENAFS_SANITIZER)
   add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>")
   add_link_options(-fsanitize=${ARENAFS_SANITIZER})
 endif()
+if(ARENAFS_SANITIZER STREQUAL thread)
+  # It ignores the fences of sequence locks, whose readers are in other processes.
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>")
+  include_directories(SYSTEM ${CMAKE_CURRENT_LIST_DIR}/thread_sanitizer)
+endif()
 include_directories(${PROJECT_SOURCE_DIR}/src)
 include_directories(SYSTEM ${PROJECT_BINARY_DIR}/generated)
 

@@ -24,7 +24,7 @@ The test causes a page fault inside `write`, which loads a page on every kernel,
 It still calls `sendfile`, which must give EIO or, only through a direct handle, the committed byte.
 `test_load_without_the_array_gives_way_to_a_writer` loads its page in the same way, because it would test nothing on such a kernel.
 
-## Open
+## Tests that did not end
 
 On 6.12.124 under QEMU's emulation, with a host load of 20 to 90 on 32 cores, `test_page_leases.py` (36) and `test_shared_mappings.py` (48) pass. These did not:
 
@@ -35,5 +35,4 @@ On 6.12.124 under QEMU's emulation, with a host load of 20 to 90 on 32 cores, `t
 | Three variants of `test_read_during_appends` | Failed at a load above 70. One was repeated, and passed |
 
 Both guests were stopped before pytest printed its tracebacks, except for the first timeout. In the first two rows, one mount has the exclusive page lease
-and another writes in a loop, so each page fault can cost a round of recalls. Whether that is slowness or a deadlock is unknown (N340).
-The next step is `/proc/PID/stack` of the blocked processes, on an idle machine.
+and another writes in a loop, so each page fault can cost a round of recalls. That was [a livelock](bug-page-faults-keep-lease.md).

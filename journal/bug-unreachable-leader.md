@@ -41,3 +41,17 @@ At that interval and without this fix, the calls stalled for 4.5 to 4.6 s and ga
 ## Address overrides
 
 A reading of the code, by a model, found that the detector ignored the configured addresses of the followers. It uses them now. No test covers that.
+
+## Followers relay (N162, fixed)
+
+No leader suits both sides if the block servers reach only one replica and the mounts only the others, so no rule for handovers can end the cycle.
+A block server that has found no leader for 1 s now sends its requests through a follower, and the leader sends its raises of the watermark back the same way.
+To both, that is only a slower network, so no safety argument changes.
+
+| Option | Result |
+|---|---|
+| Relay only towards the leader | A partition cuts both directions. If it cuts off every witness, the store epoch's lease ends after 5 minutes, so a handover is still needed |
+| The follower derives the block server's credentials | No change at the leader, which then cannot tell where to send its raises |
+| **The request names its sender, and the leader records the relay** | Chosen. The relayed route is one more path to the same witnesses |
+
+The handover for block servers stays, because those of 0.6.0 do not ask for a relay. It can still happen once, before the relay starts.

@@ -75,3 +75,25 @@ Without the window for writes, the goodput of 192 writers is unchanged, but two 
 
 `WritersKeepGoodputAndShortReadsStayFast/BufferedDisk` remains marginal: 16.9 to 19.7 MiB/s over 12 seeds, of which 2 miss the 18.0. The log of the worst shows the
 known cause, a mount that leaves a healthy server at the start of a burst. It failed one CI run, and passed again when the leader's changes altered the trace. It is not fixed.
+
+## The marginal buffered case had two causes
+
+Simulation, `WritersKeepGoodputAndShortReadsStayFast/BufferedDisk`, whose bound is 18.0 MiB/s.
+
+- **Wrong guess:** that every miss was a mount that left a healthy server. Of the seven worst of 50 seeds, one had such a mount. In the others, all
+  48 extents of a mount were bound to their grants in the first instant, and one server finished 3 s after the other.
+- **The estimate of the rate was wrong while a window drained.** It divided the bytes still in flight by the age of the oldest write, and ignored those that had ended
+  meanwhile: 0.2 MiB/s for a true 0.8.
+
+| Change | Seeds | MiB/s | `WritesLeaveSlowServer/BufferedDisk`, bound 27 |
+|---|--:|---|---|
+| None | 50 | 17.9 to 19.7 | |
+| No new extent for a server with a full window and 24 MiB queued | 10 | 18.0 to 19.3 | 26.6 to 29.8 |
+| Instead: with twice its window unwritten. A prefetched grant avoids such servers | 12 | 17.3 to 19.7. Both misses left a healthy server | 29.1 to 32.0 |
+| Also the corrected estimate | 12 | 19.2 to 19.7 | 29.4 to 31.0 |
+
+With both, the tests of writes, fairness and playback hold in seeds 1 to 30: 18.8 to 19.7 MiB/s in the buffered case, and 28.8 to 31.4 beside a slow server.
+
+**Open:** `ReadersKeepGoodput/Link` now has a short read of 3.8 to 4.2 s in 7 of 30 seeds, against 0 of 26 before. It follows how the input file lies on the servers; the mechanism is unknown.
+Neither the timing of probes, the choice of a connection nor the rank of short ranges changes it. Applying the bound only from eight extents on fixed four of four such seeds,
+but `WritesLeaveSlowServer/Link` fell to 24.3 MiB/s. Also applying it whenever the window is below its initial size was not run.

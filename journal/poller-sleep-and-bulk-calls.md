@@ -37,17 +37,32 @@ are sums of `schedstat` over the live threads, so a thread that exits makes a sa
 - D, on 32 quiet cores at 40,000 operations/s, took the leader from 6.0 to 2.3 cores, at the same median latency
   (0.42 ms) and peak rate.
 
+A, C and D were left out of 0.6.0 because of the failure below, and applied for 0.7.0. On 32 quiet cores, with 8 mounts and a switch in one
+binary, three alternating runs of 2 s gave, as median (worst):
+
+| | Before A | With A |
+|---|--:|--:|
+| `farm`, frames/s | 122 (114) | 126 (119) |
+| `job-start`, jobs/s | 182 (177) | 179 (176) |
+
 ## Unexplained failure
 
 With A, C and D, `test_stale_writes_do_not_change_regranted_arenas[wake_first]` failed once: the paused mount no longer
-ran when it was to be resumed. Its log and the kernel's show no crash. 28 further runs of the two variants did not repeat it.
+ran when it was to be resumed. Its log and the kernel's show no crash. 28 further runs of the two variants did not repeat it,
+and neither did 28 more at load averages above 100. The cause was not found. From the code:
+
+| Guess | Finding |
+|---|---|
+| A, C or D | A stopped process runs no code, and only SIGKILL ends it. The changes send no signal and add no exit |
+| A test's SIGKILL to a reused id (`pid_max` is 32,768, and a thread's id also works) | No such call was found. Each goes to an unreaped child, follows a check of the process, or would fail its test with ESRCH on almost every run |
+| The same in the product | The fence method `process` and `cluster down` use a pidfd and check the process. The watchdog, the fence agents and a takeover kill unreaped children |
+| SIGHUP to an orphaned process group with a stopped member | This mount is the only daemon in pytest's group, but pytest would have died too |
+| It died just before the pause | Possible: `Cluster.pause` accepted a zombie. It no longer does |
+
+What remains is a SIGKILL from outside the test, on a machine that ran much other work, or that early death. A missing process's
+assertion now has its exit code, which tells them apart.
 
 ## What remains
 
 B and [the earlier attempt](farm-profile.md) both trade parallelism for fewer hand-offs on one loop, and neither
 raises the rate. Running to completion needs several loops that own their connections. They are not built.
-
-## State
-
-None of this is applied. The code is commit `ace5067` of the history. It waits for a measurement on quiet cores, and for the cause of one failure on it:
-in `test_stale_writes_do_not_change_regranted_arenas[wake_first]`, the paused mount was gone at its resumption, with no crash in its log. 28 more runs passed.

@@ -21,7 +21,7 @@ A stream has one request in flight, so its copy into the daemon never overlaps t
 - **A grant lasts 100 ms.** A daemon's death closes no buffer. After a remount with the same device number, a program could reopen the file and write
   into the dead log, and its `close` would succeed. A new mount therefore delays writable opens for its first 100 ms.
 - **`write` takes its range with `lseek` before it publishes.** The other order lets two users of one open file overwrite each other. The price is a hole
-  if the program is killed between the two steps.
+  if the program is killed between the two steps. It is now [limited to private files](bug-library-shares-offset.md).
 - **The kernel's size stays behind,** as after another mount's writes, which the mount already handles. The offset after an append does depend on it, so the
   library refreshes it when a program sets `O_APPEND`. `O_RDWR` is not served, because a page fault above that size would raise SIGBUS.
 - **The process allocates and seals the memory.** The first version let the daemon fault pages in, and punch them out at the end. But a fault waits for a

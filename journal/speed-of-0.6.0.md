@@ -1,7 +1,7 @@
 # Speed of 0.6.0
 
 Measured at 80fa043, before the last changes of 0.6.0 to the write path and the preload library.
-[Performance](../docs/performance.md) has the method and the medians. Each round ran:
+8 mounts of 4 threads shared one machine with 32 cores and Linux 6.18, with the array on a tmpfs. Each of three rounds ran:
 
 ```sh
 bench/compare.py --repeats 1 --warmup 2 --duration 3 \

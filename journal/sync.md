@@ -26,3 +26,31 @@ Figures from a shared 32-core machine (load 10 to 25), tmpfs array and source, l
 | [2 mutations per file](small-file-mutations.md), 256 proposals, at load 80 | 40,000 files of 4 KB (three runs) | 7,000 to 7,700 files/s |
 
 The target of 20,000 files/s was not reached here, and no quiet machine was tried. The command's one event loop is the likely next limit.
+
+## One event loop is the limit
+
+On an idle 32-core machine, with the first two changes below, one run each:
+
+| Work | One command | Three commands at once |
+|---|--:|--:|
+| 100,000 files of up to 8 KiB | 11,340 files/s (under `perf record`) | 10,588, 10,518 and 10,429 files/s |
+| Frames of 26 MB | 4.6 GB/s with 16 streams (under `perf record`), 5.9 with 8, 4.9 with 32 | 2.84 GB/s each |
+
+The servers therefore had room for three times the files. The command's profile is flat: no function of its own has over 2.3%. A file takes three RPCs, and fewer need a new wire format.
+
+| Change | Its own gain |
+|---|---|
+| Source calls run in batches on pool threads, closes included | On a machine at load 170 to 250, the command's CPU time for 40,000 files fell from 6.2 to 5.5 s (one run each). It also fixes a bug: a stalled source blocked every thread of the loop, and the member was fenced |
+| No attributes are prefetched after the command's own mutations | Not isolated. With the next change, the leader's CPU time fell from 3.2 to 2.5 s (one run each) |
+| Four more members, each with a loop on its own thread, run the copies and comparisons. The first member walks, and owns directories and hard links | **Not measured on an idle machine.** The three commands above are the reason for it |
+
+Processes instead of threads would have needed three passes over the directories, or a protocol for their completion.
+
+The first run on the idle machine exceeded my own timeout before it printed the comparison with 0.6.0, and the machine was not free again.
+At a load of 110 to 450, where the command got less than one core, the final code showed no gain, and lost on a short copy of frames. The cause of that is unknown; the new members' first use of their buffers is a guess.
+
+| Work | 0.6.0 | Final |
+|---|---|---|
+| 15,000 files, files/s | 2,235, 2,746, 2,772 | 3,507, 3,000, 2,422 |
+| 40 frames, GB/s | 0.4, 0.7, 0.9 | 0.4, 0.2, 0.3 |
+| 120 frames, GB/s | 0.6, 0.4 | 0.4, 0.6 |

@@ -81,3 +81,21 @@ are mutations. All three targets are missed at this size, where a random lookup 
 | Mix, 120 members, per second | 200,000 | 122,000 (115,000 to 156,000) | 13,000 |
 | Mix, 1,000 members, per second | 330,000 | 141,000 (138,000 to 149,000) | 16,000 |
 | Open loop at 40,000/s, p99 in ms | 5 | 8.6 (6.4 to 38) | 4,500 |
+
+## Scale
+
+| Target | Result |
+|---|---|
+| 120 mounts run `farm` and `job-start` for 10 minutes over 9 million files, without an error or a fence | Met |
+| 40,000 operations/s at a p99 of 5 ms, and a peak of 200,000/s | Missed with those mounts and files. Library members on one machine also miss both over 9 million files, and meet them over fewer |
+| Frames/s of 120 mounts within 30% of 8 mounts | Met |
+| An idle mount takes under 30 MiB and no measurable CPU | Met |
+| A replica's memory, restart, catch-up and failover, and the scrubber's metadata comparison | Met |
+| Snapshots add no stall above 100 ms | Met for a probe; the load's slowest call was 4 ms above it |
+| The better of two state stores; memory and time at 1, 9 and 100 million files | Measured |
+| A volume of 400 TB costs the same as a small one | Met |
+| 1,000 members at 330,000 operations/s | Missed |
+| 1,000 members through a stall, polling and overload | Met |
+| 80% of linear bandwidth up to 8 block servers | Met |
+| 25 GB/s and 40,000 operations/s together | Missed in bandwidth |
+| 120 mounts survive faults at peak load, and pass the fault harness | Met |

@@ -76,8 +76,61 @@ In the trash's first version, any wait for a grant renewed the purge budget on e
 | The tests of the kernel's cache are skipped under the preload library | The default run still has them |
 | `test_daemon_refuses_invalid_requests` uses `getxattr` | Slightly weaker: nothing replaces the forged proof of another directory. A request no longer names its directory, so none can be forged. An oversized length is clamped |
 | `RENAME_WHITEOUT` is no longer expected to fail | `test_overlays.py` checks it, as root only |
-| The fuzz harness accepts the refusal of a later snapshot format | Right, but too wide: it also accepts that of a too old one. Not narrowed yet |
+| The fuzz harness accepts the refusal of a later snapshot format | Right, but too wide: it also accepts that of a too old one. Narrowed for 0.7.0 |
 | `insert_write_protection` waits for every witness | As strict |
 
-**Not reviewed yet.** `test_mount_memory.py` compared a default mount with 512 MiB, and failed one CI run by 1 MB. A default mount now takes a share of the machine's memory
-beyond that, so the tests set `memory_limit = "512MiB"`, with the same bound and workloads.
+## Reviewed for 0.7.0
+
+| Change | Verdict of a reader who did not write it |
+|---|---|
+| `test_mount_memory.py` sets `memory_limit = "512MiB"`, after a default mount exceeded that by 1 MB | As strict for a configured limit, but nothing bounded the default. `test_default_limit_grows_by_a_share_of_the_memory` now reads more hot data than the documented default allows |
+| Two tests of a session's overflow call `expire_leases()` | As strict for the session's end, which the leader's timer now causes. Nothing covered the time before it: `OverflowedSessionIsRefusedAndCoveredBeforeItEnds` does |
+| The fuzz harnesses accepted any refusal of a snapshot's version at a restart | Too wide: it also hid a replica that refuses its own snapshot or a released format. Only `raft_requests` accepts it now, and only for a version outside the released ones that its input has sent |
+| `test_daemon_refuses_invalid_requests` has no forged proof | A request's directory is now the inode of its `getxattr`, on which the kernel checks no permission. `test_request_in_unsearchable_directory_publishes_nothing` covers that. The product was right |
+
+## The history harnesses, for 0.7.0
+
+A second reader has checked these, and has narrowed the first, third and last.
+
+| Change | Reason |
+|---|---|
+| `FaultHarness` resumes a paused block server unless it has ended and another one's log shows its fence | With two paths, the new owner kills it when a member's fence waits. Any other process must still run |
+| An adapted copy of the external checker restarts a block server that another one's log shows as fenced | It reported that kill as a process failure. Any other exit still is one |
+| Before Linux 7.3 it accepts ENOMEM from a call with a path, only where it accepts EIO, and as a call without effect | N318. It failed each run with the features of Linux 5.14 |
+| It purges the trash before it requires that all space is free | `df` counts an extent that two files in the trash share. The purge also shows that the trash leaks nothing |
+| It no longer reports EFAULT as N17 if that mount was fenced, killed, stopped, or for 4 s paused or cut off from the store, during the call | A page fault through a fenced descriptor must fail. The error then needs a fault, like any other |
+
+Two more followed from [failed runs](audit-of-0.7.0.md#failed-runs). The second reader asked for a run on a full volume, which `test_long_data_history[full_trash]` is.
+It also asked that the soak require a leader's samples. It does not, because the faults decide who leads; `no_faults` has one leader throughout.
+
+| Change | Reason |
+|---|---|
+| `FaultHarness` sets the trash to 20 s, and its checker is unchanged | The test predates the trash, which since 0.5.0 fills its volume to 90% within minutes. A write then takes several extents, and another mount saw a prefix of one |
+| The soak compares a replica's samples as the leader apart from the others, with the same tolerances | A leader has about 10 more descriptors, so the result depended on the quarter in which it led |
+
+A second reader's verdict: the trash's limit is as strict as the test before 0.5.0, but leaves a volume that the default trash has filled without a history. The soak's check is slightly weaker:
+it sees a leak of the leader only if one replica led in both quarters.
+
+## An unreachable LUN in a scrub pass
+
+`test_unreachable_lun_delays_the_pass_and_gives_no_finding` killed a block server and required that `fsck` fails. Since 0.5.0 its LUNs have a standby, so the test passed only if `fsck` ran
+within 2 s. Under a load average of 380 it ran later, and was rightly clean. The cluster now has one path per LUN, with the same assertions.
+A second reader found it as strict: the LUNs are now unreachable for as long as the assertions assume.
+
+## Two races of tests under load
+
+Each failed once at a load average of about 250. No assertion or limit has changed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `array_outage_kills_mapped_readers` | A reader had finished correctly, and its interval timer fired after the interpreter had removed the handler: exit code -14 | It stops the timer after its loop |
+| `test_preload_library_attaches_again` | It read the metrics before the successor had opened its port, which follows the old daemon's exit | It waits for that daemon's log line |
+
+## Two expectations that follow the product
+
+A second reader has checked both.
+
+| Test | Change |
+|---|---|
+| `SlowOwnerIsAvoidedTemporarily` | A read races after 150 ms instead of 500, and the test expects that within 50 ms instead of 100 |
+| The simulation's comparison of snapshots | It ignores `data_version` once `lun remove` has moved an extent, which changes that field. Runs without a move still compare it |

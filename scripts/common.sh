@@ -47,7 +47,7 @@ install_packages() {
 # Unpacks `prometheus` and `promtool` of Debian's package into build/tools, because
 # its installation would start a service.
 unpack_prometheus() {
-  [[ ! -x build/tools/usr/bin/promtool ]] || return 0
+  ! command -v promtool >/dev/null && [[ ! -x build/tools/usr/bin/promtool ]] || return 0
   mkdir -p build/tools
   run_apt_get update
   (cd build/tools && apt-get -qq -o APT::Sandbox::User="$(id -un)" download prometheus &&
@@ -62,7 +62,7 @@ run_pytest() {
   local worker_count=$((($(get_job_count 1024) + 1) / 2)) wrapper=()
   [[ ${ARENAFS_PRELOAD:-0} == 0 ]] ||
     wrapper=("${ARENAFS_BUILD_DIRECTORY:-$BUILD_DIRECTORY}/arenafs" run --)
-  command -v promtool >/dev/null || unpack_prometheus
+  unpack_prometheus
   run_as_root "${wrapper[@]}" /usr/bin/env PYTHONDONTWRITEBYTECODE=1 /usr/bin/python3 -m pytest \
     -p no:cacheprovider --numprocesses "$((worker_count > 2 ? worker_count : 2))" tests bench "$@"
 }

@@ -29,7 +29,7 @@ export ASAN_OPTIONS=$COMMON_OPTIONS:detect_stack_use_after_return=1:handle_abort
 # GCC's UBSan ignores log_path beside ASan, so it aborts and ASan writes the file.
 export UBSAN_OPTIONS=$COMMON_OPTIONS:abort_on_error=1
 export LSAN_OPTIONS=suppressions=$PWD/scripts/leak-suppressions.txt:print_suppressions=0
-export TSAN_OPTIONS=$COMMON_OPTIONS
+export TSAN_OPTIONS=$COMMON_OPTIONS:suppressions=$PWD/scripts/race-suppressions.txt
 
 exit_code=0
 ctest --test-dir "$ARENAFS_BUILD_DIRECTORY" --parallel "$(get_job_count 2048)" \

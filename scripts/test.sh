@@ -25,6 +25,8 @@ mkdir -p build
 trap 'cat "$PHASE_LOG"' EXIT
 install_packages test
 install_packages package
+# Two phases that need it run at the same time.
+unpack_prometheus
 run_phase build scripts/build.sh all
 
 # Most cluster tests only wait, so the linters and the unit tests use the idle cores.

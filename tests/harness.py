@@ -188,9 +188,18 @@ class Cluster:
         except (FileNotFoundError, ProcessLookupError):
             return False
 
+    def assert_running(self, name: str) -> None:
+        """The error has the exit code of a process from start_process(). -N means signal N."""
+        if self.is_running(name):
+            return
+        pid = self.get_pid(name)
+        state = get_process_state(pid)
+        exit_codes = [child.poll() for child in self._children if child.pid == pid]
+        raise AssertionError(f"{name} is not running: {pid=} {state=} {exit_codes=}")
+
     def send_signal(self, signal_number: int, *names: str) -> None:
         for name in names:
-            assert self.is_running(name), f"{name} is not running"
+            self.assert_running(name)
             os.kill(self.get_pid(name), signal_number)
 
     def kill(self, *names: str, signal_number: int = signal.SIGKILL) -> None:
@@ -217,6 +226,9 @@ class Cluster:
         # A thread in state D can be waiting for a stopped one. It stops when its call returns.
         wait_until(lambda: all(get_thread_states(pid).isdisjoint("RS") for pid in pids),
                    f"{names} stopped")
+        # A zombie satisfies that condition too.
+        for name in names:
+            self.assert_running(name)
 
     def resume(self, *names: str) -> None:
         self.send_signal(signal.SIGCONT, *names)

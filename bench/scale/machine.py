@@ -47,6 +47,27 @@ def measure_traffic(interface: str, seconds: float) -> dict[str, float]:
             for direction, path in paths.items()}
 
 
+def format_block_server(index: int, arguments: argparse.Namespace) -> list[str]:
+    """With `shared_lun_directory`, each LUN of block-0 has one of the next servers as standby."""
+    server_count = len(arguments.block_hosts)
+    lines = ["[[block_servers]]", f'name = "block-{index}"',
+             f'address = "{arguments.block_hosts[index]}:{BLOCK_PORT}"']
+    has_shared_path = arguments.shared_lun_directory is not None and index <= arguments.luns
+    if has_shared_path:
+        lines.append(f'fence_agent = {{ program = "{arguments.fence_agent}", '
+                     f'options_file = "{arguments.fence_agent}.options" }}')
+    if has_shared_path and index > 0:
+        lines.append(f"standby_luns = [{{ id = {(index - 1) * server_count} }}]")
+    is_shared = has_shared_path and index == 0
+    directory = arguments.shared_lun_directory if is_shared else arguments.lun_directory
+    for lun_id in range(index, arguments.luns * server_count, server_count):
+        lines += ["[[block_servers.luns]]", f"id = {lun_id}", f'size = "{arguments.lun_size}"',
+                  f'path = "{directory}/lun-{lun_id}.img"']
+        if is_shared:
+            lines += ["direct_io = true", 'fence = "agent"']
+    return lines
+
+
 class Machine:
     """A directory with the layout of `arenafs cluster up`."""
 
@@ -78,14 +99,8 @@ class Machine:
             lines += ["[[metadata_servers]]", f'name = "metadata-{index}"',
                       f'address = "{host}:{METADATA_PORT}"',
                       f'directory = "{arguments.metadata_directory}"']
-        server_count = len(arguments.block_hosts)
-        for index, host in enumerate(arguments.block_hosts):
-            lines += ["[[block_servers]]", f'name = "block-{index}"',
-                      f'address = "{host}:{BLOCK_PORT}"']
-            for lun_id in range(index, arguments.luns * server_count, server_count):
-                lines += ["[[block_servers.luns]]", f"id = {lun_id}",
-                          f'path = "{arguments.lun_directory}/lun-{lun_id}.img"',
-                          f'size = "{arguments.lun_size}"']
+        for index in range(len(arguments.block_hosts)):
+            lines += format_block_server(index, arguments)
         for name in ("keys", "log", "mnt", "run"):
             (self.directory / name).mkdir(parents=True)
         self.config_path.write_text("\n".join(lines) + "\n")
@@ -179,6 +194,10 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--block-hosts", nargs="+", required=True)
     add_argument("--metadata-directory", type=Path, required=True)
     add_argument("--lun-directory", type=Path, required=True)
+    add_argument("--shared-lun-directory", type=Path,
+                 help="for the LUNs of block-0; the next servers reach them there as standbys")
+    add_argument("--fence-agent", type=Path,
+                 help="for those LUNs; its options are in FENCE_AGENT.options")
     add_argument("--luns", type=int, default=4, help="per block server (default: %(default)s)")
     add_argument("--lun-size", required=True)
     add_argument("--arena-size", default="1GiB", help="default: %(default)s")

@@ -9,35 +9,18 @@
 #include <limits>
 #include <string>
 
+#include "base/control_group.h"
 #include "base/units.h"
 
 namespace arenafs {
 namespace {
 
-// Returns the least value of `file_name` in `group` and its ancestors.
-uint64_t read_group_limit(const std::filesystem::path& root,
-                          std::filesystem::path group, const char* file_name) {
-  uint64_t limit = UINT64_MAX;
-  while (true) {
-    std::ifstream file(root / group.relative_path() / file_name);
-    if (uint64_t value = 0; file >> value) limit = std::min(limit, value);
-    if (!group.has_relative_path()) return limit;
-    group = group.parent_path();
-  }
-}
-
 uint64_t read_control_group_limit() {
   uint64_t limit = UINT64_MAX;
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const std::string group =
-        line.substr(std::min(line.find('/'), line.size()));
-    if (line.starts_with("0::")) {
-      limit = std::min(limit,
-                       read_group_limit("/sys/fs/cgroup", group, "memory.max"));
-    } else if (line.find(":memory:") != std::string::npos) {
-      limit = std::min(limit, read_group_limit("/sys/fs/cgroup/memory", group,
-                                               "memory.limit_in_bytes"));
+  for (const std::filesystem::path& group : list_control_groups("memory")) {
+    for (const char* file_name : {"memory.max", "memory.limit_in_bytes"}) {
+      std::ifstream file(group / file_name);
+      if (uint64_t value = 0; file >> value) limit = std::min(limit, value);
     }
   }
   return limit;

@@ -176,7 +176,7 @@ class BlockServer::Implementation {
                               uint64_t lun_count, TimePoint store_deadline) {
     const Lun::Context context{
         runtime_,           config_,     server_config_, leader_,
-        watermark_written_, disk_calls_, served_uuids_};
+        watermark_written_, disk_calls_, link_,          served_uuids_};
     const uint64_t max_call_count =
         std::clamp(kMaxDiskCallCount / lun_count, kMinDiskCallCountPerLun,
                    kMaxDiskCallCountPerLun);
@@ -307,6 +307,7 @@ class BlockServer::Implementation {
           find_lun(get_lun_id(request.read().ranges(0).address())));
       CO_ASSIGN_OR_RETURN(
           reply, co_await lun->read_blocks(principal.name, request.read()));
+      reply.message.set_is_standby(!lun->is_open());
     } else if (request.has_flush()) {
       CO_ASSIGN_OR_RETURN(Lun* const lun,
                           find_lun(LunId{request.flush().lun_id()}));
@@ -460,7 +461,8 @@ class BlockServer::Implementation {
   const std::string name_;
   const Credentials credentials_;
   LeaderChannel leader_;
-  block::PathFollower paths_{runtime_, leader_};
+  block::LinkMeter link_{runtime_};
+  block::PathFollower paths_{runtime_, leader_, link_};
   Condition watermark_written_;
   block::CallTracker disk_calls_;
   std::set<uint64_t> served_uuids_;

@@ -3,9 +3,11 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <map>
 
+#include "cli/temporary_member.h"
 #include "cli/text_output.h"
 #include "monitoring/activity.h"
 #include "monitoring/role_state.h"
@@ -174,6 +176,15 @@ Result<proto::ClusterStatus> fetch_cluster_status(AdminClient& client) {
   request.mutable_get_status();
   ASSIGN_OR_RETURN(proto::MetadataResponse response,
                    client.call_leader(request));
+  // Such a name never joins again.
+  const auto has_ended = [](const proto::MemberStatus& member) {
+    return (member.state() == proto::MemberStatus::LEFT ||
+            member.state() == proto::MemberStatus::FENCED) &&
+           is_temporary_member_name(member.name());
+  };
+  auto& members = *response.mutable_status()->mutable_members();
+  members.erase(std::remove_if(members.begin(), members.end(), has_ended),
+                members.end());
   return std::move(*response.mutable_status());
 }
 

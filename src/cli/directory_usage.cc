@@ -23,10 +23,16 @@ Json describe_usage(const proto::DirectoryUsage& usage) {
 
 }  // namespace
 
-void print_usage(const UsageList& usages, bool is_json) {
+void print_usage(const UsageList& usages, bool is_json,
+                 const std::map<std::string, uint64_t>& trash_bytes) {
   Json rows = Json::array();
   for (const proto::DirectoryUsage& usage : usages) {
     Json& row = rows.emplace_back(describe_usage(usage));
+    if (!trash_bytes.empty()) {
+      row["trash_bytes"] = trash_bytes.at(usage.path());
+      if (!is_json)
+        row["in_trash"] = format_byte_count(trash_bytes.at(usage.path()));
+    }
     if (is_json) continue;
     row["path"] = format_json(usage.path());
     row["used"] = format_byte_count(usage.used_bytes());
@@ -40,6 +46,7 @@ void print_usage(const UsageList& usages, bool is_json) {
                                    "inode_limit"};
   if (std::ranges::any_of(usages, &proto::DirectoryUsage::snapshot_count))
     keys.emplace_back("in_snapshots");
+  if (!trash_bytes.empty()) keys.emplace_back("in_trash");
   fmt::print("{}", format_table(rows, keys, /*first_numeric_index=*/1));
 }
 

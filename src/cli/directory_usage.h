@@ -1,6 +1,8 @@
 // What the `quota` commands and `du` share.
 #pragma once
 
+#include <map>
+#include <string>
 #include <vector>
 
 #include "cli/admin_client.h"
@@ -12,6 +14,8 @@ using UsageList = std::vector<proto::DirectoryUsage>;
 
 Result<UsageList> fetch_usages(AdminClient& client,
                                proto::QuotaRequest request);
-void print_usage(const UsageList& usages, bool is_json);
+// `trash_bytes` is empty, or has the path of each usage.
+void print_usage(const UsageList& usages, bool is_json,
+                 const std::map<std::string, uint64_t>& trash_bytes = {});
 
 }  // namespace arenafs

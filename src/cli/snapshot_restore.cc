@@ -62,13 +62,25 @@ Task<Result<InodeId>> find_source(Client& member,
                        format_json(path.string()));
 }
 
+Result<void> check_subpath(AdminClient& client,
+                           const proto::DirectorySnapshot& snapshot,
+                           const std::string& subpath) {
+  if (subpath.empty()) return {};
+  const Result<proto::InodeInfo> info = fetch_inode_info(
+      client,
+      fs::path(snapshot.path()) / kSnapshotListName / snapshot.name() / subpath,
+      0);
+  if (info.has_error() && is_transport_error(info.get_error()))
+    return info.get_error();
+  // The remaining path follows a symbolic link.
+  if (!info.has_error() && info.get_value().remaining_path().empty()) return {};
+  return make_error(ErrorCode::kNotFound, "the snapshot has no {}",
+                    format_json(subpath));
+}
+
 // Returns the changes at and below `subpath`, and its missing ancestors.
-Result<std::vector<std::string>> select_paths(
-    const metadata::PathChanges& changes, const std::string& subpath) {
-  if (changes.contains(subpath) && !changes.at(subpath).has_new_attributes()) {
-    return make_error(ErrorCode::kNotFound, "the snapshot has no {}",
-                      format_json(subpath));
-  }
+std::vector<std::string> select_paths(const metadata::PathChanges& changes,
+                                      const std::string& subpath) {
   std::vector<std::string> paths;
   for (const auto& [path, change] : changes) {
     if (subpath.empty() || path == subpath || path.starts_with(subpath + "/") ||
@@ -135,6 +147,7 @@ Result<RestoreSummary> restore_snapshot(AdminClient& client,
   ASSIGN_OR_RETURN(const proto::DirectorySnapshot snapshot,
                    directory.find_snapshot(name));
   ASSIGN_OR_RETURN(const std::string selected_path, normalize_subpath(subpath));
+  RETURN_IF_ERROR(check_subpath(client, snapshot, selected_path));
   ASSIGN_OR_RETURN(
       const proto::DirectorySnapshot undo,
       create_snapshot(client, directory,
@@ -143,8 +156,9 @@ Result<RestoreSummary> restore_snapshot(AdminClient& client,
   const Result<metadata::PathChanges> changes =
       fetch_changes(client, undo.id(), snapshot.id());
   const Result<std::vector<std::string>> paths =
-      changes.has_error() ? changes.get_error()
-                          : select_paths(changes.get_value(), selected_path);
+      changes.has_error()
+          ? Result<std::vector<std::string>>(changes.get_error())
+          : select_paths(changes.get_value(), selected_path);
   if (paths.has_error() || paths.get_value().empty()) {
     RETURN_IF_ERROR(delete_snapshot(client, undo.id()));
     if (paths.has_error()) return paths.get_error();

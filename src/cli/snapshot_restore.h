@@ -1,5 +1,5 @@
 // Restores and clones directory snapshots. Both join the cluster as a mount
-// named restore-N while they run, and print their progress on standard error.
+// while they run, and print their progress on standard error.
 #pragma once
 
 #include <optional>

@@ -2,26 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cli/cluster_report.h"
+#include <regex>
+
 #include "cli/key_file.h"
 
 namespace arenafs {
 namespace {
 
-// A join fences a live member of the same name.
-Result<std::string> choose_member_name(AdminClient& client,
-                                       std::string_view prefix) {
-  ASSIGN_OR_RETURN(const proto::ClusterStatus status,
-                   fetch_cluster_status(client));
-  for (int index = 0;; ++index) {
-    std::string name = fmt::format("{}-{}", prefix, index);
-    const auto member =
-        std::ranges::find(status.members(), name, &proto::MemberStatus::name);
-    if (member == status.members().end() ||
-        member->state() == proto::MemberStatus::LEFT ||
-        member->state() == proto::MemberStatus::FENCED)
-      return name;
-  }
+// A join fences a live member of the same name, and commands can start together
+// on several machines, so the suffix is random.
+std::string make_member_name(Runtime& runtime, std::string_view prefix) {
+  thread_local const uint64_t kSuffix = runtime.get_random() >> 24;
+  return fmt::format("{}-{:010x}", prefix, kSuffix);
 }
 
 Task<Result<void>> run_membership(SystemRuntime& runtime, Client& member,
@@ -39,14 +31,18 @@ Result<void> run_as_member(AdminClient& client, std::string_view name_prefix,
                            const MemberTask& task) {
   const Config& config = client.get_config();
   ASSIGN_OR_RETURN(const Key cluster_key, load_cluster_key(config));
-  ASSIGN_OR_RETURN(const std::string name,
-                   choose_member_name(client, name_prefix));
   spdlog::set_level(std::max(spdlog::get_level(), spdlog::level::warn));
   SystemRuntime runtime;
+  const std::string name = make_member_name(runtime, name_prefix);
   Client member(
       runtime, config,
       derive_credentials(cluster_key, config.volume_id, {Role::kMount, name}));
   return runtime.run(run_membership(runtime, member, task));
+}
+
+bool is_temporary_member_name(const std::string& name) {
+  static const std::regex kPattern("(sync|mover|restore)-[0-9a-f]{10}");
+  return std::regex_match(name, kPattern);
 }
 
 }  // namespace arenafs

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <string_view>
 
 #include "cli/admin_client.h"
@@ -11,8 +12,11 @@ namespace arenafs {
 
 using MemberTask = std::function<Task<Result<void>>(SystemRuntime&, Client&)>;
 
-// The member is named `name_prefix`-N, with the first N that is not in use.
+// The member's name is `name_prefix` with a suffix that is unique to this
+// thread. `name_prefix` must be "sync", "mover" or "restore".
 Result<void> run_as_member(AdminClient& client, std::string_view name_prefix,
                            const MemberTask& task);
+
+bool is_temporary_member_name(const std::string& name);
 
 }  // namespace arenafs

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "cli/volume_path.h"
 
@@ -61,6 +62,27 @@ Result<TrashListing> fetch_volume_trash(AdminClient& client,
     request.mutable_list()->set_after_id(page.next_id());
   } while (request.list().after_id() != 0);
   return listing;
+}
+
+std::map<std::string, uint64_t> sum_trash_bytes(const TrashListing& listing) {
+  std::map<std::string, uint64_t> byte_counts;
+  std::set<uint64_t> counted_ids;
+  for (auto entry = listing.entries.rbegin(); entry != listing.entries.rend();
+       ++entry) {
+    const proto::Attributes& attributes = entry->attributes();
+    if (attributes.link_count() > 0 ||
+        !counted_ids.insert(attributes.inode_id()).second) {
+      continue;
+    }
+    byte_counts["."] += attributes.mapped_bytes();
+    for (std::filesystem::path path = std::filesystem::path(entry->path())
+                                          .lexically_relative(listing.path)
+                                          .parent_path();
+         !path.empty(); path = path.parent_path()) {
+      byte_counts[path] += attributes.mapped_bytes();
+    }
+  }
+  return byte_counts;
 }
 
 Result<proto::TrashResponse> run_trash_command(

@@ -1,6 +1,7 @@
 // An administrator's requests about the trash.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,11 @@ Result<TrashListing> fetch_trash(AdminClient& client, const std::string& path);
 // `volume_path` is normalized, and starts at the root.
 Result<TrashListing> fetch_volume_trash(AdminClient& client,
                                         std::string volume_path);
+
+// Returns the bytes of the deleted files below each directory, by its path
+// relative to that of `listing`, which is ".". A file with several names counts
+// for the last one deleted, unless it still has a link.
+std::map<std::string, uint64_t> sum_trash_bytes(const TrashListing& listing);
 
 Result<proto::TrashResponse> run_trash_command(
     AdminClient& client, const proto::TrashCommand& command);

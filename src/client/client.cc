@@ -371,19 +371,24 @@ Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {
   co_return result->symlink_target();
 }
 
-Task<Result<std::vector<proto::ExtendedAttribute>>>
-Client::get_extended_attributes(InodeId inode_id) {
-  if (const auto permissions = find_permissions(inode_id);
-      permissions && !permissions->has_extended_attributes()) {
-    co_return std::vector<proto::ExtendedAttribute>();
+Task<Result<SharedQueryResult>> Client::read_extended_inode(InodeId inode_id) {
+  if (SharedQueryResult result = get_session().find_permissions(inode_id);
+      result && !result->attributes().has_extended_attributes() &&
+      !components_->membership.begin_operation().has_error()) {
+    co_return result;
   }
   proto::Query query = make_inode_query(inode_id);
   CO_ASSIGN_OR_RETURN(SharedQueryResult result,
                       co_await read_metadata(*components_, query));
-  if (result->attributes().has_extended_attributes()) {
-    query.mutable_get_inode()->set_with_extended_attributes(true);
-    CO_ASSIGN_OR_RETURN(result, co_await read_metadata(*components_, query));
-  }
+  if (!result->attributes().has_extended_attributes()) co_return result;
+  query.mutable_get_inode()->set_with_extended_attributes(true);
+  co_return co_await read_metadata(*components_, query);
+}
+
+Task<Result<std::vector<proto::ExtendedAttribute>>>
+Client::get_extended_attributes(InodeId inode_id) {
+  CO_ASSIGN_OR_RETURN(const SharedQueryResult result,
+                      co_await read_extended_inode(inode_id));
   co_return std::vector<proto::ExtendedAttribute>(
       result->extended_attributes().begin(),
       result->extended_attributes().end());

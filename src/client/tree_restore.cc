@@ -120,6 +120,20 @@ struct Location {
   proto::Attributes target;
 };
 
+int64_t compute_growth(const Location& location) {
+  return static_cast<int64_t>(location.source.mapped_bytes() -
+                              location.target.mapped_bytes());
+}
+
+// Whether the quotas allow the source once the target is gone.
+bool has_room_to_replace(const proto::Usage& usage, const Location& location) {
+  const proto::QuotaLimit& bytes = usage.byte_quota();
+  const proto::QuotaLimit& inodes = usage.inode_quota();
+  return (!usage.has_byte_quota() ||
+          bytes.used() + compute_growth(location) <= bytes.limit()) &&
+         (!usage.has_inode_quota() || inodes.used() <= inodes.limit());
+}
+
 class TreeRestorer {
  public:
   TreeRestorer(Runtime& runtime, Client& client, TreeRestoreRequest request)
@@ -141,6 +155,11 @@ class TreeRestorer {
     }
     for (const auto& [depth, paths] : levels)
       co_await run_step(&TreeRestorer::create_path, paths);
+    std::vector<std::string> refused_paths;
+    for (auto& [growth, path] : refused_paths_)
+      refused_paths.push_back(std::move(path));
+    co_await run_step(&TreeRestorer::replace_file, refused_paths,
+                      /*max_worker_count=*/1);
     co_await run_step(&TreeRestorer::link_path, further_link_paths_);
     co_await run_step(&TreeRestorer::finish_directory, directory_paths_);
     if (!error_) co_return {};
@@ -152,9 +171,10 @@ class TreeRestorer {
   using Step = Task<Result<void>> (TreeRestorer::*)(const std::string&,
                                                     const Location&);
 
-  Task<void> run_step(Step step, const std::vector<std::string>& paths) {
+  Task<void> run_step(Step step, const std::vector<std::string>& paths,
+                      size_t max_worker_count = kWorkerCount) {
     next_index_ = 0;
-    worker_count_ = std::min(kWorkerCount, paths.size());
+    worker_count_ = std::min(max_worker_count, paths.size());
     for (size_t count = worker_count_; count > 0; --count)
       runtime_.spawn(run_worker(step, paths));
     while (worker_count_ > 0) co_await worker_finished_.wait();
@@ -283,9 +303,35 @@ class TreeRestorer {
       further_link_paths_.push_back(path);
       co_return {};
     }
+    const Result<void> result = co_await publish_file(location);
+    if (!result.has_error(ErrorCode::kQuotaExceeded) ||
+        !request_.is_target_visible) {
+      co_return result;
+    }
+    refused_paths_.emplace(compute_growth(location), path);
+    co_return {};
+  }
+
+  Task<Result<void>> publish_file(const Location& location) {
     const std::string first_name = choose_first_name(location);
     const Result<void> created = co_await create_file(location, first_name);
     co_return co_await publish_name(location, first_name, created);
+  }
+
+  // A quota may have room for either version of a file, but not for both.
+  Task<Result<void>> replace_file(const std::string& /*path*/,
+                                  const Location& location) {
+    const Result<void> result = co_await publish_file(location);
+    if (!result.has_error(ErrorCode::kQuotaExceeded) ||
+        location.target.link_count() != 1) {
+      co_return result;
+    }
+    CO_ASSIGN_OR_RETURN(const proto::Usage usage,
+                        co_await client_.get_usage(location.target_parent_id));
+    if (!has_room_to_replace(usage, location)) co_return result;
+    CO_RETURN_IF_ERROR(co_await remove_name(
+        location.target_parent_id, location.name, /*is_directory=*/false));
+    co_return co_await publish_file(location);
   }
 
   Task<Result<void>> link_path(const std::string& /*path*/,
@@ -313,6 +359,8 @@ class TreeRestorer {
   TreeRestoreRequest request_;
   std::vector<std::string> directory_paths_;
   std::vector<std::string> further_link_paths_;
+  // The files that a quota has refused, by their growth.
+  std::multimap<int64_t, std::string> refused_paths_;
   // For each source with several links. Zero until its copy is complete.
   absl::flat_hash_map<uint64_t, uint64_t> copy_ids_;
   size_t next_index_ = 0;

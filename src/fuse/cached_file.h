@@ -30,7 +30,17 @@ struct CachedFile {
   };
 
   CachedFile(SystemRuntime& runtime, InodeId inode_id)
-      : id(inode_id), readers(runtime), changed(runtime) {}
+      : id(inode_id), readers(runtime), writers(runtime), changed(runtime) {}
+
+  void forget_writers() {
+    writers.clear();
+    written_end = 0;
+  }
+  // A size update that runs beside a data change has not started under the
+  // lease, and can wait for a READ that waits for that change.
+  bool has_leased_size_update() const {
+    return size_update_count > 0 && data_change_count == 0;
+  }
 
   const InodeId id;
   bool is_open = true;
@@ -43,6 +53,8 @@ struct CachedFile {
   // The membership lease has lapsed since the last load.
   bool has_expired_pages = false;
   std::optional<TimePoint> first_load_time;
+  // Of the last recall.
+  Duration drop_duration{};
   uint64_t waiter_count = 0;
   // Of the acquisitions.
   uint64_t failure_count = 0;
@@ -58,12 +70,15 @@ struct CachedFile {
   uint64_t loaded_end = 0;
   // Includes each valid page that a READ has filled.
   RangeSet loaded_ranges;
-  // The threads that have loaded a page with zeros above `zero_offset`.
+  // The threads that have loaded a page with zeros above `zero_offset`, or have
+  // begun a buffered read(2).
   CallerSet readers;
   uint64_t zero_offset = UINT64_MAX;
 
-  // The local changes in progress.
+  // The local changes in progress. One of begin_change() moves from the first
+  // count to the second once it no longer waits for loads.
   uint64_t change_count = 0;
+  uint64_t data_change_count = 0;
   uint64_t attribute_change_count = 0;
   uint64_t buffered_write_count = 0;
   // The SETATTRs so far, and those whose reply the kernel has applied.
@@ -79,8 +94,10 @@ struct CachedFile {
   // The last caller, whose descriptors reach the inode after a lazy unmount.
   std::atomic<pid_t> caller_id = 0;
   bool is_unreachable = false;
-  // The end of an append at a stale size, until the kernel has applied it.
-  uint64_t stale_append_end = 0;
+  // The threads whose writes can still raise that size, up to `written_end`.
+  CallerSet writers;
+  uint64_t written_end = 0;
+  uint64_t unanswered_write_count = 0;
   uint64_t size_update_count = 0;
   uint64_t total_update_count = 0;
   TimePoint next_update_time = TimePoint::min();

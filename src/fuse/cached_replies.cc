@@ -53,7 +53,11 @@ bool try_reply_absent_acl(Request request, fuse_ino_t node) {
   FileSystem& file_system = request.get_file_system();
   if (file_system.attribute_cache.is_cached(node)) return false;
   const SharedQueryResult cached = find_leased_inode(file_system.client, node);
-  if (!cached || cached->attributes().has_extended_attributes()) return false;
+  if (!cached || cached->attributes().has_extended_attributes() ||
+      file_system.kernel_inodes.can_use_mask_as_mode(
+          node, cached->attributes().mode())) {
+    return false;
+  }
   // Keeps the kernel from caching the result.
   file_system.pages.invalidate_attributes(node);
   file_system.kernel_inodes.exchange_acl_flag(node, false);

@@ -23,6 +23,8 @@ constexpr std::array kStepFunctions{"fuse_", "filemap_", "splice", "truncate",
 struct PendingThread {
   pid_t thread_id = 0;
   std::optional<uint64_t> initial_tick_count;
+  // For a thread that never leaves the kernel.
+  ProgressDetector system_progress;
 };
 
 // A thread of low priority can wait for a CPU for any time. Its stack then
@@ -39,15 +41,27 @@ bool is_preempted_outside_steps(pid_t thread_id) {
          });
 }
 
-// Can block.
-bool sample_progress(PendingThread& thread) {
-  const std::optional<ThreadSample> sample = sample_thread(thread.thread_id);
-  if (!sample || !sample->can_use_pages) return true;
+// Returns nothing while the thread can be in a step, and needs a CPU. Can
+// block.
+std::optional<CallerSet::Outcome> sample_progress(PendingThread& thread) {
+  using Outcome = CallerSet::Outcome;
+  std::optional<ThreadSample> sample = sample_thread(thread.thread_id);
+  // The thread can have woken between the reads of its state and its stack.
+  if (sample && !sample->is_runnable && !sample->is_idle)
+    sample = sample_thread(thread.thread_id);
+  if (!sample) return Outcome::kPassed;
   if (!thread.initial_tick_count) {
     thread.initial_tick_count = sample->user_tick_count;
   }
-  return sample->user_tick_count > *thread.initial_tick_count ||
-         is_preempted_outside_steps(thread.thread_id);
+  if (sample->user_tick_count > *thread.initial_tick_count)
+    return Outcome::kPassed;
+  if (!sample->is_runnable)
+    return sample->is_dropping_pages ? Outcome::kBlocked : Outcome::kPassed;
+  if (thread.system_progress.add_sample(*sample) ||
+      is_preempted_outside_steps(thread.thread_id)) {
+    return Outcome::kPassed;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -62,13 +76,31 @@ void CallerSet::add_thread(pid_t thread_id) {
 }
 
 Task<void> CallerSet::wait_for_progress(std::function<bool()> is_cancelled) {
+  while (true) {
+    const Outcome outcome = co_await wait_for_runnable_threads(is_cancelled);
+    if (outcome != Outcome::kBlocked) co_return;
+    co_await runtime_.sleep_for(kSampleInterval);
+  }
+}
+
+Task<CallerSet::Outcome> CallerSet::wait_for_runnable_threads(
+    std::function<bool()> is_cancelled) {
   std::list<PendingThread> threads;
   for (const pid_t thread_id : thread_ids_) threads.push_back({thread_id});
-  const auto sample_threads = [&] { threads.remove_if(sample_progress); };
-  while (!threads.empty() && !is_cancelled()) {
+  bool is_blocked = false;
+  const auto sample_threads = [&] {
+    threads.remove_if([&](PendingThread& thread) {
+      const std::optional<Outcome> outcome = sample_progress(thread);
+      is_blocked |= outcome == Outcome::kBlocked;
+      return outcome.has_value();
+    });
+  };
+  while (!threads.empty()) {
+    if (is_cancelled()) co_return Outcome::kCancelled;
     co_await runtime_.run_blocking(sample_threads);
     if (!threads.empty()) co_await runtime_.sleep_for(kSampleInterval);
   }
+  co_return is_blocked ? Outcome::kBlocked : Outcome::kPassed;
 }
 
 }  // namespace arenafs::fuse

@@ -7,24 +7,36 @@
 
 namespace arenafs::fuse {
 
-// The threads that have received the size or the pages of one file.
-//
-// Two steps of the kernel combine pages with a size that can change in between.
-// A read takes a reference to a page and then reads the size, without sleeping.
-// A thread that has lowered the size then zeroes and drops the pages above it.
+// The threads that can be in a step of the kernel that follows a reply, and
+// whose end no request shows:
+//   - A read takes a reference to a page, and then reads the size.
+//   - A write invalidates its pages, and then raises the size.
+//   - A thread that has lowered the size zeroes and drops the pages above it.
 class CallerSet {
  public:
+  enum class Outcome {
+    kPassed,
+    // A thread waits for a page that it truncates or invalidates.
+    kBlocked,
+    kCancelled
+  };
+
   explicit CallerSet(SystemRuntime& runtime) : runtime_(runtime) {}
 
   // Ignores zero, the ID in a writeback request.
   void add_thread(pid_t thread_id);
+  void clear() { thread_ids_.clear(); }
+  const absl::flat_hash_set<pid_t>& get_thread_ids() const {
+    return thread_ids_;
+  }
   // Completes once each thread has been outside those steps, or `is_cancelled`
   // returns true.
   Task<void> wait_for_progress(std::function<bool()> is_cancelled);
+  // The same, but waits only for threads that need a CPU, so it cannot
+  // deadlock.
+  Task<Outcome> wait_for_runnable_threads(std::function<bool()> is_cancelled);
 
  private:
-  friend class StateTransfer;
-
   SystemRuntime& runtime_;
   absl::flat_hash_set<pid_t> thread_ids_;
   // At this size, the threads that have exited are removed.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "fuse/caller_set.h"
 #include "fuse/permissions.h"
 
 namespace arenafs::fuse {
@@ -11,6 +10,7 @@ namespace {
 
 // Bounds the wait for a thread that runs only in the kernel.
 constexpr Duration kWakeUpTimeout = 5s;
+constexpr Duration kBlockedPollInterval = 500us;
 
 KernelInodes::Permissions extract_permissions(
     const proto::Attributes& attributes) {
@@ -29,8 +29,18 @@ void KernelInodes::Inode::record_earlier_state() {
   add_permission_state(unverified_states, get_permission_state());
 }
 
+void KernelInodes::Inode::observe_mode(const proto::Attributes& attributes,
+                                       Scheduler& clock) {
+  const bool is_changed = permissions.mode != attributes.mode();
+  if (is_changed && can_have_acl)
+    old_mask_expiry = clock.get_time() + kWakeUpTimeout;
+  can_have_acl =
+      attributes.has_extended_attributes() || (can_have_acl && !is_changed);
+}
+
 void KernelInodes::Inode::observe_attributes(
-    const proto::Attributes& attributes) {
+    const proto::Attributes& attributes, Scheduler& clock) {
+  observe_mode(attributes, clock);
   const Permissions new_permissions = extract_permissions(attributes);
   if (permissions.mode != 0) {
     if (size != attributes.size()) {
@@ -63,7 +73,7 @@ void KernelInodes::add_lookup(fuse_ino_t node,
                               const proto::Attributes& attributes) {
   Inode& inode = inodes_[node];
   ++inode.lookup_count;
-  inode.observe_attributes(attributes);
+  inode.observe_attributes(attributes, runtime_);
   record_path_reply(node);
 }
 
@@ -139,11 +149,14 @@ void KernelInodes::begin_overwrite(fuse_ino_t node,
   // The caller holds the inode's lock, and the kernel applies the size.
   inode.earlier_sizes = {};
   inode.unverified_states = PermissionStates();
+  inode.observe_mode(attributes, runtime_);
   inode.permissions = extract_permissions(attributes);
   inode.acl_version = attributes.acl_version();
   // The caller holds the inode's lock, so the previous overwrite is applied.
   inode.overwriter_id = thread_id;
+  inode.overwritten_size = attributes.size();
   ++inode.overwrite_count;
+  ++inode.overwrite_sequence;
   ++inode.lookup_count;
 }
 
@@ -155,6 +168,8 @@ void KernelInodes::end_overwrite(fuse_ino_t node) {
 
 void KernelInodes::extend_size(fuse_ino_t node, uint64_t min_size) {
   Inode& inode = inodes_[node];
+  // The caller holds the inode's lock, so the last overwrite is applied.
+  inode.overwriter_id = 0;
   inode.size = std::max(inode.size, min_size);
   inode.earlier_sizes.raise_sizes(min_size);
 }
@@ -198,6 +213,15 @@ void KernelInodes::confirm_permissions(fuse_ino_t node) {
   }
 }
 
+bool KernelInodes::can_use_mask_as_mode(fuse_ino_t node, uint32_t mode) const {
+  const auto position = inodes_.find(node);
+  if (position == inodes_.end()) return false;
+  const Inode& inode = position->second;
+  return (inode.can_have_acl && inode.permissions.mode != mode) ||
+         (inode.old_mask_expiry != TimePoint::min() &&
+          runtime_.get_time() < inode.old_mask_expiry);
+}
+
 bool KernelInodes::are_permissions_unverified(fuse_ino_t node) const {
   const auto position = inodes_.find(node);
   return position != inodes_.end() && position->second.is_unverified &&
@@ -205,17 +229,44 @@ bool KernelInodes::are_permissions_unverified(fuse_ino_t node) const {
              position->second.verified_version;
 }
 
-Task<void> KernelInodes::wait_for_overwrite(fuse_ino_t node, pid_t caller_id) {
+bool KernelInodes::can_overwrite_size(fuse_ino_t node, uint64_t size) const {
+  const auto position = inodes_.find(node);
+  return position != inodes_.end() && position->second.overwriter_id != 0 &&
+         position->second.overwritten_size != size;
+}
+
+Task<CallerSet::Outcome> KernelInodes::wait_for_overwriter(
+    fuse_ino_t node, std::function<bool()> is_cancelled) {
+  // Keeps the record through a FORGET.
+  ++inodes_.at(node).lookup_count;
   while (inodes_.at(node).overwrite_count > 0) co_await overwrite_ended_.wait();
-  const pid_t thread_id = std::exchange(inodes_.at(node).overwriter_id, 0);
-  if (thread_id == caller_id) co_return;
+  const pid_t thread_id = inodes_.at(node).overwriter_id;
+  const uint16_t sequence = inodes_.at(node).overwrite_sequence;
   CallerSet callers(runtime_);
   callers.add_thread(thread_id);
+  const auto outcome = co_await callers.wait_for_runnable_threads(is_cancelled);
+  Inode& inode = inodes_.at(node);
+  // A later overwrite can have replaced it.
+  if (outcome == CallerSet::Outcome::kPassed &&
+      inode.overwrite_sequence == sequence) {
+    inode.overwriter_id = 0;
+  }
+  forget_lookups(node, 1);
+  co_return outcome;
+}
+
+Task<void> KernelInodes::wait_for_overwrite(fuse_ino_t node, pid_t caller_id) {
+  while (inodes_.at(node).overwrite_count > 0) co_await overwrite_ended_.wait();
+  if (inodes_.at(node).overwriter_id == caller_id) co_return;
   const TimePoint deadline = runtime_.get_time() + kWakeUpTimeout;
   const std::function<bool()> is_cancelled = [&] {
     return is_stopped_ || runtime_.get_time() >= deadline;
   };
-  co_await callers.wait_for_progress(is_cancelled);
+  while (true) {
+    const auto outcome = co_await wait_for_overwriter(node, is_cancelled);
+    if (outcome != CallerSet::Outcome::kBlocked) co_return;
+    co_await runtime_.sleep_for(kBlockedPollInterval);
+  }
 }
 
 Task<Result<void>> KernelInodes::run_refresh(fuse_ino_t node, pid_t caller_id) {

@@ -1,6 +1,7 @@
 #include "fuse/mapped_reads.h"
 
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <limits>
@@ -141,19 +142,30 @@ std::vector<std::byte> read_back(pid_t thread_id, uint64_t address,
 }
 
 // A store pins its pages too, so it counts only once it has been read back.
-// Each page is dirty by then, and no invalidation can discard it.
+// Each page is dirty by then, and no invalidation can discard it. A recall
+// while it pins them detaches the first ones, so a failed store is halved.
 Result<void> store_bytes(pid_t thread_id, uint64_t address,
                          MutableByteSpan bytes) {
-  for (int index = 0; index < kMaxStoreAttemptCount; ++index) {
+  size_t part_length = bytes.size();
+  for (int failure_count = 0; failure_count < kMaxStoreAttemptCount;) {
+    const MutableByteSpan part =
+        bytes.first(std::min(part_length, bytes.size()));
     const std::vector<std::byte> stored =
-        read_back(thread_id, address, bytes.size());
+        read_back(thread_id, address, part.size());
     const size_t equal_length =
-        std::ranges::mismatch(bytes, stored).in1 - bytes.begin();
+        std::ranges::mismatch(part, stored).in1 - part.begin();
     if (equal_length == bytes.size()) return {};
     address += equal_length;
     bytes = bytes.subspan(equal_length);
-    const iovec local{bytes.data(), bytes.size()};
-    const iovec remote{reinterpret_cast<void*>(address), bytes.size()};
+    if (equal_length > 0) failure_count = 0;
+    if (equal_length == part.size()) continue;
+    if (failure_count++ > 0)
+      part_length = std::max<size_t>(part_length / 2, getpagesize());
+    // Bytes that cannot be read back are stored once.
+    const size_t store_length =
+        stored.empty() ? bytes.size() : std::min(part_length, bytes.size());
+    const iovec local{bytes.data(), store_length};
+    const iovec remote{reinterpret_cast<void*>(address), store_length};
     const ssize_t length =
         process_vm_writev(thread_id, &local, 1, &remote, 1, 0);
     // A security module can forbid either access, although it shows the call.

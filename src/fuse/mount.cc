@@ -150,14 +150,17 @@ class Mount {
   }
 
   void accept_takeovers() {
-    const auto release_resources = [this] {
+    const auto set_watchdog_enabled = [this](bool is_enabled) {
       watchdog_.reset();
+      if (is_enabled) start_watchdog(session_);
+    };
+    const auto release_resources = [this] {
       attachments_.stop();
       monitor_.reset();
     };
     const Result<void> started =
         takeovers_.start(*session_.get_deleter().location, fuse::is_successor(),
-                         release_resources);
+                         {set_watchdog_enabled, release_resources});
     if (started.has_error())
       set_mechanism_error("takeover", started.get_error().message);
   }

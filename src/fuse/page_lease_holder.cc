@@ -20,6 +20,11 @@ constexpr Duration kCallFailureMargin = 300ms;
 // From the first load. A page fault must complete before its page is dropped.
 constexpr Duration kMinHoldTime = 5ms;
 constexpr Duration kMaxHoldTime = 3s;
+// Bounds the part of the hold time that makes up for the previous drop.
+constexpr Duration kMaxDropCredit = 500ms;
+// The timeout grows slowly, because it is wasted whenever the holder of the
+// lock waits for a page.
+constexpr int kLockTimeoutDivisor = 16;
 
 }  // namespace
 
@@ -171,9 +176,17 @@ void PageLeaseHolder::adopt_lease(FilePointer file) {
 }
 
 Task<void> PageLeaseHolder::hold_lease(FilePointer file) {
-  for (bool is_applied = false; !is_applied;) {
+  // Each round needs a new pass of the inode's lock, which takes any time on a
+  // busy machine. With a fixed timeout, page faults could keep the lease.
+  co_await serve_and_drop_pages(file);
+  const TimePoint start_time = runtime_.get_time();
+  while (true) {
+    const Duration timeout =
+        std::clamp((runtime_.get_time() - start_time) / kLockTimeoutDivisor,
+                   kMinHoldTime, kMaxHoldTime);
+    const bool is_applied = co_await wait_for_applied_setattr(file, timeout);
+    if (is_applied) break;
     co_await serve_and_drop_pages(file);
-    is_applied = co_await wait_for_applied_setattr(file);
   }
   if (file->is_exclusive && file->is_open) {
     co_await barrier_.wait_for_page_copies(file->id);
@@ -190,13 +203,21 @@ Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
   while (file->is_open && !file->is_recalled) co_await file->changed.wait();
   co_await runtime_.sleep_until(grant_time + kBlockedThreadInterval);
   while (!file->first_load_time &&
-         file->load_count + file->size_update_count > 0) {
+         (file->load_count > 0 || file->has_leased_size_update())) {
     co_await file->changed.wait();
+  }
+  // Where drops are slow, they would otherwise leave programs almost no time.
+  const TimePoint hold_end_time =
+      file->first_load_time.value_or(grant_time) +
+      std::clamp(file->drop_duration, kMinHoldTime, kMaxDropCredit);
+  while (file->is_open && !file->has_expired_pages &&
+         runtime_.get_time() < hold_end_time) {
+    co_await file->changed.wait(hold_end_time);
   }
   co_await runtime_.sleep_until(file->first_load_time.value_or(grant_time) +
                                 kMinHoldTime);
   co_await wait_for_higher_files(file);
-  while ((file->size_update_count > 0 ||
+  while ((file->has_leased_size_update() ||
           (file->is_exclusive && file->attribute_change_count > 0)) &&
          client_.get_membership().is_live() &&
          file->generation == client_.get_generation()) {
@@ -204,8 +225,10 @@ Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
   }
   file->state = State::kDropping;
   while (file->load_count > 0) co_await file->changed.wait();
+  const TimePoint drop_time = runtime_.get_time();
   co_await notifier_.drop_pages(file);
   co_await hooks_.wait_for_page_writes(file->id);
+  file->drop_duration = runtime_.get_time() - drop_time;
   // The holder of the inode's lock can keep copies of dirty pages queued.
   if (file->is_exclusive && file->loaded_end > 0 && barrier_.has_page_copies())
     ++file->setattr_count;
@@ -264,13 +287,13 @@ Task<bool> PageLeaseHolder::has_faulting_write(FilePointer file) {
   co_return false;
 }
 
-Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file) {
+Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file,
+                                                     Duration timeout) {
   // Under a shared lease, a change can wait for the member that has recalled.
   if (!file->is_exclusive || !file->is_open) co_return true;
   while (file->attribute_change_count > 0) co_await file->changed.wait();
   const uint64_t count = file->setattr_count;
-
-  const TimePoint deadline = runtime_.get_time() + kMinHoldTime;
+  const TimePoint deadline = runtime_.get_time() + timeout;
   // A fence has ended the lease, so no READ is answered under it.
   while (file->applied_setattr_count < count &&
          file->generation == client_.get_generation()) {

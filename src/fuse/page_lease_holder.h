@@ -65,8 +65,9 @@ class PageLeaseHolder {
   // Whether a write(2) to `file` holds its lock, and waits for a page of its
   // buffer.
   Task<bool> has_faulting_write(FilePointer file);
-  // Returns false if the holder of the inode's lock can be waiting for a READ.
-  Task<bool> wait_for_applied_setattr(FilePointer file);
+  // Returns false if, after `timeout`, the holder of the inode's lock can be
+  // waiting for a READ.
+  Task<bool> wait_for_applied_setattr(FilePointer file, Duration timeout);
   Task<void> release_lease(FilePointer file);
   Task<void> run_lapse_watch();
 

@@ -18,7 +18,6 @@ namespace {
 constexpr const char* kInvalidAttributeName = "system.#";
 constexpr Duration kMaxRetryInterval = 100ms;
 constexpr Duration kSizeUpdateInterval = 5ms;
-constexpr Duration kReaderTimeout = 1s;
 // See drop_last_page(). The value affects only the cost.
 constexpr Duration kRetrievalDelay = 20ms;
 
@@ -130,11 +129,24 @@ Task<void> PageNotifier::drop_last_page(FilePointer file, uint64_t offset,
 
 // filemap_splice_read() takes a page first, and reads the size afterwards.
 Task<void> PageNotifier::wait_for_readers(CachedFile& file) {
-  const TimePoint deadline = runtime_.get_time() + kReaderTimeout;
-  const std::function<bool()> is_cancelled = [&] {
-    return runtime_.get_time() >= deadline;
+  const std::function<bool()> is_stopped = [this] {
+    return barrier_.is_stopped();
   };
-  co_await file.readers.wait_for_progress(is_cancelled);
+  co_await file.readers.wait_for_runnable_threads(is_stopped);
+}
+
+// Each write ends with fuse_write_update_attr(), in the caller's thread.
+Task<CallerSet::Outcome> PageNotifier::wait_for_writers(
+    CachedFile& file, std::function<bool()> is_cancelled) {
+  const auto has_unsent_reply = [&] {
+    return file.unanswered_write_count > 0 ||
+           std::ranges::any_of(file.writers.get_thread_ids(), [&](pid_t id) {
+             return replies_.is_forwarding_reply(id);
+           });
+  };
+  while (has_unsent_reply() && !is_cancelled())
+    co_await file.changed.wait(runtime_.get_time() + kBlockedThreadInterval);
+  co_return co_await file.writers.wait_for_runnable_threads(is_cancelled);
 }
 
 Task<std::optional<uint64_t>> PageNotifier::probe_size(CachedFile& file) {

@@ -2,6 +2,7 @@
 
 #include "fuse/cached_file.h"
 #include "fuse/kernel_inodes.h"
+#include "fuse/transport/reply_writer.h"
 #include "fuse/writeback_barrier.h"
 #include "protocol/limits.h"
 
@@ -15,8 +16,11 @@ inline constexpr Duration kBlockedThreadInterval = 1ms;
 class PageNotifier {
  public:
   PageNotifier(SystemRuntime& runtime, KernelInodes& inodes,
-               WritebackBarrier& barrier)
-      : runtime_(runtime), inodes_(inodes), barrier_(barrier) {}
+               WritebackBarrier& barrier, const ReplyWriter& replies)
+      : runtime_(runtime),
+        inodes_(inodes),
+        barrier_(barrier),
+        replies_(replies) {}
 
   Task<void> wait_until_idle();
 
@@ -30,6 +34,9 @@ class PageNotifier {
   Task<void> drop_last_page(FilePointer file, uint64_t offset, ByteSpan data);
   // Waits until no thread can combine a dropped page with a later size.
   Task<void> wait_for_readers(CachedFile& file);
+  // Waits until no earlier write can raise the kernel's size.
+  Task<CallerSet::Outcome> wait_for_writers(CachedFile& file,
+                                            std::function<bool()> is_cancelled);
 
   // Returns the kernel's size, or nothing if the inode is unreachable.
   Task<std::optional<uint64_t>> probe_size(CachedFile& file);
@@ -49,6 +56,7 @@ class PageNotifier {
   SystemRuntime& runtime_;
   KernelInodes& inodes_;
   WritebackBarrier& barrier_;
+  const ReplyWriter& replies_;
   Semaphore thread_permits_{runtime_, 16};
   Semaphore probe_permits_{runtime_, 8};
   uint64_t notification_count_ = 0;

@@ -7,6 +7,7 @@
 
 #include "config/config.h"
 #include "metadata/state_machine.h"
+#include "metadata/trash/shared_space.h"
 #include "metadata_server/array/epoch_lease.h"
 #include "metadata_server/array/fence_controller.h"
 #include "metadata_server/array/grant_scheduler.h"
@@ -94,6 +95,7 @@ class LeaderTerm : public std::enable_shared_from_this<LeaderTerm> {
   SharedPageLeases page_leases;
   ReclaimTracker reclaim;
   GrantScheduler space;
+  metadata::SharedTrashScan shared_trash;
   LunFeed lun_feed;
   NewExtentQueue new_extents;
   LockWaitGraph lock_waits;

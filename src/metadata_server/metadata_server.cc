@@ -14,6 +14,7 @@
 #include "metadata/scrub_queries.h"
 #include "metadata_server/array/array_watermark_store.h"
 #include "metadata_server/array/isolation_detector.h"
+#include "metadata_server/array/leader_relay.h"
 #include "metadata_server/array/path_requests.h"
 #include "metadata_server/array/retired_name_updates.h"
 #include "metadata_server/array/witness_updates.h"
@@ -73,10 +74,9 @@ class MetadataServer::Implementation final : public raft::Application {
         cluster_key_(cluster_key),
         options_(std::move(options)),
         server_(runtime, cluster_key, config.volume_id),
-        watermark_store_(runtime,
-                         derive_credentials(cluster_key, config.volume_id,
-                                            {Role::kMetadataServer, name_}),
-                         config) {}
+        credentials_(derive_credentials(cluster_key, config.volume_id,
+                                        {Role::kMetadataServer, name_})),
+        watermark_store_(runtime, credentials_, config) {}
 
   Task<Result<void>> start() {
     CO_ASSIGN_OR_RETURN(const MetadataServerConfig server_config,
@@ -196,13 +196,11 @@ class MetadataServer::Implementation final : public raft::Application {
     term_->proposer.set_initial_trash_seconds(options_.initial_trash_seconds);
     term_->start_tasks();
     runtime_.spawn(metadata_server::run_witness_updates(term_));
-    const Credentials credentials = derive_credentials(
-        cluster_key_, config_.volume_id, {Role::kMetadataServer, name_});
     runtime_.spawn(metadata_server::run_lun_moves(term_));
     runtime_.spawn(
-        metadata_server::run_retired_name_updates(term_, credentials));
+        metadata_server::run_retired_name_updates(term_, credentials_));
     runtime_.spawn(metadata_server::run_isolation_detector(
-        term_, credentials, AddressOverrides(config_.metadata_servers),
+        term_, credentials_, AddressOverrides(config_.metadata_servers),
         reachability_));
   }
 
@@ -272,9 +270,19 @@ class MetadataServer::Implementation final : public raft::Application {
       reply.message.mutable_checkpoint_chunk()->set_is_leader(term_ != nullptr);
       co_return std::move(reply);
     }
+    if (principal.role == Role::kMetadataServer &&
+        request.has_relay_block_request()) {
+      CO_ASSIGN_OR_RETURN(*reply.message.mutable_block_response(),
+                          co_await watermark_store_.relay_request(
+                              request.relay_block_request()));
+      co_return std::move(reply);
+    }
     const std::shared_ptr<LeaderTerm> term = term_;
     if (term == nullptr || !replica_->is_leader()) {
-      co_return metadata_server::make_not_leader_error();
+      if (principal.role != Role::kBlockServer || !request.should_relay())
+        co_return metadata_server::make_not_leader_error();
+      co_return co_await relay_.relay_request(*replica_, principal.name,
+                                              std::move(request));
     }
     // A new group has no epoch lease yet, so the first renewal would grant no
     // cache lease.
@@ -284,14 +292,26 @@ class MetadataServer::Implementation final : public raft::Application {
       if (!term->is_active())
         co_return metadata_server::make_not_leader_error();
     }
-    if (principal.role == Role::kBlockServer) {
-      term->block_server_request_times[principal.name] = runtime_.get_time();
+    const Principal sender = identify_sender(principal, request);
+    if (sender.role == Role::kBlockServer) {
+      term->block_server_request_times[sender.name] = runtime_.get_time();
     }
     CO_ASSIGN_OR_RETURN(
         reply.message,
-        co_await metadata_server::dispatch_request(*term, principal, request));
+        co_await metadata_server::dispatch_request(*term, sender, request));
     reply.message.set_group_version(replica_->get_configuration().version());
     co_return std::move(reply);
+  }
+
+  // Returns the block server whose request a follower relays, or `principal`.
+  Principal identify_sender(const Principal& principal,
+                            const proto::MetadataRequest& request) {
+    const std::string& name = request.relayed_sender_name();
+    if (principal.role != Role::kMetadataServer || name.empty())
+      return principal;
+    watermark_store_.record_relay(
+        name, relay_.find_address(*replica_, principal.name));
+    return {Role::kBlockServer, name};
   }
 
   Result<void> check_not_retired(const Principal& principal) const {
@@ -316,6 +336,9 @@ class MetadataServer::Implementation final : public raft::Application {
     if (principal.role == Role::kMetadataServer) {
       reachability_.describe_searches(runtime_.get_time(), status);
     }
+    status.set_can_relay(
+        principal.role == Role::kBlockServer &&
+        metadata_server::LeaderRelay::can_relay(replica_status));
     // Every search for the leader sends this request.
     if (principal.role != Role::kAdministrator) return status;
     status.set_metrics_address(process_metrics.address);
@@ -336,6 +359,8 @@ class MetadataServer::Implementation final : public raft::Application {
   metadata_server::CheckpointTable checkpoints_{runtime_, readers_, state_};
   metadata_server::Reachability reachability_;
   Server server_;
+  const Credentials credentials_;
+  metadata_server::LeaderRelay relay_{runtime_, credentials_, config_};
   metadata_server::ArrayWatermarkStore watermark_store_;
   std::unique_ptr<raft::Replica> replica_;
   // Null unless the replica leads.

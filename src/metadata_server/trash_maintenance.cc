@@ -1,6 +1,7 @@
 #include "metadata_server/trash_maintenance.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/counter.h"
 #include "metadata/inodes.h"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kTrashCheckInterval = 25ms;
 constexpr int kMaxPurgeCount = 512;
+constexpr size_t kScannedRowCount = 1024;
 
 // Returns the bytes of the array that the trash must give up.
 uint64_t compute_excess_bytes(const LeaderTerm& term) {
@@ -93,7 +95,16 @@ proto::TrashCommand::Purge select_entries(const LeaderTerm& term) {
 }  // namespace
 
 Task<void> run_trash_maintenance(std::shared_ptr<LeaderTerm> term) {
+  // The applied indexes at the start of the current and of the previous scan.
+  uint64_t scan_index = 0;
+  uint64_t previous_scan_index = 0;
   while (term->is_active()) {
+    if (previous_scan_index != term->state.get_applied_index() &&
+        term->shared_trash.advance_scan(*term->state.get_state(),
+                                        kScannedRowCount)) {
+      previous_scan_index =
+          std::exchange(scan_index, term->state.get_applied_index());
+    }
     proto::Command command;
     proto::TrashCommand::Purge& purge =
         *command.mutable_trash()->mutable_purge() = select_entries(*term);

@@ -33,6 +33,9 @@ constexpr Duration kOutageDelay = 10s;
 // For this long, a search ignores leaders below the term of the last one. Only
 // a restored store has a legitimate one.
 constexpr Duration kLowerTermDelay = 3s;
+// A longer search accepts a follower that offers to relay. An election is over
+// by then.
+constexpr Duration kRelayDelay = 1s;
 
 // The leader is silent once another replica has answered this many probes while
 // a renewal was waiting, and the leader has answered nothing. A count, unlike a
@@ -122,9 +125,16 @@ class LeaderChannel::Implementation
       self->overdue_times_.erase(position);
     };
     self->is_renewal_unanswered_ |= request.has_renew();
+    std::unique_ptr<proto::MetadataRequest> relayed_request;
+    if (self->is_relayed_) {
+      relayed_request = std::make_unique<proto::MetadataRequest>(request);
+      relayed_request->set_should_relay(true);
+    }
+    const proto::MetadataRequest& sent_request =
+        relayed_request ? *relayed_request : request;
     Result<Reply<proto::MetadataResponse>> reply =
         co_await self->leader_->lanes[lane].call<proto::MetadataResponse>(
-            ServiceId::kMetadata, request, deadline);
+            ServiceId::kMetadata, sent_request, deadline);
     if (!reply.has_error() || !is_transport_error(reply.get_error())) {
       self->reset_overtaking_replies();
       if (request.has_renew()) self->is_renewal_unanswered_ = false;
@@ -356,17 +366,20 @@ class LeaderChannel::Implementation
     if (!status.recovery_reason().empty()) {
       replica.probe_error.message = status.recovery_reason();
     }
-    const bool is_acceptable =
-        status.term() > leader_term_ ||
-        (leader_ == nullptr && (status.term() == leader_term_ ||
-                                get_search_duration() >= kLowerTermDelay));
+    const bool is_acceptable = status.term() > leader_term_ ||
+                               ((leader_ == nullptr || is_relayed_) &&
+                                (status.term() == leader_term_ ||
+                                 get_search_duration() >= kLowerTermDelay));
     learn_replicas(status.group(), status.is_leader() &&
                                        (is_acceptable || &replica == leader_));
-    if (!status.is_leader() || !is_acceptable) return;
+    const bool is_relay =
+        status.can_relay() && get_search_duration() >= kRelayDelay;
+    if ((!status.is_leader() && !is_relay) || !is_acceptable) return;
 
     COUNT_EVENT("net.leader_found");
     leader_term_ = status.term();
     set_leader(&replica);
+    is_relayed_ = is_relay;
     reset_overtaking_replies();
     for (Replica& other : replicas_) {
       if (&other != &replica) other.disconnect_lanes();
@@ -376,6 +389,7 @@ class LeaderChannel::Implementation
 
   void set_leader(Replica* leader) {
     leader_ = leader;
+    is_relayed_ = false;
     ++leader_epoch_;
     search_start_time_.reset();
   }
@@ -392,6 +406,8 @@ class LeaderChannel::Implementation
   uint64_t group_version_ = 0;
   // Null during a search.
   Replica* leader_ = nullptr;
+  // Whether `leader_` is a follower that passes the requests on.
+  bool is_relayed_ = false;
   uint64_t leader_term_ = 0;
   // Changes with `leader_`, so that an old call's failure starts no search.
   uint64_t leader_epoch_ = 0;

@@ -14,6 +14,7 @@ namespace arenafs {
 // fraction of a second, it probes all replicas, and moves to a leader with a
 // higher term, so a paused or unreachable leader costs no timeout. `servers`
 // are the first replicas that it knows: it learns of others from their replies.
+// While it finds no leader, it calls through a follower that offers to relay.
 class LeaderChannel {
  public:
   // Each lane has its own connection, so that renewals never queue behind

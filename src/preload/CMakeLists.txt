@@ -6,7 +6,8 @@ set_target_properties(
   arenafs_preload PROPERTIES CXX_VISIBILITY_PRESET hidden UNITY_BUILD OFF
                              LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
                              LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
-target_compile_options(arenafs_preload PRIVATE -fno-exceptions -fno-rtti -fno-threadsafe-statics
+# Without -O2, the standard library's range checks refer to the C++ runtime.
+target_compile_options(arenafs_preload PRIVATE -O2 -fno-exceptions -fno-rtti -fno-threadsafe-statics
                                                -fno-sanitize=all)
 target_link_options(
   arenafs_preload PRIVATE -nodefaultlibs -fno-sanitize=all LINKER:--no-undefined

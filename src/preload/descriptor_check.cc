@@ -1,9 +1,12 @@
 #include "preload/descriptor_check.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "preload/path_resolver.h"
 #include "preload/system_calls.h"
@@ -65,6 +68,16 @@ void expect_mount_descriptor(int descriptor) {
   FailureHistory& history = get_failure_history(descriptor);
   history.failure_count.store(0, std::memory_order_relaxed);
   history.skip_count.store(0, std::memory_order_relaxed);
+}
+
+void refresh_size(int descriptor) {
+  const int saved_errno = errno;
+  expect_mount_descriptor(descriptor);
+  const std::optional<CheckedDescriptor> file = check_descriptor(descriptor);
+  struct stat status {};
+  if (file && (file->flags & O_ACCMODE) != O_RDONLY)
+    syscall(SYS_fstat, descriptor, &status);
+  errno = saved_errno;
 }
 
 }  // namespace arenafs::preload

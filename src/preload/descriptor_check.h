@@ -28,4 +28,7 @@ std::optional<CheckedDescriptor> check_descriptor(int descriptor);
 // Call it for a new descriptor of a mount, so that no check is skipped.
 void expect_mount_descriptor(int descriptor);
 
+// Adds the writes of a log to the kernel's size of the file. Preserves errno.
+void refresh_size(int descriptor);
+
 }  // namespace arenafs::preload

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "preload/private_files.h"
 #include "preload/system_calls.h"
 #include "shared_cache/file_control.h"
 
@@ -20,7 +21,7 @@ using shared_cache::kSharedBlockSize;
 // The kernel's MAX_RW_COUNT.
 constexpr uint64_t kMaxCallLength = 0x7ffff000;
 
-// Set once another call has moved an offset during read_next().
+// Set once an unknown user has moved an offset during read_next().
 constinit std::atomic<bool> has_offset_race;
 
 }  // namespace
@@ -129,14 +130,18 @@ std::optional<size_t> CachedReader::read_at(std::span<const iovec> vectors,
   return end - offset;
 }
 
-// Other threads and processes can share the offset. The relative seek claims a
-// range atomically, as the kernel's read(2) would.
+// No system call moves an offset only up to the end of the file, so this needs
+// a private file. The relative seek shows a user that libc has not created.
 std::optional<size_t> CachedReader::read_next(std::span<const iovec> vectors) {
-  if (has_offset_race) return std::nullopt;
+  constexpr FileAccess kAccess{.uses_offset = true};
+  if (has_offset_race || !is_private_file(descriptor_, kAccess))
+    return std::nullopt;
   const int64_t offset = syscall(SYS_lseek, descriptor_, off_t{0}, SEEK_CUR);
   const std::optional<size_t> length = read_at(vectors, offset);
   if (!length || *length == 0) return length;
-  const int64_t end = syscall(SYS_lseek, descriptor_, *length, SEEK_CUR);
+  int64_t end = -1;
+  if (const PrivateFileLock lock(descriptor_, kAccess); lock.is_locked())
+    end = syscall(SYS_lseek, descriptor_, *length, SEEK_CUR);
   if (end < 0) return std::nullopt;
   const int64_t claimed_offset = end - static_cast<int64_t>(*length);
   if (claimed_offset == offset) return length;

@@ -18,7 +18,8 @@ class CachedReader {
   bool is_usable() const { return attachment_ != nullptr; }
 
   // As preadv(2) and readv(2). They return nothing if the kernel must get the
-  // call, whose vectors they can have overwritten.
+  // call, whose vectors they can have overwritten. read_next() requires an
+  // OffsetUse.
   std::optional<size_t> read_at(std::span<const iovec> vectors, int64_t offset);
   std::optional<size_t> read_next(std::span<const iovec> vectors);
 

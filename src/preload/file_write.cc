@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "preload/private_files.h"
 #include "preload/system_calls.h"
 #include "preload/write_log_pool.h"
 
@@ -80,7 +81,7 @@ bool has_file_size_limit() {
          limit.rlim_cur != RLIM_INFINITY;
 }
 
-// Returns the count of written bytes. errno is set if that is zero.
+// Returns the count of written bytes.
 size_t write_with_kernel(int descriptor, Source& source, off_t offset,
                          size_t length) {
   size_t written_length = 0;
@@ -94,54 +95,63 @@ size_t write_with_kernel(int descriptor, Source& source, off_t offset,
   return written_length;
 }
 
-std::optional<ssize_t> write_to_log(int descriptor,
-                                    const CheckedDescriptor& file,
-                                    Source source, size_t length,
-                                    std::optional<off_t> given_offset) {
-  std::optional<off_t> offset = given_offset;
+// Publishes the reserved bytes, or has no effect.
+bool publish_part(WriteLogLock& log, int descriptor, size_t length,
+                  std::optional<off_t> offset) {
+  const PrivateFileLock lock(descriptor,
+                             {.uses_offset = !offset, .is_write = true});
+  if (!lock.is_locked()) return false;
+  if (offset) return log.publish_write(*offset, length);
+  const off_t end = syscall(SYS_lseek, descriptor, length, SEEK_CUR);
+  if (end < 0) return false;
+  if (log.publish_write(end - length, length)) return true;
+  syscall(SYS_lseek, descriptor, -static_cast<off_t>(length), SEEK_CUR);
+  return false;
+}
+
+// Without `offset`, requires that `length` fits in one buffer.
+std::optional<size_t> write_to_log(int descriptor,
+                                   const CheckedDescriptor& file, Source source,
+                                   size_t length, std::optional<off_t> offset) {
   size_t written_length = 0;
   for (WriteLogLock log(descriptor, file); written_length < length;) {
     const size_t part_length = std::min<size_t>(length - written_length,
                                                 shared_cache::kWriteBufferSize);
     Source rest = source;
     if (!log.reserve_space(part_length) || has_file_size_limit() ||
-        !copy_bytes(rest, log.get_space(), part_length)) {
+        !copy_bytes(rest, log.get_space(), part_length) ||
+        !publish_part(log, descriptor, part_length, offset)) {
       break;
     }
-    if (!offset) {
-      // The kernel gives each user of the open file its own range.
-      const off_t end = syscall(SYS_lseek, descriptor, length, SEEK_CUR);
-      if (end < 0) break;
-      offset = end - length;
-    }
-    if (!log.publish_write(*offset + written_length, part_length)) break;
     source = rest;
     written_length += part_length;
+    if (offset) *offset += part_length;
   }
-  if (written_length == 0 && offset == given_offset) return std::nullopt;
-  written_length += write_with_kernel(
-      descriptor, source, *offset + written_length, length - written_length);
-  if (written_length < length && !given_offset) {
-    syscall(SYS_lseek, descriptor, -static_cast<off_t>(length - written_length),
-            SEEK_CUR);
-  }
-  return written_length == 0 ? -1 : static_cast<ssize_t>(written_length);
+  if (written_length == 0) return std::nullopt;
+  if (written_length == length) return length;
+  return written_length + write_with_kernel(descriptor, source,
+                                            offset.value_or(0),
+                                            length - written_length);
 }
 
 }  // namespace
 
-std::optional<ssize_t> write_file(int descriptor,
-                                  std::span<const iovec> vectors,
-                                  std::optional<off_t> offset) {
+std::optional<size_t> write_file(int descriptor, std::span<const iovec> vectors,
+                                 std::optional<off_t> offset) {
   const size_t length = add_lengths(vectors);
-  if (length == 0 || offset.value_or(0) < 0) return std::nullopt;
+  // The offset must move in one step.
+  if (length == 0 || offset.value_or(0) < 0 ||
+      (!offset && length > shared_cache::kWriteBufferSize) ||
+      !is_private_file(descriptor, {.uses_offset = !offset})) {
+    return std::nullopt;
+  }
   const int saved_errno = errno;
   const std::optional<CheckedDescriptor> file = check_descriptor(descriptor);
-  std::optional<ssize_t> result;
+  std::optional<size_t> result;
   if (file && (file->flags & (O_ACCMODE | kKernelWriteFlags)) == O_WRONLY) {
     result = write_to_log(descriptor, *file, Source(vectors), length, offset);
   }
-  if (result != -1) errno = saved_errno;
+  errno = saved_errno;
   return result;
 }
 

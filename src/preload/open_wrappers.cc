@@ -9,6 +9,7 @@
 #include "preload/descriptor_check.h"
 #include "preload/interposition.h"
 #include "preload/path_opener.h"
+#include "preload/private_files.h"
 #include "preload/system_calls.h"
 
 namespace arenafs::preload {
@@ -46,8 +47,10 @@ int wrap_open(const char* path, int flags, ...) {
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   const std::optional<int> result = open_path(AT_FDCWD, path, flags, mode);
-  return result ? *result
-                : GET_NEXT_FUNCTION(wrap_open, open)(path, flags, mode);
+  const int descriptor =
+      result ? *result : GET_NEXT_FUNCTION(wrap_open, open)(path, flags, mode);
+  record_open(descriptor);
+  return descriptor;
 }
 
 int wrap_openat(int directory, const char* path, int flags, ...) {
@@ -56,9 +59,11 @@ int wrap_openat(int directory, const char* path, int flags, ...) {
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   const std::optional<int> result = open_path(directory, path, flags, mode);
-  return result ? *result
-                : GET_NEXT_FUNCTION(wrap_openat, openat)(directory, path, flags,
-                                                         mode);
+  const int descriptor = result ? *result
+                                : GET_NEXT_FUNCTION(wrap_openat, openat)(
+                                      directory, path, flags, mode);
+  record_open(descriptor);
+  return descriptor;
 }
 
 // libc aborts if the flags need a mode.
@@ -72,14 +77,21 @@ int wrap_openat_2(int directory, const char* path, int flags) {
   return GET_NEXT_FUNCTION(wrap_openat_2, __openat_2)(directory, path, flags);
 }
 
+int wrap_creat(const char* path, mode_t mode) {
+  return wrap_open(path, O_WRONLY | O_CREAT | O_TRUNC, mode);
+}
+
 FILE* wrap_fopen(const char* path, const char* mode) {
   const std::optional<int> flags = convert_stream_mode(mode);
   const std::optional<int> descriptor =
       flags ? open_path(AT_FDCWD, path, *flags, DEFFILEMODE) : std::nullopt;
-  if (!descriptor) return GET_NEXT_FUNCTION(wrap_fopen, fopen)(path, mode);
-  if (*descriptor < 0) return nullptr;
-  FILE* const stream = fdopen(*descriptor, mode);
-  if (stream == nullptr) {
+  if (descriptor && *descriptor < 0) return nullptr;
+  FILE* const stream = descriptor
+                           ? fdopen(*descriptor, mode)
+                           : GET_NEXT_FUNCTION(wrap_fopen, fopen)(path, mode);
+  if (stream != nullptr) {
+    record_open(stream->_fileno);
+  } else if (descriptor) {
     close_descriptor(*descriptor);
     errno = ENOMEM;
   }
@@ -104,6 +116,8 @@ EXPORT_FUNCTION(wrap_open_2, __open_2);
 EXPORT_FUNCTION(wrap_open_2, __open64_2);
 EXPORT_FUNCTION(wrap_openat_2, __openat_2);
 EXPORT_FUNCTION(wrap_openat_2, __openat64_2);
+EXPORT_FUNCTION(wrap_creat, creat);
+EXPORT_FUNCTION(wrap_creat, creat64);
 EXPORT_FUNCTION(wrap_fopen, fopen);
 EXPORT_FUNCTION(wrap_fopen, fopen64);
 

@@ -6,6 +6,7 @@
 
 #include "preload/file_reads.h"
 #include "preload/interposition.h"
+#include "preload/private_files.h"
 #include "preload/system_calls.h"
 
 namespace arenafs::preload {
@@ -45,6 +46,7 @@ std::optional<size_t> read_buffer(int descriptor, void* buffer, size_t size,
 }  // namespace
 
 extern "C" ssize_t wrap_read(int descriptor, void* buffer, size_t size) {
+  const OffsetUse use(descriptor);
   if (const auto length = read_buffer(descriptor, buffer, size, {}))
     return *length;
   return GET_NEXT_FUNCTION(wrap_read, read)(descriptor, buffer, size);
@@ -79,6 +81,7 @@ EXPORT_FUNCTION(wrap_checked_pread, __pread_chk);
 EXPORT_FUNCTION(wrap_checked_pread, __pread64_chk);
 
 extern "C" ssize_t wrap_readv(int descriptor, const iovec* vectors, int count) {
+  const OffsetUse use(descriptor);
   if (const auto length = read_vectors(descriptor, vectors, count, {}))
     return *length;
   return GET_NEXT_FUNCTION(wrap_readv, readv)(descriptor, vectors, count);
@@ -97,6 +100,7 @@ EXPORT_FUNCTION(wrap_preadv, preadv64);
 
 extern "C" ssize_t wrap_preadv2(int descriptor, const iovec* vectors, int count,
                                 off_t offset, int flags) {
+  const OffsetUse use(offset == -1 ? descriptor : -1);
   const auto length =
       flags != 0
           ? std::nullopt

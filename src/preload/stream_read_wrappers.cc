@@ -15,6 +15,7 @@
 
 #include "preload/file_reads.h"
 #include "preload/interposition.h"
+#include "preload/private_files.h"
 
 namespace arenafs::preload {
 namespace {
@@ -81,6 +82,7 @@ size_t read_descriptor(FILE* stream, CachedReader& reader, char* destination,
                        size_t size, int& error_number) {
   clear_buffer(stream);
   const std::array vectors{iovec{destination, size}};
+  const OffsetUse use(stream->_fileno);
   const std::optional<size_t> served = reader.read_next(vectors);
   const int64_t count =
       served ? *served : syscall(SYS_read, stream->_fileno, destination, size);
@@ -163,6 +165,7 @@ void refill_buffer(FILE* stream) {
   clear_buffer(stream);
   const std::array vectors{
       iovec{stream->_IO_buf_base + size, get_buffer_capacity(stream) - size}};
+  const OffsetUse use(stream->_fileno);
   const size_t count = reader.read_next(vectors).value_or(0);
   stream->_IO_read_end += size + count;
   if (stream->_offset >= 0) stream->_offset += count;
@@ -206,6 +209,7 @@ bool seek_input_stream(FILE* stream, off_t offset, int whence) {
                            offset < stream->_offset;
   if (offset < 0 || is_buffered) return false;
   const int saved_errno = errno;
+  const OffsetUse use(stream->_fileno);
   const bool is_moved =
       CachedReader(stream->_fileno).is_usable() &&
       syscall(SYS_lseek, stream->_fileno, offset, SEEK_SET) == offset;

@@ -1,18 +1,17 @@
 // The write family, and the stdio calls in which libc would call write(2).
 #include <fcntl.h>
 #include <pthread.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
-#include <cstdarg>
 #include <cstdio>
 #include <cstring>
 
 #include "preload/descriptor_check.h"
 #include "preload/file_write.h"
 #include "preload/interposition.h"
+#include "preload/private_files.h"
 #include "preload/stream_read_wrappers.h"
 #include "preload/system_calls.h"
 
@@ -26,15 +25,15 @@ constexpr int kPuttingFlag = 0x800;
 constexpr int kAppendingFlag = 0x1000;
 constexpr int kFileBufferFlag = 0x2000;
 
-std::optional<ssize_t> write_bytes(int descriptor, const void* data,
-                                   size_t length, std::optional<off_t> offset) {
+std::optional<size_t> write_bytes(int descriptor, const void* data,
+                                  size_t length, std::optional<off_t> offset) {
   pthread_testcancel();
   const iovec vector{const_cast<void*>(data), length};
   return write_file(descriptor, {&vector, 1}, offset);
 }
 
-std::optional<ssize_t> write_vectors(int descriptor, const iovec* vectors,
-                                     int count, std::optional<off_t> offset) {
+std::optional<size_t> write_vectors(int descriptor, const iovec* vectors,
+                                    int count, std::optional<off_t> offset) {
   constexpr int kMaxCount = 4096 / sizeof(iovec);
   pthread_testcancel();
   const int saved_errno = errno;
@@ -44,16 +43,6 @@ std::optional<ssize_t> write_vectors(int descriptor, const iovec* vectors,
   errno = saved_errno;
   if (!is_valid) return std::nullopt;
   return write_file(descriptor, {vectors, static_cast<size_t>(count)}, offset);
-}
-
-// The kernel computes the offset after an append from its own size of the file,
-// which lacks the writes of a log.
-void refresh_size(int descriptor) {
-  const int saved_errno = errno;
-  expect_mount_descriptor(descriptor);
-  struct stat status {};
-  if (check_descriptor(descriptor)) syscall(SYS_fstat, descriptor, &status);
-  errno = saved_errno;
 }
 
 // Whether `stream` is a byte stream on a descriptor, whose buffer starts at the
@@ -69,23 +58,18 @@ bool is_plain_output(const FILE& stream) {
 }
 
 // Writes the buffered bytes and then `data`. Returns how many bytes of `data`
-// it has written, or -1 after an error, which libc's would leave in the same
-// state. libc continues with the rest.
-ssize_t write_stream(FILE& stream, const void* data, size_t length) {
+// it has written. libc continues with the rest.
+size_t write_stream(FILE& stream, const void* data, size_t length) {
   if (!is_plain_output(stream)) return 0;
   const size_t buffered_length = stream._IO_write_ptr - stream._IO_write_base;
   const std::array<iovec, 2> vectors{{{stream._IO_write_base, buffered_length},
                                       {const_cast<void*>(data), length}}};
-  const std::optional<ssize_t> result =
+  const OffsetUse use(stream._fileno);
+  const std::optional<size_t> result =
       write_file(stream._fileno, vectors, std::nullopt);
   if (!result) return 0;
-  if (*result < 0) {
-    stream._flags |= _IO_ERR_SEEN;
-    stream._IO_write_ptr = stream._IO_write_base;
-    return -1;
-  }
   if (stream._offset >= 0) stream._offset += *result;
-  const size_t flushed_length = std::min<size_t>(*result, buffered_length);
+  const size_t flushed_length = std::min(*result, buffered_length);
   std::memmove(stream._IO_write_base, stream._IO_write_base + flushed_length,
                buffered_length - flushed_length);
   stream._IO_write_ptr -= flushed_length;
@@ -103,9 +87,8 @@ std::optional<size_t> write_items(const void* data, size_t size, size_t count,
                                   FILE& stream) {
   const size_t length = size * count;
   if (length == 0 || !exceeds_buffer(stream, length)) return std::nullopt;
-  const ssize_t result = write_stream(stream, data, length);
+  const size_t result = write_stream(stream, data, length);
   if (result == 0) return std::nullopt;
-  if (result < 0) return 0;
   size_t written_length = result;
   if (written_length < length) {
     // It reports the error that has shortened the write.
@@ -124,13 +107,11 @@ void unlock_stream(FILE* stream) {
   if ((stream->_flags & _IO_USER_LOCK) == 0) funlockfile(stream);
 }
 
-// Returns false after an error. libc's call finds the buffer empty, or writes
-// it.
-bool flush_stream(FILE* stream) {
-  if (stream == nullptr || !lock_stream(stream)) return true;
-  const ssize_t result = write_stream(*stream, nullptr, 0);
+// libc's call then finds the buffer empty, or writes it.
+void flush_stream(FILE* stream) {
+  if (stream == nullptr || !lock_stream(stream)) return;
+  write_stream(*stream, nullptr, 0);
   unlock_stream(stream);
-  return result == 0;
 }
 
 }  // namespace
@@ -138,6 +119,7 @@ bool flush_stream(FILE* stream) {
 extern "C" {
 
 ssize_t wrap_write(int descriptor, const void* data, size_t length) {
+  const OffsetUse use(descriptor);
   const auto result = write_bytes(descriptor, data, length, std::nullopt);
   return result
              ? *result
@@ -153,6 +135,7 @@ ssize_t wrap_pwrite(int descriptor, const void* data, size_t length,
 }
 
 ssize_t wrap_writev(int descriptor, const iovec* vectors, int count) {
+  const OffsetUse use(descriptor);
   const auto result = write_vectors(descriptor, vectors, count, std::nullopt);
   return result ? *result
                 : GET_NEXT_FUNCTION(wrap_writev, writev)(descriptor, vectors,
@@ -169,8 +152,9 @@ ssize_t wrap_pwritev(int descriptor, const iovec* vectors, int count,
 
 ssize_t wrap_pwritev2(int descriptor, const iovec* vectors, int count,
                       off_t offset, int flags) {
+  const OffsetUse use(offset == -1 ? descriptor : -1);
   if ((flags & RWF_APPEND) != 0 && offset == -1) refresh_size(descriptor);
-  std::optional<ssize_t> result;
+  std::optional<size_t> result;
   if (flags == 0) {
     result = write_vectors(descriptor, vectors, count,
                            offset == -1 ? std::nullopt : std::optional(offset));
@@ -178,16 +162,6 @@ ssize_t wrap_pwritev2(int descriptor, const iovec* vectors, int count,
   return result ? *result
                 : GET_NEXT_FUNCTION(wrap_pwritev2, pwritev2)(
                       descriptor, vectors, count, offset, flags);
-}
-
-int wrap_fcntl(int descriptor, int command, ...) {
-  va_list arguments;
-  va_start(arguments, command);
-  const auto argument = va_arg(arguments, uintptr_t);
-  va_end(arguments);
-  if (command == F_SETFL && (argument & O_APPEND) != 0)
-    refresh_size(descriptor);
-  return GET_NEXT_FUNCTION(wrap_fcntl, fcntl)(descriptor, command, argument);
 }
 
 size_t wrap_fwrite_unlocked(const void* data, size_t size, size_t count,
@@ -211,15 +185,14 @@ size_t wrap_fwrite(const void* data, size_t size, size_t count, FILE* stream) {
 }
 
 int wrap_fflush(FILE* stream) {
-  return flush_stream(stream) ? GET_NEXT_FUNCTION(wrap_fflush, fflush)(stream)
-                              : EOF;
+  flush_stream(stream);
+  return GET_NEXT_FUNCTION(wrap_fflush, fflush)(stream);
 }
 
 int wrap_fseeko(FILE* stream, off_t offset, int origin) {
   if (seek_input_stream(stream, offset, origin)) return 0;
-  return flush_stream(stream)
-             ? GET_NEXT_FUNCTION(wrap_fseeko, fseeko)(stream, offset, origin)
-             : -1;
+  flush_stream(stream);
+  return GET_NEXT_FUNCTION(wrap_fseeko, fseeko)(stream, offset, origin);
 }
 
 }  // extern "C"
@@ -232,8 +205,6 @@ EXPORT_FUNCTION(wrap_pwritev, pwritev);
 EXPORT_FUNCTION(wrap_pwritev, pwritev64);
 EXPORT_FUNCTION(wrap_pwritev2, pwritev2);
 EXPORT_FUNCTION(wrap_pwritev2, pwritev64v2);
-EXPORT_FUNCTION(wrap_fcntl, fcntl);
-EXPORT_FUNCTION(wrap_fcntl, fcntl64);
 EXPORT_FUNCTION(wrap_fwrite, fwrite);
 EXPORT_FUNCTION(wrap_fwrite_unlocked, fwrite_unlocked);
 EXPORT_FUNCTION(wrap_fflush, fflush);

@@ -92,6 +92,7 @@ class Replica::Implementation {
                                      options.timing.stall_timeout);
     context.runtime.spawn(run_core_loop());
     context.runtime.spawn(run_write_loop());
+    context.runtime.spawn(run_spare_segment_loop());
     context.runtime.spawn(applier.run_apply_loop());
     context.runtime.spawn(snapshot_manager.run_snapshot_loop());
     context.runtime.spawn(verifier.run_verification_loop());
@@ -171,6 +172,13 @@ class Replica::Implementation {
         if (context.core->get_leadership()) co_await context.runtime.yield();
       }
       if (result.has_error()) context.fail_storage(result.get_error());
+    }
+  }
+
+  Task<void> run_spare_segment_loop() {
+    while (!context.storage_error) {
+      const bool was_due = co_await context.log_store.extend_spare_segment();
+      if (!was_due) co_await write_completed_.wait();
     }
   }
 

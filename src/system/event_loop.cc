@@ -1,6 +1,5 @@
 #include "system/event_loop.h"
 
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
@@ -29,17 +28,15 @@ constexpr size_t kMaxSpareHelperCount = 2;
 // The lock holder cannot keep more helpers busy.
 constexpr size_t kMaxHelperCount = 8;
 // This many idle threads never exit, so that a light load starts none.
-constexpr size_t kMinStandbyThreadCount = 2;
+constexpr size_t kMinStandbyThreadCount = 1;
 constexpr Duration kTakeoverDelay = 2ms;
 // This many queued calls per thread justify waking another helper.
 constexpr uint64_t kBacklogLimit = 6;
 // The threads of the pool spin for this long while the ParallelLoad is high.
-constexpr Duration kLoadedSpinDuration = 500us;
+constexpr Duration kLoadedSpinDuration = 60us;
 // The tasks of such a loop handle batches, so kTasksPerPoll would take too
 // long.
 constexpr Duration kLoadedPollInterval = 200us;
-// Further short calls are queued, because each pooled one takes a thread.
-constexpr int kMaxPooledShortCallCount = 12;
 // About four times the cost of sending a wake-up.
 constexpr Duration kMinPooledCallDuration = 60us;
 
@@ -96,6 +93,7 @@ bool SubmittedCall::await_suspend(std::coroutine_handle<> handle) {
     result_ = loop_.call_system(CallDuration::kLong, system_call_);
     return false;
   }
+  ++loop_.suspended_call_count_;
   waiter_.await_suspend(handle);
   return true;
 }
@@ -131,6 +129,7 @@ void EventLoop::run(Task<void> main_task) {
   if (retired_thread_.joinable()) retired_thread_.join();
   blocking_pool_.join_threads();
   calls_.clear();
+  suspended_call_count_ = 0;
   runtime_.destroy_tasks();
 }
 
@@ -221,23 +220,10 @@ bool EventLoop::poll() {
   if (is_poller_notified_) is_poller_notified_ = false;
   const TimePoint spin_deadline = get_spin_deadline();
   std::array<epoll_event, 64> events;
+  const bool may_sleep = is_waiting_only_for_events();
   const int64_t event_count = call_system(CallDuration::kShort, [&] {
     drain_queued_calls();
-    while (true) {
-      const int count =
-          epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-      if (count != 0 || spin_deadline == TimePoint::min() ||
-          is_poller_notified_ || calls_.has_completed()) {
-        return count;
-      }
-      if (runtime_.get_time() >= spin_deadline) {
-        // The helpers may have been preempted.
-        run_queued_call();
-        return 0;
-      }
-      // A disk flush needs kernel workers, which can be bound to this CPU.
-      std::this_thread::yield();
-    }
+    return wait_for_events(events, spin_deadline, may_sleep);
   });
   CHECK(event_count >= 0, "epoll_wait: {}", describe_errno(-event_count));
   resume_completed_calls();
@@ -265,6 +251,33 @@ TimePoint EventLoop::get_spin_deadline() {
   }
   const bool may_spin = should_spin_ && cpu_load_.has_spare_cpu(now);
   return may_spin ? *wait_start_time_ + kSpinDuration : now;
+}
+
+bool EventLoop::is_waiting_only_for_events() const {
+  return !runtime_.has_ready_task() && suspended_call_count_ == 0 &&
+         standby_thread_count_ == threads_.size();
+}
+
+int EventLoop::wait_for_events(std::span<epoll_event> events,
+                               TimePoint spin_deadline, bool may_sleep) {
+  while (true) {
+    const bool is_spinning = spin_deadline != TimePoint::min() &&
+                             runtime_.get_time() < spin_deadline;
+    const int count =
+        epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
+                   may_sleep && !is_spinning ? -1 : 0);
+    if (count != 0 || spin_deadline == TimePoint::min() ||
+        is_poller_notified_ || calls_.has_completed()) {
+      return count;
+    }
+    if (!is_spinning) {
+      // The helpers may have been preempted.
+      run_queued_call();
+      return 0;
+    }
+    // A disk flush needs kernel workers, which can be bound to this CPU.
+    std::this_thread::yield();
+  }
 }
 
 void EventLoop::dispatch_event(uint64_t event_id, uint32_t event_mask) {
@@ -311,12 +324,9 @@ CallDuration EventLoop::classify_parallel_call(Duration expected_duration) {
 }
 
 CallDuration EventLoop::adjust_duration(CallDuration duration) {
-  if (!parallel_load_.has_calls()) return duration;
-  const TimePoint now = runtime_.get_time();
-  const bool is_pooled = duration == CallDuration::kShort
-                             ? is_spinning_under_load(now) &&
-                                   pooled_call_count_ < kMaxPooledShortCallCount
-                             : parallel_load_.is_high(now);
+  const bool is_pooled = duration != CallDuration::kShort &&
+                         parallel_load_.has_calls() &&
+                         parallel_load_.is_high(runtime_.get_time());
   return is_pooled ? CallDuration::kPooled : duration;
 }
 
@@ -328,15 +338,12 @@ bool EventLoop::try_run_in_blocking_pool(SubmittedCall& call) {
   COUNT_EVENT("system.blocking_call_passed");
   const auto make_call = [this, &call] {
     call.result_ = retry_system_call(call.system_call_);
-    --pooled_call_count_;
     calls_.push_completed(&call);
     if (!has_poller()) wake_idle_thread();
   };
   const bool should_spin = is_spinning_under_load(runtime_.get_time());
-  const bool is_started = blocking_pool_.try_run(
-      make_call, should_spin ? kLoadedSpinDuration : Duration());
-  if (is_started) ++pooled_call_count_;
-  return is_started;
+  return blocking_pool_.try_run(make_call,
+                                should_spin ? kLoadedSpinDuration : Duration());
 }
 
 bool EventLoop::run_queued_call() {
@@ -357,6 +364,7 @@ void EventLoop::drain_queued_calls() {
 void EventLoop::resume_completed_calls() {
   for (SubmittedCall* call = calls_.take_completed(); call != nullptr;
        call = call->next_completed) {
+    --suspended_call_count_;
     call->waiter_.wake(/*is_notified=*/true);
   }
 }

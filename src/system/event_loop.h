@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
+#include <sys/epoll.h>
 
 #include <array>
 #include <memory>
 #include <optional>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -31,8 +33,7 @@ enum class CallDuration {
   // Another thread takes over the ready tasks, timers and socket events.
   kLong,
   // Only for submit_call(). A thread of the BlockingPool makes the call, so
-  // that
-  // the tasks keep this thread's CPU cache.
+  // that the tasks keep this thread's CPU cache.
   kPooled,
 };
 
@@ -100,7 +101,8 @@ class [[nodiscard]] SubmittedCall {
 // Waking a thread costs more than most requests, so a thread has three states:
 //   Poller: takes events and runs their tasks, and spins briefly between events
 //           if they arrive closely. Events wake no other thread meanwhile. It
-//           resigns before it sleeps or makes a long call.
+//           resigns before a long call, and before it sleeps while another
+//           thread has a call in progress.
 //   Helper: makes queued system calls without the lock, spins briefly between
 //           them, and replaces a poller that resigns.
 //   Idle:   sleeps. An event wakes one if there is neither poller nor helper.
@@ -122,7 +124,7 @@ class EventLoop {
                       absl::FunctionRef<int64_t()> system_call);
   // As call_system(), but under load a kShort call is queued, and
   // can run on any thread in parallel with others. It must not block then.
-  // While the ParallelLoad is high, the pool makes calls of any duration.
+  // While the ParallelLoad is high, the pool makes the longer calls.
   // `system_call` must outlive the co_await expression, so name it.
   SubmittedCall submit_call(CallDuration duration,
                             absl::FunctionRef<int64_t()> system_call) {
@@ -161,8 +163,14 @@ class EventLoop {
   // Queues the tasks of events, completed calls and timers. Returns whether the
   // poller must poll again even if no task is ready.
   bool poll();
-  // Returns the time until which the poller waits for an event.
+  // Returns the time until which the poller spins for an event.
   TimePoint get_spin_deadline();
+  // Whether only an event can make a task ready. The poller then sleeps on
+  // `epoll_` without resigning, because no thread would need to wake it.
+  bool is_waiting_only_for_events() const;
+  // Runs without the lock. Returns what epoll_wait(2) returns.
+  int wait_for_events(std::span<epoll_event> events, TimePoint spin_deadline,
+                      bool may_sleep);
   void dispatch_event(uint64_t event_id, uint32_t event_mask);
 
   bool should_queue_call() const;
@@ -225,7 +233,6 @@ class EventLoop {
   // Set only under the lock. The thread that the event wakes clears them.
   std::atomic<bool> is_standby_armed_ = true;
   std::atomic<bool> is_wake_pending_ = false;
-  ABSL_CACHELINE_ALIGNED std::atomic<int> pooled_call_count_ = 0;
 
   // Guards the following members, the scheduler and the state of every task.
   ABSL_CACHELINE_ALIGNED SpinningMutex mutex_;
@@ -237,6 +244,8 @@ class EventLoop {
   std::thread retired_thread_;
   // Threads that are starting, helpers or idle.
   size_t standby_thread_count_ = 0;
+  // Submitted calls whose tasks have not been resumed.
+  size_t suspended_call_count_ = 0;
   // When the poller ran out of work, if no event has arrived since.
   std::optional<TimePoint> wait_start_time_;
   // The latest wait for an event was short enough to be worth spinning.

@@ -23,6 +23,12 @@ def read_file(path):
         return file.read()
 
 
+def read_by_sendfile(descriptor: int) -> bytes:
+    """Returns what one sendfile call transfers from the start of the file, up to 1 MiB."""
+    with open(os.memfd_create("copy"), "rb", 0) as copy:
+        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, 0, 1 << 20), 0)
+
+
 def write_file(path, data):
     with open(path, "wb") as file:
         file.write(data)
@@ -96,28 +102,29 @@ def map_shared(descriptor, length):
     return address
 
 
-def run_aio_request(opcode, descriptor, buffer, offset):
-    """Submits one Linux AIO request, and returns its byte count or its negative errno."""
-    context = ctypes.c_ulong(0)
-    if LIBC.syscall(IO_SETUP, 1, ctypes.byref(context)) != 0:
+def run_aio_requests(requests: list[tuple[int, int, bytearray, int]]) -> list[int]:
+    """Submits Linux AIO requests (opcode, descriptor, buffer, offset) in one call.
+
+    Returns their byte counts or negative errnos, in the order of completion.
+    """
+    context, count = ctypes.c_ulong(0), len(requests)
+    if LIBC.syscall(IO_SETUP, count, ctypes.byref(context)) != 0:
         raise OSError(ctypes.get_errno(), "io_setup failed")
-    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
-    request = ctypes.create_string_buffer(
-        struct.pack(
-            "QIIHhIQQqQII", 0, 0, 0, opcode, 0, descriptor, address, len(buffer), offset, 0, 0, 0
-        )
-    )
-    if (
-        LIBC.syscall(
-            IO_SUBMIT, context, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(request)))
-        )
-        != 1
-    ):
+    blocks = [ctypes.create_string_buffer(struct.pack(
+        "QIIHhIQQqQII", 0, 0, 0, opcode, 0, descriptor,
+        ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer), offset, 0, 0, 0))
+        for opcode, descriptor, buffer, offset in requests]
+    addresses = (ctypes.c_void_p * count)(*map(ctypes.addressof, blocks))
+    if LIBC.syscall(IO_SUBMIT, context, count, addresses) != count:
         raise OSError(ctypes.get_errno(), "io_submit failed")
-    event = ctypes.create_string_buffer(32)
-    LIBC.syscall(IO_GETEVENTS, context, 1, 1, event, None)
+    events = ctypes.create_string_buffer(32 * count)
+    LIBC.syscall(IO_GETEVENTS, context, count, count, events, None)
     LIBC.syscall(IO_DESTROY, context)
-    return struct.unpack("QQqq", event.raw)[2]
+    return [event[2] for event in struct.iter_unpack("QQqq", events.raw)]
+
+
+def run_aio_request(opcode: int, descriptor: int, buffer: bytearray, offset: int) -> int:
+    return run_aio_requests([(opcode, descriptor, buffer, offset)])[0]
 
 
 class MutationProbe:

@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import resource
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -37,6 +38,15 @@ def get_peak_resident_size(cluster, name):
     return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
 
 
+def write_small_files(directory: Path, data: bytes) -> None:
+    """All files are open and dirty at once."""
+    with ExitStack() as stack:
+        files = [stack.enter_context(open(directory / f"part.{index}", "wb", 0))
+                 for index in range(500)]
+        for file in files:
+            file.write(data)
+
+
 def test_read_of_short_slices_between_holes(cluster):
     expected = bytearray(MIB)
     with open(cluster.get_mount_path(0) / "strided", "wb", 0) as file:
@@ -60,12 +70,31 @@ def test_hot_reads_then_many_dirty_files(cluster):
         is_intact = (cluster.get_mount_path(1) / f"plate.{index}").read_bytes() == data
         assert is_intact
     assert get_peak_resident_size(cluster, "mount-1") > 3 * MEMORY_LIMIT // 8
-    with ExitStack() as stack:
-        files = [stack.enter_context(open(cluster.get_mount_path(1) / f"part.{index}", "wb", 0))
-                 for index in range(500)]
-        for file in files:
-            file.write(data[:400 * KIB])
+    write_small_files(cluster.get_mount_path(1), data[:400 * KIB])
     assert get_peak_resident_size(cluster, "mount-1") < MEMORY_LIMIT
+
+
+def test_default_limit_grows_by_a_share_of_the_memory(start_cluster):
+    """RLIMIT_DATA stands for the machine's memory. The hot data exceeds the resulting limit."""
+    machine_size = 4096 * MIB
+    default_limit = MEMORY_LIMIT + machine_size // 32
+    cluster = start_cluster(mounts=1, metadata_servers=1)
+    cluster.kill("mount-0", signal_number=signal.SIGTERM)
+    mount_path = cluster.get_mount_path(0)
+    process = cluster.start_child("prlimit", f"--data={machine_size}", ARENAFS, "mount", "--config",
+                                  cluster.config_path, "--name", "mount-0", mount_path,
+                                  cwd=cluster.directory)
+    (cluster.directory / "run/mount-0.pid").write_text(f"{process.pid}\n")
+    cluster.start()
+    data = os.urandom(40 * MIB)
+    paths = [mount_path / f"plate.{index}" for index in range(default_limit // len(data) + 1)]
+    for path in paths:
+        path.write_bytes(data)
+    for path in 3 * paths:
+        is_intact = path.read_bytes() == data
+        assert is_intact
+    write_small_files(mount_path, data[:400 * KIB])
+    assert get_peak_resident_size(cluster, "mount-0") < default_limit
 
 
 def test_many_writers_blocked_by_a_paused_array(cluster):

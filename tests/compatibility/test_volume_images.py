@@ -18,7 +18,8 @@ import harness
 from backup_cluster import BackupCluster
 from replay_image import write_replay_image
 from system_calls import call_libc, open_descriptor
-from volume_image import BACKUP_NAME, DIRECTORY_NAMES, describe_volume, unpack_image, write_image
+from volume_image import (BACKUP_NAME, DIRECTORY_NAMES, TRASHED_NAMES, describe_history,
+                          describe_volume, generate_old_data, unpack_image, write_image)
 
 IMAGE_PATHS = sorted(Path(__file__).with_name("images").glob("*.tar.xz"))
 REPLAY_IMAGE_PATHS = sorted(Path(__file__).with_name("images").glob("replay/*.tar.xz"))
@@ -44,12 +45,14 @@ def check_image(image_path, cluster):
     manifest = unpack_image(image_path, cluster)
     cluster.start(mounts=2)
     check_volume(cluster, manifest["volume"], DIRECTORY_NAMES)
+    check_history(cluster, manifest.get("volume_history"), DIRECTORY_NAMES)
     cluster.destroy_store()
     cluster.restore_backup(cluster.directory / BACKUP_NAME)
     cluster.adopt_and_start()
     # The LUNs keep the retirement that followed the backup.
     expected = manifest["backup"] | {"retired_names": manifest["volume"]["retired_names"]}
     check_volume(cluster, expected, DIRECTORY_NAMES[:1])
+    check_history(cluster, manifest.get("backup_history"), DIRECTORY_NAMES[:1])
 
 
 def check_volume(cluster, expected, directory_names):
@@ -62,6 +65,20 @@ def check_volume(cluster, expected, directory_names):
         assert (cluster.get_mount_path(1) / directory_name / "locked").read_bytes() == b"new data"
     (cluster.get_mount_path(0) / "damaged").unlink()
     assert cluster.run_pass() == []
+    cluster.assert_clean_fsck()
+
+
+def check_history(cluster: BackupCluster, expected: Any, directory_names: tuple[str, ...]) -> None:
+    """`expected` is None for a version without snapshots, whose volume must keep no deletion."""
+    empty_history: dict[str, Any] = {"snapshots": {}, "schedules": [], "trash": []}
+    assert describe_history(cluster) == (expected or empty_history)
+    if expected is None:
+        return
+    for directory_name in directory_names:
+        history = cluster.get_mount_path(1) / directory_name / "history"
+        cluster.run_command("trash", "restore", history, "--replace")
+        for name in TRASHED_NAMES:
+            assert (history / name).read_bytes() == generate_old_data(name)
     cluster.assert_clean_fsck()
 
 

@@ -5,8 +5,11 @@ import hashlib
 import json
 import os
 import random
+import shutil
 import stat
 import subprocess
+from pathlib import Path
+from typing import Any
 
 from file_agent import FileAgent
 from harness import run_arenafs
@@ -17,6 +20,7 @@ MANIFEST_NAME = "manifest.json"
 BACKUP_NAME = "metadata.backup"
 # The restore puts the first directory in a snapshot. The second exists only in the log.
 DIRECTORY_NAMES = ("in-snapshot", "in-log")
+TRASHED_NAMES = ("removed/scene", "replaced", "truncated")
 ACL = encode_acl([(ACL_USER_OBJ, 7, -1), (ACL_USER, 6, 1003), (ACL_GROUP_OBJ, 5, -1),
                   (ACL_MASK, 7, -1), (ACL_OTHER, 0, -1)])
 
@@ -78,6 +82,46 @@ def populate_directory(cluster, directory_name):
     (directory / "temporary").rename(directory / os.fsdecode(b"not \xff UTF-8"))
 
 
+def add_history(cluster: Any, directory_name: str) -> None:
+    """Gives the directory two snapshots, a schedule, and each kind of entry in the trash."""
+    directory = cluster.get_mount_path(0) / directory_name
+    history = directory / "history"
+    # Entries expire by the wall clock.
+    cluster.run_command("trash", "set", directory, "--keep", "3650d")
+    (history / "removed").mkdir(parents=True)
+    for name in TRASHED_NAMES:
+        (history / name).write_bytes(generate_old_data(name))
+    cluster.run_command("snapshot", "create", directory, "old")
+    shutil.rmtree(history / "removed")
+    (history / "truncated").write_text("new")
+    (history / "staged").write_text("new")
+    (history / "staged").rename(history / "replaced")
+    with open_descriptor(directory / "shot/frame.exr", os.O_WRONLY) as frame:
+        os.pwrite(frame, b"after the snapshot", 200_000)
+    cluster.run_command("snapshot", "create", directory, "new")
+    cluster.run_command("snapshot", "schedule", history, "--every", "366d", "--keep", 100)
+
+
+def generate_old_data(name: str) -> bytes:
+    return name.encode() * 10_000
+
+
+def describe_history(cluster: Any) -> dict[str, Any]:
+    """Omits what a schedule adds, and the inode numbers in snapshots, which each mount assigns."""
+    root = cluster.get_mount_path(0)
+    report = cluster.run_json_command("snapshot", "list")
+    tops = [root / row["path"][1:] / ".snapshots" / row["name"] for row in report["snapshots"]
+            if row["period_seconds"] is None]
+    paths: list[Path] = [path for top in tops for path in top.rglob("*")]
+    return {
+        "snapshots": {str(path.relative_to(root)): describe_inode(path) | {"ino": None}
+                      for path in paths},
+        "schedules": [[row["path"], row["period_seconds"], row["keep_count"]]
+                      for row in report["schedules"]],
+        "trash": [[row[name] for name in ("id", "path", "size", "cause", "uid", "time", "expiry")]
+                  for row in cluster.run_json_command("trash", "list", "/")["entries"]]}
+
+
 def hold_locked_file(cluster, directory_name):
     """Returns an agent that holds a lock and a write lease."""
     agent = FileAgent(cluster)
@@ -90,20 +134,23 @@ def hold_locked_file(cluster, directory_name):
 def write_image(cluster, image_path):
     """Requires a new, running BackupCluster, whose processes it kills."""
     populate_directory(cluster, DIRECTORY_NAMES[0])
+    add_history(cluster, DIRECTORY_NAMES[0])
     cluster.write_damaged_file("damaged")
     cluster.run_command("scrub", "run", "--wait", check=False)
     hold_locked_file(cluster, DIRECTORY_NAMES[0])
     backup_path = cluster.create_backup(BACKUP_NAME)
     manifest = {"version": run_arenafs("--version").stdout.strip(),
-                "backup": describe_volume(cluster)}
+                "backup": describe_volume(cluster), "backup_history": describe_history(cluster)}
     cluster.destroy_store()
     cluster.restore_backup(backup_path)
     cluster.adopt_and_start()
 
     populate_directory(cluster, DIRECTORY_NAMES[1])
+    add_history(cluster, DIRECTORY_NAMES[1])
     hold_locked_file(cluster, DIRECTORY_NAMES[1])
     cluster.run_command("member", "retire", "mount-2", "--force")
     manifest["volume"] = describe_volume(cluster)
+    manifest["volume_history"] = describe_history(cluster)
     cluster.kill(*cluster.get_names())
     archive_cluster(cluster, manifest, image_path)
 

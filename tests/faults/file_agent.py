@@ -64,6 +64,13 @@ def poll_status(path, flag_path):
     return os.stat(path)
 
 
+def poll_data(descriptor, flag_path):
+    """Like poll_status(), but returns the first bytes of an open file."""
+    while not os.path.exists(flag_path):
+        read_data(descriptor, 100)
+    return read_data(descriptor, 100)
+
+
 def call_c_library(name, *arguments):
     result = getattr(LIBC, name)(*arguments)
     if result < 0:
@@ -90,7 +97,7 @@ def mount_onto_descriptor(descriptor):
 def serve_calls(*extra_functions):
     functions = vars(os) | {function.__name__: function for function in
                             [write_data, read_data, map_file, write_mapping, sync_and_unmap_file,
-                             poll_status, enter_mount_namespace, bind_directory,
+                             poll_status, poll_data, enter_mount_namespace, bind_directory,
                              mount_onto_descriptor, fcntl.flock, *extra_functions]}
     print(flush=True)
     for line in sys.stdin:

@@ -33,6 +33,25 @@ raft::wire::Request make_raft_request(RaftRequestInput::Step step) {
   return step.request();
 }
 
+// Returns the format version of `chunk`, if no replica must be able to load it.
+std::optional<uint32_t> find_unsupported_version(const std::string& chunk) {
+  // Not the loader's constant, so that a change of that is a defect.
+  constexpr uint32_t kOldestSupportedVersion = 3;
+  static const uint32_t current_version = [] {
+    proto::StateChunk written;
+    CHECK(written.ParseFromString(
+        *metadata::SnapshotReader(metadata::StateMachine()).read_chunk()));
+    return written.version();
+  }();
+  proto::StateChunk parsed;
+  if (!parsed.ParseFromString(chunk) ||
+      (parsed.version() >= kOldestSupportedVersion &&
+       parsed.version() <= current_version)) {
+    return std::nullopt;
+  }
+  return parsed.version();
+}
+
 bool run_raft_requests(const RaftRequestInput& input) {
   Servers servers(/*replica_count=*/3);
   CHECK(servers.start_replica());
@@ -42,10 +61,13 @@ bool run_raft_requests(const RaftRequestInput& input) {
       &servers.open_channel({Role::kMetadataServer, "meta0"}, kReplicaAddress)};
   bool is_accepted = true;
   raft::wire::Position position;
+  std::vector<uint32_t> unsupported_versions;
   for (const RaftRequestInput::Step& step : input.steps()) {
     raft::wire::Request request = make_raft_request(step);
     if (request.has_snapshot()) {
       inherit_position(*request.mutable_snapshot(), position);
+      if (auto version = find_unsupported_version(request.snapshot().data()))
+        unsupported_versions.push_back(*version);
     }
     const auto reply = servers.send_request<raft::wire::Response>(
         *channels[step.sender_index() % channels.size()], ServiceId::kRaft,
@@ -55,7 +77,7 @@ bool run_raft_requests(const RaftRequestInput& input) {
     servers.advance_clock(step.delay_ms());
   }
   servers.advance_clock(/*delay_ms=*/60);
-  servers.restart_replica();
+  servers.restart_replica(unsupported_versions);
   return is_accepted;
 }
 

@@ -1,5 +1,7 @@
 #include "tests/fuzz/servers.h"
 
+#include <algorithm>
+
 #include "block_server/block_server.h"
 #include "protocol/block.pb.h"
 
@@ -68,15 +70,19 @@ bool Servers::wait_until_lun_open() {
   return false;
 }
 
-void Servers::restart_replica() {
+void Servers::restart_replica(
+    const std::vector<uint32_t>& unsupported_versions) {
   replica_process_->crash();
   replica_process_ = &simulation_.start_process("meta0");
-  // A peer's snapshot of a later format is stored, and then refused by design.
-  CHECK(start_replica() ||
-            (start_error_.code == ErrorCode::kNotSupported &&
-             start_error_.message.starts_with("snapshot has version=")),
-        "the replica refuses the directory that it wrote: {}",
-        start_error_.message);
+  const auto is_refused = [this](uint32_t version) {
+    return start_error_.code == ErrorCode::kNotSupported &&
+           start_error_.message.starts_with(
+               fmt::format("snapshot has version={},", version));
+  };
+  CHECK(
+      start_replica() || std::ranges::any_of(unsupported_versions, is_refused),
+      "the replica refuses the directory that it wrote: {}",
+      start_error_.message);
 }
 
 void Servers::advance_clock(uint32_t delay_ms) {

@@ -24,8 +24,9 @@ class Servers {
   bool start_block_server();
   // Returns false if the LUN stays closed for a simulated second.
   bool wait_until_lun_open();
-  // Crashes the replica, and aborts unless it starts again.
-  void restart_replica();
+  // Crashes the replica, and aborts unless it starts again, or refuses a
+  // snapshot with one of `unsupported_versions`, which a peer has sent.
+  void restart_replica(const std::vector<uint32_t>& unsupported_versions = {});
 
   // Bounded, so that no input takes long.
   void advance_clock(uint32_t delay_ms);

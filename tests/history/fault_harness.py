@@ -39,6 +39,7 @@ class FaultHarness:
     def __init__(self, cluster: Cluster, run: HistoryRun, seed: int,
                  max_delay_microseconds: int = 1000) -> None:
         self.fault_counts: Counter[str] = Counter()
+        self._allows_partial_chunks = False
         self._cluster = cluster
         self._run = run
         self._random = random.Random(seed)
@@ -49,6 +50,10 @@ class FaultHarness:
         self._test_directories = {name: cluster.get_mount_path(index) / "history"
                                   for index, name in enumerate(self._mounts)}
         self._test_directories[self._mounts[0]].mkdir()
+        if cluster.has_trash:
+            # The checker requires whole chunks. A day's trash would fill and fragment the volume,
+            # and other mounts can see the first extents of a write before its last.
+            cluster.run_command("trash", "set", "/", "--keep", "20s")
         # The checker's search grows exponentially with the concurrent calls in one group.
         scale = -(-len(self._mounts) // MOUNT_COUNT)
         self._recorders = {
@@ -64,6 +69,11 @@ class FaultHarness:
             mount_paths=cluster.get_mount_paths()[:self._farm_mount_count])
         wait_until(lambda: self._manifest_path.stat().st_size or not self._is_farm_running(),
                    "farm published a frame")
+
+    def fill_volume_with_trash(self) -> None:
+        """Leaves P4 to `farm` and the data history, because chunks need no longer be whole."""
+        self._allows_partial_chunks = True
+        self._cluster.run_command("trash", "set", "/", "--keep", "24h")
 
     def list_fault_categories(self) -> list[list[Fault]]:
         """A round has at most one fault of each category."""
@@ -105,18 +115,23 @@ class FaultHarness:
             time.sleep(duration_seconds)
         self._cluster.start()
         wait_until(self._has_recovered, "every replica and member recovered")
+        self.wait_for_progress()
+
+    def wait_for_progress(self) -> None:
         expected_size = self._run.get_recorded_size() + 200_000
         wait_until(lambda: self._run.get_recorded_size() > expected_size, "the history grew")
 
     def stop_and_check(self) -> Any:
         """Reads everything on every mount, asserts no violation and returns the report."""
         was_farm_running = self._is_farm_running()
-        farm_report = self._farm.stop(check=False)
+        self.farm_report = farm_report = self._farm.stop(check=False)
         self._run.stop_recorders()
         self._run.record_concurrent_final_reads(self._test_directories)
         report = self._run.check_history()
         print(report, dict(self.fault_counts), sep="\n")
-        assert not report["violations"], "\n".join(report["violations"])
+        violations = [text for text in report["violations"]
+                      if not (self._allows_partial_chunks and text.startswith("P4"))]
+        assert not violations, "\n".join(violations)
         assert report["final_read_nodes"] == sorted(self._mounts)
         assert was_farm_running, farm_report["error_messages"]
         assert_safe_report(farm_report)
@@ -151,11 +166,18 @@ class FaultHarness:
 
     @contextmanager
     def _pause_processes(self, *names: str) -> Iterator[None]:
+        fence_counts = {name: self._count_logged_fences(name) for name in names}
         self._cluster.pause(*names)
         try:
             yield
         finally:
-            self._cluster.resume(*names)
+            self._cluster.resume(*(name for name in names if self._cluster.is_running(name)
+                                   or self._count_logged_fences(name) == fence_counts[name]))
+
+    def _count_logged_fences(self, name: str) -> int:
+        """The new owner of a paused block server's LUNs can fence it, which ends it."""
+        return sum(self._cluster.read_log(other).count(f"fencing {name} with")
+                   for other in self._cluster.get_names("block-") if other != name)
 
     @contextmanager
     def _pause_member(self, name: str) -> Iterator[None]:
@@ -188,11 +210,14 @@ class FaultHarness:
         """The application is stopped meanwhile, so that it keeps its handles across the fence."""
         name = self._random.choice(self._mounts)
         self._recorders[name].send_signal(signal.SIGSTOP)
+        self._fence_member(name)
+        self._recorders[name].send_signal(signal.SIGCONT)
+        yield
+
+    def _fence_member(self, name: str) -> None:
         start_ns = time.monotonic_ns()
         self._cluster.run_command("fence", name)
         self._run.add_fence(name, start_ns)
-        self._recorders[name].send_signal(signal.SIGCONT)
-        yield
 
     def kill_leader(self) -> AbstractContextManager[None]:
         return self._kill_processes(self._cluster.get_leader())

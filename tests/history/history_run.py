@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from harness import BUILD_DIRECTORY, TIMEOUT_SECONDS, Argument
+from harness import ARENAFS, BUILD_DIRECTORY, TIMEOUT_SECONDS, Argument
 
 ARENAFS_HISTORY = BUILD_DIRECTORY / "arenafs-history"
 CHECK_TIMEOUT_SECONDS = 1800
@@ -20,6 +20,8 @@ class HistoryRun:
         self.record_directory.mkdir(parents=True)
         self.faults_path = directory / "faults.textproto"
         self.faults_path.touch()
+        # Their processes run with the preload library.
+        self.library_nodes: set[str] = set()
         self._processes: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> "HistoryRun":
@@ -33,6 +35,7 @@ class HistoryRun:
     def _start_process(self, command: str, node: str, test_directory: Path,
                        *arguments: Argument) -> subprocess.Popen[bytes]:
         process = subprocess.Popen(list(map(str, [
+            *[ARENAFS, "run", "--"] * (node in self.library_nodes),
             ARENAFS_HISTORY, command, test_directory, "--output", self.record_directory,
             "--node", node, "--id", len(self._processes), *arguments])))
         self._processes.append(process)

@@ -4,12 +4,16 @@
 import argparse
 import json
 import os
+import signal
 import statistics
 import subprocess
+import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +26,13 @@ MEMBER_CASES = {
     "skewed-1000": "mix --members 1000 --workers 8 --hot-share 0.5",
     "poll-1000": "poll --members 1000 --workers 1 --rate 3000",
 }
+PEAK_CASE = "skewed-1000"
+# An open loop at 70% of the rate of PEAK_CASE.
+LEADER_KILL = "leader-kill"
 HOT_DIRECTORY = "hot-directory"
+MEMBER_CLUSTER_FLAGS = "--mounts 0 --size 256G --arena-size 16M"
+FAILURE_KEYS = ("error_count", "wrong_result_count", "fence_count")
+TIMEOUT_SECONDS = 120
 
 
 def run_command(*command: object) -> str:
@@ -44,87 +54,159 @@ def run_cluster(build_directory: Path, flags: str) -> Iterator[Path]:
             run_command(arenafs, "cluster", "down", directory)
 
 
-def read_replica_cpu_seconds(directory: Path) -> dict[str, float]:
-    """Returns the CPU time of each metadata server of the cluster, by process id."""
-    cpu_seconds = {}
-    for path in Path("/proc").glob("[0-9]*"):
-        with suppress(OSError):
-            command = (path / "cmdline").read_bytes()
-            if b"metadata-server" in command and bytes(directory) in command:
-                user_ticks, system_ticks = (path / "stat").read_text().split()[13:15]
-                ticks = int(user_ticks) + int(system_ticks)
-                cpu_seconds[path.name] = ticks / os.sysconf("SC_CLK_TCK")
-    return cpu_seconds
+class Cluster:
+    """A running cluster without mounts, and the members of the same build."""
 
+    def __init__(self, build_directory: Path, directory: Path) -> None:
+        self.build_directory = build_directory
+        self.directory = directory
+        # The calls per second of the latest closed loop of PEAK_CASE.
+        self.peak_rate = 0.0
 
-def run_members(directory: Path, duration: float, *command: object) -> tuple[Any, float]:
-    """Returns the report, and the busiest replica's median cores in its busiest seconds."""
-    core_counts = []
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
-        previous, previous_time = read_replica_cpu_seconds(directory), time.monotonic()
-        output = None
-        while output is None:
-            with suppress(subprocess.TimeoutExpired):
-                output = process.communicate(timeout=1)[0]
-            current, now = read_replica_cpu_seconds(directory), time.monotonic()
-            core_counts.append(max(current[pid] - previous[pid] for pid in current)
-                               / (now - previous_time))
-            previous, previous_time = current, now
-    if process.returncode != 0:
-        raise subprocess.CalledProcessError(process.returncode, process.args, output)
-    return json.loads(output), statistics.median(sorted(core_counts)[-max(1, int(duration)):])
+    def make_command(self, program: str, *arguments: object) -> list[str]:
+        return list(map(str, [self.build_directory / program, *arguments, "--config",
+                              self.directory / "arenafs.toml"]))
+
+    def list_pids(self, prefix: str = "") -> list[int]:
+        return [int(path.read_text()) for path in self.directory.glob(f"run/{prefix}*.pid")]
+
+    def send_signal(self, signal_number: int, prefix: str = "") -> None:
+        for pid in self.list_pids(prefix):
+            os.kill(pid, signal_number)
+
+    def wait_for_leader(self) -> str:
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            result = subprocess.run(self.make_command("arenafs", "status", "--json"),
+                                    stdout=subprocess.PIPE)
+            if leader := json.loads(result.stdout)["leader"]:
+                return str(leader)
+        raise TimeoutError(f"{self.directory} has no leader after {TIMEOUT_SECONDS} s")
+
+    def populate_files(self, file_count: int, extents: str) -> None:
+        if extents == "unwritten":
+            # The scrubber would report every populated file as damaged.
+            run_command(*self.make_command("arenafs", "scrub", "pause"))
+        run_command(*self.make_command("arenafs-member-bench", "populate", "--files", file_count,
+                                       "--extents", extents, "--workers", 32, "--runtimes", 12))
+
+    def read_cpu_seconds(self) -> dict[int, float]:
+        """Returns the CPU time of each live metadata server, by process id."""
+        cpu_seconds = {}
+        for pid in self.list_pids("metadata"):
+            with suppress(OSError):
+                ticks = Path(f"/proc/{pid}/stat").read_text().split()[13:15]
+                cpu_seconds[pid] = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+        return cpu_seconds
+
+    def run_members(self, options: str, duration: float) -> Any:
+        """Returns the report, with two more keys that cover the run's busiest seconds."""
+        samples = []
+        command = self.make_command("arenafs-member-bench", *options.split(), "--duration",
+                                    duration, "--runtimes", 12)
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            previous, previous_time = self.read_cpu_seconds(), time.monotonic()
+            output = None
+            while output is None:
+                with suppress(subprocess.TimeoutExpired):
+                    output = process.communicate(timeout=1)[0]
+                current, now = self.read_cpu_seconds(), time.monotonic()
+                cpu_seconds = max(current[pid] - previous[pid] for pid in current)
+                samples.append((cpu_seconds / (now - previous_time),
+                                any(self.directory.glob("metadata-*/snapshot.taking"))))
+                previous, previous_time = current, now
+        if not output:
+            raise subprocess.CalledProcessError(process.returncode, command)
+        core_counts, checkpoint_flags = zip(*sorted(samples)[-max(1, int(duration)):])
+        return json.loads(output) | {"leader_cores": statistics.median(core_counts),
+                                     "checkpoint_seconds": sum(checkpoint_flags)}
+
+    def run_case(self, name: str, duration: float) -> Any:
+        leader = self.wait_for_leader()
+        if name != LEADER_KILL:
+            report = self.run_members(MEMBER_CASES[name], duration)
+            if name == PEAK_CASE:
+                self.peak_rate = report["calls"]["all"]["per_second"]
+            return report
+        killer = threading.Timer(duration / 2, self.send_signal, (signal.SIGKILL, leader))
+        killer.start()
+        try:
+            report = self.run_members(f"{MEMBER_CASES[PEAK_CASE]} --rate {0.7 * self.peak_rate}",
+                                      duration)
+        finally:
+            killer.cancel()
+        start_time = time.monotonic()
+        run_command(self.build_directory / "arenafs", "cluster", "up", self.directory)
+        return report | {"restart_seconds": time.monotonic() - start_time}
 
 
 def describe_report(report: Any) -> str:
-    calls = " ".join(
-        f"{name}={call['per_second']}/s,p50={call['p50_ms']}ms,p99={call['p99_ms']}ms,"
-        f"max={call['max_ms']}ms"
-        for name, call in report["calls"].items() if name in ("all", "create"))
-    return (f"{report['store_operations_per_second']}/s "
-            f"mutations={report['mutation_share']:.0%} "
-            f"hits={report['cache_hits_per_second']}/s {calls}")
+    calls = report["calls"]["all"]
+    text = (f"{report['store_operations_per_second']}/s mutations={report['mutation_share']:.0%} "
+            f"hits={report['cache_hits_per_second']}/s p50={calls['p50_ms']}ms "
+            f"p99={calls['p99_ms']}ms max={calls['max_ms']}ms "
+            f"leader_cores={report['leader_cores']:.1f} "
+            f"checkpoint_seconds={report['checkpoint_seconds']}")
+    text += "".join(f" {key}={report[key]}" for key in FAILURE_KEYS if report[key])
+    if "restart_seconds" in report:
+        text += (f" restart_seconds={report['restart_seconds']:.1f} "
+                 f"p99_ms_by_second={report.get('p99_ms_by_second')}")
+    return text
 
 
-def measure_members(arguments: argparse.Namespace, names: list[str]) -> None:
-    with run_cluster(arguments.build, "--mounts 0 --size 256G --arena-size 16M") as directory:
-        if arguments.extents == "unwritten":
-            # The scrubber would report every populated file as damaged.
-            run_command(arguments.build / "arenafs", "scrub", "pause", "--config",
-                        directory / "arenafs.toml")
-        command = [arguments.build / "arenafs-member-bench", "--config",
-                   directory / "arenafs.toml", "--duration", arguments.duration, "--runtimes", 12]
-        run_command(*command, "populate", "--files", arguments.files,
-                    "--extents", arguments.extents, "--workers", 32)
-        for name in names * arguments.runs:
-            report, core_count = run_members(directory, arguments.duration, *command,
-                                             *MEMBER_CASES[name].split())
-            print(name, describe_report(report), f"leader_cores={core_count:.1f}", flush=True)
+def measure_members(arguments: argparse.Namespace, names: list[str]) -> bool:
+    """Returns whether every run was free of errors, wrong results and fences."""
+    is_clean = True
+    with ExitStack() as stack:
+        clusters = [Cluster(build, stack.enter_context(run_cluster(build, MEMBER_CLUSTER_FLAGS)))
+                    for build in arguments.build]
+        with ThreadPoolExecutor() as executor:
+            for future in [executor.submit(cluster.populate_files, arguments.files,
+                                           arguments.extents) for cluster in clusters]:
+                future.result()
+        for cluster in clusters:
+            stack.callback(cluster.send_signal, signal.SIGCONT)
+        for cluster in clusters * arguments.runs:
+            # The checkpoints of another cluster would share the disk.
+            for other in clusters:
+                other.send_signal(signal.SIGCONT if other is cluster else signal.SIGSTOP)
+            for name in names:
+                report = cluster.run_case(name, arguments.duration)
+                is_clean &= not any(report[key] for key in FAILURE_KEYS)
+                print(cluster.build_directory, name, describe_report(report), flush=True)
+    return is_clean
 
 
-def measure_hot_directory(arguments: argparse.Namespace) -> None:
-    with run_cluster(arguments.build, "--mounts 8 --size 4G") as directory:
-        output = run_command(arguments.build / "arenafs-bench", HOT_DIRECTORY,
+def measure_hot_directory(build_directory: Path, duration: float) -> None:
+    with run_cluster(build_directory, "--mounts 8 --size 4G") as directory:
+        output = run_command(build_directory / "arenafs-bench", HOT_DIRECTORY,
                              *sorted(directory.glob("mnt/*")), "--threads", 4,
-                             "--duration", arguments.duration)
-        print(HOT_DIRECTORY, *(line for line in output.splitlines() if "creates:" in line))
+                             "--duration", duration)
+        print(build_directory, HOT_DIRECTORY,
+              *(line for line in output.splitlines() if "creates:" in line))
 
 
-def main() -> None:
-    names = [*MEMBER_CASES, HOT_DIRECTORY]
+def main() -> int:
+    names = [*MEMBER_CASES, LEADER_KILL, HOT_DIRECTORY]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build", type=Path, default=Path("build/release"))
+    parser.add_argument("--build", type=Path, nargs="+", default=[Path("build/release")],
+                        help="several take turns, each with a cluster of its own")
     parser.add_argument("--files", type=int, default=1_000_000)
     parser.add_argument("--extents", default="written", help="as for arenafs-member-bench")
     parser.add_argument("--runs", type=int, default=1, help="of each case with library members")
     parser.add_argument("--duration", type=float, default=5)
     parser.add_argument("--cases", nargs="+", choices=names, default=names)
     arguments = parser.parse_args()
-    member_names = [name for name in arguments.cases if name in MEMBER_CASES]
-    if member_names:
-        measure_members(arguments, member_names)
-    if HOT_DIRECTORY in arguments.cases:
-        measure_hot_directory(arguments)
+    cases = arguments.cases
+    if LEADER_KILL in cases and PEAK_CASE not in cases[:cases.index(LEADER_KILL)]:
+        parser.error(f"{LEADER_KILL} must follow {PEAK_CASE}, whose rate it uses")
+    member_names = [name for name in cases if name != HOT_DIRECTORY]
+    is_clean = not member_names or measure_members(arguments, member_names)
+    if HOT_DIRECTORY in cases:
+        for build_directory in arguments.build:
+            measure_hot_directory(build_directory, arguments.duration)
+    return 0 if is_clean else 1
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

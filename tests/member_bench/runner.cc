@@ -212,6 +212,10 @@ Json make_report(const Options& options, const Statistics& statistics,
         samples[index].query_count - samples[index - 1].query_count +
         samples[index].mutation_count - samples[index - 1].mutation_count);
   }
+  Json p99_timeline = Json::array();
+  for (const auto& [second, histogram] : statistics.latencies_by_second) {
+    p99_timeline[second] = describe_latency(histogram, 1)["p99_ms"];
+  }
   return {{"workload", options.workload},
           {"members", options.member_count},
           {"seconds", seconds},
@@ -222,6 +226,7 @@ Json make_report(const Options& options, const Statistics& statistics,
           {"cache_hits_per_second", get_rate(&Sample::cache_hit_count)},
           {"calls", calls},
           {"store_operations_by_second", timeline},
+          {"p99_ms_by_second", p99_timeline},
           {"fence_count", get_counter("client.fenced").load()},
           {"error_count", statistics.error_count},
           {"wrong_result_count", statistics.wrong_result_count},

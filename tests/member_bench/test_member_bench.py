@@ -29,7 +29,8 @@ def test_workloads_run_without_errors(start_cluster: Callable[..., Cluster]) -> 
     get_report(cluster, "populate", "--files", 50)
     assert get_report(cluster, "lookups")["mutations_per_second"] == 0
     get_report(cluster, "mutations")
-    get_report(cluster, "mix")
+    report = get_report(cluster, "mix")
+    assert report["p99_ms_by_second"] == [report["calls"]["all"]["p99_ms"]]
     get_report(cluster, "mix", "--rate", 500, "--hot-share", 0.5)
     get_report(cluster, "poll", "--writers", 1)
     cluster.run_command("fsck")

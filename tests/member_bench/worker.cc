@@ -16,6 +16,9 @@ void Statistics::add_statistics(const Statistics& other) {
   for (const auto& [name, histogram] : other.latencies) {
     latencies[name].add_samples(histogram);
   }
+  for (const auto& [second, histogram] : other.latencies_by_second) {
+    latencies_by_second[second].add_samples(histogram);
+  }
   error_count += other.error_count;
   wrong_result_count += other.wrong_result_count;
   for (const std::string& message : other.messages) {
@@ -73,7 +76,10 @@ bool Worker::advance_due_time() {
 
 void Worker::record_latency(std::string_view name) {
   if (due_time_ < plan.start_time || due_time_ >= plan.end_time) return;
-  statistics.latencies[name].add_sample(runtime.get_time() - due_time_);
+  const Duration latency = runtime.get_time() - due_time_;
+  statistics.latencies[name].add_sample(latency);
+  statistics.latencies_by_second[(due_time_ - plan.start_time) / 1s].add_sample(
+      latency);
 }
 
 }  // namespace arenafs::member_bench

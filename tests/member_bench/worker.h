@@ -23,6 +23,8 @@ struct Statistics {
 
   // By the name of the call, which is a string literal.
   std::map<std::string_view, bench::Histogram> latencies;
+  // Of all calls, by the second in which they were due.
+  std::map<int64_t, bench::Histogram> latencies_by_second;
   uint64_t error_count = 0;
   uint64_t wrong_result_count = 0;
   // The first few.

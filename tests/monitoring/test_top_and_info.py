@@ -105,6 +105,19 @@ def test_top_names_the_busiest_user_and_process(cluster):
                    message="only for members")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="runs a reader as another user")
+def test_top_does_not_count_the_closes_of_a_user_for_root(cluster):
+    path = cluster.get_mount_path(0) / "frame"
+    path.write_text("text")
+    reader = cluster.start_child("sh", "-c", f"while true; do true <{path}; done", user=54321)
+
+    def list_reader_uids():
+        return [process["uid"] for process in cluster.run_json_command("top", "--by", "process")
+                if process["pid"] == reader.pid]
+
+    assert wait_until(list_reader_uids, "the mount has reported the reader") == [54321]
+
+
 def test_live_top_fits_the_terminal_and_outlasts_the_leader(start_cluster):
     cluster = start_cluster(mounts=4, metadata_servers=1)
     reading_end, terminal = pty.openpty()

@@ -1,13 +1,20 @@
 """Replaces the daemon of the first mount, and finds its processes."""
 
+import fcntl
+import os
 import re
+import signal
 import subprocess
+import termios
 from pathlib import Path
 
-from harness import ARENAFS, Cluster, run_arenafs
+from c_library import LIBC
+from file_agent import FileAgent
+from harness import ARENAFS, Cluster, get_thread_states, run_arenafs, wait_until
 
 SUCCESS_PATTERN = re.compile(r"\(pid (\d+)\) has replaced .* a pause of (\d+) ms")
-TOKEN_DESCRIPTOR = 4
+PREDECESSOR_SOCKET, TOKEN_DESCRIPTOR = 3, 4
+SYS_PIDFD_GETFD = 438
 
 
 def take_over(cluster: Cluster) -> int:
@@ -40,3 +47,36 @@ def list_child_ids(process_id: int) -> list[int]:
     result = subprocess.run(["pgrep", "--parent", str(process_id), "--exact", "arenafs"],
                             stdout=subprocess.PIPE, text=True)
     return list(map(int, result.stdout.split()))
+
+
+def pause_process(process_id: int) -> None:
+    os.kill(process_id, signal.SIGSTOP)
+    wait_until(lambda: get_thread_states(process_id).isdisjoint("RS"), "the process has stopped")
+
+
+def has_unread_message(successor_id: int) -> bool:
+    with (open(os.pidfd_open(successor_id)) as process,
+          open(LIBC.syscall(SYS_PIDFD_GETFD, process.fileno(), PREDECESSOR_SOCKET, 0)) as stream):
+        return fcntl.ioctl(stream, termios.FIONREAD, bytes(4)) != bytes(4)
+
+
+def pause_successor_before_token(cluster: Cluster, daemon_id: int) -> int:
+    """Starts a takeover, and returns its successor when that and `daemon_id` are paused.
+
+    The state has been sent by then, so the successor takes the mount as soon as it resumes.
+    """
+    job = FileAgent(cluster)
+    descriptor = job.run_call("open", cluster.get_mount_path(0), os.O_TMPFILE | os.O_WRONLY)
+    # A write that cannot be committed delays the state.
+    cluster.pause(*cluster.get_names("block-"))
+    job.run_call("write_data", descriptor, "text", 1)
+    known_count = len(list_successor_ids(cluster))
+    start_takeover(cluster)
+    [successor_id] = wait_until(lambda: list_successor_ids(cluster)[known_count:], "a successor")
+    wait_until(lambda: "FUSE protocol" in cluster.read_log("mount-0").rpartition("passing")[2]
+               and "poll" in Path(f"/proc/{successor_id}/wchan").read_text(), "it is ready")
+    pause_process(successor_id)
+    cluster.resume(*cluster.get_names("block-"))
+    wait_until(lambda: has_unread_message(successor_id), "the state is sent")
+    pause_process(daemon_id)
+    return successor_id

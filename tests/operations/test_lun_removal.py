@@ -2,8 +2,11 @@
 
 import os
 import random
+import signal
 import subprocess
 import time
+
+import pytest
 
 from administration import edit_config, expect_refusal, pop_server
 from harness import ARENAFS, wait_until
@@ -143,3 +146,42 @@ def test_removal_keeps_lun_with_damaged_data(start_cluster):
     wait_until(lambda: list_luns(cluster)[lun_id]["used_bytes"] == 0, "the file is reclaimed")
     cluster.run_command("lun", "remove", lun_id)
     assert_contents(cluster.get_mount_path(1), contents)
+
+
+@pytest.mark.parametrize("server_name", ["block-0", "block-1"])
+def test_id_of_removed_lun_is_reused(start_cluster, server_name):
+    """The mounts have cached the removed LUN's server, and addresses beyond the new LUN's end."""
+    cluster = start_cluster(size="512M", arena_size="4M", paths=1, mounts=3)
+    cluster.disable_trash()
+    shot, idle_shot = (cluster.get_mount_path(index) / "shot" for index in (0, 2))
+    contents = write_files(shot, 100)
+    cluster.run_command("snapshot", "create", "/shot", "old")
+    for name in contents:
+        with open(idle_shot / ".snapshots/old" / name, "rb", 0) as file:
+            file.read(1)
+    lun_id = list_lun_ids(cluster, "block-1")[0]
+    cluster.run_command("lun", "remove", lun_id)
+    with edit_config(cluster) as config:
+        for server in config["block_servers"]:
+            server["luns"] = [lun for lun in server["luns"] if lun["id"] != lun_id]
+            if server["name"] == server_name:
+                server["luns"].append({"id": lun_id, "path": "luns/new", "size": "10M"})
+    cluster.kill("block-1", signal_number=signal.SIGTERM)
+    cluster.run_command("format", "--lun", lun_id)
+    cluster.start_process("block-1")
+    wait_until(lambda: cluster.read_log("block-1").count(" started") == 2, "block-1 has started")
+    cluster.run_command("lun", "add", lun_id)
+    assert list_luns(cluster)[lun_id]["server"] == server_name
+
+    assert_contents(idle_shot / ".snapshots/old", contents)
+    new_contents = {}
+    while list_luns(cluster)[lun_id]["used_bytes"] == 0:
+        name = f"new-{len(new_contents)}"
+        new_contents[name] = os.urandom(MIB)
+        (shot / name).write_bytes(new_contents[name])
+    assert_contents(idle_shot, contents | new_contents)
+    cluster.run_command("fence", "mount-1")
+    cluster.run_command("scrub", "run", "--wait")
+    cluster.run_command("fsck")
+    cluster.run_command("wait-healthy")
+    assert [event["kind"] for event in cluster.get_events()] == ["fence"]

@@ -7,9 +7,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import ARENAFS, TIMEOUT_SECONDS, Cluster, list_mount_points, wait_until
+from file_agent import FileAgent
+from harness import (ARENAFS, TIMEOUT_SECONDS, Cluster, get_process_state, list_mount_points,
+                     wait_until)
 from system_calls import requires_root
-from takeovers import list_child_ids, take_over
+from takeovers import list_child_ids, pause_successor_before_token, take_over
 
 pytestmark = requires_root
 
@@ -47,6 +49,25 @@ def test_crashed_daemon_is_replaced(cluster: Cluster, supervisor: subprocess.Pop
     assert supervisor.wait(TIMEOUT_SECONDS) == 0
     assert not list_mount_points(mount_path)
     assert cluster.get_member("mount-0")["state"] == "left"
+
+
+def test_successor_of_a_crashed_daemon_is_supervised(cluster: Cluster,
+                                                     supervisor: subprocess.Popen[str]) -> None:
+    mount_path = cluster.get_mount_path(0)
+    job = FileAgent(cluster)
+    descriptor = job.run_call("open", mount_path / "frame", os.O_RDONLY)
+    [daemon_id] = list_child_ids(supervisor.pid)
+    successor_id = pause_successor_before_token(cluster, daemon_id)
+    os.kill(daemon_id, signal.SIGKILL)
+    os.kill(successor_id, signal.SIGCONT)
+    wait_until(lambda: get_process_state(daemon_id) == "X", "the daemon has been reaped")
+    assert job.run_call("read_data", descriptor, 10) == b"text".hex()
+
+    os.kill(successor_id, signal.SIGKILL)
+    wait_until(lambda: cluster.get_status()["fence_count"] == 1 and is_served(mount_path),
+               "A is mounted again")
+    supervisor.terminate()
+    assert supervisor.wait(TIMEOUT_SECONDS) == 0
 
 
 def test_restarts_continue_until_an_unmount(cluster: Cluster,

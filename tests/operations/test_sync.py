@@ -12,7 +12,7 @@ import time
 import pytest
 
 from administration import expect_refusal
-from harness import ARENAFS
+from harness import ARENAFS, TIMEOUT_SECONDS, wait_until
 
 MIB = 1 << 20
 # cap_net_raw+ep, which a write or a change of the owner would remove.
@@ -112,6 +112,31 @@ def test_second_run_copies_changes_and_deletes_nothing(cluster, source):
     assert (report["copied"], report["copied_bytes"]) == (4, len(b"rendered again"))
 
 
+def test_hard_links_that_the_source_has_separated_are_separated(cluster, source):
+    copy = cluster.get_mount_path(0) / "copy"
+    cluster.run_command("sync", source, copy)
+    subprocess.run(["cp", "-a", "--remove-destination", source / "shot/frame", source / "new"],
+                   check=True)
+    (source / "new").chmod(0o600)
+    (source / "new").rename(source / "link")
+    cluster.run_command("sync", source, copy)
+    assert describe_tree(copy) == describe_tree(source)
+
+
+def test_commands_that_start_together_do_not_fence_each_other(cluster, source):
+    # Each command waits for the leader, so all of them see the same members.
+    leader = cluster.get_leader()
+    cluster.pause(leader)
+    processes = [cluster.start_child(ARENAFS, "sync", source / "shot", f"/{index}", "--config",
+                                     cluster.config_path) for index in range(12)]
+    time.sleep(0.2)
+    cluster.resume(leader)
+    assert [process.wait(TIMEOUT_SECONDS) for process in processes] == [0] * len(processes)
+    status = cluster.get_status()
+    assert status["fence_count"] == 0
+    assert not [member for member in status["members"] if member["name"].startswith("sync-")]
+
+
 @pytest.mark.parametrize("offset", [MIB, 10 * MIB, 32 * MIB - 4])
 def test_verification_replaces_other_data_with_equal_size_and_time(cluster, source, offset):
     copy = cluster.get_mount_path(0) / "copy"
@@ -166,6 +191,38 @@ def test_interrupted_copy_resumes_and_loses_nothing(start_cluster, source):
         assert describe_tree(copy) == describe_tree(source)
         old_digests = digests
     cluster.run_command("fsck")
+
+
+def test_copy_by_several_members_counts_every_byte(start_cluster, source):
+    cluster = start_cluster(size="4G", arena_size="8M")
+    rewrite_files(source)
+    copy = cluster.get_mount_path(0) / "copy"
+    report = cluster.run_json_command("sync", source, copy, "--verify")
+    assert describe_tree(copy) == describe_tree(source)
+    assert report["copied_bytes"] == report["verified_bytes"] == sum(
+        {status.st_ino: min(status.st_size, status.st_blocks * 512)
+         for status in map(os.lstat, source.rglob("*")) if stat.S_ISREG(status.st_mode)}.values())
+    assert cluster.get_events() == []
+
+
+def test_stalled_source_does_not_end_the_membership(cluster, source):
+    for index in range(3000):
+        (source / str(index)).write_text(str(index))
+    cluster.run_command("sync", source, "/stalled")
+    stalled_source, copy = cluster.get_mount_path(0) / "stalled", cluster.get_mount_path(1) / "copy"
+    process = cluster.start_child(ARENAFS, "sync", stalled_source, "/copy", "--config",
+                                  cluster.config_path, stderr=subprocess.DEVNULL)
+    wait_until(lambda: copy.exists() and os.listdir(copy), "the copy has begun")
+    cluster.pause("mount-0")
+    wait_until(cluster.get_events, "a member is fenced")
+    # Both members would have sent their last renewal within this time.
+    time.sleep(2.5)
+    cluster.resume("mount-0")
+    # The fence of the source can fail entries.
+    process.wait(TIMEOUT_SECONDS)
+    assert {event["member"] for event in cluster.get_events()} == {"mount-0"}
+    cluster.run_command("sync", source, "/copy")
+    assert describe_tree(copy) == describe_tree(source)
 
 
 def test_failed_entries_are_named_and_the_others_copied(cluster, source):

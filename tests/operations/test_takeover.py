@@ -28,7 +28,7 @@ from harness import (ARENAFS, TIMEOUT_SECONDS, Cluster, expect_failure, get_proc
                      list_mount_points, wait_until)
 from system_calls import (PAGE_SIZE, UNPRIVILEGED_ID, call_libc, expect_errno, link_descriptor,
                           open_descriptor, requires_root, switch_user, try_lock, wait_for_reclaim)
-from takeovers import start_takeover, take_over
+from takeovers import pause_successor_before_token, start_takeover, take_over
 
 pytestmark = requires_root
 
@@ -124,8 +124,28 @@ def test_preload_library_attaches_again(cluster: Cluster) -> None:
 
     for size in range(1, 4):
         paths[1].write_bytes(bytes(size))
+        wait_until(lambda: cluster.read_log("mount-0").count("serving http://") == size,
+                   "the current daemon serves its metrics")
         wait_until(lambda: is_served(size), "the library serves the file")
         take_over(cluster)
+
+
+def test_library_does_not_read_the_memory_of_a_paused_old_daemon(cluster: Cluster) -> None:
+    paths = [path / "frame" for path in cluster.get_mount_paths()]
+    paths[1].write_bytes(b"old")
+    flag_path = cluster.directory / "is_changed"
+    reader, poller = (FileAgent(cluster, (ARENAFS, "run", "--", sys.executable,
+                                          file_agent.__file__)) for _ in range(2))
+    poller.start_call("poll_status", paths[0], flag_path)
+    reader.start_call("poll_data", reader.run_call("open", paths[0], os.O_RDONLY), flag_path)
+    wait_until(lambda: read_event_count(cluster, "preload.byte_read") > 0, "the library reads")
+    daemon_id = cluster.get_pid("mount-0")
+    os.kill(pause_successor_before_token(cluster, daemon_id), signal.SIGCONT)
+    paths[1].write_bytes(b"new data")
+    flag_path.touch()
+    data, status = (job.wait_for_outcome().value for job in (reader, poller))
+    os.kill(daemon_id, signal.SIGCONT)
+    assert (data, status[stat.ST_SIZE]) == (b"new data".hex(), 8)
 
 
 def test_write_log_loses_nothing(cluster: Cluster) -> None:
@@ -269,6 +289,8 @@ def test_old_daemon_continues_after_a_refusal(cluster: Cluster, scratch_director
                           (scratch_directory, "no mount point of arenafs"),
                           (mount_path / "shot", "no mount point of arenafs")]:
         expect_failure("mount", "--takeover", path, message=message)
+    expect_failure("mount", "--takeover", "--config", "new.toml", mount_path,
+                   message="omit --config")
     text = cluster.config_path.read_text()
     volume_id = cluster.load_config()["volume_id"]
     job = FileAgent(cluster)

@@ -11,9 +11,9 @@ import pytest
 
 from checked_load import CheckedLoad
 from fault_cluster import MIB, FaultCluster
-from harness import TIMEOUT_SECONDS, Cluster, get_thread_states, wait_until
+from harness import TIMEOUT_SECONDS, Cluster, get_process_state, wait_until
 from system_calls import requires_root, run_in_parallel
-from takeovers import can_still_fail, list_successor_ids, start_takeover, take_over
+from takeovers import can_still_fail, list_successor_ids, pause_process, start_takeover, take_over
 
 pytestmark = requires_root
 
@@ -30,8 +30,7 @@ def interrupt_takeover(cluster: Cluster, generator: random.Random) -> None:
     time.sleep(generator.uniform(0, 0.5) ** 2)
     if generator.random() < 0.2:
         command.kill()
-    os.kill(successor_id, signal.SIGSTOP)
-    wait_until(lambda: get_thread_states(successor_id).isdisjoint("RS"), "the daemon has stopped")
+    pause_process(successor_id)
     is_killed = False
     with suppress(FileNotFoundError):
         is_killed = can_still_fail(successor_id)
@@ -74,10 +73,12 @@ def test_writer_that_outruns_the_array_allows_a_takeover(
     path = cluster.get_mount_path(0) / "frame"
     writer = cluster.start_child("dd", "if=/dev/zero", f"of={path}", "bs=1M")
     wait_until(lambda: path.exists() and path.stat().st_size > 100 * MIB, "writes are waiting")
-    take_over(cluster)
+    daemon_id = take_over(cluster)
     assert writer.poll() is None
-    for name in cluster.get_names("block-"):
-        cluster.limit_disk(name, 0)
+    # The old daemon can still be in execve(2), and the new one cannot commit, so it needs SIGKILL.
+    cluster.kill(*cluster.get_names("block-"))
+    cluster.stop()
+    assert get_process_state(daemon_id) in "XZ"
 
 
 @pytest.mark.long

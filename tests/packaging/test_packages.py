@@ -38,6 +38,19 @@ def check_preload_library(prefix, path):
     assert f"{prefix}/lib/arenafs/libarenafs_preload.so" in maps and "memfd:arenafs" in maps
 
 
+def check_administration(prefix, cluster):
+    """The installation has the exports, and its commands move data in and off a LUN."""
+    def run_command(*arguments):
+        return run_program(prefix / "bin/arenafs", *arguments, "--config", cluster.config_path,
+                           cwd="/")
+
+    run_command("sync", prefix / "share/arenafs", "/share", "--verify")
+    run_command("lun", "remove", cluster.get_status()["luns"][0]["id"])
+    for name in ("smb.conf", "ganesha.conf"):
+        assert "/mnt/arenafs" in (cluster.get_mount_path(0) / "share" / name).read_text()
+    assert "root" in run_command("du", "--by", "user", "/share")
+
+
 def check_tarball(directory, cluster):
     run_program("tar", "-xf", build_package("TGZ", "*.tar.gz", directory), "-C", directory,
                 "--strip-components=1")
@@ -54,6 +67,7 @@ def check_tarball(directory, cluster):
     run_program(executable, "status", "--config", config_path)
     for _ in range(2):
         run_program(executable, "mount", "--takeover", cluster.get_mount_path(0))
+    check_administration(directory, cluster)
     run_program(executable, "cluster", "down", cluster.directory)
 
 
@@ -109,6 +123,7 @@ def check_debian_package(directory, cluster, cleanups):
         assert result.returncode != 0 and message in result.stdout, result.stdout
 
     check_preload_library(directory / "usr", cluster.get_mount_path(0))
+    check_administration(directory / "usr", cluster)
     host_name = os.uname().nodename.split(".")[0]
     cluster.run_command("keygen", "--mount", host_name, "--mount", "viewer")
     options = f"config={cluster.config_path},log={directory}/mount.log"

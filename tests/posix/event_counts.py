@@ -1,4 +1,4 @@
-"""Reads the event counters of the first mount."""
+"""Reads the event counters of a mount."""
 
 import re
 import urllib.request
@@ -6,7 +6,7 @@ import urllib.request
 from fault_cluster import FaultCluster
 
 
-def read_event_count(cluster: FaultCluster, name: str) -> int:
-    url = re.findall(r"serving (http://\S+/metrics)", cluster.read_log("mount-0"))[-1]
+def read_event_count(cluster: FaultCluster, name: str, mount_name: str = "mount-0") -> int:
+    url = re.findall(r"serving (http://\S+/metrics)", cluster.read_log(mount_name))[-1]
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
         return sum(map(int, re.findall(rf'"{name}"}} (\d+)', response.read().decode())))

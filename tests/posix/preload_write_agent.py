@@ -10,6 +10,7 @@ import signal
 import struct
 import subprocess
 import sys
+import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -164,6 +165,14 @@ def write_through_path_descriptor(descriptor: int) -> None:
 
 def sync_file_system(descriptor: int) -> None:
     call_c_library("syncfs", descriptor)
+
+
+def count_unread_bytes(descriptor: int) -> int:
+    return int(struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0])
+
+
+def lock_end_of_file(descriptor: int) -> None:
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
 
 
 def read_time_ns(_descriptor: int) -> int:

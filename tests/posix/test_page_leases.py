@@ -17,6 +17,7 @@ import lmdb
 import pytest
 
 import tcp_proxy
+from event_counts import read_event_count
 from fault_cluster import FaultCluster
 from harness import TIMEOUT_SECONDS, wait_until
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, PAGE_SIZE, allocate_range,
@@ -81,6 +82,34 @@ def test_mappings_of_two_mounts_share_their_stores_without_a_lock(paths: list[Pa
             first[0] += 1
             second[0] += 1
     assert paths[0].read_bytes()[0] == 50
+
+
+def test_page_faults_do_not_keep_the_lease_of_a_slow_mount(cluster: FaultCluster,
+                                                           paths: list[Path]) -> None:
+    def wait_for_remote_write() -> None:
+        with map_page(paths[0]) as mapping:
+            mapping[1] = 1
+            has_stored.set()
+            deadline = time.monotonic() + TIMEOUT_SECONDS
+            while mapping[0] == 0:
+                assert time.monotonic() < deadline
+
+    cluster.preload_library("liblock_pass_delay.so", ["mount-0"])
+    paths[0].write_bytes(bytes(PAGE_SIZE))
+    has_stored = multiprocessing.Event()
+    reader = multiprocessing.Process(target=wait_for_remote_write)
+    reader.start()
+    try:
+        assert has_stored.wait(TIMEOUT_SECONDS)
+        write_first_byte(paths[1], 1)
+        reader.join(TIMEOUT_SECONDS)
+        assert reader.exitcode == 0
+    finally:
+        reader.kill()
+        reader.join()
+    assert paths[1].read_bytes()[:2] == b"\1\1"
+    # The wait for the lock reaches its maximum within 120 rounds, each of which drops the page.
+    assert read_event_count(cluster, "fuse.pages_invalidated") < 300
 
 
 def test_shared_lease_needs_no_log_entry(cluster: FaultCluster, mounts: list[Path]) -> None:

@@ -19,7 +19,7 @@ from event_counts import read_event_count
 from file_agent import FileAgent
 from harness import ARENAFS, ARENAFS_BENCH, BUILD_DIRECTORY, run_arenafs, wait_until
 from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, ACL_USER,
-                          ACL_USER_OBJ, UNPRIVILEGED_ID, encode_acl, requires_root)
+                          ACL_USER_OBJ, UNPRIVILEGED_ID, encode_acl, requires_root, switch_user)
 
 LIBRARY = BUILD_DIRECTORY / "libarenafs_preload.so"
 WITHOUT_LIBRARY = ("env", "--unset=LD_PRELOAD")
@@ -76,6 +76,13 @@ def open_mailbox(mount_point):
         for descriptor in descriptors:
             os.close(descriptor)
         yield struct.unpack("7Q", attachment)[5], mailbox
+
+
+def request_fill(mailbox, directory, name, goal, path, length=None):
+    """Returns whether the daemon accepts a request for the records of `path` below `directory`."""
+    request = struct.pack("BBH", goal, 1, len(path) if length is None else length) + path
+    mailbox[FIRST_REQUEST_OFFSET:FIRST_REQUEST_OFFSET + len(request)] = request
+    return preload_agent.try_call(os.getxattr, directory, f"system.arenafs.fill3.{name}") == b""
 
 
 def join_paths(root, names):
@@ -312,10 +319,7 @@ def test_threads_open_right_files_after_descriptors_are_replaced(mounts, agents)
 def test_daemon_refuses_invalid_requests(mounts, agents):
     with open_mailbox(mounts[0]) as (token, mailbox):
         def is_accepted(goal, path, length=None, name=f"{token:x}.0"):
-            request = struct.pack("BBH", goal, 1, len(path) if length is None else length) + path
-            mailbox[FIRST_REQUEST_OFFSET:FIRST_REQUEST_OFFSET + len(request)] = request
-            return preload_agent.try_call(os.getxattr, mounts[0],
-                                          f"system.arenafs.fill3.{name}") == b""
+            return request_fill(mailbox, mounts[0], name, goal, path, length)
 
         assert is_accepted(3, b"shot")
         assert not is_accepted(255, b"shot") and not is_accepted(3, b"a\0b")
@@ -330,6 +334,29 @@ def test_daemon_refuses_invalid_requests(mounts, agents):
             assert is_accepted(generator.randrange(6), path)
         mailbox[:] = generator.randbytes(len(mailbox))
     agents.fill_table(join_paths(mounts[0], SERVED_PATHS))
+
+
+@requires_root
+def test_request_in_unsearchable_directory_publishes_nothing(mounts, agents):
+    """The kernel checks no permission of the directory whose attribute is the request."""
+    (mounts[1] / "private/link").symlink_to("private-target")
+    (mounts[1] / "unlisted/link").symlink_to("public-target")
+    agents.compare_call("setgroups", [UNPRIVILEGED_ID])
+    agents.compare_call("setgid", UNPRIVILEGED_ID)
+    agents.compare_call("setuid", UNPRIVILEGED_ID)
+    agents.fill_table(join_paths(mounts[0], ["shot"]))
+
+    def read_table_after_requests():
+        with switch_user(UNPRIVILEGED_ID, [UNPRIVILEGED_ID]), \
+                open_mailbox(mounts[0]) as (token, mailbox):
+            for name, goal, path in itertools.product(["private", "unlisted"], range(6),
+                                                      [b"link", b"./link", b"", b"."]):
+                assert request_fill(mailbox, mounts[0] / name, f"{token:x}.0", goal, path)
+        [content] = agents.preloaded.run_call("read_shared_tables")
+        return "public-target" in content and content
+
+    content = wait_until(read_table_after_requests, "the searchable link was published")
+    assert "private-target" not in content and "secret" not in content
 
 
 @requires_root

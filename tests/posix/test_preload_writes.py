@@ -1,6 +1,7 @@
 """Writes through the preload library's write log have the results of the kernel's."""
 
 import errno
+import fcntl
 import os
 import signal
 import sys
@@ -11,7 +12,7 @@ import pytest
 
 import preload_write_agent
 from event_counts import read_event_count
-from file_agent import FileAgent
+from file_agent import FileAgent, call_c_library
 from harness import ARENAFS, wait_until
 from preload_write_agent import RECORD_SIZE, WRITE_FLAGS
 
@@ -137,6 +138,15 @@ def test_invalid_calls_give_the_errors_of_kernel(agent, descriptor, paths):
     assert paths[1].read_bytes() == len(calls) * RECORDS
 
 
+def test_calls_relative_to_the_end_include_logged_writes(agent, descriptor, paths):
+    assert agent.run_call("write_records_and_call", descriptor, "count_unread_bytes") == 0
+    agent.run_call("write_records_and_call", descriptor, "lock_end_of_file")
+    with open(paths[1], "r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 2 * len(RECORDS))
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 2 * len(RECORDS))
+
+
 def test_child_has_no_log(agent, descriptor):
     assert agent.run_call("write_records_and_call", descriptor, "count_logs_in_child") == [1, 0]
 
@@ -174,3 +184,16 @@ def test_modification_time_is_that_of_the_write(agent, descriptor, paths):
     end_time_ns = agent.run_call("write_records_and_call", descriptor, "read_time_ns")
     agent.run_call("close", descriptor)
     assert paths[1].stat().st_mtime_ns <= end_time_ns
+
+
+@pytest.mark.parametrize("precondition", ["stat", "open", "grant_expiry"])
+def test_write_raises_modify_event(cluster, agent, descriptor, paths, precondition):
+    in_modify = 0x2
+    with open(call_c_library("inotify_init1", os.O_NONBLOCK), "rb", buffering=0) as events:
+        call_c_library("inotify_add_watch", events.fileno(), bytes(paths[0].parent), in_modify)
+        for _ in range(5):
+            agent.run_call("write_records", descriptor, 1, RECORD_COUNT)
+            assert events.read()
+            {"stat": paths[0].stat, "open": lambda: paths[0].open().close(),
+             "grant_expiry": lambda: time.sleep(0.1)}[precondition]()
+    assert_served(cluster)

@@ -82,7 +82,9 @@ def test_two_scrubbers_share_a_pass(cluster):
     assert process.returncode == 1
 
 
-def test_unreachable_lun_delays_the_pass_and_gives_no_finding(cluster):
+def test_unreachable_lun_delays_the_pass_and_gives_no_finding(start_cluster):
+    # With a second path, the LUNs would be reachable again after 2 s.
+    cluster = start_cluster(paths=1)
     StoredFiles(cluster, SIZES)
     process = start_slow_pass(cluster)
     cluster.kill("block-1")

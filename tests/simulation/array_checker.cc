@@ -71,7 +71,7 @@ void ArrayChecker::observe_write(uint64_t address, uint64_t length,
                                  ByteSpan data) {
   Lun& lun = luns_[get_lun_id(address)];
   const uint64_t offset = get_lun_offset(address);
-  if (offset + length <= lun.first_arena_offset) return;
+  if (lun.is_removed || offset + length <= lun.first_arena_offset) return;
 
   // A delayed retry may repeat the committed bytes.
   if (overlaps_referenced_extent(address, length) &&
@@ -180,8 +180,8 @@ void ArrayChecker::check_durability(const proto::Extent& extent,
   }
 }
 
-Content ArrayChecker::commit_extent(Generation generation,
-                                    const proto::Extent& extent) {
+Buffer ArrayChecker::check_new_extent(Generation generation,
+                                      const proto::Extent& extent) {
   const uint64_t address = extent.address();
   const uint64_t footprint = get_footprint(extent.data_length());
   Grant* grant = find_grant(address, footprint);
@@ -205,14 +205,56 @@ Content ArrayChecker::commit_extent(Generation generation,
     check_durability(extent, contents.get_span());
   }
   data_lengths_by_address_[address] = extent.data_length();
-  return Content::decode(contents.get_span().first(extent.data_length()),
-                         address);
+  return contents.get_slice(0, extent.data_length());
+}
+
+Content ArrayChecker::commit_extent(Generation generation,
+                                    const proto::Extent& extent) {
+  const Buffer data = check_new_extent(generation, extent);
+  const uint64_t extent_id = addresses_by_id_.size() + 1;
+  addresses_by_id_[extent_id] = extent.address();
+  ids_by_address_[extent.address()] = extent_id;
+  return Content::decode(data.get_span(), extent_id);
+}
+
+void ArrayChecker::move_extent(Generation generation,
+                               const proto::MoveExtent& move) {
+  const uint64_t source = move.source().address();
+  const uint64_t target = move.target().address();
+  const Buffer data = check_new_extent(generation, move.target());
+  if (!are_equal(data.get_span(),
+                 read_intended_contents(source, data.size()).get_span())) {
+    violations_.report("P4: the move from address={:#x} changed the data",
+                       source);
+  }
+  has_moved_extent_ = true;
+  const uint64_t extent_id = ids_by_address_.at(source);
+  addresses_by_id_[extent_id] = target;
+  ids_by_address_[target] = extent_id;
+  if (const auto count = reference_counts_by_address_.extract(source))
+    reference_counts_by_address_[target] = count.mapped();
+  for (auto& [inode_id, addresses] : addresses_by_inode_) {
+    if (addresses.erase(source) > 0) addresses.insert(target);
+  }
+}
+
+void ArrayChecker::remove_lun(LunId lun_id) {
+  for (const auto& [address, count] : reference_counts_by_address_) {
+    if (get_lun_id(address) != lun_id) continue;
+    violations_.report("P1: the removed lun_id={} holds address={:#x}", lun_id,
+                       address);
+  }
+  luns_[lun_id].is_removed = true;
+  std::erase_if(grants_by_epoch_, [&](const auto& entry) {
+    return entry.second.get_lun() == lun_id;
+  });
 }
 
 void ArrayChecker::set_references(InodeId inode_id, const Content& content) {
   std::set<uint64_t> addresses;
   for (const Run& run : content.get_runs()) {
-    if (run.extent_address != 0) addresses.insert(run.extent_address);
+    if (run.extent_id != 0)
+      addresses.insert(addresses_by_id_.at(run.extent_id));
   }
   for (const uint64_t address : addresses) {
     ++reference_counts_by_address_[address];

@@ -5,6 +5,7 @@
 
 #include "base/identifiers.h"
 #include "base/range_set.h"
+#include "protocol/lun_removal.pb.h"
 #include "protocol/types.pb.h"
 #include "simulation/simulated_file.h"
 #include "tests/simulation/content.h"
@@ -27,6 +28,7 @@ class ArrayChecker {
   // The test has damaged a LUN, so committed extents need not be intact.
   void allow_damage() { is_damaged_ = true; }
   bool is_damaged() const { return is_damaged_; }
+  bool has_moved_extent() const { return has_moved_extent_; }
 
   // The effects of applied commands.
   void register_lun(const proto::Lun& lun);
@@ -42,6 +44,10 @@ class ArrayChecker {
   void confirm_fence(Generation generation);
   // Checks a new extent, and returns its data.
   Content commit_extent(Generation generation, const proto::Extent& extent);
+  // The move must be complete.
+  void move_extent(Generation generation, const proto::MoveExtent& move);
+  // No file may reference the LUN. Later writes to it have no effect.
+  void remove_lun(LunId lun_id);
   // Replaces the set of extents that a file references.
   void set_references(InodeId inode_id, const Content& content);
 
@@ -68,6 +74,7 @@ class ArrayChecker {
   };
   struct Lun {
     uint64_t first_arena_offset = UINT64_MAX;
+    bool is_removed = false;
     std::set<uint64_t> unfenced_incarnations;
     // Every write that the LUN received, without any later loss or damage.
     SimulatedFile intended_contents;
@@ -78,13 +85,19 @@ class ArrayChecker {
   bool overlaps_referenced_extent(uint64_t address, uint64_t length) const;
   Buffer read_intended_contents(uint64_t address, uint64_t length);
   void check_single_content(Grant& grant, uint64_t address, ByteSpan data);
+  // Returns the extent's data.
+  Buffer check_new_extent(Generation generation, const proto::Extent& extent);
   void check_durability(const proto::Extent& extent, ByteSpan contents);
 
   ViolationLog& violations_;
   LunFinder find_lun_;
   bool is_damaged_ = false;
+  bool has_moved_extent_ = false;
   std::map<LunId, Lun> luns_;
   std::map<uint64_t, Grant> grants_by_epoch_;
+  // An extent keeps its id when it moves.
+  std::map<uint64_t, uint64_t> addresses_by_id_;
+  std::map<uint64_t, uint64_t> ids_by_address_;
   std::map<uint64_t, uint64_t> data_lengths_by_address_;
   std::map<uint64_t, uint64_t> reference_counts_by_address_;
   std::map<InodeId, std::set<uint64_t>> addresses_by_inode_;

@@ -25,7 +25,7 @@ Buffer Content::encode(uint32_t write_id, uint64_t length) {
   return buffer;
 }
 
-Content Content::decode(ByteSpan bytes, uint64_t extent_address) {
+Content Content::decode(ByteSpan bytes, uint64_t extent_id) {
   Content content;
   for (uint64_t start = 0; start + kCellSize <= bytes.size();) {
     const uint64_t first_cell = read_cell(bytes, start);
@@ -39,7 +39,7 @@ Content Content::decode(ByteSpan bytes, uint64_t extent_address) {
     const uint32_t write_id = first_cell != 0 && first_cell <= UINT32_MAX
                                   ? UINT32_MAX
                                   : first_cell >> 32;
-    content.append({write_id, first_cell & UINT32_MAX, length, extent_address});
+    content.append({write_id, first_cell & UINT32_MAX, length, extent_id});
     start += length;
   }
   return content;
@@ -51,8 +51,7 @@ void Content::append(Run run) {
   size_ += run.length;
   if (!runs_.empty()) {
     Run& last = runs_.back();
-    if (last.write_id == run.write_id &&
-        last.extent_address == run.extent_address &&
+    if (last.write_id == run.write_id && last.extent_id == run.extent_id &&
         (run.write_id == 0 ||
          last.write_offset + last.length == run.write_offset)) {
       last.length += run.length;
@@ -87,7 +86,7 @@ bool Content::is_zero() const {
 Content Content::merge_extents() const {
   Content merged;
   for (Run run : runs_) {
-    run.extent_address = 0;
+    run.extent_id = 0;
     merged.append(run);
   }
   return merged;

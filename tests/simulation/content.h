@@ -18,8 +18,9 @@ struct Run {
   uint32_t write_id = 0;
   uint64_t write_offset = 0;
   uint64_t length = 0;
-  // The extent that stores the run, if known. Comparisons ignore it.
-  uint64_t extent_address = 0;
+  // ArrayChecker's name for the extent that stores the run, if known.
+  // Comparisons ignore it.
+  uint64_t extent_id = 0;
 };
 
 class Content {
@@ -28,7 +29,7 @@ class Content {
   explicit Content(Run run) { append(run); }
 
   static Buffer encode(uint32_t write_id, uint64_t length);
-  static Content decode(ByteSpan bytes, uint64_t extent_address = 0);
+  static Content decode(ByteSpan bytes, uint64_t extent_id = 0);
 
   uint64_t get_size() const { return size_; }
   const std::vector<Run>& get_runs() const { return runs_; }

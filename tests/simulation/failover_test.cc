@@ -235,6 +235,44 @@ TEST_P(FailoverTest, EachServerReservesAStoreEpochOnce) {
   }
 }
 
+TEST_P(FailoverTest, FollowerRelaysBetweenTheLeaderAndTheBlockServers) {
+  for (const FenceMethod fence : {FenceMethod::kNone, FenceMethod::kScsi}) {
+    Scenario& scenario =
+        scenario_.emplace(ClusterOptions{.simulation = {.seed = GetParam()},
+                                         .direct_io = true,
+                                         .fence = fence,
+                                         .timers = {.store_epoch_lease = 20s}});
+    scenario.simulation.advance_clock(2s);
+    scenario.checkers.are_faults_expected = true;
+    // The block servers reach only `relay`, and the mounts only the others.
+    const Node* relay = scenario.cluster.find_leader();
+    for (Node* replica : scenario.replicas) {
+      const std::vector<Node*>& targets =
+          replica == relay ? scenario.clients : scenario.block_servers;
+      scenario.block_links(*replica, targets);
+      for (const Node* target : targets)
+        scenario.block_links(*target, {replica});
+    }
+    scenario.simulation.advance_clock(20s);
+    const Node* leader = scenario.cluster.find_leader();
+    ASSERT_NE(leader, nullptr);
+    const uint64_t term = leader->get_replica_status().term;
+    // It outlasts the store epoch's lease and the backoff of a handover.
+    scenario.simulation.advance_clock(70s);
+    EXPECT_LT(publish_frames("old") / 1ms, 500);
+    EXPECT_EQ(leader->get_replica_status().term, term);
+
+    scenario.simulation.get_network().heal();
+    scenario.simulation.advance_clock(5s);
+    const auto count_relayed_requests = [] {
+      return get_counter_values()["metadata_server.request_relayed"];
+    };
+    const uint64_t relayed_count = count_relayed_requests();
+    EXPECT_EQ(scenario.finish_run(), "");
+    EXPECT_EQ(count_relayed_requests(), relayed_count);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest,
                          testing::ValuesIn(get_test_seeds(3)));
 

@@ -277,6 +277,27 @@ void FileSystemModel::apply_mutation(uint64_t log_index,
   }
 }
 
+void FileSystemModel::add_trashed_copy(uint64_t log_index, InodeId inode_id,
+                                       InodeId copy_id) {
+  log_index_ = log_index;
+  generation_ = {};
+  regular_files_.insert(copy_id);
+  for (const Kind kind : {Kind::kOwner, Kind::kExtendedAttribute})
+    set_number({kind, copy_id}, get_number({kind, inode_id}));
+  set_content(copy_id, get_content(inode_id), nullptr);
+  array_.set_references(copy_id, get_content(inode_id));
+}
+
+void FileSystemModel::apply_restore(
+    uint64_t log_index, const proto::TrashCommand::Restore& restore) {
+  log_index_ = log_index;
+  const ObjectKey key = make_entry_key(restore.parent_id(), restore.name());
+  if (get_number(key) == restore.inode_id()) return;
+  if (!restore.replaces_file()) expect_entry(key, false);
+  replace_entry(key, restore.inode_id());
+  add_links(restore.inode_id(), 1);
+}
+
 void FileSystemModel::apply_reclaim(InodeId inode_id) {
   if (get_number({Kind::kLinkCount, inode_id}) == 0) {
     array_.set_references(inode_id, {});

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "protocol/mutation.pb.h"
+#include "protocol/trash.pb.h"
 #include "tests/simulation/array_checker.h"
 #include "tests/simulation/history.h"
 
@@ -47,6 +48,10 @@ class FileSystemModel {
   void apply_mutation(uint64_t log_index, const proto::Mutation& mutation,
                       const proto::MutationResult& result);
   void apply_reclaim(InodeId inode_id);
+  // Must precede the truncation of `inode_id`, whose data the trash keeps.
+  void add_trashed_copy(uint64_t log_index, InodeId inode_id, InodeId copy_id);
+  void apply_restore(uint64_t log_index,
+                     const proto::TrashCommand::Restore& restore);
 
  private:
   using Kind = ObjectKey::Kind;

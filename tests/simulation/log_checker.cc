@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/counter.h"
 #include "metadata/lun_routes.h"
+#include "metadata/state.h"
 #include "metadata/tables/snapshot.h"
 
 namespace arenafs {
@@ -111,11 +112,39 @@ void LogChecker::apply_command(const proto::Command& command,
   } else if (command.has_confirm_lun()) {
     array_.confirm_lun(LunId{command.confirm_lun().lun_id()},
                        command.confirm_lun().log_index());
+  } else if (command.remove_luns().step() == proto::RemoveLuns::FINISH) {
+    for (const uint32_t lun_id : command.remove_luns().lun_ids())
+      array_.remove_lun(LunId{lun_id});
   } else if (command.has_reclaim()) {
     for (const uint64_t inode_id : command.reclaim().inode_ids()) {
-      model_.apply_reclaim(InodeId{inode_id});
+      reclaim_inode(InodeId{inode_id});
     }
+  } else if (command.has_trash()) {
+    apply_trash_command(command.trash());
   }
+}
+
+void LogChecker::reclaim_inode(InodeId inode_id) {
+  if (reference_.get_state()->retained_inodes.find_row(inode_id) != nullptr) {
+    retained_ids_.insert(inode_id);
+  } else {
+    model_.apply_reclaim(inode_id);
+  }
+}
+
+void LogChecker::apply_trash_command(const proto::TrashCommand& command) {
+  if (command.has_restore()) {
+    const bool was_retained =
+        retained_ids_.erase(InodeId{command.restore().inode_id()}) > 0;
+    if (was_retained) {
+      COUNT_EVENT("simulation.trash_restored_after_reclaim");
+    } else {
+      COUNT_EVENT("simulation.trash_restored_before_reclaim");
+    }
+    return model_.apply_restore(log_index_, command.restore());
+  }
+  for (const InodeId inode_id : std::exchange(retained_ids_, {}))
+    reclaim_inode(inode_id);
 }
 
 void LogChecker::check_scrub_report(const proto::ScrubMutation& mutation) {
@@ -166,9 +195,22 @@ void LogChecker::apply_mutation(const proto::Mutation& mutation,
   } else if (mutation.has_release_grant()) {
     array_.revoke_grants(log_index_, generation,
                          mutation.release_grant().epoch());
+  } else if (mutation.has_move_extent()) {
+    CHECK(!value.is_partial(), "the checker models only complete moves");
+    COUNT_EVENT("simulation.extent_moved");
+    array_.move_extent(generation, mutation.move_extent());
   } else if (mutation.has_leave()) {
     end_generation(generation);
   } else {
+    const metadata::TrashRow* entry =
+        reference_.get_state()->trash_entries.find_row(
+            metadata::TrashId{log_index_});
+    if (entry != nullptr && entry->cause == proto::TrashEntry::TRUNCATED) {
+      model_.add_trashed_copy(log_index_,
+                              InodeId{mutation.set_attributes().inode_id()},
+                              entry->inode_id);
+      retained_ids_.insert(entry->inode_id);
+    }
     model_.apply_mutation(log_index_, mutation, value);
   }
 }

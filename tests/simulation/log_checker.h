@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "metadata/state_machine.h"
 #include "tests/simulation/file_system_model.h"
@@ -53,6 +54,9 @@ class LogChecker {
                      const Result<proto::MetadataResponse>& result);
   void apply_mutation(const proto::Mutation& mutation,
                       const Result<proto::MetadataResponse>& result);
+  void apply_trash_command(const proto::TrashCommand& command);
+  // The data of a file in the trash stays protected until its purge.
+  void reclaim_inode(InodeId inode_id);
   void check_scrub_report(const proto::ScrubMutation& mutation);
   void observe_fences(const metadata::Effects& effects);
   void end_generation(Generation generation);
@@ -67,6 +71,7 @@ class LogChecker {
   std::map<Generation, Duration> fence_times_;
   // The first outcome of each (generation, sequence).
   std::map<std::pair<uint64_t, uint64_t>, uint64_t> first_outcomes_;
+  std::set<InodeId> retained_ids_;
   uint64_t fence_count_ = 0;
   uint64_t revocation_count_ = 0;
   // Of the command that is being applied.

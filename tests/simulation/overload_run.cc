@@ -11,7 +11,7 @@ constexpr uint64_t kShortReadSize = 64 * kKiB;
 }  // namespace
 
 OverloadRun::OverloadRun(uint64_t server_count, uint64_t luns_per_server,
-                         bool direct_io)
+                         bool direct_io, FenceMethod fence)
     : cluster_({.simulation = {.seed = get_test_seeds(1).front()},
                 .block_server_count = server_count,
                 .luns_per_block_server = luns_per_server,
@@ -19,17 +19,20 @@ OverloadRun::OverloadRun(uint64_t server_count, uint64_t luns_per_server,
                 .arena_size = 64 * kMiB,
                 .arenas_per_lun = 256,
                 .direct_io = direct_io,
+                .fence = fence,
                 .has_checkers = false}) {
   simulation_.get_random().fill_bytes(content_.get_span());
   simulation_.advance_clock(5s);
   add_mount();
-  input_id_ = create_file(kInputSize);
+  input_id_ = create_file(kInputSize, mounts_.front());
 }
 
 void OverloadRun::create_frames(uint64_t frame_count, uint64_t frame_size) {
   frame_size_ = frame_size;
-  while (frame_ids_.size() < frame_count)
-    frame_ids_.push_back(create_file(frame_size));
+  while (frame_ids_.size() < frame_count) {
+    frame_ids_.push_back(
+        create_file(frame_size, mounts_[frame_ids_.size() % mounts_.size()]));
+  }
 }
 
 OverloadRun::Mount& OverloadRun::add_mount(bool has_priority) {
@@ -79,6 +82,10 @@ void OverloadRun::start_player(Mount& mount) {
   start_task(mount, play_frames(mount));
 }
 
+void OverloadRun::start_renders(Duration interval) {
+  start_task(mounts_.front(), render_frames(interval));
+}
+
 void OverloadRun::stop_load() {
   is_stopping_ = true;
   if (!cluster_.poll_until([this] { return task_count_ == 0; })) {
@@ -108,8 +115,7 @@ Task<void> OverloadRun::run_task(Task<Result<void>> task) {
   --task_count_;
 }
 
-InodeId OverloadRun::create_file(uint64_t size) {
-  Mount& mount = mounts_.front();
+InodeId OverloadRun::create_file(uint64_t size, Mount& mount) {
   const InodeId inode_id =
       simulation_.run_task(mount.process, write_file(mount, size)).get_value();
   mount.written_size = 0;
@@ -204,6 +210,49 @@ Task<Result<void>> OverloadRun::play_frame(Mount& mount, InodeId inode_id) {
   ++statistics_.frame_count;
   if (simulation_.get_time() - start_time > 250ms)
     ++statistics_.dropped_frame_count;
+  co_return {};
+}
+
+Task<Result<void>> OverloadRun::render_frames(Duration interval) {
+  for (uint64_t index = 0; !is_stopping_; ++index) {
+    Mount& mount = mounts_[index % mounts_.size()];
+    start_task(mount, render_frame(mount));
+    co_await mounts_.front().process.sleep_for(interval);
+  }
+  co_return {};
+}
+
+Task<Result<void>> OverloadRun::render_frame(Mount& mount) {
+  constexpr int kTileCount = 16;
+  const Duration start_time = simulation_.get_time();
+  const auto draw_index = [&](uint64_t count) {
+    return mount.process.get_random() % count;
+  };
+  for (int index = 0; index < kTileCount; ++index) {
+    CO_RETURN_IF_ERROR(co_await read_range(
+        mount, frame_ids_[draw_index(frame_ids_.size())],
+        draw_index(frame_size_ / kShortReadSize) * kShortReadSize,
+        kShortReadSize, kShortReadSize));
+  }
+  CO_RETURN_IF_ERROR(co_await read_range(
+      mount, frame_ids_[draw_index(frame_ids_.size())], 0, frame_size_, kMiB));
+  CO_ASSIGN_OR_RETURN(const InodeId output_id,
+                      co_await write_file(mount, frame_size_));
+  Mount& reader = mounts_[draw_index(mounts_.size())];
+  start_task(reader, verify_frame(reader, output_id, start_time));
+  co_return {};
+}
+
+Task<Result<void>> OverloadRun::verify_frame(Mount& mount, InodeId inode_id,
+                                             Duration start_time) {
+  // A write that stop_load() has interrupted leaves a shorter file.
+  if (!is_stopping_) {
+    CO_RETURN_IF_ERROR(
+        co_await read_range(mount, inode_id, 0, frame_size_, kMiB));
+  }
+  ++statistics_.rendered_frame_count;
+  statistics_.max_render_duration = std::max(
+      statistics_.max_render_duration, simulation_.get_time() - start_time);
   co_return {};
 }
 

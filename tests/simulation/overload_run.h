@@ -6,7 +6,7 @@
 
 namespace arenafs {
 
-// Closed-loop writers and readers on a simulated array with limited bandwidth.
+// Writers and readers on a simulated array with limited bandwidth.
 // The calls are not recorded, because their data is too large for the model.
 class OverloadRun {
  public:
@@ -23,13 +23,19 @@ class OverloadRun {
     uint64_t short_read_count = 0;
     uint64_t frame_count = 0;
     uint64_t dropped_frame_count = 0;
+    Duration max_render_duration{};
+    uint64_t rendered_frame_count = 0;
   };
 
-  OverloadRun(uint64_t server_count, uint64_t luns_per_server, bool direct_io);
+  // With a fence method, every server has a path to every LUN.
+  OverloadRun(uint64_t server_count, uint64_t luns_per_server, bool direct_io,
+              FenceMethod fence = FenceMethod::kNone);
 
   Cluster& get_cluster() { return cluster_; }
   const Statistics& get_statistics() const { return statistics_; }
-  // Creates the files of start_player(). Call it before limiting the array.
+  InodeId create_file(uint64_t size, Mount& mount);
+  // Creates the files of start_player() and start_renders(). Call it before
+  // limiting the array.
   void create_frames(uint64_t frame_count, uint64_t frame_size);
   Mount& add_mount(bool has_priority = false);
   void limit_disk(uint64_t server_index, uint64_t bytes_per_second);
@@ -43,6 +49,10 @@ class OverloadRun {
   void start_short_reader(Mount& mount);
   // Reads 24 frames per second. One that takes over 250 ms is dropped.
   void start_player(Mount& mount);
+  // Starts a frame of `farm` every `interval`, on each mount in turn. It reads
+  // tiles of the files of create_frames(), and one of them whole. Then it
+  // writes a file of their size, which another mount reads.
+  void start_renders(Duration interval);
 
   void advance_clock(Duration duration) { simulation_.advance_clock(duration); }
   // Waits until every file is closed.
@@ -62,7 +72,10 @@ class OverloadRun {
   Task<Result<void>> read_short_ranges(Mount& mount);
   Task<Result<void>> play_frames(Mount& mount);
   Task<Result<void>> play_frame(Mount& mount, InodeId inode_id);
-  InodeId create_file(uint64_t size);
+  Task<Result<void>> render_frames(Duration interval);
+  Task<Result<void>> render_frame(Mount& mount);
+  Task<Result<void>> verify_frame(Mount& mount, InodeId inode_id,
+                                  Duration start_time);
 
   // Every MiB of every file has this content.
   Buffer content_ = Buffer::allocate(kMiB);

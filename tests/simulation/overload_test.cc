@@ -159,6 +159,35 @@ INSTANTIATE_TEST_SUITE_P(Bottlenecks, DiskOverloadTest,
                                          Bottleneck::kBufferedDisk),
                          get_bottleneck_name);
 
+// Each mount renders too rarely to have learned of the fault before its frame.
+TEST(SlowServerLinkTest, FramesTakeAtMostThreeSeconds) {
+  constexpr uint64_t kLinkRate = 60 * kMiB;
+  // A frame reads about 6 MiB, so this is 70% of what the four links carry.
+  constexpr int kFramesPerSecond = 28;
+  OverloadRun run(/*server_count=*/4, /*luns_per_server=*/3,
+                  /*direct_io=*/true, FenceMethod::kScsi);
+  // After its first file, a mount alternates between two servers.
+  for (int index = 1; index < 40; ++index)
+    run.create_file(kBlockSize, run.add_mount());
+  for (int index = 0; index < 4; ++index)
+    run.limit_link(fmt::format("block{}", index), kLinkRate);
+  run.create_frames(/*frame_count=*/80, /*frame_size=*/2 * kMiB);
+  run.start_renders(Duration(1s) / kFramesPerSecond);
+  run.advance_clock(4s);
+  const OverloadRun::Statistics& statistics = run.get_statistics();
+  run.limit_link("block0", kLinkRate / 10);
+  run.advance_clock(5s);
+  const uint64_t start_count = statistics.rendered_frame_count;
+  run.advance_clock(4s);
+  const uint64_t frame_count = statistics.rendered_frame_count - start_count;
+  run.stop_load();
+  fmt::print("frame_count={} max_render_duration={} ms\n", frame_count,
+             statistics.max_render_duration / 1ms);
+  EXPECT_EQ(statistics.first_error, "");
+  EXPECT_GT(frame_count, 0.9 * 4 * kFramesPerSecond);
+  EXPECT_LE(statistics.max_render_duration / 1ms, 3000);
+}
+
 TEST(SlowMountLinkTest, TransfersKeepGoodput) {
   constexpr uint64_t kLinkRate = 2 * kMiB;
   OverloadRun run(/*server_count=*/4, /*luns_per_server=*/1,

@@ -3,8 +3,10 @@
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/final_checks.h"
 #include "tests/simulation/maintenance_driver.h"
+#include "tests/simulation/removal_driver.h"
 #include "tests/simulation/scrub_checks.h"
 #include "tests/simulation/snapshot_driver.h"
+#include "tests/simulation/trash_driver.h"
 #include "tests/simulation/workload.h"
 
 namespace arenafs {
@@ -96,7 +98,8 @@ void use_shared_luns(Random& random, ClusterOptions& cluster) {
 }
 
 void run_workload(Cluster& cluster, const WorkloadOptions& options,
-                  bool with_maintenance, bool with_snapshots, Random& random) {
+                  bool with_maintenance, bool with_snapshots,
+                  bool with_removals, Random& random) {
   ViolationLog& violations = cluster.get_checkers().violations;
   if (!cluster.wait_until_clients_live(30s)) {
     return violations.report("progress: the cluster does not start");
@@ -113,12 +116,20 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
   if (with_maintenance) maintenance.emplace(cluster);
   std::optional<SnapshotDriver> snapshots;
   if (with_snapshots) snapshots.emplace(cluster, workload.get_directories());
+  std::optional<TrashDriver> trash;
+  if (!get_reference_tables(cluster).trash_policies.get_rows().empty())
+    trash.emplace(cluster);
+  std::optional<RemovalDriver> removals;
+  if (with_removals) removals.emplace(cluster);
   std::ignore = cluster.wait_until([] { return false; }, 15s);
   faults.stop();
   workload.stop();
+  if (trash) trash->stop();
   if (maintenance && !maintenance->restore_cluster()) {
     return violations.report("progress: a removed replica is not added again");
   }
+  if (removals && !removals->finish_run())
+    return violations.report("progress: a removal of a LUN does not end");
   if (!cluster.wait_until([&] { return !workload.has_running_worker(); },
                           Cluster::kProgressTimeout)) {
     return violations.report("progress: a call is blocked after the faults");
@@ -132,7 +143,7 @@ void run_workload(Cluster& cluster, const WorkloadOptions& options,
 
 RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
                              bool with_maintenance, bool with_failover,
-                             bool with_snapshots) {
+                             bool with_snapshots, bool with_removals) {
   Random random(seed);
   ClusterOptions cluster_options = draw_cluster_options(random, seed);
   WorkloadOptions workload_options = draw_workload_options(random);
@@ -143,9 +154,10 @@ RunResult run_random_cluster(uint64_t seed, uint64_t scrubber_count,
   if (with_snapshots && seed % 4 < 2)
     cluster_options.metadata_server.initial_trash_seconds = 3;
   if (with_failover) use_shared_luns(random, cluster_options);
+  if (with_removals) cluster_options.luns_per_block_server = 3;
   Cluster cluster(cluster_options);
   run_workload(cluster, workload_options, with_maintenance, with_snapshots,
-               random);
+               with_removals, random);
   return {cluster.get_checkers().violations.get_first_message(),
           cluster.get_simulation().get_trace_hash()};
 }

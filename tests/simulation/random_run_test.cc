@@ -130,7 +130,29 @@ TEST(RandomRunTest, NoSeedViolatesAPromiseWithSnapshots) {
   if (seeds.size() < kSeedCount) return;
   for (const char* name :
        {"simulation.snapshot_compared", "metadata_server.trash_purged",
+        "simulation.trash_restored_before_reclaim",
+        "simulation.trash_restored_after_reclaim",
         "metadata_server.snapshot_pruned", "raft.snapshot_installed"}) {
+    EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
+  }
+}
+
+TEST(RandomRunTest, NoSeedViolatesAPromiseWhileLunsAreRemoved) {
+  constexpr uint64_t kSeedCount = 30;
+  const std::vector<uint64_t> seeds = get_test_seeds(kSeedCount);
+  for (const uint64_t seed : seeds) {
+    EXPECT_EQ(run_random_cluster(seed, /*scrubber_count=*/seed % 2,
+                                 /*with_maintenance=*/false,
+                                 /*with_failover=*/seed % 3 == 0,
+                                 /*with_snapshots=*/seed % 5 < 3,
+                                 /*with_removals=*/true)
+                  .violation,
+              "")
+        << "seed=" << seed;
+  }
+  if (seeds.size() < kSeedCount) return;
+  for (const char* name :
+       {"simulation.extent_moved", "simulation.run_with_removed_lun"}) {
     EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
   }
 }

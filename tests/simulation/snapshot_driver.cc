@@ -22,9 +22,11 @@ Error make_mismatch(fmt::format_string<Arguments...> format,
                     std::forward<Arguments>(arguments)...);
 }
 
-std::string describe_attributes(proto::Attributes attributes) {
+std::string describe_attributes(proto::Attributes attributes,
+                                bool have_extents_moved) {
   attributes.clear_inode_id();
   attributes.clear_snapshot_id();
+  if (have_extents_moved) attributes.clear_data_version();
   return attributes.ShortDebugString();
 }
 
@@ -169,10 +171,15 @@ Task<Result<void>> SnapshotDriver::compare_tree(Client& client,
                                                 proto::Attributes actual) {
   const InodeCopy& expected = snapshot.inodes.at(inode_id);
   const InodeId actual_id{actual.inode_id()};
-  if (describe_attributes(actual) != describe_attributes(expected.attributes)) {
+  const bool have_extents_moved =
+      cluster_.get_checkers().array.has_moved_extent();
+  const std::string actual_text =
+      describe_attributes(actual, have_extents_moved);
+  const std::string expected_text =
+      describe_attributes(expected.attributes, have_extents_moved);
+  if (actual_text != expected_text) {
     co_return make_mismatch("inode_id={} has {}, expected {}", inode_id,
-                            describe_attributes(actual),
-                            describe_attributes(expected.attributes));
+                            actual_text, expected_text);
   }
   if (S_ISREG(actual.mode())) {
     CO_ASSIGN_OR_RETURN(

@@ -3,9 +3,10 @@
 import os
 import shutil
 import subprocess
+from typing import Any
 
 from harness import expect_failure, wait_until
-from shot_trees import change_show, copy_tree, create_show
+from shot_trees import MIB, change_show, copy_tree, create_show
 
 
 def prepare_snapshots(cluster):
@@ -57,7 +58,9 @@ def test_restore_of_one_shot_keeps_the_others(cluster):
     cluster.run_command("snapshot", "restore", show, "old", "--only", "./shot1/")
     assert copy_tree(show / "shot1") == copy_tree(show / ".snapshots/old/shot1")
     assert copy_tree(show / "shot2") == other_shot
-    for subpath, message in (("shot4", 'the snapshot has no "shot4"'), ("a/../..", "inside it")):
+    for subpath, message in (("shot4", 'the snapshot has no "shot4"'), ("a/../..", "inside it"),
+                             ("typo", 'the snapshot has no "typo"'),
+                             ("shot1/link/file", 'the snapshot has no "shot1/link/file"')):
         expect_failure("snapshot", "restore", show, "old", "--only", subpath, "--config",
                        cluster.config_path, message=message)
     assert len(os.listdir(show / ".snapshots")) == 4
@@ -80,6 +83,23 @@ def test_clone_is_writable_and_obeys_quotas(cluster):
         expect_failure("snapshot", "clone", show, "old", target, "--config", cluster.config_path,
                        message=message)
     assert not (show.parent / "clone/second").exists()
+
+
+def test_restore_needs_no_quota_for_a_second_version(cluster: Any) -> None:
+    show = cluster.get_mount_path(0) / "show"
+    show.mkdir()
+    for name, size in (("grows", 6 * MIB), ("shrinks", 2 * MIB)):
+        (show / name).write_bytes(b"o" * size)
+    old = copy_tree(show)
+    cluster.run_command("snapshot", "create", show, "old")
+    for name, size in (("grows", 2 * MIB), ("shrinks", 6 * MIB)):
+        (show / name).write_bytes(b"n" * size)
+    cluster.run_command("quota", "set", show, "--bytes", "8M")
+    expect_failure("snapshot", "restore", show, "old", "--only", "grows", "--config",
+                   cluster.config_path, message="quota")
+    assert (show / "grows").read_bytes() == b"n" * 2 * MIB
+    cluster.run_command("snapshot", "restore", show, "old")
+    assert copy_tree(show) == old
 
 
 def test_restore_of_many_files_continues_after_a_failed_path(cluster):

@@ -3,10 +3,11 @@
 import os
 import shutil
 import subprocess
+from typing import Any
 
 import pytest
 from file_agent import generate_data
-from harness import wait_until
+from harness import expect_failure, wait_until
 from shot_trees import ARTIST_ID, MIB, copy_tree, create_show
 from stored_files import StoredFiles
 
@@ -108,6 +109,97 @@ def test_overwritten_file_returns_and_names_the_user(cluster, script, cause):
     for expected in ("old\n", "new\n"):
         cluster.run_command("trash", "restore", other_path)
         assert other_path.read_text() == (directory / "scene").read_text() == expected
+
+
+def test_repeated_restore_keeps_what_it_has_replaced(cluster: Any) -> None:
+    show = cluster.get_mount_path(0) / "show"
+    show.mkdir()
+    old = {"a": b"old", "b": b"old" * MIB, "c": b"old"}
+    for name, data in old.items():
+        (show / name).write_bytes(data)
+        (show / name).write_bytes(b"new")
+    cluster.run_command("quota", "set", show, "--bytes", "1M")
+    expect_failure("trash", "restore", show, "--replace", "--config", cluster.config_path,
+                   message="(1 failed, and 2 were restored)")
+    cluster.run_command("quota", "set", show, "--bytes", "1G")
+    cluster.run_command("trash", "restore", show, "--replace")
+    assert {path.name: path.read_bytes() for path in show.iterdir()} == old
+    (show / "d").touch()
+    (show / "d").unlink()
+    cluster.run_command("trash", "restore", show, "--undo")
+    assert {path.name: path.read_bytes() for path in show.iterdir()} == dict.fromkeys(old, b"new")
+
+
+@pytest.mark.parametrize("user_id, mode", [(ARTIST_ID, 0o700), (0, 0o755)])
+def test_private_file_does_not_return_to_an_open_directory(cluster: Any, user_id: int,
+                                                           mode: int) -> None:
+    private = cluster.get_mount_path(0) / "private"
+    private.mkdir(0o700)
+    (private / "edit").mkdir()
+    (private / "edit/ending").write_text("secret")
+    shutil.rmtree(private)
+    private.mkdir(mode)
+    os.chown(private, user_id, 0)
+    for path in (private, private / "edit/ending"):
+        expect_failure("trash", "restore", path, "--config", cluster.config_path,
+                       message="rename it, or give it uid=0 gid=0 mode=0700")
+    assert os.listdir(private) == []
+    private.rename(private.with_name("other"))
+    cluster.run_command("trash", "restore", private)
+    assert (private / "edit/ending").read_text() == "secret"
+    assert private.stat().st_mode & 0o777 == 0o700
+
+
+def test_overlong_path_does_not_stop_a_restore(cluster: Any) -> None:
+    show = cluster.get_mount_path(0) / "show"
+    subprocess.run(["mkdir", "-p", "show" + f"/{'x' * 200}" * 21], cwd=show.parent, check=True)
+    (show / "scene").write_text("old")
+    subprocess.run(["rm", "-r", show], check=True)
+    expect_failure("trash", "restore", show, "--config", cluster.config_path,
+                   message="longer than 4096 bytes (1 failed, and 22 were restored)")
+    assert (show / "scene").read_text() == "old"
+
+
+def test_data_of_deleted_copies_and_snapshots_becomes_free(cluster: Any) -> None:
+    def wait_for_usage(trash_mib: int, snapshot_mib: int) -> None:
+        def get_usage() -> list[int]:
+            status = cluster.get_status()
+            return [status[f"{name}_bytes"] // MIB for name in ("trash", "snapshot")]
+
+        wait_until(lambda: get_usage() == [trash_mib, snapshot_mib],
+                   f"trash_mib={trash_mib} snapshot_mib={snapshot_mib}")
+
+    root = cluster.get_mount_path(0)
+    (root / "plate").write_bytes(b"p" * 20 * MIB)
+    cluster.run_command("snapshot", "create", "/", "a")
+    (root / "frame").write_bytes(b"f" * 30 * MIB)
+    with open(root / "frame", "rb") as source, open(root / "copy", "wb") as target:
+        assert os.copy_file_range(source.fileno(), target.fileno(), 30 * MIB) == 30 * MIB
+    for name in ("plate", "frame", "copy"):
+        (root / name).unlink()
+    wait_for_usage(trash_mib=30, snapshot_mib=20)
+    cluster.run_command("snapshot", "delete", "/", "a")
+    wait_for_usage(trash_mib=50, snapshot_mib=0)
+    assert os.statvfs(root).f_bavail == os.statvfs(root).f_blocks
+    with open(root / "large", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, 120 * MIB)
+    cluster.run_command("trash", "restore", "/copy")
+    wait_for_usage(trash_mib=20, snapshot_mib=0)
+
+
+def test_du_counts_each_deleted_file_once(cluster: Any) -> None:
+    show = cluster.get_mount_path(0) / "show"
+    create_show(show)
+    os.link(show / "shot2/scene", show / "scene")
+    deleted_bytes = cluster.run_json_command("du", show / "shot1")[0]["used_bytes"]
+    shutil.rmtree(show / "shot1/render")
+    for name in ("shot1/latest.exr", "shot2/scene", "shot2/#notes"):
+        (show / name).unlink()
+    rows = cluster.run_json_command("du", "/show/", "--trash", "--depth", 1)
+    assert {row["path"]: row["trash_bytes"] for row in rows} == {
+        "/show/": deleted_bytes + 10, "/show/shot1": deleted_bytes, "/show/shot2": 10,
+        "/show/shot3": 0}
+    assert "IN_TRASH" in cluster.run_command("du", show, "--trash").stdout
 
 
 def test_file_that_is_still_open_returns(cluster):

@@ -1,15 +1,18 @@
 """Detects leaked space, inodes, leases, memory, threads and descriptors."""
 
 import os
+import re
 import statistics
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from feature_load import remove_entries
 from harness import TIMEOUT_SECONDS, wait_until
 
 SAMPLE_INTERVAL_SECONDS = 2.0
+# Of the samples of a quarter. The median of a rarer role would be that of its transitions.
+MIN_ROLE_SHARE = 0.1
 # The growth of a median that is not a leak: an absolute amount plus a fraction. Threads and
 # connections start on demand, and the allocator retains free memory for some seconds.
 GROWTH_TOLERANCES = {"memory_kib": (4096, 0.1), "thread_count": (4, 0), "descriptor_count": (4, 0)}
@@ -22,11 +25,24 @@ def read_resource_usage(pid):
             "descriptor_count": len(os.listdir(f"/proc/{pid}/fd"))}
 
 
+def read_role(cluster, name):
+    """A leader has a connection from every member, and a follower has few."""
+    changes = re.findall(r"\] (leading|lost the leadership)", cluster.read_log(name))
+    return "leader" if changes[-1:] == ["leading"] else "other"
+
+
+def list_common_roles(samples):
+    counts = Counter(role for role, _ in samples)
+    return {role for role, count in counts.items() if count >= MIN_ROLE_SHARE * len(samples)}
+
+
 class ResourceMonitor:
     """Samples processes that must not exit. As a context manager, it does so periodically."""
 
-    def __init__(self, pids_by_name):
+    def __init__(self, pids_by_name, get_role=lambda name: ""):
+        """Only samples with the same `get_role(name)` are compared."""
         self._pids_by_name = pids_by_name
+        self._get_role = get_role
         self._samples = defaultdict(list)
         self._is_stopped = threading.Event()
         self._thread = threading.Thread(target=self._sample_periodically)
@@ -47,8 +63,9 @@ class ResourceMonitor:
 
     def take_sample(self):
         for name, pid in self._pids_by_name.items():
+            role = self._get_role(name)
             for resource, value in read_resource_usage(pid).items():
-                self._samples[name, resource].append(value)
+                self._samples[name, resource].append((role, value))
 
     def list_leaks(self):
         """Returns each (name, resource) that grew from the second quarter of the run to the last.
@@ -56,14 +73,20 @@ class ResourceMonitor:
         The caches fill during the first quarter. Prints the median of every quarter.
         """
         leaks = []
-        for (name, resource), values in self._samples.items():
-            medians = [statistics.median_low(
-                values[len(values) * index // 4:len(values) * (index + 1) // 4])
-                for index in range(4)]
-            print(f"{name} {resource}: medians={medians} maximum={max(values)}")
+        for (name, resource), samples in self._samples.items():
+            quarters = [samples[len(samples) * index // 4:len(samples) * (index + 1) // 4]
+                        for index in range(4)]
+            roles = list_common_roles(quarters[1]) & list_common_roles(quarters[3])
+            assert roles, f"{name} had no role in both quarters"
             amount, fraction = GROWTH_TOLERANCES[resource]
-            if medians[3] > medians[1] * (1 + fraction) + amount:
-                leaks.append((name, resource))
+            for role in sorted(roles):
+                medians = [statistics.median_low(
+                    [value for other_role, value in quarter if other_role == role] or [0])
+                    for quarter in quarters]
+                print(f"{name} {role} {resource}: medians={medians}",
+                      f"maximum={max(value for _, value in samples)}")
+                if medians[3] > medians[1] * (1 + fraction) + amount:
+                    leaks.append((name, resource))
         return leaks
 
 

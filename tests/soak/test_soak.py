@@ -7,11 +7,12 @@ ARENAFS_HISTORY_MOUNTS the number of mounts.
 import os
 import time
 from contextlib import contextmanager
+from functools import partial
 from itertools import islice, repeat
 
 import pytest
 from history_run import HistoryRun
-from leak_checks import ResourceMonitor, assert_no_leaked_space
+from leak_checks import ResourceMonitor, assert_no_leaked_space, read_role
 from soak_harness import SoakHarness
 
 pytestmark = pytest.mark.long
@@ -45,7 +46,8 @@ def test_soak(soak_cluster, seed, has_faults):
         rounds = harness.generate_rounds() if has_faults else repeat(([], 10))
         names = harness.long_lived_names if has_faults else soak_cluster.get_names()
         deadline = time.monotonic() + float(os.environ.get("ARENAFS_SOAK_SECONDS", 3600))
-        with ResourceMonitor({name: soak_cluster.get_pid(name) for name in names}) as monitor:
+        with ResourceMonitor({name: soak_cluster.get_pid(name) for name in names},
+                             partial(read_role, soak_cluster)) as monitor:
             while time.monotonic() < deadline:
                 harness.run_round(*next(rounds))
         leaks = monitor.list_leaks()

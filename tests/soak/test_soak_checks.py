@@ -39,6 +39,17 @@ def test_monitor_reports_a_growing_resource(expression, expected_resources):
     assert resources[-1:] == expected_resources
 
 
+@pytest.mark.parametrize("leak_per_sample, expected_leaks", [(0, []), (1, ["descriptor_count"])])
+def test_monitor_compares_samples_of_one_role(monkeypatch, leak_per_sample, expected_leaks):
+    roles = 9 * ["follower"] + ["leader"] + 10 * ["leader"]
+    monitor = ResourceMonitor({"replica": 0}, lambda _: role)
+    for index, role in enumerate(roles):
+        usage = {"descriptor_count": (70 if role == "leader" else 50) + index * leak_per_sample}
+        monkeypatch.setattr("leak_checks.read_resource_usage", lambda _: usage)
+        monitor.take_sample()
+    assert [resource for _, resource in monitor.list_leaks()] == expected_leaks
+
+
 def test_space_check_fails_while_an_unlinked_file_is_open(start_cluster):
     cluster = start_cluster(mounts=1, metadata_servers=1, block_servers=1)
     agent = FileAgent(cluster)

@@ -102,7 +102,9 @@ proto::BlockServerStatus::LunHealth Lun::describe_health() const {
   health.set_lun_id(to_integer(config_.id));
   health.set_problem(get_health_error());
   health.set_is_saturated(saturation_.is_saturated());
-  health.set_avoiding_mount_count(saturation_.count_avoiding_mounts());
+  health.set_avoiding_mount_count(
+      std::max(saturation_.count_avoiding_mounts(),
+               context_.link.count_avoiding_mounts()));
   return health;
 }
 
@@ -128,7 +130,11 @@ proto::BlockResponse Lun::serve_probe(std::string_view member_name,
         disk_.has_backlog() ? disk_.get_idle_duration() : lag;
     response.set_backlog_idle_ms(static_cast<uint32_t>(
         std::min<int64_t>(idle_duration / 1ms, UINT32_MAX)));
+  } else if (request.has_overdue_request() && is_open() &&
+             !disk_.is_device_backlogged()) {
+    context_.link.record_delay(member_name);
   }
+  response.set_is_standby(!is_open());
   return response;
 }
 
@@ -167,6 +173,7 @@ Task<Result<uint64_t>> Lun::write_blocks(std::string_view member_name,
   const Claim claim{member_name, Generation{request.generation()},
                     WriteTarget{GrantEpoch{request.grant_epoch()},
                                 request.address(), data.size()}};
+  context_.link.record_transfer(LinkMeter::Direction::kReceived, data.size());
   CO_RETURN_IF_ERROR(check_range(request.address(), data.size()));
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
   CO_RETURN_IF_ERROR(co_await verify_checksums(request, data.get_span()));
@@ -202,6 +209,12 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
                            kMaxPayloadSize);
     }
   }
+  // While its link is idle, it would win races and attract the reads again.
+  if (!is_open() && context_.link.is_slow()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "LUN {} has moved, because the link of {} is slow",
+                         config_.id, context_.server.name);
+  }
   const Claim claim{member_name, Generation{request.generation()}};
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
   if (request.bypasses_cache()) {
@@ -213,6 +226,7 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
                                     total_length, member_name));
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();
+  context_.link.record_transfer(LinkMeter::Direction::kSent, total_length);
   // A mount reads data and its checksum table.
   if (request.ranges_size() == 2 && disk_.is_device_backlogged()) {
     co_return co_await read_concurrently(context_.runtime, disk_, request,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "block_server/data/disk.h"
+#include "block_server/data/link_meter.h"
 #include "block_server/data/load_meter.h"
 #include "block_server/data/saturation_meter.h"
 #include "block_server/ownership/store_follower.h"
@@ -22,6 +23,7 @@ class Lun {
     LeaderChannel& leader;
     Condition& watermark_written;
     CallTracker& disk_calls;
+    LinkMeter& link;
     std::set<uint64_t>& served_uuids;
   };
 

@@ -30,6 +30,7 @@ Task<Result<void>> PathFollower::watch_paths(bool is_first) {
   proto::MetadataRequest request;
   proto::WatchPaths& watch = *request.mutable_watch_paths();
   watch.set_is_first(is_first);
+  *watch.mutable_link_load() = link_.describe_load();
   for (const auto& [lun_id, entry] : entries_) {
     proto::WatchPaths::Path& path = *watch.add_paths();
     path.set_lun_id(to_integer(lun_id));
@@ -39,6 +40,7 @@ Task<Result<void>> PathFollower::watch_paths(bool is_first) {
   CO_ASSIGN_OR_RETURN(
       const proto::MetadataResponse response,
       co_await leader_.call(request, runtime_.get_time() + kMaxServerWait));
+  link_.set_slow(response.is_link_slow());
   for (const auto& [lun_id, entry] : entries_) {
     const auto route = std::ranges::find(
         response.lun_routes(), to_integer(lun_id),

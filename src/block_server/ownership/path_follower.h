@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "block_server/data/link_meter.h"
 #include "block_server/ownership/lun_path.h"
 #include "block_server/ownership/standby_admission.h"
 
@@ -12,8 +13,8 @@ namespace arenafs::block {
 // of the replies to them.
 class PathFollower {
  public:
-  PathFollower(Runtime& runtime, LeaderChannel& leader)
-      : runtime_(runtime), leader_(leader) {}
+  PathFollower(Runtime& runtime, LeaderChannel& leader, LinkMeter& link)
+      : runtime_(runtime), leader_(leader), link_(link) {}
 
   // `path` must outlive the tasks of the runtime.
   void add_path(LunId lun_id, LunPath& path, std::function<bool()> is_usable);
@@ -31,6 +32,7 @@ class PathFollower {
 
   Runtime& runtime_;
   LeaderChannel& leader_;
+  LinkMeter& link_;
   std::map<LunId, Entry> entries_;
   StandbyAdmission standby_admission_{runtime_, leader_};
 };

@@ -19,10 +19,19 @@ constexpr uint64_t kArenasPerMount = 16;
 // Keeps the LUNs of a single block server inside their address spaces.
 constexpr uint64_t kMaxSize = uint64_t{2} << kLunOffsetBits;
 
+// Where few LUNs suffice, the survivors of a failure get equal numbers.
+uint64_t choose_luns_per_server(uint64_t server_count) {
+  const uint64_t survivor_count = std::max<uint64_t>(server_count - 1, 1);
+  return survivor_count > kLunsPerBlockServer
+             ? kLunsPerBlockServer
+             : round_up(kLunsPerBlockServer, survivor_count);
+}
+
 uint64_t choose_arena_size(uint64_t size, uint32_t mount_count,
                            uint32_t block_server_count) {
-  const uint64_t arena_count = std::max(
-      mount_count * kArenasPerMount, block_server_count * kLunsPerBlockServer);
+  const uint64_t arena_count =
+      std::max(mount_count * kArenasPerMount,
+               block_server_count * choose_luns_per_server(block_server_count));
   return std::clamp(std::bit_floor(size / arena_count), kMiB, kGiB);
 }
 
@@ -31,7 +40,8 @@ uint64_t choose_arena_size(uint64_t size, uint32_t mount_count,
 void add_luns(uint64_t arena_count, const fs::path& directory, Config& config) {
   const uint64_t server_count = config.block_servers.size();
   const uint64_t lun_count =
-      server_count * std::min(kLunsPerBlockServer, arena_count / server_count);
+      server_count * std::min(choose_luns_per_server(server_count),
+                              arena_count / server_count);
   for (uint32_t id = 0; id < lun_count; ++id) {
     const uint64_t lun_arena_count =
         (arena_count + lun_count - 1 - id) / lun_count;

@@ -138,24 +138,27 @@ std::optional<Process> find_process(const ClusterLayout& layout,
   if (!process.has_value()) return std::nullopt;
 
   const fs::path process_directory = fmt::format("/proc/{}", pid);
-  const std::string command_line =
-      read_optional_file(process_directory / "cmdline");
-  std::error_code error;
-  const fs::path working_directory =
-      fs::read_symlink(process_directory / "cwd", error);
-  const bool is_in_cluster = working_directory == layout.get_directory();
-  if (error == std::errc::no_such_file_or_directory ||
-      (is_in_cluster && command_line.empty())) {
-    // The main thread is exiting. The others can still hold ports and locks.
-    process->wait_for_exit(Clock::now() + kTeardownTimeout);
-    return std::nullopt;
-  }
-  if (!is_in_cluster ||
-      !absl::StrContains(command_line,
-                         fmt::format("{0}--name{0}{1}{0}", '\0', name))) {
-    return std::nullopt;
-  }
-  return process;
+  const Clock::time_point deadline = Clock::now() + kTeardownTimeout;
+  do {
+    const std::string command_line =
+        read_optional_file(process_directory / "cmdline");
+    std::error_code error;
+    const fs::path working_directory =
+        fs::read_symlink(process_directory / "cwd", error);
+    const bool is_in_cluster = working_directory == layout.get_directory();
+    if (error != std::errc::no_such_file_or_directory &&
+        !(is_in_cluster && command_line.empty())) {
+      const std::string name_arguments =
+          fmt::format("{0}--name{0}{1}{0}", '\0', name);
+      if (is_in_cluster && absl::StrContains(command_line, name_arguments))
+        return process;
+      break;
+    }
+    // The main thread is exiting, and the others can still hold ports and
+    // locks. Or the process is in the execve(2) that ends a takeover.
+  } while (!process->wait_for_exit(Clock::now() + 10ms) &&
+           Clock::now() < deadline);
+  return std::nullopt;
 }
 
 Result<Process> start_process(const ClusterLayout& layout,

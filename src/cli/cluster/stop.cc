@@ -6,6 +6,7 @@
 
 #include "cli/cluster/mount_table.h"
 #include "cli/cluster/process.h"
+#include "fuse/takeover/supervisor.h"
 
 namespace arenafs {
 namespace {
@@ -38,6 +39,15 @@ std::optional<std::string> signal_and_wait(const ProcessMap& processes,
 Result<void> terminate_processes(const ProcessMap& processes,
                                  Duration timeout) {
   signal_and_wait(processes, SIGTERM, timeout);
+  // After a takeover, the pid file names a supervisor, which cannot forward
+  // SIGKILL.
+  ProcessMap daemons;
+  for (const auto& [name, process] : processes) {
+    if (process.wait_for_exit(Clock::now())) continue;
+    if (auto daemon = Process::open(fuse::find_child_daemon(process.get_pid())))
+      daemons.emplace(name, std::move(*daemon));
+  }
+  signal_and_wait(daemons, SIGKILL, kKillTimeout);
   const std::optional<std::string> name =
       signal_and_wait(processes, SIGKILL, kKillTimeout);
   if (!name.has_value()) return {};

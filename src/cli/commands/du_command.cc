@@ -6,11 +6,13 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <span>
 
 #include "cli/commands.h"
 #include "cli/directory_usage.h"
 #include "cli/key_file.h"
 #include "cli/text_output.h"
+#include "cli/trash_client.h"
 #include "cli/volume_path.h"
 #include "config/config_file.h"
 #include "protocol/quota.h"
@@ -26,6 +28,7 @@ struct DuArguments {
   uint32_t depth = 0;
   std::string order = "name";
   std::string grouping;
+  bool shows_trash = false;
   bool is_json = false;
 };
 
@@ -40,7 +43,8 @@ Result<proto::DirectoryUsage> read_usage_from_mount(const std::string& path) {
   proto::DirectoryUsage usage;
   if (size < 0 || !usage.ParseFromArray(value.data(), size)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{} is not in a mount of arenafs", format_json(path));
+                      "{} is not in a mount of arenafs, or is in a snapshot",
+                      format_json(path));
   }
   return usage;
 }
@@ -57,7 +61,10 @@ class UsageScan {
       std::optional<proto::DirectoryUsage> usage = read_usage(path);
       if (!usage) continue;
       if (arguments_.grouping.empty()) {
+        const size_t first_index = usages_.size();
         add_directory(*usage, arguments_.depth);
+        if (arguments_.shows_trash)
+          RETURN_IF_ERROR(add_trash(path, first_index));
       } else {
         add_users(std::move(*usage));
       }
@@ -66,7 +73,8 @@ class UsageScan {
       std::ranges::stable_sort(usages_, std::greater(),
                                &proto::DirectoryUsage::used_bytes);
     }
-    if (!usages_.empty()) print_usage(usages_, arguments_.is_json);
+    if (!usages_.empty())
+      print_usage(usages_, arguments_.is_json, trash_bytes_);
     if (!arguments_.grouping.empty()) print_users();
     if (messages_.empty()) return {};
     return make_error(ErrorCode::kNotFound, "{}",
@@ -153,6 +161,18 @@ class UsageScan {
       add_directory(child, depth - 1);
   }
 
+  // The rows from `first_index` on are `path` and its descendants.
+  Result<void> add_trash(const std::string& path, size_t first_index) {
+    ASSIGN_OR_RETURN(const TrashListing listing, fetch_trash(*client_, path));
+    std::map<std::string, uint64_t> byte_counts = sum_trash_bytes(listing);
+    for (const proto::DirectoryUsage& usage :
+         std::span(usages_).subspan(first_index)) {
+      trash_bytes_[usage.path()] =
+          byte_counts[fs::path(usage.path()).lexically_relative(path)];
+    }
+    return {};
+  }
+
   void add_users(proto::DirectoryUsage root) {
     for (UsageList pending = {std::move(root)}; !pending.empty();) {
       const UsageList children = fetch_children(pending.back());
@@ -198,6 +218,7 @@ class UsageScan {
   const DuArguments& arguments_;
   AdminClient* client_;
   UsageList usages_;
+  std::map<std::string, uint64_t> trash_bytes_;
   std::map<uint32_t, UserTotals> users_;
   std::vector<std::string> messages_;
 };
@@ -237,6 +258,10 @@ void add_du_command(CLI::App& app) {
       ->check(CLI::IsMember({"user"}))
       ->needs(config)
       ->excludes(depth);
+  du.add_flag("--trash", arguments->shows_trash,
+              "Scan the trash, and show the deleted files' bytes too")
+      ->needs(config)
+      ->excludes("--by");
   du.add_flag("--json", arguments->is_json, "Print JSON");
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/sysmacros.h>
 
+#include <cstdlib>
 #include <memory>
 
 #include "cli/command.h"
@@ -65,6 +66,11 @@ Result<dev_t> find_mount_device(const std::string& mount_point) {
 }
 
 Result<void> run_takeover(const MountArguments& arguments) {
+  const char* default_path = std::getenv("ARENAFS_CONFIG");
+  if (arguments.config_path != (default_path != nullptr ? default_path : "")) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "the new daemon reads the old one's file, so omit --config"};
+  }
   if (geteuid() != 0) return Error{ErrorCode::kNotPermitted, "this needs root"};
   ASSIGN_OR_RETURN(const dev_t device,
                    find_mount_device(arguments.options.mount_point));

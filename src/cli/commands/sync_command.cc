@@ -129,11 +129,11 @@ Result<void> run_sync(AdminClient& client, const SyncArguments& arguments,
                error.message);
   };
 
+  request.run_member = std::bind_front(run_as_member, std::ref(client), "sync");
+
   tree_sync::Summary summary;
-  const Result<void> result =
-      run_as_member(client, "sync",
-                    std::bind_front(tree_sync::sync_tree, std::cref(request),
-                                    std::ref(summary)));
+  const Result<void> result = request.run_member(std::bind_front(
+      tree_sync::sync_tree, std::cref(request), std::ref(summary)));
   const bool is_complete = !result.has_error() && summary.failed_count == 0;
   const double seconds = get_elapsed_seconds();
   fmt::print(stderr, "{}", line_start);

@@ -21,6 +21,7 @@ struct TrashArguments {
   std::optional<uint64_t> id;
   bool inherits_policy = false;
   bool replaces_files = false;
+  bool undoes_replacements = false;
 };
 
 // Returns the listing with only the entries that the arguments select.
@@ -137,10 +138,14 @@ Result<void> run_trash_restore(AdminClient& client,
       arguments.id ||
       (newest.path() == listing.path && !S_ISDIR(newest.attributes().mode()));
   if (is_one_file) listing.entries = {newest};
-  ASSIGN_OR_RETURN(
-      const TrashRestoreResult result,
-      restore_trash_entries(client, listing.entries,
-                            arguments.replaces_files || is_one_file));
+  using enum TrashRestoreMode;
+  const TrashRestoreMode mode = arguments.undoes_replacements
+                                    ? kUndoReplacements
+                                : is_one_file              ? kSwapFiles
+                                : arguments.replaces_files ? kReplaceFiles
+                                                           : kKeepFiles;
+  ASSIGN_OR_RETURN(const TrashRestoreResult result,
+                   restore_trash_entries(client, listing.entries, mode));
   if (is_one_file && !result.skipped_paths.empty()) {
     return make_error(ErrorCode::kAlreadyExists,
                       "cannot restore {}: a name in that path now has another "
@@ -223,11 +228,15 @@ void add_trash_commands(CLI::App& app) {
       ->excludes("--keep");
   add_selection(add_command("list", "List the deletions at or below PATH",
                             run_trash_list));
-  add_selection(add_command("restore",
-                            "Restore a file, or everything below a directory",
-                            run_trash_restore))
-      .add_flag("--replace", arguments->replaces_files,
-                "Also restore files whose names are in use");
+  CLI::App& restore = add_selection(
+      add_command("restore", "Restore a file, or everything below a directory",
+                  run_trash_restore));
+  restore.add_flag("--replace", arguments->replaces_files,
+                   "Also restore files whose names are in use");
+  restore
+      .add_flag("--undo", arguments->undoes_replacements,
+                "Restore only the files that a restore has replaced")
+      ->excludes("--replace");
   add_selection(add_command("purge",
                             "Erase the deletions at or below PATH for good",
                             run_trash_purge));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "client/session/session.h"
 #include "fuse/conversion.h"
 
 namespace arenafs::tree_sync {
@@ -62,9 +63,14 @@ bool is_same_data(const BufferList& actual, const Buffer& expected) {
 
 }  // namespace
 
-Task<void> EntryCopier::call_source(absl::FunctionRef<void()> function) {
-  const Semaphore::Permit permit = co_await source_calls_.acquire();
-  co_await runtime_.run_blocking(function);
+EntryCopier::EntryCopier(SystemRuntime& runtime, Client& client,
+                         CopyContext& context)
+    : runtime_(runtime),
+      client_(client),
+      context_(context),
+      source_calls_(runtime),
+      streams_(runtime, kMaxStreamCount) {
+  if (!context.should_verify) client.get_session().disable_update_prefetch();
 }
 
 Task<Result<proto::Attributes>> EntryCopier::create_directory(
@@ -146,10 +152,17 @@ Task<std::optional<Semaphore::Permit>> EntryCopier::begin_stream(
   co_return co_await streams_.acquire();
 }
 
-Task<Result<SourceChunk>> EntryCopier::read_chunk(SourceReader& reader) {
+Task<Result<SourceChunk>> EntryCopier::read_chunk(const SourceEntry& file,
+                                                  SourceReader& reader) {
   Result<SourceChunk> chunk = Error{ErrorCode::kInterrupted, "interrupted"};
   const auto read_source = [&] { chunk = reader.read_chunk(); };
-  if (!SystemRuntime::has_stop_signal()) co_await call_source(read_source);
+  if (SystemRuntime::has_stop_signal()) co_return std::move(chunk);
+  if (file.status.st_size <= kMaxSmallFileSize) {
+    co_await call_source(read_source);
+  } else {
+    // The data is in this thread's CPU cache when it is checksummed.
+    co_await runtime_.run_blocking(read_source);
+  }
   co_return std::move(chunk);
 }
 
@@ -169,13 +182,13 @@ Task<Result<void>> EntryCopier::create_entry(const SourceEntry& source,
     Result<void> written = co_await write_file(source, file);
     if (!written.has_error()) written = Client::check_lost_writes(file.handle);
     // The attributes then travel with the last commit.
-    if (!written.has_error() && !should_verify_) {
+    if (!written.has_error() && !context_.should_verify) {
       const Result<bool> updated = co_await update_attributes(source, copy);
       if (updated.has_error()) written = updated.get_error();
     }
     const Result<void> closed = co_await client_.close_file(file.handle);
     if (written.has_error()) co_return written;
-    if (closed.has_error() || !should_verify_) co_return closed;
+    if (closed.has_error() || !context_.should_verify) co_return closed;
   } else {
     CO_ASSIGN_OR_RETURN(copy, co_await client_.create_node(create));
   }
@@ -196,12 +209,12 @@ Task<Result<void>> EntryCopier::write_file(const SourceEntry& source,
                                            const OpenedFile& copy) {
   SourceReader reader(source);
   for (SourceChunk chunk; !chunk.is_last;) {
-    CO_ASSIGN_OR_RETURN(chunk, co_await read_chunk(reader));
+    CO_ASSIGN_OR_RETURN(chunk, co_await read_chunk(source, reader));
     if (chunk.data.empty())
       co_return co_await client_.extend_file(copy.handle, chunk.offset);
     CO_RETURN_IF_ERROR(
         co_await client_.write(copy.handle, chunk.offset, chunk.data));
-    copied_byte_count_ += chunk.data.size();
+    context_.copied_byte_count += chunk.data.size();
   }
   co_return {};
 }
@@ -211,7 +224,7 @@ Task<Result<bool>> EntryCopier::compare_open_file(const SourceEntry& source,
   SourceReader reader(source);
   uint64_t offset = 0;
   for (SourceChunk chunk; !chunk.is_last;) {
-    CO_ASSIGN_OR_RETURN(chunk, co_await read_chunk(reader));
+    CO_ASSIGN_OR_RETURN(chunk, co_await read_chunk(source, reader));
     CO_ASSIGN_OR_RETURN(
         bool is_equal,
         co_await is_range_zero(client_, copy, offset, chunk.offset));
@@ -222,7 +235,7 @@ Task<Result<bool>> EntryCopier::compare_open_file(const SourceEntry& source,
     const auto compare = [&] { is_equal = is_same_data(data, chunk.data); };
     co_await runtime_.run_unlocked(chunk.data.size(), compare);
     if (!is_equal) co_return false;
-    verified_byte_count_ += chunk.data.size();
+    context_.verified_byte_count += chunk.data.size();
     offset = chunk.offset + chunk.data.size();
   }
   co_return true;

@@ -1,6 +1,9 @@
 // Copies and compares single entries.
 #pragma once
 
+#include <atomic>
+
+#include "cli/sync/source_calls.h"
 #include "cli/sync/source_entry.h"
 #include "client/client.h"
 #include "runtime/synchronization.h"
@@ -14,17 +17,22 @@ struct Destination {
   std::string name;
 };
 
+// What the copiers of all threads share.
+struct CopyContext {
+  // Of each new copy.
+  const bool should_verify;
+  std::atomic<uint64_t> copied_byte_count = 0;
+  std::atomic<uint64_t> verified_byte_count = 0;
+};
+
 class EntryCopier {
  public:
-  EntryCopier(SystemRuntime& runtime, Client& client, bool should_verify)
-      : runtime_(runtime),
-        client_(client),
-        should_verify_(should_verify),
-        source_calls_(runtime, kMaxSourceCallCount),
-        streams_(runtime, kMaxStreamCount) {}
+  EntryCopier(SystemRuntime& runtime, Client& client, CopyContext& context);
 
   // Calls `function`, which may block, on another thread.
-  Task<void> call_source(absl::FunctionRef<void()> function);
+  Task<void> call_source(absl::FunctionRef<void()> function) {
+    return source_calls_.run_call(function);
+  }
 
   // Creates an empty directory that only its owner can access.
   Task<Result<proto::Attributes>> create_directory(const SourceEntry& source,
@@ -44,19 +52,17 @@ class EntryCopier {
   Task<Result<bool>> update_attributes(const SourceEntry& source,
                                        const proto::Attributes& copy);
 
-  uint64_t get_copied_byte_count() const { return copied_byte_count_; }
-  uint64_t get_verified_byte_count() const { return verified_byte_count_; }
+  CopyContext& get_context() const { return context_; }
 
  private:
-  // Enough to hide the latency of a network file system.
-  static constexpr uint64_t kMaxSourceCallCount = 64;
   // Of files above kMaxSmallFileSize, each of which holds a large buffer.
-  static constexpr uint64_t kMaxStreamCount = 16;
+  static constexpr uint64_t kMaxStreamCount = 8;
   static constexpr off_t kMaxSmallFileSize = 128 * kKiB;
 
   Task<std::optional<Semaphore::Permit>> begin_stream(const SourceEntry& file);
   // kInterrupted after a stop signal.
-  Task<Result<SourceChunk>> read_chunk(SourceReader& reader);
+  Task<Result<SourceChunk>> read_chunk(const SourceEntry& file,
+                                       SourceReader& reader);
   // Sets `copy` as soon as it exists.
   Task<Result<void>> create_entry(const SourceEntry& source,
                                   Destination destination,
@@ -68,12 +74,9 @@ class EntryCopier {
 
   SystemRuntime& runtime_;
   Client& client_;
-  // Of each new copy.
-  bool should_verify_;
-  Semaphore source_calls_;
+  CopyContext& context_;
+  SourceCalls source_calls_;
   Semaphore streams_;
-  uint64_t copied_byte_count_ = 0;
-  uint64_t verified_byte_count_ = 0;
 };
 
 }  // namespace arenafs::tree_sync

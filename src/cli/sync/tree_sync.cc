@@ -1,5 +1,7 @@
 #include "cli/sync/tree_sync.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <memory>
 
@@ -27,6 +29,12 @@ struct Directory {
   size_t unfinished_count = 0;
 };
 
+using SourceId = std::pair<dev_t, ino_t>;
+
+SourceId get_source_id(const SourceEntry& source) {
+  return {source.status.st_dev, source.status.st_ino};
+}
+
 // The names of one source inode.
 struct LinkGroup {
   explicit LinkGroup(Scheduler& scheduler) : mutex(scheduler, 1) {}
@@ -46,7 +54,9 @@ class TreeSynchronizer {
         summary_(summary),
         runtime_(runtime),
         client_(client),
-        copier_(runtime, client, request.should_verify),
+        context_{request.should_verify},
+        copier_(runtime, client, context_),
+        copiers_(runtime, copier_, request.run_member),
         work_changed_(runtime),
         finished_(runtime) {}
 
@@ -66,10 +76,11 @@ class TreeSynchronizer {
     for (size_t index = 0; index < kWorkerCount; ++index)
       tasks.push_back(run_worker());
     tasks.push_back(run_reporter());
-    co_await run_all(runtime_, std::move(tasks));
+    const Result<void> result =
+        co_await copiers_.run_work(run_all(runtime_, std::move(tasks)));
     update_byte_counts();
     if (stop_cause_) co_return *stop_cause_;
-    co_return {};
+    co_return result;
   }
 
  private:
@@ -82,8 +93,8 @@ class TreeSynchronizer {
   }
 
   void update_byte_counts() {
-    summary_.copied_byte_count = copier_.get_copied_byte_count();
-    summary_.verified_byte_count = copier_.get_verified_byte_count();
+    summary_.copied_byte_count = context_.copied_byte_count;
+    summary_.verified_byte_count = context_.verified_byte_count;
   }
 
   Task<void> run_reporter() {
@@ -140,7 +151,8 @@ class TreeSynchronizer {
     }
   }
 
-  Task<Result<Outcome>> finish_directory(const Directory& directory) {
+  Task<Result<Outcome>> finish_directory(Directory& directory) {
+    co_await close_source(directory.source);
     CO_ASSIGN_OR_RETURN(const proto::Attributes copy,
                         co_await client_.get_attributes(directory.copy_id));
     CO_ASSIGN_OR_RETURN(
@@ -165,6 +177,22 @@ class TreeSynchronizer {
     CO_ASSIGN_OR_RETURN(
         SourceEntry source,
         co_await read_entry(parent->source.descriptor->get(), name));
+    const bool is_regular_file = S_ISREG(source.status.st_mode);
+    Result<Outcome> outcome =
+        co_await sync_source(std::move(parent), std::move(name), source);
+    if (is_regular_file) co_await close_source(source);
+    co_return std::move(outcome);
+  }
+
+  // A close can block too.
+  Task<void> close_source(SourceEntry& source) {
+    const auto close_descriptor = [&] { source.descriptor.reset(); };
+    co_await copier_.call_source(close_descriptor);
+  }
+
+  // Moves from `source` if it is a directory.
+  Task<Result<Outcome>> sync_source(DirectoryPointer parent, std::string name,
+                                    SourceEntry& source) {
     const Destination destination{parent->copy_id, name};
     std::optional<proto::Attributes> existing;
     if (!parent->is_new) {
@@ -225,7 +253,7 @@ class TreeSynchronizer {
   Task<Result<Outcome>> sync_link(
       const SourceEntry& source, const Destination& destination,
       const std::optional<proto::Attributes>& existing) {
-    const std::pair key(source.status.st_dev, source.status.st_ino);
+    const SourceId key = get_source_id(source);
     std::shared_ptr<LinkGroup>& slot = link_groups_[key];
     if (!slot) slot = std::make_shared<LinkGroup>(runtime_);
     const std::shared_ptr<LinkGroup> group = slot;
@@ -258,10 +286,11 @@ class TreeSynchronizer {
       CO_ASSIGN_OR_RETURN(is_current,
                           co_await copier_.is_copy_current(source, *existing));
     }
+    is_current = is_current && claim_copy(source, *existing);
     if (is_current && request_.should_verify && S_ISREG(existing->mode())) {
-      CO_ASSIGN_OR_RETURN(
-          is_current,
-          co_await copier_.compare_data(source, InodeId{existing->inode_id()}));
+      CO_ASSIGN_OR_RETURN(is_current,
+                          co_await copiers_.compare_data(
+                              source, InodeId{existing->inode_id()}));
       summary_.mismatch_count += !is_current;
     }
     if (is_current) {
@@ -273,8 +302,19 @@ class TreeSynchronizer {
     }
     CO_ASSIGN_OR_RETURN(const Destination first,
                         co_await prepare_name(destination, existing));
-    CO_ASSIGN_OR_RETURN(copy_id, co_await copier_.create_copy(source, first));
+    CO_ASSIGN_OR_RETURN(copy_id, co_await copiers_.create_copy(source, first));
     co_return co_await publish_name(first, destination);
+  }
+
+  // Names that are hard links in the destination can be separate files in the
+  // source by now. Only the first of those may keep `copy`.
+  bool claim_copy(const SourceEntry& source, const proto::Attributes& copy) {
+    const InodeId copy_id{copy.inode_id()};
+    if (copy.link_count() == 1 && !claimed_copies_.contains(copy_id))
+      return true;
+    const SourceId source_id = get_source_id(source);
+    return claimed_copies_.try_emplace(copy_id, source_id).first->second ==
+           source_id;
   }
 
   // Returns the name under which a copy grows. An `existing` file stays until
@@ -307,11 +347,15 @@ class TreeSynchronizer {
   Summary& summary_;
   SystemRuntime& runtime_;
   Client& client_;
+  CopyContext context_;
   EntryCopier copier_;
+  CopierPool copiers_;
   InodeId root_id_{};
   // The directories that have names left.
   std::vector<DirectoryPointer> stack_;
-  std::map<std::pair<dev_t, ino_t>, std::shared_ptr<LinkGroup>> link_groups_;
+  std::map<SourceId, std::shared_ptr<LinkGroup>> link_groups_;
+  // Of the existing copies that have several names.
+  absl::flat_hash_map<InodeId, SourceId> claimed_copies_;
   Condition work_changed_;
   Condition finished_;
   bool is_complete_ = false;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "cli/sync/copier_pool.h"
 #include "cli/sync/entry_copier.h"
 
 namespace arenafs::tree_sync {
@@ -31,6 +32,8 @@ struct Request {
   // Of the local mounts of the destination's volume.
   std::set<dev_t> volume_devices;
   bool should_verify = false;
+  // Called on other threads.
+  CopierPool::MemberRunner run_member;
   // Called once per second.
   std::function<void(const Summary&)> report_progress;
   // `path` is relative to the source.

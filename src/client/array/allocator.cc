@@ -49,6 +49,7 @@ Allocator::Reservation::Reservation(Allocator& allocator,
 Allocator::Reservation::~Reservation() {
   if (!grant_) return;
   set_queued_size(0);
+  set_unwritten_size(0);
   if (--grant_->reservation_count == 0) allocator_.grant_idle_.notify_all();
 }
 
@@ -64,6 +65,11 @@ void Allocator::Reservation::shrink(uint64_t length) {
 void Allocator::Reservation::set_queued_size(uint64_t size) {
   if (size < queued_size_) allocator_.space_changed_.notify_all();
   grant_->queued_size += size - std::exchange(queued_size_, size);
+}
+
+void Allocator::Reservation::set_unwritten_size(uint64_t size) {
+  if (size < unwritten_size_) allocator_.space_changed_.notify_all();
+  grant_->unwritten_size += size - std::exchange(unwritten_size_, size);
 }
 
 void Allocator::Reservation::retire_grant() { grant_->is_retired = true; }
@@ -113,7 +119,7 @@ Task<Result<void>> Allocator::request_space(Operation operation,
 
 bool Allocator::is_congested() const {
   return std::ranges::none_of(grants_, [this](const auto& grant) {
-    return grant->queued_size < kFullQueueSize && is_usable(*grant);
+    return is_usable(*grant) && !is_queue_full(*grant);
   });
 }
 
@@ -150,15 +156,42 @@ bool Allocator::is_usable(const Grant& grant) const {
              grant.minimum_useful_length;
 }
 
+bool Allocator::is_server_queue_full(LunId lun_id) const {
+  uint64_t size = 0;
+  for (const auto& grant : grants_) {
+    if (grant->unwritten_size > 0 &&
+        array_.have_same_server(lun_id, get_lun_id(grant->arena_address))) {
+      size += grant->unwritten_size;
+    }
+  }
+  return size >= kBusyQueueSize && size >= 2 * array_.get_window_size(lun_id);
+}
+
+bool Allocator::is_queue_full(const Grant& grant) const {
+  return grant.queued_size >= kFullQueueSize ||
+         is_server_queue_full(get_lun_id(grant.arena_address));
+}
+
+std::vector<LunId> Allocator::list_excluded_luns(bool is_prefetch) const {
+  std::vector<LunId> lun_ids = array_.list_luns();
+  const auto is_candidate = [this](LunId lun_id) {
+    return !array_.is_avoided(lun_id) && !is_server_queue_full(lun_id);
+  };
+  // Only a prefetch may fail for lack of space on the other servers.
+  if (!is_prefetch || std::ranges::none_of(lun_ids, is_candidate))
+    return array_.list_avoided_luns();
+  std::erase_if(lun_ids, is_candidate);
+  return lun_ids;
+}
+
 bool Allocator::has_space() const {
   return std::any_of(grants_.begin(), grants_.end(),
                      [this](const auto& grant) { return is_usable(*grant); });
 }
 
 std::optional<Allocator::Reservation> Allocator::take_range(uint64_t length) {
-  const auto compute_rank = [](const Grant& grant, const FreeRange& range) {
-    return std::tuple(grant.queued_size >= kFullQueueSize, ~range.length,
-                      grant.queued_size);
+  const auto compute_rank = [this](const Grant& grant, const FreeRange& range) {
+    return std::tuple(is_queue_full(grant), ~range.length, grant.queued_size);
   };
   FreeRange best;
   auto best_grant = grants_.end();
@@ -183,7 +216,9 @@ bool Allocator::should_prefetch() const {
   for (const auto& grant : grants_) {
     if (!is_usable(*grant)) continue;
     ++usable_count;
-    min_queued_size = std::min(min_queued_size, grant->queued_size);
+    min_queued_size =
+        std::min(min_queued_size,
+                 is_queue_full(*grant) ? kFullQueueSize : grant->queued_size);
     free_bytes += grant->free_ranges.get_total_length();
   }
   return runtime_.get_time() >= next_prefetch_time_ &&
@@ -204,7 +239,7 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
   proto::Mutation mutation;
   proto::AcquireGrant& request = *mutation.mutable_acquire_grant();
   request.set_is_prefetch(is_prefetch);
-  for (const LunId lun_id : array_.list_avoided_luns()) {
+  for (const LunId lun_id : list_excluded_luns(is_prefetch)) {
     request.add_excluded_lun_ids(to_integer(lun_id));
   }
   const Result<proto::MutationResult> result =

@@ -35,6 +35,9 @@ class Allocator {
     void raise_queued_size(uint64_t size) {
       set_queued_size(std::max(size, queued_size_));
     }
+    // Sets how many bytes wait for their write to be acknowledged.
+    void set_unwritten_size(uint64_t size);
+    uint64_t get_unwritten_size() const { return unwritten_size_; }
     // Allocates nothing more from this reservation's grant.
     void retire_grant();
 
@@ -44,6 +47,7 @@ class Allocator {
     uint64_t address_;
     uint64_t length_;
     uint64_t queued_size_ = 0;
+    uint64_t unwritten_size_ = 0;
   };
 
   Allocator(Runtime& runtime, Membership& membership, MetadataClient& metadata,
@@ -88,12 +92,17 @@ class Allocator {
     // The grant is used up when it has no free range of this length.
     uint64_t minimum_useful_length = 0;
     uint64_t reservation_count = 0;
-    // The total of its reservations.
+    // The totals of its reservations.
     uint64_t queued_size = 0;
+    uint64_t unwritten_size = 0;
     bool is_retired = false;
   };
 
   bool is_usable(const Grant& grant) const;
+  // Whether enough bytes wait for the LUN's server to keep its window full.
+  bool is_server_queue_full(LunId lun_id) const;
+  bool is_queue_full(const Grant& grant) const;
+  std::vector<LunId> list_excluded_luns(bool is_prefetch) const;
   std::optional<Reservation> take_range(uint64_t length);
   bool should_prefetch() const;
   void start_acquisition(bool is_prefetch);

@@ -154,12 +154,13 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
           ? PayloadMode::kByReference
           : PayloadMode::kCopy;
   ProgressMonitor& monitor = get_monitor(lun_id);
+  const bool is_for_standby =
+      path != nullptr && path->server_name() != lun->server_name();
   const std::string& address =
-      path != nullptr && path->server_name() != lun->server_name()
-          ? addresses_.resolve_address(path->server_name(),
-                                       path->server_address())
-          : addresses_.resolve_address(lun->server_name(),
-                                       lun->server_address());
+      is_for_standby ? addresses_.resolve_address(path->server_name(),
+                                                  path->server_address())
+                     : addresses_.resolve_address(lun->server_name(),
+                                                  lun->server_address());
   Connections& connections =
       (request.has_write() ? write_connections_ : connections_)[address];
   Connection& connection =
@@ -189,6 +190,10 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
     if (is_server_error(reply.get_error())) start_lun_reload();
   } else {
     connection.last_reply_time = runtime_.get_time();
+    if (reply.get_value().message.is_standby() && !is_for_standby &&
+        lun->paths_size() > 1) {
+      start_lun_reload();
+    }
     if (transfer_size >= kBulkTransferSize) {
       const TimePoint now = connection.last_reply_time;
       connections.congestion_expiry =
@@ -244,6 +249,28 @@ std::vector<LunId> ArrayClient::list_avoided_luns() const {
   for (const auto& [lun_id, lun] : luns_) {
     if (is_avoided(lun_id)) lun_ids.push_back(lun_id);
   }
+  return lun_ids;
+}
+
+uint64_t ArrayClient::get_window_size(LunId lun_id) const {
+  const auto lun = luns_.find(lun_id);
+  return lun == luns_.end()
+             ? TransferWindow::kInitialLimit
+             : writes_.get_window_size(lun->second.server_name());
+}
+
+bool ArrayClient::have_same_server(LunId lun_id, LunId other_id) const {
+  const auto lun = luns_.find(lun_id);
+  const auto other = luns_.find(other_id);
+  return lun_id == other_id ||
+         (lun != luns_.end() && other != luns_.end() &&
+          lun->second.server_name() == other->second.server_name());
+}
+
+std::vector<LunId> ArrayClient::list_luns() const {
+  std::vector<LunId> lun_ids;
+  lun_ids.reserve(luns_.size());
+  for (const auto& [lun_id, lun] : luns_) lun_ids.push_back(lun_id);
   return lun_ids;
 }
 
@@ -371,14 +398,16 @@ ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {
   // A timeout can close the connection, so it must not precede those of the
   // requests that share it.
   const auto probe = [this, lun_id] {
-    return probe_backlog(lun_id, max_backlog_wait_);
+    return probe_backlog(lun_id, max_backlog_wait_,
+                         /*has_overdue_request=*/true);
   };
   return monitors_.try_emplace(lun_id, runtime_, probe).first->second;
 }
 
 Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
-    LunId lun_id, Duration timeout) {
+    LunId lun_id, Duration timeout, bool has_overdue_request) {
   proto::BlockRequest request;
+  request.set_has_overdue_request(has_overdue_request);
   request.set_probe_lun_id(to_integer(lun_id));
   const auto lifetime = std::make_shared<bool>();
   if (luns_.contains(lun_id) && luns_.at(lun_id).paths_size() > 1) {

@@ -67,6 +67,11 @@ class ArrayClient {
   Task<bool> verify_lun(LunId lun_id);
   // The LUNs that take no new writes until they answer a probe.
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
+  // Returns the bytes of writes that may be in flight to the LUN's server.
+  uint64_t get_window_size(LunId lun_id) const;
+  // Also true for one LUN that is still unknown.
+  bool have_same_server(LunId lun_id, LunId other_id) const;
+  std::vector<LunId> list_luns() const;
   // Whether the LUN is known to have left the volume.
   bool is_removed(LunId lun_id) const { return removed_luns_.contains(lun_id); }
   // Whether the LUN is suspended, or much slower than another.
@@ -132,8 +137,8 @@ class ArrayClient {
                                 const std::string& address,
                                 uint64_t transfer_size);
   ProgressMonitor& get_monitor(LunId lun_id);
-  Task<Result<std::optional<Duration>>> probe_backlog(LunId lun_id,
-                                                      Duration timeout);
+  Task<Result<std::optional<Duration>>> probe_backlog(
+      LunId lun_id, Duration timeout, bool has_overdue_request = false);
   void suspend_lun(LunId lun_id, const Error& error);
   Task<Result<Reply<proto::BlockResponse>>> read_first_block(LunId lun_id);
   Task<void> announce_priority();

@@ -9,7 +9,7 @@
 namespace arenafs {
 namespace {
 
-constexpr Duration kNextPathDelay = 500ms;
+constexpr Duration kNextPathDelay = 150ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kAvoidancePeriod = 10s;
 // A path wins a race if it is this many times faster.
@@ -18,6 +18,7 @@ constexpr int kWinningRatio = 4;
 constexpr Duration kIdleLatency = 100ms;
 // Lost races occupy the other path for at most a twentieth of the time.
 constexpr int kRaceIntervalRatio = 20;
+constexpr Duration kMinRaceInterval = 500ms;
 constexpr Duration kMaxRaceInterval = 60s;
 
 }  // namespace
@@ -96,7 +97,7 @@ Task<void> PathSelector::run_race(std::shared_ptr<Read> read,
   Server& server = servers_[name];
   server.next_race_time =
       scheduler_.get_time() + std::clamp(kRaceIntervalRatio * latency,
-                                         kNextPathDelay, kMaxRaceInterval);
+                                         kMinRaceInterval, kMaxRaceInterval);
   if (read->responder_name != path.server_name()) co_return;
   co_await scheduler_.sleep_until(race_time - age + kWinningRatio * latency);
   if (!read->pending_names.contains(name)) co_return;

@@ -19,7 +19,7 @@ class PathSelector {
   explicit PathSelector(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   // Starts with the owner of `lun`, unless it has recently lost to another
-  // path. Adds the next path after a failure, or after 500 ms if that cannot
+  // path. Adds the next path after a failure, or after 150 ms if that cannot
   // multiply an overload. Returns the first success, or the owner's error.
   // Tasks of `send` can outlive the call.
   Task<Response> send_read(const proto::Lun& lun, Sender send);

@@ -46,10 +46,10 @@ class PathSelectorTest : public testing::Test {
 
 TEST_F(PathSelectorTest, SlowOwnerIsAvoidedTemporarily) {
   delays_["owner"] = 2s;
-  EXPECT_EQ(measure_read() / 100ms, 5);
+  EXPECT_EQ(measure_read() / 50ms, 3);
   EXPECT_LT(measure_read(), 100ms);
   simulation_.advance_clock(10s);
-  EXPECT_EQ(measure_read() / 100ms, 5);
+  EXPECT_EQ(measure_read() / 50ms, 3);
 }
 
 TEST_F(PathSelectorTest, SaturatedArrayGetsFewDuplicates) {

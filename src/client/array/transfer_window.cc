@@ -32,8 +32,8 @@ double compute_rate(double size, Duration latency) {
 TransferWindow::Position TransferWindow::start_transfer(uint64_t size) {
   update_busy_time();
   used_size_ += size;
-  return transfers_.insert(transfers_.end(),
-                           {size, used_size_, scheduler_.get_time()});
+  return transfers_.insert(
+      transfers_.end(), {size, used_size_, scheduler_.get_time(), ended_size_});
 }
 
 void TransferWindow::end_transfer(Position position, Outcome outcome) {
@@ -42,6 +42,7 @@ void TransferWindow::end_transfer(Position position, Outcome outcome) {
   transfers_.erase(position);
   const bool is_limiting = 2 * used_size_ >= limit_;
   used_size_ -= transfer.size;
+  ended_size_ += transfer.size;
   if (outcome != Outcome::kFailed)
     completed_size_ += static_cast<double>(transfer.size);
   if (outcome != Outcome::kTransferred) return;
@@ -102,10 +103,11 @@ std::optional<double> TransferWindow::estimate_rate_from_latency() const {
   const auto oldest = std::ranges::find_if(
       transfers_, [](const Transfer& transfer) { return transfer.size > 0; });
   if (oldest == transfers_.end()) return rate;
-  // By Little's law, an unanswered transfer bounds the rate.
+  // Since its start, the path has carried less than what was in flight.
   const Duration age = scheduler_.get_time() - oldest->start_time;
   if (age <= (rate ? average_latency_ : kMaxLatency)) return rate;
-  const double bound = compute_rate(static_cast<double>(used_size_), age);
+  const double bound = compute_rate(
+      static_cast<double>(used_size_ + ended_size_ - oldest->ended_size), age);
   return std::min(rate.value_or(bound), bound);
 }
 

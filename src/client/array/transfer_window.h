@@ -17,6 +17,8 @@ class TransferWindow {
     // The bytes in flight at its start, its own included.
     uint64_t backlog_size;
     TimePoint start_time;
+    // The value of `ended_size_` at its start.
+    uint64_t ended_size;
   };
   using Position = std::list<Transfer>::iterator;
 
@@ -27,6 +29,7 @@ class TransferWindow {
       : scheduler_(scheduler), limit_(initial_limit) {}
 
   bool has_room() const { return used_size_ < limit_; }
+  uint64_t get_limit() const { return limit_; }
   TimePoint get_sample_time() const { return sample_time_; }
   bool is_idle() const { return transfers_.empty(); }
 
@@ -55,6 +58,8 @@ class TransferWindow {
   // Oldest first.
   std::list<Transfer> transfers_;
   uint64_t used_size_ = 0;
+  // Of all transfers that have ended.
+  uint64_t ended_size_ = 0;
   uint64_t limit_;
   // Moving averages over the samples.
   double average_backlog_size_ = 0;

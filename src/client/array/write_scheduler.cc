@@ -64,6 +64,12 @@ void WriteScheduler::start_checks() {
   if (!std::exchange(is_checking_, true)) scheduler_.spawn(run_checks());
 }
 
+uint64_t WriteScheduler::get_window_size(const std::string& server_name) const {
+  const auto queue = queues_.find(server_name);
+  return queue == queues_.end() ? TransferWindow::kInitialLimit
+                                : queue->second->window.get_limit();
+}
+
 bool WriteScheduler::is_lun_fast(const std::string& server_name, LunId lun_id) {
   const auto& meters = get_queue(server_name).lun_meters;
   const auto meter = meters.find(lun_id);

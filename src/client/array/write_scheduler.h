@@ -57,6 +57,8 @@ class WriteScheduler {
   // Counts the server as busy, without a wait.
   Slot track_flush(const std::string& server_name, LunId lun_id);
 
+  // Returns the bytes that may be in flight to the server.
+  uint64_t get_window_size(const std::string& server_name) const;
   // Whether the LUN is known to answer much sooner than another of its server.
   bool is_lun_fast(const std::string& server_name, LunId lun_id);
   // Finds no slow server for a while, because the others have no space.

@@ -142,6 +142,7 @@ uint64_t Session::begin_update(proto::Mutation& mutation) {
   // A member that does not read has no lease, and nothing to gain.
   if (runtime_.get_time() < cache_expiry_) {
     proto::CacheUpdate update = plan_cache_update(mutation, cache_);
+    if (!prefetches_updates_) update.clear_prefetched_keys();
     if (update.dropped_keys_size() + update.prefetched_keys_size() > 0) {
       dropped_keys_.begin_mutation(update);
       for (const proto::CacheKey& key : update.dropped_keys()) {

@@ -61,6 +61,8 @@ class Session : public Membership::Observer,
   void set_change_handler(ChangeHandler handler) {
     change_handler_ = std::move(handler);
   }
+  // For a member that does not read what it has just changed.
+  void disable_update_prefetch() { prefetches_updates_ = false; }
   void add_cache_mirror(CacheMirror& mirror) { mirrors_.push_back(&mirror); }
   // Makes the mirrors unusable until the next update_usability().
   void suspend_mirrors() {
@@ -175,6 +177,7 @@ class Session : public Membership::Observer,
   TimePoint cache_expiry_ = TimePoint::min();
   // The cache was consulted since the last renewal.
   bool is_active_ = false;
+  bool prefetches_updates_ = true;
   std::vector<uint64_t> closed_inode_ids_;
   Condition session_started_{runtime_};
   Condition inode_closed_{runtime_};

@@ -49,6 +49,9 @@ Task<void> ExtentUpload::append(BufferList data, bool is_last) {
   if (is_last) add_trailer(data, checksums);
   pending_size_ += get_total_size(data);
   if (!is_last) reservation_.raise_queued_size(pending_size_);
+  reservation_.set_unwritten_size(
+      is_last ? pending_size_
+              : std::max(pending_size_, reservation_.get_unwritten_size()));
   request.mutable_checksums()->Add(checksums.begin(), checksums.end());
   ++pending_write_count_;
   runtime_.spawn(send(shared_from_this(), std::move(request), std::move(data)));
@@ -107,6 +110,7 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
   }
   if (outcome_.has_value()) co_return {};
   pending_size_ -= size;
+  reservation_.set_unwritten_size(pending_size_);
   if (!is_sealed_ && pending_size_ == 0) reservation_.set_queued_size(0);
   incarnation_ = std::min(incarnation_, incarnation);
   // A failed write never decrements the count, so no flush follows it.

@@ -159,6 +159,7 @@ bool FileWriter::can_delegate(uint64_t length) const {
 void FileWriter::delegate_writes(std::function<void()> revoke) {
   CHECK(lease_ && !revoke_delegate_);
   revoke_delegate_ = std::move(revoke);
+  is_last_use_write_ = false;
 }
 
 void FileWriter::append_delegated_write(const DelegatedWrite& write) {
@@ -176,6 +177,7 @@ void FileWriter::append_delegated_write(const DelegatedWrite& write) {
 }
 
 void FileWriter::revoke_delegation() {
+  is_last_use_write_ = false;
   if (revoke_delegate_) std::exchange(revoke_delegate_, nullptr)();
 }
 
@@ -655,6 +657,7 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
                options.clear_privileges);
   set_next_part(options.has_next_part);
   if (context_.budget.is_exhausted()) context_.free_memory();
+  is_last_use_write_ = true;
   co_return file_offset;
 }
 

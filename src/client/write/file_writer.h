@@ -80,6 +80,8 @@ class FileWriter {
   void delegate_writes(std::function<void()> revoke);
   void append_delegated_write(const DelegatedWrite& write);
   void revoke_delegation();
+  // Whether nothing has been delegated, or has used the state, since write().
+  bool is_last_use_write() const { return is_last_use_write_; }
 
   // Commits every accepted write, then releases the lease if `release`. Like
   // every wait for uploads, it extends `operation` while they advance.
@@ -197,6 +199,7 @@ class FileWriter {
   std::shared_ptr<Lease> lease_;
   // Set only while there is a lease, and no lock or release.
   std::function<void()> revoke_delegate_;
+  bool is_last_use_write_ = false;
   bool is_locked_ = false;
   bool is_committing_ = false;
   bool is_file_open_ = false;

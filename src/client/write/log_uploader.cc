@@ -145,6 +145,8 @@ Task<Result<void>> LogUploader::start_extent(Operation operation) {
   if (unsent_length >= expected_length) {
     reservation.set_queued_size(reservation.get_length());
   }
+  reservation.set_unwritten_size(
+      std::min(unsent_length, reservation.get_length()));
   open_extent_ = std::make_shared<ExtentUpload>(
       runtime_, array_, operation, std::move(reservation), attempt_, changed_);
   uploads_.push_back({position_, open_extent_});

@@ -123,6 +123,7 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
     CO_RETURN_IF_ERROR(Client::check_readable(handle->file));
     CO_RETURN_IF_ERROR(
         file_system.page_writer.check_lost_stores(inode_id, handle->file));
+    file_system.pages.record_buffered_read(inode_id, thread_id);
   }
   CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                       co_await read_attributes(file_system, node, thread_id));

@@ -111,9 +111,10 @@ Task<Result<void>> write_pages(Request request, Buffer data, uint64_t offset,
   co_return {};
 }
 
-Task<Result<void>> apply_write(Request request, Buffer data,
-                               uint64_t kernel_offset, fuse_file_info info,
-                               bool clears_privileges) {
+// The result must be kept until the reply.
+Task<Result<PageScope>> apply_write(Request request, Buffer data,
+                                    uint64_t kernel_offset, fuse_file_info info,
+                                    bool clears_privileges) {
   const size_t length = data.size();
   FileSystem& file_system = request.get_file_system();
   const OpenHandle& handle = get_handle(info);
@@ -155,8 +156,11 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   }
   const auto written = co_await file_system.client.write(
       handle.file, kernel_offset, std::move(data), std::move(options));
-  if (!written.has_error() && written.get_value() < kernel_offset)
-    file_system.pages.record_stale_append(inode_id, kernel_offset + length);
+  PageScope reply;
+  if (!written.has_error()) {
+    reply = file_system.pages.record_write(inode_id, kernel_offset + length,
+                                           request.get_context().pid);
+  }
   if (handle.is_buffered && !written.has_error())
     page_writer.end_buffered_write(inode_id, {});
   change.reset();
@@ -172,7 +176,7 @@ Task<Result<void>> apply_write(Request request, Buffer data,
   } else {
     co_await file_system.sync_barrier.cover_write();
   }
-  co_return {};
+  co_return std::move(reply);
 }
 
 Task<Result<void>> write_data(Request request, Buffer data,
@@ -182,10 +186,11 @@ Task<Result<void>> write_data(Request request, Buffer data,
   const InodeId inode_id = get_handle(info).inode_id;
   TruncationFilter& truncations = request.get_file_system().truncations;
   if ((info.flags & O_DIRECT) != 0) truncations.add_inode(inode_id);
-  const Result<void> written = co_await apply_write(
+  const Result<PageScope> written = co_await apply_write(
       request, std::move(data), kernel_offset, info, clears_privileges);
   if (get_handle(info).is_buffered) {
-    request.get_file_system().page_writer.end_buffered_write(inode_id, written);
+    request.get_file_system().page_writer.end_buffered_write(
+        inode_id, written.has_error() ? written.get_error() : Result<void>());
   }
   truncations.consume_check(inode_id, request.get_context().pid);
   if (written.has_error()) co_return written.get_error();
@@ -321,7 +326,10 @@ Task<Result<void>> copy_range(Request request, fuse_ino_t source_node,
       get_handle(source).file, source_offset, get_handle(target).file,
       target_offset, length, request.must_clear_privileges());
   CO_ASSIGN_OR_RETURN(const uint64_t copied_length, std::move(copied));
+  PageScope reply;
   if (copied_length > 0) {
+    reply = file_system.pages.record_write(
+        target_id, target_offset + copied_length, request.get_context().pid);
     file_system.kernel_inodes.extend_size(target_node,
                                           target_offset + copied_length);
   }

@@ -6,6 +6,7 @@
 #include "fuse/fenced_handles.h"
 #include "fuse/operations/operations.h"
 #include "fuse/owner_check.h"
+#include "fuse/removed_acl.h"
 #include "fuse/transport/request_filter.h"
 #include "fuse/truncation_check.h"
 #include "protocol/quota.h"
@@ -63,12 +64,21 @@ Task<Result<void>> get_attribute(Request request, fuse_ino_t inode,
   if (name == kCapabilityName) {
     CO_RETURN_IF_ERROR(co_await prepare_truncation(request, inode));
   }
-  Result<std::string> result = co_await read_extended_attribute(
-      file_system.client, get_inode_id(inode), name);
+  Result<std::string> result = std::string();
+  bool is_substitute = false;
+  if (name == kAccessAclName) {
+    AccessAcl acl = co_await read_access_acl(request, inode);
+    result = std::move(acl.value);
+    is_substitute = acl.is_substitute;
+  } else {
+    result = co_await read_extended_attribute(file_system.client,
+                                              get_inode_id(inode), name);
+  }
   if (name == kAccessAclName || name == kDefaultAclName) {
     // The kernel would keep the ACL for ever, and return it without a request
     // for a descriptor or a path such as "..". An invalidation prevents that.
-    const bool may_cache = file_system.attribute_cache.is_cached(inode) &&
+    const bool may_cache = !is_substitute &&
+                           file_system.attribute_cache.is_cached(inode) &&
                            !file_system.is_open(get_inode_id(inode));
     if (!may_cache) file_system.pages.invalidate_attributes(inode);
     file_system.kernel_inodes.exchange_acl_flag(inode, may_cache);

@@ -89,15 +89,16 @@ void StateTransfer::save_pages(FileState& state) const {
   for (const auto& [inode_id, file] : pages.files_) {
     // has_pending_page_work() is false, so the omitted fields are idle.
     const auto& [id, is_open, lease_state, generation, is_exclusive,
-                 is_recalled, has_expired_pages, first_load_time, waiter_count,
-                 failure_count, last_failure, timeout_expiry, reads,
-                 total_read_count, load_count, loaded_end, loaded_ranges,
-                 readers, zero_offset, change_count, attribute_change_count,
-                 buffered_write_count, setattr_count, applied_setattr_count,
-                 lock_pass_count, unleased_setattr_count, kernel_size,
-                 caller_id, is_unreachable, stale_append_end, size_update_count,
-                 total_update_count, next_update_time, size_updater_ids,
-                 early_refresh, changed] = *file;
+                 is_recalled, has_expired_pages, first_load_time, drop_duration,
+                 waiter_count, failure_count, last_failure, timeout_expiry,
+                 reads, total_read_count, load_count, loaded_end, loaded_ranges,
+                 readers, zero_offset, change_count, data_change_count,
+                 attribute_change_count, buffered_write_count, setattr_count,
+                 applied_setattr_count, lock_pass_count, unleased_setattr_count,
+                 kernel_size, caller_id, is_unreachable, writers, written_end,
+                 unanswered_write_count, size_update_count, total_update_count,
+                 next_update_time, size_updater_ids, early_refresh, changed] =
+        *file;
     FileState::CachedFile& message = *state.add_cached_files();
     message.set_inode_id(to_integer(id));
     message.set_has_lease(lease_state == CachedFile::LeaseState::kHeld);
@@ -107,15 +108,17 @@ void StateTransfer::save_pages(FileState& state) const {
     message.set_loaded_end(loaded_end);
     for (const auto& [start, end] : loaded_ranges.get_ranges())
       (*message.mutable_loaded_ranges())[start] = end;
-    message.mutable_reader_ids()->Add(readers.thread_ids_.begin(),
-                                      readers.thread_ids_.end());
+    message.mutable_reader_ids()->Add(readers.get_thread_ids().begin(),
+                                      readers.get_thread_ids().end());
     message.set_zero_offset(zero_offset);
     message.set_setattr_count(setattr_count);
     message.set_applied_setattr_count(applied_setattr_count);
     message.set_unleased_setattr_count(unleased_setattr_count);
     message.set_caller_id(caller_id);
     message.set_is_unreachable(is_unreachable);
-    message.set_stale_append_end(stale_append_end);
+    message.mutable_writer_ids()->Add(writers.get_thread_ids().begin(),
+                                      writers.get_thread_ids().end());
+    message.set_written_end(written_end);
   }
 }
 
@@ -143,7 +146,9 @@ void StateTransfer::load_pages(const FileState& state) {
     file->unleased_setattr_count = message.unleased_setattr_count();
     file->caller_id = message.caller_id();
     file->is_unreachable = message.is_unreachable();
-    file->stale_append_end = message.stale_append_end();
+    for (const pid_t thread_id : message.writer_ids())
+      file->writers.add_thread(thread_id);
+    file->written_end = message.written_end();
     if (message.has_lease()) pages.leases_.adopt_lease(file);
   }
 }

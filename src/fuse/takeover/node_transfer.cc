@@ -80,13 +80,16 @@ void StateTransfer::load_nodes(const NodeState& state) {
 
 void StateTransfer::save_kernel_inodes(NodeState& state) const {
   for (const auto& [node, inode] : file_system_.kernel_inodes.inodes_) {
-    // `min_refresh_size` and `overwrite_count` belong to requests in progress.
+    // `min_refresh_size`, `overwrite_sequence` and `overwrite_count` belong to
+    // requests in progress. `overwritten_size` only saves a wait.
+    // So does `old_mask_expiry`.
     const auto& [lookup_count, size, earlier_sizes, min_refresh_size, version,
                  permission_version, refreshed_version, verified_version,
                  permissions, acl_version, earlier_states, unverified_states,
-                 overwriter_id, extender_id, truncator_id, overwrite_count,
-                 is_unverified, was_resized, needs_size, has_cached_acl,
-                 is_owner_certain] = inode;
+                 overwritten_size, overwriter_id, extender_id, truncator_id,
+                 overwrite_sequence, overwrite_count, is_unverified,
+                 was_resized, needs_size, has_cached_acl, is_owner_certain,
+                 can_have_acl, old_mask_expiry] = inode;
     NodeState::KernelInode& message = *state.add_inodes();
     message.set_node(node);
     message.set_lookup_count(lookup_count);
@@ -139,6 +142,7 @@ void StateTransfer::load_kernel_inodes(const NodeState& state) {
     inode.needs_size = message.needs_size();
     inode.has_cached_acl = message.has_cached_acl();
     inode.is_owner_certain = !message.is_owner_uncertain();
+    inode.can_have_acl = true;
   }
 }
 

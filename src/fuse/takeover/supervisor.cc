@@ -9,12 +9,14 @@
 #include <sys/statfs.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
 #include "base/units.h"
+#include "fuse/transport/connection_watchdog.h"
 #include "system/descriptor.h"
 #include "system/system_runtime.h"
 
@@ -85,8 +87,12 @@ class Supervisor {
       const pid_t exited_id = waitpid(-1, &status, WNOHANG);
       // A daemon names its successor before it exits.
       daemon_id = handle_signals(daemon_id, exited_id > 0 ? 0s : 1s);
-      if (exited_id == daemon_id) return status;
       if (exited_id < 0) return W_EXITCODE(EXIT_FAILURE, 0);
+      if (exited_id != daemon_id) continue;
+      // After a crash in a takeover, the successor can have the mount.
+      daemon_id = status == 0 ? 0 : find_child_daemon(getpid());
+      if (daemon_id == 0) return status;
+      if (is_stopping_) kill(daemon_id, SIGTERM);
     }
   }
 
@@ -158,6 +164,16 @@ int run_daemons(const std::string& mount_point) {
 
 }  // namespace
 
+pid_t find_child_daemon(pid_t parent_id) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", parent_id));
+  for (pid_t child_id = 0; children >> child_id;) {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", child_id)) >> name;
+    if (name != ConnectionWatchdog::kProcessName) return child_id;
+  }
+  return 0;
+}
+
 std::string get_executable_path() {
   // Under the tarball's launcher, /proc/self/exe is the loader.
   const char* launcher = std::getenv("ARENAFS_LAUNCHER");
@@ -214,6 +230,11 @@ std::optional<int> try_run_supervisor(const std::string& mount_point,
 void exit_to_successor(pid_t successor_id, const std::string& executable_path) {
   const pid_t supervisor_id = read_process_variable(kSupervisorVariable);
   if (supervisor_id == 0) prepare_supervision();
+  // The other threads take signals until this process ends or is replaced.
+  static std::atomic<pid_t> target_id;
+  target_id = successor_id;
+  for (const int number : {SIGTERM, SIGINT})
+    std::signal(number, [](int) { kill(target_id, SIGTERM); });
   if (SystemRuntime::has_stop_signal()) kill(successor_id, SIGTERM);
   if (supervisor_id == 0) {
     Command command(executable_path,

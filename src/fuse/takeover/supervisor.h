@@ -17,6 +17,9 @@ namespace arenafs::fuse {
 // Set in the environment of a daemon that takes over a mount.
 inline constexpr const char* kSuccessorVariable = "ARENAFS_IS_SUCCESSOR";
 
+// Returns a child of the supervisor `parent_id` other than a watchdog, or zero.
+pid_t find_child_daemon(pid_t parent_id);
+
 // The path that runs this program.
 std::string get_executable_path();
 

@@ -55,9 +55,9 @@ struct TakeoverServer::Successor {
 };
 
 Result<void> TakeoverServer::start(MountLocation mount, bool is_successor,
-                                   std::function<void()> release_resources) {
+                                   Hooks hooks) {
   mount_ = std::move(mount);
-  release_resources_ = std::move(release_resources);
+  hooks_ = std::move(hooks);
   SystemRuntime& runtime = file_system_.runtime;
   ASSIGN_OR_RETURN(Descriptor listener,
                    is_successor ? Descriptor(kListenerDescriptor)
@@ -223,6 +223,9 @@ Result<void> TakeoverServer::pass_mount(Successor& successor, int socket) {
   // The successor can acknowledge recalls while this process is paused.
   Session& session = file_system_.client.get_session();
   session.suspend_mirrors();
+  // A crash of this process must not abort a connection that the successor has
+  // taken. No invalidation is in progress, so the watchdog is dispensable.
+  hooks_.set_watchdog_enabled(false);
   google::protobuf::Arena arena;
   auto& state =
       *google::protobuf::Arena::CreateMessage<proto::MountState>(&arena);
@@ -233,12 +236,13 @@ Result<void> TakeoverServer::pass_mount(Successor& successor, int socket) {
   if (!result.has_error())
     result = receive_reply(successor.socket.get(), reply, kLoadTimeout);
   if (eventfd_t value = 0; eventfd_read(successor.token.get(), &value) == 0) {
+    hooks_.set_watchdog_enabled(true);
     session.update_usability();
     return describe_successor_failure(
         result.has_error() ? result.get_error()
                            : Error{ErrorCode::kIoError, "it has no token"});
   }
-  release_resources_();
+  hooks_.release_resources();
   shutdown(successor.socket.get(), SHUT_RDWR);
   if (result.has_error()) {
     reply.set_error("the new daemon has taken the mount, but " +

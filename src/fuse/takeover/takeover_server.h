@@ -21,6 +21,13 @@ enum InheritedDescriptor {
 // as its child, passes the mount to it, and exits. See docs/upgrades.md.
 class TakeoverServer {
  public:
+  struct Hooks {
+    // False from before the state is sent until the takeover fails.
+    std::function<void(bool)> set_watchdog_enabled;
+    // Runs when the successor has taken the mount.
+    std::function<void()> release_resources;
+  };
+
   TakeoverServer(FileSystem& file_system, UnlinkedNodes& unlinked_nodes,
                  RequestReader& reader, std::string volume_id)
       : file_system_(file_system),
@@ -28,9 +35,7 @@ class TakeoverServer {
         volume_id_(std::move(volume_id)),
         transfer_(file_system, unlinked_nodes) {}
 
-  // `release_resources` runs when the successor has taken the mount.
-  Result<void> start(MountLocation mount, bool is_successor,
-                     std::function<void()> release_resources);
+  Result<void> start(MountLocation mount, bool is_successor, Hooks hooks);
   // Fails the takeover in progress, and each later one.
   void stop();
 
@@ -53,7 +58,7 @@ class TakeoverServer {
   const std::string volume_id_;
   StateTransfer transfer_;
   MountLocation mount_;
-  std::function<void()> release_resources_;
+  Hooks hooks_;
   std::unique_ptr<WatchedDescriptor> listener_;
   TimePoint pause_start_time_;
   bool is_busy_ = false;

@@ -37,7 +37,6 @@ Descriptor open_abort_file(dev_t device) {
 // Makes only async-signal-safe calls. Requires that all signals are blocked.
 [[noreturn]] void watch_parent(pid_t parent_id, int abort_descriptor) {
   prctl(PR_SET_PDEATHSIG, kParentExitSignal);
-  prctl(PR_SET_NAME, "fuse-watchdog");
   // Survives a signal to the daemon's process group.
   setsid();
   std::ignore = chdir("/");
@@ -84,6 +83,8 @@ void ConnectionWatchdog::supervise_process(int abort_descriptor) {
   sigset_t signals;
   sigfillset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  // The process inherits it.
+  prctl(PR_SET_NAME, kProcessName);
   const pid_t parent_id = getpid();
   const pid_t process_id = fork();
   if (process_id == 0) watch_parent(parent_id, abort_descriptor);

@@ -18,6 +18,8 @@ namespace arenafs::fuse {
 // and its thread keeps the device open.
 class ConnectionWatchdog {
  public:
+  static constexpr const char* kProcessName = "fuse-watchdog";
+
   // `device` is that of the mount. Blocks. Needs a mounted fusectl file system,
   // or CAP_SYS_ADMIN.
   static Result<std::unique_ptr<ConnectionWatchdog>> start_process(

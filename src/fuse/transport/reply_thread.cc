@@ -19,12 +19,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// Covers the context switch from the caller, which may just have begun.
-constexpr Duration kReadyTimeout = 20us;
-// A running thread takes a posted reply within a few cache misses.
-constexpr Duration kTakeTimeout = 4us;
 // How long the thread spins for a reply.
 constexpr Duration kReplyTimeout = 200us;
+constexpr Duration kSharedReplyTimeout = 500us;
 
 int64_t get_preemption_count() {
   rusage usage{};
@@ -90,7 +87,7 @@ void ReplyThread::start_if_exited() {
 
 ReplyThread::~ReplyThread() {
   stop();
-  if (change_state(State::kInactive, State::kBusy)) wake_worker(state_);
+  if (change_state(State::kInactive, State::kWaiting)) wake_worker(state_);
   if (thread_.joinable()) thread_.join();
 }
 
@@ -101,7 +98,9 @@ void ReplyThread::stop() {
 
 void ReplyThread::complete_reply() {
   set_policy(SCHED_BATCH);
-  while (state_ == State::kWriting) std::this_thread::yield();
+  while (is_writing()) {
+    if (!reclaim_reply()) std::this_thread::yield();
+  }
 }
 
 void ReplyThread::set_policy(int policy) const {
@@ -113,55 +112,54 @@ void ReplyThread::set_policy(int policy) const {
 
 void ReplyThread::activate(pid_t caller_id) {
   caller_id_ = caller_id;
-  if (thread_id_ == 0 || !change_state(State::kInactive, State::kBusy)) return;
+  if (thread_id_ == 0 || is_active()) return;
+  must_follow_caller_ = true;
+  if (!change_state(State::kInactive, State::kWaiting)) return;
   // With any other policy, it would displace the caller on its way to the CPU.
   set_policy(SCHED_IDLE);
   wake_worker(state_);
 }
 
-bool ReplyThread::forward_reply(std::span<const iovec> reply) {
-  if (has_missed_reply_ || has_sender_.exchange(true)) return false;
-  const bool is_taken = post_reply(reply);
-  has_sender_ = false;
-  return is_taken;
+void ReplyThread::pause_spinning() const {
+  if (is_sharing_cpu_) {
+    sched_yield();
+  } else {
+    pause_cpu();
+  }
 }
 
 bool ReplyThread::post_reply(std::span<const iovec> reply) {
-  Clock::time_point deadline = Clock::now() + kReadyTimeout;
-  while (state_ != State::kWaiting) {
-    if (!is_active()) return false;
-    if (Clock::now() > deadline) {
-      has_missed_reply_ = true;
-      return false;
-    }
-    pause_cpu();
-  }
-  size_t size = 0;
+  if (must_follow_caller_ || !change_state(State::kWaiting, State::kReserved))
+    return false;
+  Reply& copy = replies_[post_index_];
+  copy.size = 0;
   for (const iovec& vector : reply) {
-    std::memcpy(reply_.data() + size, vector.iov_base, vector.iov_len);
-    size += vector.iov_len;
+    std::memcpy(copy.bytes.data() + copy.size, vector.iov_base, vector.iov_len);
+    copy.size += vector.iov_len;
   }
-  reply_size_ = size;
-  // Fails if the thread has stopped waiting.
-  if (!change_state(State::kWaiting, State::kPosted)) return false;
-  deadline = Clock::now() + kTakeTimeout;
-  while (state_ == State::kPosted) {
-    if (Clock::now() > deadline &&
-        change_state(State::kPosted, State::kWaiting)) {
-      has_missed_reply_ = true;
-      return false;
-    }
-    pause_cpu();
-  }
+  state_ = State::kPosted;
   return true;
 }
 
-void ReplyThread::check_progress() {
+bool ReplyThread::reclaim_reply() {
+  if (!change_state(State::kPosted, State::kReserved)) return false;
+  write_reply(replies_[post_index_]);
+  must_follow_caller_ = true;
+  state_ = State::kWaiting;
+  return true;
+}
+
+void ReplyThread::write_reply(const Reply& reply) const {
+  // Fails only if the connection is aborted.
+  std::ignore = write(device_descriptor_, reply.bytes.data(), reply.size);
+}
+
+bool ReplyThread::check_progress() {
   const uint64_t count = progress_count_;
-  if (std::exchange(checked_progress_count_, count) == count) {
-    set_policy(SCHED_BATCH);
-    is_starved_ = true;
-  }
+  if (std::exchange(checked_progress_count_, count) != count) return true;
+  set_policy(SCHED_BATCH);
+  is_starved_ = true;
+  return false;
 }
 
 void ReplyThread::run() {
@@ -174,65 +172,70 @@ void ReplyThread::run() {
          wait_for_work(state_, State::kInactive, State::kExited)) {
     ++progress_count_;
     is_starved_ = false;
-    if (!is_stopping_ && move_to_caller()) forward_replies();
-    set_policy(SCHED_BATCH);
-    state_ = State::kInactive;
+    forward_replies();
   }
   thread_id_ = 0;
 }
 
 void ReplyThread::forward_replies() {
-  int64_t preemption_count = get_preemption_count();
-  while (wait_for_reply()) {
-    // Fails only if the connection is aborted.
-    std::ignore = write(device_descriptor_, reply_.data(), reply_size_);
-    state_ = State::kBusy;
-    // Without a preemption, the caller woke on another CPU.
-    const int64_t previous_count =
-        std::exchange(preemption_count, get_preemption_count());
-    if (preemption_count == previous_count) {
+  const auto compute_deadline = [this] {
+    return Clock::now() +
+           (is_sharing_cpu_ ? kSharedReplyTimeout : kReplyTimeout);
+  };
+  Clock::time_point deadline = compute_deadline();
+  bool is_useful = true;
+  while (true) {
+    progress_count_.fetch_add(1, std::memory_order_relaxed);
+    if (is_reply_posted() && change_state(State::kPosted, State::kReserved)) {
+      is_useful &= write_posted_reply();
+      deadline = compute_deadline();
+    } else if (!is_useful || is_starved_ || is_stopping_ ||
+               Clock::now() > deadline) {
+      is_useful = false;
+      set_policy(SCHED_BATCH);
+      if (change_state(State::kWaiting, State::kInactive)) return;
       sched_yield();
-      preemption_count = get_preemption_count();
-      if (preemption_count == previous_count && !move_to_caller()) return;
+    } else if (must_follow_caller_) {
+      is_useful = move_to_caller();
+      deadline = compute_deadline();
+    } else {
+      pause_spinning();
     }
   }
 }
 
-bool ReplyThread::wait_for_reply() {
-  progress_count_.fetch_add(1, std::memory_order_relaxed);
-  Clock::time_point deadline = Clock::now() + kReplyTimeout;
+bool ReplyThread::write_posted_reply() {
+  const Reply& reply = replies_[std::exchange(post_index_, 1 - post_index_)];
+  is_writing_ = true;
   state_ = State::kWaiting;
-  while (true) {
-    const State state = state_;
-    if (state == State::kPosted && change_state(state, State::kWriting)) {
-      return true;
-    }
-    if (state == State::kWaiting && has_missed_reply_ &&
-        change_state(state, State::kBusy)) {
-      has_missed_reply_ = false;
-      if (!move_to_caller()) return false;
-      progress_count_.fetch_add(1, std::memory_order_relaxed);
-      deadline = Clock::now() + kReplyTimeout;
-      state_ = State::kWaiting;
-    }
-    if (state == State::kWaiting &&
-        (is_starved_ || is_stopping_ || Clock::now() > deadline) &&
-        change_state(state, State::kBusy)) {
-      return false;
-    }
-    pause_cpu();
-  }
+  // Other threads may have run since the last reply.
+  if (is_sharing_cpu_) preemption_count_ = get_preemption_count();
+  write_reply(reply);
+  is_writing_ = false;
+  const auto was_preempted = [this] {
+    const int64_t count = get_preemption_count();
+    return std::exchange(preemption_count_, count) != count;
+  };
+  if (was_preempted() || is_reply_posted()) return true;
+  sched_yield();
+  // Without a preemption, the caller woke on another CPU.
+  return was_preempted() || move_to_caller();
 }
 
 bool ReplyThread::move_to_caller() {
-  has_missed_reply_ = false;
+  must_follow_caller_ = true;
   const std::optional<int> cpu = read_last_cpu(caller_id_);
   if (!cpu || !CPU_ISSET(*cpu, &allowed_cpus_)) return false;
-  if (std::exchange(pinned_cpu_, *cpu) == *cpu) return true;
-  cpu_set_t cpus;
-  CPU_ZERO(&cpus);
-  CPU_SET(*cpu, &cpus);
-  return sched_setaffinity(0, sizeof(cpus), &cpus) == 0;
+  if (*cpu != pinned_cpu_) {
+    cpu_set_t cpus;
+    CPU_ZERO(&cpus);
+    CPU_SET(*cpu, &cpus);
+    if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) return false;
+    pinned_cpu_ = *cpu;
+  }
+  preemption_count_ = get_preemption_count();
+  must_follow_caller_ = false;
+  return true;
 }
 
 }  // namespace arenafs::fuse

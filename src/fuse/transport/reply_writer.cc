@@ -11,17 +11,30 @@ namespace {
 // Requests with shorter intervals form a burst.
 constexpr Duration kMaxBurstInterval = 300us;
 constexpr uint64_t kMinBurstLength = 3;
+// This many consecutive replies without a task are a walk through origins.
+constexpr uint64_t kMinWalkLength = 6;
+constexpr uint64_t kWalkCredit = 64;
+// Covers the context switch from the caller, which may just have begun.
+constexpr Duration kTakeTimeout = 24us;
+// Also covers the turn of another caller on that CPU.
+constexpr Duration kSharedTakeTimeout = 120us;
 // A forwarded reply saves about four times what a missed one costs.
 constexpr int64_t kForwardBenefit = 4;
 constexpr int64_t kMissCost = 1;
 constexpr int64_t kActivationCost = 2;
 constexpr int64_t kMaxBenefit = 64;
+// With shared CPUs, forwarding must mostly succeed: it makes the poller spin.
+constexpr int64_t kSharedMissFactor = 4;
+constexpr int64_t kMaxSharedBenefit = 4096;
 constexpr Duration kMinBackoff = 1ms;
 constexpr Duration kMaxBackoff = 250ms;
 // A starved thread delays its reply by twice this time at most.
 constexpr Duration kWatchInterval = 2ms;
 // After this time without a request, another caller may take the entry.
 constexpr Duration kCallerTimeout = 10ms;
+
+// The request whose `dispatch` runs on this thread. Its reply resets it.
+thread_local uint64_t dispatched_request_id = 0;
 
 // The frequent requests that the mount can answer from memory.
 bool is_forwardable_request(uint32_t opcode) {
@@ -77,32 +90,74 @@ void ReplyWriter::complete_replies() {
   }
 }
 
-void ReplyWriter::observe_request(const fuse_in_header& request) {
+bool ReplyWriter::is_forwarding_reply(pid_t thread_id) const {
+  return std::ranges::any_of(callers_, [&](const Caller& caller) {
+    return caller.thread_id == thread_id && caller.thread &&
+           caller.thread->is_writing();
+  });
+}
+
+void ReplyWriter::dispatch_request(fuse_in_header request, CpuLoad& load,
+                                   absl::FunctionRef<void()> dispatch) {
+  Caller* caller = observe_request(request, load);
+  dispatched_request_id = request.unique;
+  dispatch();
+  const bool is_answered = std::exchange(dispatched_request_id, 0) == 0;
+  if (caller == nullptr) return;
+  caller->walk_length = is_answered ? caller->walk_length + 1 : 0;
+  if (caller->walk_length >= kMinWalkLength) {
+    caller->walk_credit = kWalkCredit;
+  } else if (caller->walk_credit > 0) {
+    --caller->walk_credit;
+  }
+}
+
+ReplyWriter::Caller* ReplyWriter::observe_request(const fuse_in_header& request,
+                                                  CpuLoad& load) {
   // The ID is zero for a request without a caller.
   if (device_descriptor_ < 0 || request.pid == 0 ||
       !is_forwardable_request(request.opcode)) {
-    return;
+    return nullptr;
   }
   const TimePoint now = scheduler_.get_time();
   Caller* caller = find_caller(static_cast<pid_t>(request.pid), now);
-  if (caller == nullptr) return;
+  if (caller == nullptr) return nullptr;
   const Duration interval = now - std::exchange(caller->request_time, now);
   caller->burst_length =
       interval < kMaxBurstInterval ? caller->burst_length + 1 : 1;
-  if (!update_backoff(*caller, now)) return;
+  const bool is_busy = load.is_busy(now);
+  if ((is_busy && (caller->walk_credit == 0 || !may_share_cpus(load, now))) ||
+      !update_backoff(*caller, now)) {
+    return caller;
+  }
   if (!caller->thread || !caller->thread->is_active()) {
     if (caller->burst_length < kMinBurstLength || !start_thread(*caller))
-      return;
+      return caller;
     caller->benefit -= kActivationCost;
     caller->should_activate = true;
   }
+  caller->thread->set_sharing_cpu(is_busy);
   caller->request = {.id = request.unique, .opcode = request.opcode};
   if (!std::exchange(is_watching_, true)) scheduler_.spawn(watch_threads());
+  return caller;
+}
+
+// The load counts the reply threads of every mount. So it decides only when
+// sharing starts, and the threads' own results decide when it ends.
+bool ReplyWriter::may_share_cpus(CpuLoad& load, TimePoint now) {
+  const int64_t benefit = shared_benefit_;
+  if (benefit < 0 || benefit > 2 * kMaxSharedBenefit)
+    shared_benefit_ = std::clamp<int64_t>(benefit, 0, kMaxSharedBenefit);
+  if (benefit > 0) load.report_idle_cpu(now);
+  return load.has_spare_cpu(now);
 }
 
 ssize_t ReplyWriter::write_reply(int device_descriptor,
                                  std::span<const iovec> reply) {
   const auto& header = *static_cast<const fuse_out_header*>(reply[0].iov_base);
+  const bool is_dispatched =
+      header.unique != 0 && header.unique == dispatched_request_id;
+  if (is_dispatched) dispatched_request_id = 0;
   ForwardableRequest request{};
   const auto caller =
       std::find_if(callers_.begin(), callers_.end(), [&](const Caller& entry) {
@@ -112,12 +167,9 @@ ssize_t ReplyWriter::write_reply(int device_descriptor,
       });
   const bool has_thread = caller != callers_.end();
   if (has_thread && header.len <= ReplyThread::kMaxReplySize &&
-      !has_timeout(request.opcode, reply) && caller->thread->is_active()) {
-    if (caller->thread->forward_reply(reply)) {
-      caller->benefit += kForwardBenefit;
-      return header.len;
-    }
-    caller->benefit -= kMissCost;
+      !has_timeout(request.opcode, reply) && caller->thread->is_active() &&
+      forward_reply(*caller, is_dispatched, reply)) {
+    return header.len;
   }
   const ssize_t size =
       writev(device_descriptor, reply.data(), static_cast<int>(reply.size()));
@@ -126,6 +178,59 @@ ssize_t ReplyWriter::write_reply(int device_descriptor,
     caller->thread->activate(caller->thread_id);
   }
   return size;
+}
+
+bool ReplyWriter::forward_reply(Caller& caller, bool is_dispatched,
+                                std::span<const iovec> reply) {
+  ReplyThread& thread = *caller.thread;
+  if (!thread.post_reply(reply)) {
+    add_benefit(caller, -kMissCost);
+    return false;
+  }
+  const bool is_sharing = thread.is_sharing_cpu();
+  const TimePoint deadline =
+      scheduler_.get_time() + (is_sharing ? kSharedTakeTimeout : kTakeTimeout);
+  if (is_sharing && is_dispatched) {
+    caller.take_deadline = deadline;
+    unsettled_mask_ |= 1U << (&caller - callers_.data());
+  } else {
+    while (!try_settle_reply(caller, deadline)) thread.pause_spinning();
+  }
+  return true;
+}
+
+void ReplyWriter::settle_replies(absl::FunctionRef<bool()> has_other_work) {
+  while (true) {
+    for (size_t index = 0; index < callers_.size(); ++index) {
+      Caller& caller = callers_[index];
+      if ((unsettled_mask_ >> index & 1) != 0 &&
+          try_settle_reply(caller, caller.take_deadline)) {
+        unsettled_mask_ &= ~(1U << index);
+      }
+    }
+    if (unsettled_mask_ == 0 || has_other_work()) return;
+    std::this_thread::yield();
+  }
+}
+
+bool ReplyWriter::try_settle_reply(Caller& caller, TimePoint take_deadline) {
+  ReplyThread& thread = *caller.thread;
+  if (thread.is_reply_posted() && scheduler_.get_time() < take_deadline)
+    return false;
+  if (thread.is_reply_posted() && thread.reclaim_reply()) {
+    COUNT_EVENT("fuse.reply_reclaimed");
+    add_benefit(caller, -kMissCost);
+  } else {
+    COUNT_EVENT("fuse.reply_forwarded");
+    add_benefit(caller, kForwardBenefit);
+  }
+  return true;
+}
+
+void ReplyWriter::add_benefit(Caller& caller, int64_t benefit) {
+  caller.benefit += benefit;
+  if (caller.thread->is_sharing_cpu())
+    shared_benefit_ += benefit < 0 ? kSharedMissFactor * benefit : benefit;
 }
 
 ReplyWriter::Caller* ReplyWriter::find_caller(pid_t thread_id, TimePoint now) {
@@ -137,7 +242,10 @@ ReplyWriter::Caller* ReplyWriter::find_caller(pid_t thread_id, TimePoint now) {
       unused = &caller;
     }
   }
-  if (unused != nullptr) unused->thread_id = thread_id;
+  if (unused != nullptr) {
+    unused->thread_id = thread_id;
+    unused->walk_length = unused->walk_credit = 0;
+  }
   return unused;
 }
 
@@ -174,7 +282,8 @@ Task<void> ReplyWriter::watch_threads() {
     for (Caller& caller : callers_) {
       if (!caller.thread) continue;
       if (caller.thread->is_active()) {
-        caller.thread->check_progress();
+        // The reader can be waiting for memory instead of settling a reply.
+        if (!caller.thread->check_progress()) caller.thread->reclaim_reply();
         is_watching_ = true;
       } else {
         // No reply may be forwarded while this task does not run.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <linux/fuse.h>
 
 #include <array>
@@ -8,11 +9,14 @@
 
 #include "fuse/transport/reply_thread.h"
 #include "runtime/synchronization.h"
+#include "system/cpu_load.h"
 
 namespace arenafs::fuse {
 
 // Writes replies to the FUSE device. A caller whose requests follow each other
-// closely gets a ReplyThread, for as long as that succeeds.
+// closely gets a ReplyThread, for as long as that succeeds. On a busy machine
+// only a caller that walks through origins does: other workloads lose there.
+// See journal/plain-mount-walks.md.
 //
 // A forwarded reply can reach the kernel after write_reply() has returned,
 // which is equivalent to a caller that is slow to wake. Replies that carry a
@@ -28,9 +32,19 @@ class ReplyWriter {
   void stop();
   // The same, but forwarding continues.
   void complete_replies();
+  // Whether a reply to `thread_id` can still be on its way to the kernel.
+  bool is_forwarding_reply(pid_t thread_id) const;
 
-  // Call it from a task, before the request's reply.
-  void observe_request(const fuse_in_header& request);
+  // Calls `dispatch`, which starts the handler of `request`. One task makes all
+  // these calls, and those of settle_replies().
+  void dispatch_request(fuse_in_header request, CpuLoad& load,
+                        absl::FunctionRef<void()> dispatch);
+  // Whether a reply from within `dispatch` may still wait for its thread.
+  bool has_unsettled_replies() const { return unsettled_mask_ != 0; }
+  // Returns when that thread has taken each, or this call has written it. If
+  // `has_other_work`, it returns at once, and must be repeated after that work.
+  // Needs no lock.
+  void settle_replies(absl::FunctionRef<bool()> has_other_work);
   // Returns what writev(2) returns. Thread-safe.
   ssize_t write_reply(int device_descriptor, std::span<const iovec> reply);
 
@@ -54,10 +68,25 @@ class ReplyWriter {
 
     TimePoint request_time;
     uint64_t burst_length = 0;
+    // The consecutive requests that `dispatch` has answered itself.
+    uint64_t walk_length = 0;
+    // For this many more requests, the caller counts as walking.
+    uint64_t walk_credit = 0;
+    // Of the unsettled reply.
+    TimePoint take_deadline;
     TimePoint backoff_end_time;
     Duration backoff{};
   };
 
+  // Returns null if the request's reply is never forwarded.
+  Caller* observe_request(const fuse_in_header& request, CpuLoad& load);
+  bool may_share_cpus(CpuLoad& load, TimePoint now);
+  // Returns false if the sender must write the reply.
+  bool forward_reply(Caller& caller, bool is_dispatched,
+                     std::span<const iovec> reply);
+  // Returns false while the posted reply can still be taken.
+  bool try_settle_reply(Caller& caller, TimePoint take_deadline);
+  void add_benefit(Caller& caller, int64_t benefit);
   // Returns null if all entries belong to other recent callers.
   Caller* find_caller(pid_t thread_id, TimePoint now);
   // Returns false while forwarding is suspended because it was not worthwhile.
@@ -69,6 +98,10 @@ class ReplyWriter {
   // Negative while forwarding is disabled.
   int device_descriptor_ = -1;
   bool is_watching_ = false;
+  // Has a bit for each of `callers_` with an unsettled reply.
+  uint32_t unsettled_mask_ = 0;
+  // As Caller::benefit, for all threads while they share CPUs.
+  std::atomic<int64_t> shared_benefit_ = 0;
   std::array<Caller, kMaxCallerCount> callers_;
 };
 

@@ -1,6 +1,8 @@
 #include "fuse/transport/reply_writer.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <fstream>
 #include <thread>
@@ -59,26 +61,60 @@ uint64_t get_write_call_count() {
   return count;
 }
 
+enum class Load { kIdle, kBusy, kOverloaded };
+
+struct Traffic {
+  Load load = Load::kIdle;
+  // The reply is written within the dispatch, as for an origin.
+  bool is_walk = false;
+  uint32_t timeout_ns = 0;
+};
+
+// Returns a file with the format of /proc/loadavg.
+Descriptor create_load_file(Load load) {
+  cpu_set_t cpus;
+  CHECK(sched_getaffinity(0, sizeof(cpus), &cpus) == 0);
+  const std::string text =
+      fmt::format("0 0 0 {}/1 1\n", static_cast<int>(load) * CPU_COUNT(&cpus));
+  Descriptor file(memfd_create("loadavg", MFD_CLOEXEC));
+  CHECK(write(file.get(), text.data(), text.size()) == std::ssize(text));
+  return file;
+}
+
 // Sends one reply at a time for 1 s. Returns how many were forwarded.
 Task<uint64_t> send_replies(Runtime& runtime, ReplyWriter& writer,
-                            Caller& caller, uint32_t timeout_ns) {
+                            Caller& caller, Traffic traffic) {
+  const Descriptor load_file = create_load_file(traffic.load);
+  CpuLoad load(fmt::format("/proc/self/fd/{}", load_file.get()).c_str());
+  // The load is an average.
+  for (int count = 100; count > 0; --count)
+    load.is_busy(runtime.get_time() - count * 2ms);
   writer.start(caller.get_device());
   const uint64_t initial_call_count = get_write_call_count();
   const TimePoint end_time = runtime.get_time() + 1s;
   uint64_t request_id = 0;
   while (runtime.get_time() < end_time) {
     ++request_id;
-    writer.observe_request({.opcode = FUSE_GETATTR,
-                            .unique = request_id,
-                            .pid = static_cast<uint32_t>(caller.thread_id)});
     Reply reply;
     reply.header = {.len = sizeof(Reply), .unique = request_id};
-    reply.attributes.attr_valid_nsec = timeout_ns;
+    reply.attributes.attr_valid_nsec = traffic.timeout_ns;
     reply.attributes.attr.ino = request_id;
     const std::array<iovec, 2> vectors{
         {{&reply.header, sizeof(reply.header)},
          {&reply.attributes, sizeof(reply.attributes)}}};
-    EXPECT_EQ(writer.write_reply(caller.get_device(), vectors), sizeof(Reply));
+    const auto write_reply = [&] {
+      EXPECT_EQ(writer.write_reply(caller.get_device(), vectors),
+                sizeof(Reply));
+    };
+    writer.dispatch_request({.opcode = FUSE_GETATTR,
+                             .unique = request_id,
+                             .pid = static_cast<uint32_t>(caller.thread_id)},
+                            load, [&] {
+                              if (traffic.is_walk) write_reply();
+                            });
+    if (!traffic.is_walk) write_reply();
+    // Half of the replies are left to their thread or to its watch.
+    writer.settle_replies([&] { return request_id % 2 == 0; });
     do {
       co_await runtime.yield();
     } while (caller.reply_count < request_id &&
@@ -89,21 +125,44 @@ Task<uint64_t> send_replies(Runtime& runtime, ReplyWriter& writer,
   co_return request_id - (get_write_call_count() - initial_call_count);
 }
 
-uint64_t count_forwarded_replies(uint32_t timeout_ns) {
-  Caller caller;
-  SystemRuntime runtime;
-  ReplyWriter writer(runtime);
-  return runtime.run(send_replies(runtime, writer, caller, timeout_ns));
+uint64_t count_forwarded_replies(Traffic traffic) {
+  const auto run_traffic = [&] {
+    Caller caller;
+    SystemRuntime runtime;
+    ReplyWriter writer(runtime);
+    return runtime.run(send_replies(runtime, writer, caller, traffic));
+  };
+#ifdef __SANITIZE_ADDRESS__
+  // UBSan writes to a pipe at its first check of each dynamic type.
+  run_traffic();
+#endif
+  return run_traffic();
 }
 
 TEST(ReplyWriterTest, EachReplyArrivesOnceAndInOrder) {
-  if (count_forwarded_replies(/*timeout_ns=*/0) == 0) {
+  if (count_forwarded_replies({}) == 0) {
     GTEST_SKIP() << "forwarding needs CAP_SYS_NICE and two idle CPUs";
   }
 }
 
 TEST(ReplyWriterTest, ReplyWithTimeoutIsWrittenByItsSender) {
-  EXPECT_EQ(count_forwarded_replies(/*timeout_ns=*/1), 0U);
+  EXPECT_EQ(count_forwarded_replies({.timeout_ns = 1}), 0U);
+}
+
+TEST(ReplyWriterTest, EachReplyOfAWalkArrivesOnceOnABusyMachine) {
+  if (count_forwarded_replies({.load = Load::kBusy, .is_walk = true}) == 0) {
+    GTEST_SKIP() << "forwarding needs CAP_SYS_NICE and two idle CPUs";
+  }
+}
+
+TEST(ReplyWriterTest, OtherRepliesAreNotForwardedOnABusyMachine) {
+  EXPECT_EQ(count_forwarded_replies({.load = Load::kBusy}), 0U);
+}
+
+TEST(ReplyWriterTest, NoReplyIsForwardedWithoutASpareCpu) {
+  EXPECT_EQ(
+      count_forwarded_replies({.load = Load::kOverloaded, .is_walk = true}),
+      0U);
 }
 
 TEST(ReplyWriterTest, RepliesArriveWhileOtherThreadsPreemptTheReplyThread) {
@@ -118,7 +177,8 @@ TEST(ReplyWriterTest, RepliesArriveWhileOtherThreadsPreemptTheReplyThread) {
       }
     });
   }
-  count_forwarded_replies(/*timeout_ns=*/0);
+  count_forwarded_replies({});
+  count_forwarded_replies({.load = Load::kBusy, .is_walk = true});
 }
 
 }  // namespace

@@ -91,16 +91,16 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
     if (size > 0 && !gate_.try_queue(bytes) &&
         !sync_barrier_.try_handle_request(header)) {
       process_metrics.fuse_requests.count_kind(header.opcode);
-      caller_meter.add_counts(header.pid, header.uid, {.operation_count = 1});
-      // On a busy machine other threads take the CPUs of the reply threads.
-      if (!loop_.get_cpu_load().is_busy(loop_.get_scheduler().get_time())) {
-        replies_.observe_request(header);
-      }
+      // These have uid=0, and on some kernels the closing thread's ID.
+      if (header.opcode != FUSE_RELEASE && header.opcode != FUSE_RELEASEDIR)
+        caller_meter.add_counts(header.pid, header.uid, {.operation_count = 1});
       filter_request(header);
       const bool must_wait = header.opcode == FUSE_WRITE &&
                              (!write_budget_.can_deduct() || !spool_.empty());
       if (!must_wait) {
-        dispatch_request(session, std::move(buffer), size);
+        replies_.dispatch_request(header, loop_.get_cpu_load(), [&] {
+          dispatch_request(session, std::move(buffer), size);
+        });
       } else if (!spool_write(session, bytes.first(size))) {
         CO_RETURN_IF_ERROR(
             co_await wait_for_write_memory(session, kNoDeadline));
@@ -108,6 +108,11 @@ Task<Result<void>> RequestReader::read_requests(fuse_session* session) {
       }
     }
     buffer = {};
+    if (replies_.has_unsettled_replies()) {
+      loop_.call_unlocked(CallDuration::kShort, [&] {
+        replies_.settle_replies([&] { return has_queued_request(session); });
+      });
+    }
     is_reading_ = false;
     if (gate_.has_due_request()) continue;
     if (spool_start_time_ && !has_queued_request(session)) {

@@ -23,19 +23,18 @@ constexpr Duration kGrantDuration =
     std::chrono::nanoseconds(shared_cache::kMaxWriteGrantNs);
 constexpr Duration kLogRetentionTime = 2s;
 constexpr uint64_t kMaxLogCount = 64;
-// The logs take at most this fraction of the write budget, in addition to it.
-constexpr uint64_t kBudgetDivisor = 3;
 
 }  // namespace
 
 // The memory of one log, and the grant of its open buffer.
 class SharedWriteLogs::Log {
  public:
-  Log(Runtime& runtime, SharedMemory memory)
+  Log(Runtime& runtime, SharedMemory memory, MemoryBudget& budget)
       : changed(runtime),
         grant_expiry(runtime.get_time()),
         runtime_(runtime),
-        memory_(std::move(memory)) {}
+        memory_(std::move(memory)),
+        deduction_(budget, sizeof(SharedWriteLog)) {}
 
   // Call it before the first access to the memory. Takes no lock that the
   // process could hold.
@@ -77,6 +76,7 @@ class SharedWriteLogs::Log {
 
   Runtime& runtime_;
   std::optional<SharedMemory> memory_;
+  MemoryBudget::Deduction deduction_;
   bool is_sealed_ = false;
   // Of the grant. The writer revokes that before the handle is closed.
   FileHandle* handle_ = nullptr;
@@ -107,13 +107,13 @@ Result<uint64_t> SharedWriteLogs::Log::grant_buffer(
     const std::shared_ptr<Log>& self, FileHandle& handle, Grantee grantee) {
   Log& log = *self;
   FileWriter& writer = *handle.inode->writer;
-  if (log.handle_ != &handle) {
-    log.revoke_grant();
-    writer.revoke_delegation();
-  }
+  if (log.handle_ != &handle) log.revoke_grant();
+  // Only a WRITE request raises IN_MODIFY. That event also covers the writes of
+  // a grant that follows it, because a watcher's next look ends the grant.
   const bool is_usable =
-      handle.has_written && handle.inode->handle_count == 1 &&
-      !handle.write_error && !Client::check_lost_writes(&handle).has_error() &&
+      (log.has_grant() || writer.is_last_use_write()) && handle.has_written &&
+      handle.inode->handle_count == 1 && !handle.write_error &&
+      !Client::check_lost_writes(&handle).has_error() &&
       writer.can_delegate(2 * shared_cache::kWriteBufferSize);
   if (!is_usable) {
     log.revoke_grant();
@@ -127,12 +127,12 @@ Result<uint64_t> SharedWriteLogs::Log::grant_buffer(
     log.open_index_ = 1 - log.open_index_;
   } else {
     log.handle_ = &handle;
+    log.grant_expiry = log.runtime_.get_time() + kGrantDuration;
     writer.delegate_writes([self] { self->drain_buffers(); });
     log.changed.notify_all();
   }
   log.grantee_ = grantee;
   log.open_time_ns_ = log.runtime_.get_wall_time_ns();
-  log.grant_expiry = log.runtime_.get_time() + kGrantDuration;
   open_write_buffer(log.get_open_buffer());
   return log.open_index_;
 }
@@ -222,9 +222,10 @@ Task<void> SharedWriteLogs::wait_for_earlier_grants() {
 
 Result<void> SharedWriteLogs::create_log(
     pid_t thread_id, shared_cache::WriteLogCreation& creation) {
+  // The logs take at most a third of the write budget, so half of the rest.
+  MemoryBudget& budget = client_.get_write_budget();
   const uint64_t max_count =
-      std::min(kMaxLogCount, client_.get_write_budget().get_limit() /
-                                 kBudgetDivisor / sizeof(SharedWriteLog));
+      std::min(kMaxLogCount, budget.get_limit() / 2 / sizeof(SharedWriteLog));
   if (logs_.size() >= max_count && !evict_log()) {
     return make_error(ErrorCode::kBusy, "log_count={} is the maximum",
                       logs_.size());
@@ -236,7 +237,7 @@ Result<void> SharedWriteLogs::create_log(
   RETURN_IF_ERROR(send_descriptors(thread_id, descriptors, creation.transfer));
   COUNT_EVENT("preload.write_log_created");
   creation.token = runtime_.get_random();
-  const auto log = std::make_shared<Log>(runtime_, std::move(memory));
+  const auto log = std::make_shared<Log>(runtime_, std::move(memory), budget);
   logs_[creation.token] = log;
   runtime_.spawn(watch_log(creation.token, log));
   return {};

@@ -3,6 +3,7 @@
 #include "metadata/space.h"
 #include "metadata/tests/directory_snapshot_fixture.h"
 #include "metadata/trash/listing.h"
+#include "metadata/trash/shared_space.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -67,6 +68,24 @@ TEST_F(TrashTest, RetainedFileCountsAsFreeAndIsStale) {
   purge_entry(list_entries().at(0).id());
   EXPECT_EQ(get_allocated_bytes(), 0);
   EXPECT_EQ(get_state().inodes.find_row(InodeId{frame_id}), nullptr);
+}
+
+TEST_F(TrashTest, ScanInSmallStepsCountsDataOfDeletedSnapshot) {
+  write_file(frame_id, 8192, 100);
+  const uint64_t snapshot_id = create_snapshot(shot_id, "a");
+  ASSERT_EQ(remove_name(shot_id, "frame"), kSuccess);
+  reclaim_inodes();
+  SharedTrashScan scan;
+  const auto scan_usage = [&] {
+    while (!scan.advance_scan(get_state(), /*max_row_count=*/1)) continue;
+    proto::Usage usage = get_usage(get_state());
+    scan.correct_usage(usage);
+    return std::pair(usage.trash_bytes(), usage.snapshot_bytes());
+  };
+  EXPECT_EQ(scan_usage(), std::pair(uint64_t{0}, get_allocated_bytes()));
+  ASSERT_EQ(run_command("directory_snapshot {delete_id: $}", snapshot_id),
+            kSuccess);
+  EXPECT_EQ(scan_usage(), std::pair(get_allocated_bytes(), uint64_t{0}));
 }
 
 TEST_F(TrashTest, RestoreIsIdempotentBeforeAndAfterReclaim) {

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "base/store_epoch.h"
+#include "protocol/limits.h"
 #include "raft/witness/watermark_message.h"
 #include "runtime/synchronization.h"
 
@@ -71,6 +72,46 @@ void ArrayWatermarkStore::attest_lost_witnesses(
   }
 }
 
+void ArrayWatermarkStore::record_relay(const std::string& server_name,
+                                       std::string relay_address) {
+  if (relay_address.empty()) return;
+  // A block server repeats its long polls sooner.
+  relays_[server_name] = {std::move(relay_address),
+                          runtime_.get_time() + 2 * kMaxServerWait};
+}
+
+Task<Result<std::string>> ArrayWatermarkStore::relay_request(
+    const proto::RelayBlockRequest& relayed) {
+  proto::BlockRequest request;
+  CO_RETURN_IF_ERROR(parse_message(to_bytes(relayed.request()), request));
+  // The block server would take it for the address of this replica.
+  request.clear_sender_address();
+  const auto addresses = directory_.list_addresses();
+  const auto address = addresses.find(relayed.server_name());
+  if (address == addresses.end()) {
+    co_return make_error(ErrorCode::kUnavailable, "unknown server_name={}",
+                         relayed.server_name());
+  }
+  BlockServer& server =
+      get_server(address->first, address->second, /*is_relayed=*/false);
+  CO_ASSIGN_OR_RETURN(
+      const proto::BlockResponse response,
+      co_await call_server(server, request,
+                           runtime_.get_time() + kMaxServerWait));
+  co_return response.SerializeAsString();
+}
+
+ArrayWatermarkStore::BlockServer& ArrayWatermarkStore::get_server(
+    const std::string& name, const std::string& address, bool is_relayed) {
+  BlockServer& server = servers_[{name, address}];
+  if (server.channel == nullptr) {
+    server = {name, address,
+              std::make_unique<Channel>(runtime_, credentials_, address),
+              is_relayed};
+  }
+  return server;
+}
+
 // A renamed server can have the address of its predecessor, and is listed once.
 std::vector<ArrayWatermarkStore::BlockServer*>
 ArrayWatermarkStore::list_servers() {
@@ -78,12 +119,11 @@ ArrayWatermarkStore::list_servers() {
   for (const auto& [name, address] : directory_.list_addresses()) {
     if (std::ranges::count(servers, address, &BlockServer::address) > 0)
       continue;
-    BlockServer& server = servers_[{name, address}];
-    if (server.channel == nullptr) {
-      server = {name, address,
-                std::make_unique<Channel>(runtime_, credentials_, address)};
-    }
-    servers.push_back(&server);
+    servers.push_back(&get_server(name, address, /*is_relayed=*/false));
+  }
+  for (const auto& [name, relay] : relays_) {
+    if (runtime_.get_time() < relay.expiry)
+      servers.push_back(&get_server(name, relay.address, /*is_relayed=*/true));
   }
   return servers;
 }
@@ -175,18 +215,38 @@ Task<Result<proto::BlockResponse>> ArrayWatermarkStore::call_server(
     co_return make_error(ErrorCode::kBusy, "{} does not answer", server.name);
   }
   ++server.pending_call_count;
-  auto reply = co_await server.channel->call<proto::BlockResponse>(
-      ServiceId::kBlock, request, deadline);
+  Task<Result<Reply<proto::BlockResponse>>> call =
+      server.is_relayed ? call_relay(server, request, deadline)
+                        : server.channel->call<proto::BlockResponse>(
+                              ServiceId::kBlock, request, deadline);
+  auto reply = co_await call;
   --server.pending_call_count;
   if (!reply.has_error()) co_return std::move(reply.get_value().message);
   if (!reply.has_error(ErrorCode::kNotFound)) {
     COUNT_EVENT("metadata_server.watermark_raise_failed");
     server.writable_luns.clear();
   }
-  if (absl::StrContains(reply.get_error().message, "cannot connect")) {
+  if (!server.is_relayed &&
+      absl::StrContains(reply.get_error().message, "cannot connect")) {
     directory_.record_connection_failure(server.name, server.address);
   }
   co_return reply.get_error();
+}
+
+Task<Result<Reply<proto::BlockResponse>>> ArrayWatermarkStore::call_relay(
+    BlockServer& server, const proto::BlockRequest& request,
+    TimePoint deadline) {
+  proto::MetadataRequest envelope;
+  envelope.mutable_relay_block_request()->set_server_name(server.name);
+  envelope.mutable_relay_block_request()->set_request(
+      request.SerializeAsString());
+  CO_ASSIGN_OR_RETURN(const Reply<proto::MetadataResponse> relayed,
+                      co_await server.channel->call<proto::MetadataResponse>(
+                          ServiceId::kMetadata, envelope, deadline));
+  Reply<proto::BlockResponse> reply;
+  CO_RETURN_IF_ERROR(
+      parse_message(to_bytes(relayed.message.block_response()), reply.message));
+  co_return std::move(reply);
 }
 
 Task<void> ArrayWatermarkStore::raise_progress(BlockServer& server,

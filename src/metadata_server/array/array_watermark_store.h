@@ -8,6 +8,7 @@
 #include "metadata_server/array/block_server_directory.h"
 #include "net/channel.h"
 #include "protocol/block.pb.h"
+#include "protocol/metadata.pb.h"
 #include "raft/witness/watermark_store.h"
 
 namespace arenafs::metadata_server {
@@ -37,6 +38,13 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
       raft::ConfigurationPointer configuration,
       std::optional<raft::Watermark> raised_value, TimePoint deadline) override;
 
+  // Also calls `server_name` through the replica at `relay_address`, for as
+  // long as that one relays its requests.
+  void record_relay(const std::string& server_name, std::string relay_address);
+  // The side of that replica. Returns the serialized response.
+  Task<Result<std::string>> relay_request(
+      const proto::RelayBlockRequest& relayed);
+
   TimePoint get_epoch_expiry() const override { return epoch_expiry_; }
   void inherit_epoch_expiry(TimePoint expiry) override;
 
@@ -58,13 +66,21 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
     std::string name;
     std::string address;
     std::unique_ptr<Channel> channel;
+    // Whether `address` is that of a replica.
+    bool is_relayed = false;
     size_t pending_call_count = 0;
     // From its last listing. Cleared when a call fails.
     std::set<raft::WitnessId> writable_luns;
     TimePoint listing_time = TimePoint::min();
   };
+  struct Relay {
+    std::string address;
+    TimePoint expiry;
+  };
   struct Call;
 
+  BlockServer& get_server(const std::string& name, const std::string& address,
+                          bool is_relayed);
   std::vector<BlockServer*> list_servers();
   std::vector<BlockServer*> choose_paths(
       const raft::WitnessId& witness,
@@ -73,6 +89,9 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
       const raft::Configuration& configuration,
       const std::optional<raft::Watermark>& raised_value) const;
   Task<Result<proto::BlockResponse>> call_server(
+      BlockServer& server, const proto::BlockRequest& request,
+      TimePoint deadline);
+  static Task<Result<Reply<proto::BlockResponse>>> call_relay(
       BlockServer& server, const proto::BlockRequest& request,
       TimePoint deadline);
   Task<void> raise_progress(BlockServer& server, raft::Watermark watermark,
@@ -89,6 +108,8 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   BlockServerDirectory directory_;
   // By name and address.
   std::map<std::pair<std::string, std::string>, BlockServer> servers_;
+  // By server name.
+  std::map<std::string, Relay> relays_;
   std::map<raft::WitnessId, ListedLun> listed_luns_;
   std::set<uint64_t> lost_uuids_;
   raft::Watermark highest_value_;

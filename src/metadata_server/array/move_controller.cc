@@ -1,6 +1,7 @@
 #include "metadata_server/array/move_controller.h"
 
 #include <set>
+#include <tuple>
 
 #include "protocol/lun_paths.h"
 
@@ -107,21 +108,24 @@ const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
   if (owner == nullptr) return nullptr;
   const bool has_owner_failed =
       has_elapsed(get_times(lun, *owner).usable_time, kMoveTimeout, now);
+  const auto is_slow = [&](const proto::LunPath& path) {
+    return now < links_.get_slow_expiry(path.server_name());
+  };
+  const auto compute_rank = [&](const proto::LunPath& path) {
+    return std::tuple(is_slow(path), !path.is_preferred(),
+                      lun_counts[path.server_name()]);
+  };
   const proto::LunPath* best = nullptr;
   for (const proto::LunPath& path : lun.paths()) {
     if (&path == owner || !is_usable(lun, path, now)) continue;
-    const TimePoint usable_since =
-        get_times(lun, path).usable_since.value_or(now);
-    if (path.is_preferred() &&
-        (has_owner_failed || now - usable_since >= failback_delay_)) {
-      return &path;
-    }
-    if (best == nullptr ||
-        lun_counts[path.server_name()] < lun_counts[best->server_name()]) {
+    if (best == nullptr || compute_rank(path) < compute_rank(*best))
       best = &path;
-    }
   }
-  return has_owner_failed ? best : nullptr;
+  if (best == nullptr || has_owner_failed || is_slow(*owner)) return best;
+  const bool is_failback_due =
+      best->is_preferred() && !is_failback_delayed(best->server_name(), now) &&
+      now - get_times(lun, *best).usable_since.value_or(now) >= failback_delay_;
+  return is_failback_due ? best : nullptr;
 }
 
 std::vector<proto::ChangeLunRoute> MoveController::plan_changes(

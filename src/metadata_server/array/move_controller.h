@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "metadata_server/array/slow_link_detector.h"
 #include "metadata_server/leader_health.h"
 #include "protocol/metadata.pb.h"
 
@@ -30,6 +31,15 @@ class MoveController {
   // Has no effect unless `lun` has the path with that identity.
   void record_heartbeat(const proto::Lun& lun, const std::string& server_name,
                         const proto::WatchPaths::Path& path, TimePoint now);
+  void record_link_load(const std::string& server_name,
+                        const proto::LinkLoad& load, TimePoint now) {
+    links_.record_load(server_name, load, now);
+  }
+  // Whether the server's link has been slow too recently for a failback.
+  bool is_failback_delayed(const std::string& server_name,
+                           TimePoint now) const {
+    return now < links_.get_slow_expiry(server_name) + failback_delay_;
+  }
   // A committed RegisterLun counts as a heartbeat.
   void record_registration(const proto::Lun& registration, TimePoint now);
   // Refuses a second process with the name of a responsive one. Otherwise each
@@ -72,6 +82,7 @@ class MoveController {
   const LeaderHealth& health_;
   const Duration failback_delay_;
   const TimePoint start_time_;
+  SlowLinkDetector links_;
   // By LUN id and server name.
   std::map<std::pair<uint32_t, std::string>, PathTimes> path_times_;
 };

@@ -97,6 +97,64 @@ TEST_F(MoveControllerTest, NothingMovesWhileMostOwnersAreUnresponsive) {
   EXPECT_EQ(plan_owners(), "c");
 }
 
+class SlowLinkTest : public MoveControllerTest {
+ protected:
+  SlowLinkTest() {
+    add_lun({"a", "b"});
+    add_lun({"b", "a"});
+    advance_time(1s, {"a", "b"});
+    report_load("b", /*current_rate=*/70, /*delayed_mount_count=*/0);
+  }
+  void report_load(const std::string& name, uint64_t current_rate,
+                   uint32_t delayed_mount_count) {
+    proto::LinkLoad load;
+    load.set_current_rate(current_rate);
+    load.set_peak_rate(70);
+    load.set_delayed_mount_count(delayed_mount_count);
+    controller_.record_link_load(name, load, now_);
+  }
+};
+
+TEST_F(SlowLinkTest, LunLeavesASlowLinkAndReturnsLater) {
+  report_load("a", 10, 8);
+  EXPECT_EQ(plan_owners(), "b");
+  luns_[0].set_server_name("b");
+  advance_time(SlowLinkDetector::kSlowPeriod + kFailbackDelay - 1s, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "");
+  advance_time(1s, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "a");
+}
+
+TEST_F(SlowLinkTest, BusyLinkKeepsItsLun) {
+  report_load("a", 70, 8);
+  EXPECT_EQ(plan_owners(), "");
+}
+
+TEST_F(SlowLinkTest, DelaysOfFewMountsOrAtEveryServerMoveNothing) {
+  report_load("a", 10, 2);
+  report_load("b", 70, 5);
+  report_load("a", 10, 8);
+  EXPECT_EQ(plan_owners(), "");
+}
+
+TEST_F(SlowLinkTest, SurvivorsOfAFailureKeepTheirLuns) {
+  report_load("c", 70, 0);
+  advance_time(2s, {"a", "b"});
+  report_load("b", 70, 0);
+  report_load("a", 10, 8);
+  EXPECT_EQ(plan_owners(), "");
+}
+
+TEST_F(SlowLinkTest, OnlyOneServerIsSlowAndItStillReplacesAFailedOne) {
+  report_load("a", 10, 8);
+  luns_[0].set_server_name("b");
+  report_load("a", 0, 0);
+  report_load("b", 10, 8);
+  EXPECT_EQ(plan_owners(), "");
+  advance_time(2s, {"a"});
+  EXPECT_EQ(plan_owners(), "aa");
+}
+
 TEST_F(MoveControllerTest, PauseOfTheLeaderMovesNothing) {
   add_lun({"a", "b"});
   advance_time(1s, {"a", "b"});

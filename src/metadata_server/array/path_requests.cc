@@ -48,12 +48,15 @@ Task<Response> serve_watch_paths(LeaderTerm& term, const Principal& principal,
       term.moves.record_heartbeat(*lun, principal.name, path, start_time);
     }
   }
+  term.moves.record_link_load(principal.name, request.link_load(), start_time);
   if (!request.is_first()) {
     co_await term.lun_feed.wait_for_change(kRouteFeedId,
                                            start_time + kPathHeartbeatInterval);
   }
   if (!term.is_active()) co_return make_not_leader_error();
   proto::MetadataResponse response;
+  response.set_is_link_slow(
+      term.moves.is_failback_delayed(principal.name, term.runtime.get_time()));
   const bool is_urgent = is_writer_fence_urgent(term);
   for (const proto::WatchPaths::Path& path : request.paths()) {
     std::optional<proto::Lun> lun = term.state.find_lun(LunId{path.lun_id()});

@@ -123,6 +123,19 @@ TEST_F(CacheCoherenceTest, KeyOverflowEndsTheSessionAndKeepsItsKeysCovered) {
   EXPECT_TRUE(is_settled(barrier));
 }
 
+TEST_F(CacheCoherenceTest, OverflowedSessionIsRefusedAndCoveredBeforeItEnds) {
+  lease_until_refused(kFirst);
+  ASSERT_TRUE(sessions_.has_active_session(kFirst));
+  EXPECT_FALSE(coherence_.lease_key(kFirst, kOtherKey));
+  const BarrierPointer barrier = change_keys({{InodeId{100}}});
+  EXPECT_FALSE(is_settled(barrier));
+  coherence_.expire_leases();
+  EXPECT_FALSE(sessions_.has_active_session(kFirst));
+  EXPECT_FALSE(is_settled(barrier));
+  replace_session(kFirst);
+  EXPECT_TRUE(is_settled(barrier));
+}
+
 TEST_F(CacheCoherenceTest, TotalLimitLeavesEachSessionAnEqualShare) {
   lease_until_refused(kFirst);
   EXPECT_EQ(lease_until_refused(kSecond), kLimits.max_total_keys / 2);

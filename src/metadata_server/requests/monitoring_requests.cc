@@ -28,6 +28,7 @@ void record_activity(LeaderTerm& term, const proto::Renew& request) {
 
 proto::ClusterStatus describe_cluster(const LeaderTerm& term) {
   proto::ClusterStatus status = term.state.get_status();
+  term.shared_trash.correct_usage(*status.mutable_usage());
   const raft::ReplicaStatus replica_status = term.replica.get_status();
   status.set_leader(replica_status.leader_name);
   status.set_term(replica_status.term);

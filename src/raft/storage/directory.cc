@@ -34,7 +34,7 @@ std::string get_parent_path(std::string_view path) {
 OpenOptions make_open_options(std::string_view name, bool should_create) {
   return {.create = should_create,
           .log_writes = name.starts_with(kSegmentPrefix),
-          .single_pass = name.starts_with(kSnapshotName)};
+          .single_pass = name.starts_with(kSnapshotName) || name == kSpareName};
 }
 
 }  // namespace
@@ -133,7 +133,7 @@ Task<Result<std::vector<std::string>>> Directory::list_files() {
                       co_await storage_.list_directory(path_));
   std::erase_if(names, [](const std::string& name) {
     return name != kIdentityName && name != kCompleteName &&
-           !name.starts_with(kSegmentPrefix) &&
+           name != kSpareName && !name.starts_with(kSegmentPrefix) &&
            !name.starts_with(kSnapshotName);
   });
   co_return names;

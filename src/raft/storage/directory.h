@@ -14,6 +14,7 @@ namespace arenafs::raft {
 
 inline constexpr std::string_view kSegmentPrefix = "log-";
 inline constexpr std::string_view kSnapshotName = "snapshot";
+inline constexpr std::string_view kSpareName = "spare";
 
 // A replica's directory: its lock, its identity, and the marker that says that
 // no state is known to be lost. Every change is durable when it returns.

@@ -239,11 +239,22 @@ Task<Result<void>> LogStore::resize_tail(uint64_t size) {
 }
 
 Task<Result<void>> LogStore::create_segment() {
-  CO_ASSIGN_OR_RETURN(tail_file_, co_await directory_.create_file(
-                                      get_segment_name(next_segment_number_)));
+  const std::string name = get_segment_name(next_segment_number_);
+  CO_ASSIGN_OR_RETURN(const uint64_t size,
+                      co_await spare_.try_rename_file(name));
+  auto opening =
+      size == 0 ? directory_.create_file(name) : directory_.open_file(name);
+  CO_ASSIGN_OR_RETURN(tail_file_, co_await opening);
   segment_numbers_.push_back(next_segment_number_++);
-  end_offset_ = tail_size_ = 0;
+  end_offset_ = 0;
+  tail_size_ = size;
   co_return {};
+}
+
+Task<bool> LogStore::extend_spare_segment() {
+  if (!spare_.needs_extension(end_offset_)) co_return false;
+  co_await spare_.extend_file();
+  co_return true;
 }
 
 Task<Result<void>> LogStore::write_tail(ByteSpan record) {

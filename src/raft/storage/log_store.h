@@ -7,6 +7,7 @@
 
 #include "raft/core/messages.h"
 #include "raft/storage/directory.h"
+#include "raft/storage/spare_segment.h"
 #include "raft/storage/stored_state.h"
 
 namespace arenafs::raft {
@@ -33,6 +34,10 @@ class LogStore {
   Task<Result<void>> probe_tail();
   // True after a failed write or a full disk, and false after a failed sync.
   bool can_retry_append() const { return can_retry_append_; }
+
+  // Prepares a part of the next segment, if one is due, and returns whether it
+  // was. It may overlap every other call. Without it, appends take longer.
+  Task<bool> extend_spare_segment();
 
   // Adds to `batch` at least one and a bounded number of the entries after
   // `batch.previous`, up to `last_index`. They must be durable. kNotFound if
@@ -82,6 +87,7 @@ class LogStore {
 
   Directory& directory_;
   uint64_t segment_size_;
+  SpareSegment spare_{directory_, segment_size_};
   std::deque<uint64_t> segment_numbers_;
   // The end of the last durable record, by segment number.
   std::map<uint64_t, uint64_t> segment_ends_;

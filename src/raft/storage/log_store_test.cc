@@ -103,6 +103,36 @@ class LogStoreTest : public testing::Test {
   LogStore* store_ = nullptr;
 };
 
+TEST_F(LogStoreTest, SpareSegmentBecomesTheNextSegment) {
+  append_records(1);
+  EXPECT_FALSE(run_task(store_->extend_spare_segment()));
+  for (uint64_t index = 1; index < 4; ++index)
+    append_commands({1, index}, 1, {"a"});
+  EXPECT_TRUE(run_task(store_->extend_spare_segment()));
+  EXPECT_FALSE(run_task(store_->extend_spare_segment()));
+  ASSERT_NE(disk_.find_file("/raft/spare"), nullptr);
+
+  append_commands({1, 4}, 1, {"b"});
+  EXPECT_EQ(disk_.find_file("/raft/spare"), nullptr);
+  EXPECT_THAT(store_->list_segments(), ElementsAre(1, 2));
+  EXPECT_FALSE(open_store().is_incomplete);
+  EXPECT_THAT(read_commands(3, 5), ElementsAre("a", "b"));
+}
+
+TEST_F(LogStoreTest, SpareSegmentOfAnEarlierProcessIsNotTrusted) {
+  append_records(4);
+  EXPECT_TRUE(run_task(store_->extend_spare_segment()));
+  SimulatedFile& spare = *disk_.find_file("/raft/spare");
+  spare.write(kBlockSize, Buffer::copy_from(to_bytes(std::string(4096, 'x'))));
+  spare.sync(spare.get_change_count());
+
+  open_store();
+  EXPECT_TRUE(run_task(store_->extend_spare_segment()));
+  append_commands({1, 4}, 1, {"a"});
+  EXPECT_FALSE(open_store().is_incomplete);
+  EXPECT_THAT(read_commands(4, 5), ElementsAre("a"));
+}
+
 TEST_F(LogStoreTest, LaterRecordSupersedesEntries) {
   append_commands({}, 1, {"a", "b", "c"});
   append_commands({1, 3}, 1, {"d"});

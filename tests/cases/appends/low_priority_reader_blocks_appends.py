@@ -10,6 +10,7 @@ import time
 
 from c_library import LIBC
 from case_calls import write_file
+from case_priorities import spin_on_cpu
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_mounts
 
 IS_CPU_HEAVY = True
@@ -24,12 +25,6 @@ def map_shared(descriptor, length, protection=mmap.PROT_READ | mmap.PROT_WRITE):
 
 LOAD_PROCESS_COUNT = int(os.environ.get("LOAD_PROCESS_COUNT", 4))
 MAX_DURATION = 1
-
-
-def spin_on_cpu(cpu):
-    os.sched_setaffinity(0, {cpu})
-    while True:
-        pass
 
 
 def run_background_job(path, cpu, pipe):

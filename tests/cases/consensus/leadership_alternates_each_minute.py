@@ -3,7 +3,5 @@
 from case_setup import run_and_exit
 from scenarios.alternating_leaders import run_case
 
-OPEN_BUG = "N162"
-
 if __name__ == "__main__":
     run_and_exit(lambda: run_case(duration_seconds=75))

@@ -24,6 +24,8 @@ signal.setitimer(signal.ITIMER_REAL, 1, 1)
 while not select.select([sys.stdin], [], [], 0.1)[0]:
     os.write(write_end, memoryview(mapping)[:3] if sys.argv[1].endswith("call") else mapping[:3])
     assert os.read(read_end, 3) == b"old"
+# The interpreter removes the handler before it exits.
+signal.setitimer(signal.ITIMER_REAL, 0)
 """
 
 

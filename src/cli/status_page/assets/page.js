@@ -99,6 +99,7 @@ function renderTiles() {
      `${formatCount(stoppedCount)} suspended or fenced`, stoppedCount > 0 && "warning"],
     ["Free space", formatBytes(status.free_bytes),
      `of ${formatBytes(status.capacity_bytes)}, ${formatPlural(status.inode_count, "inode")}` +
+         (status.trash_entry_count > 0 ? `, ${formatBytes(status.trash_bytes)} in the trash` : "") +
          (status.snapshot_count > 0 ? `, ${formatBytes(status.snapshot_bytes)} in snapshots` : ""),
      isSpaceLow() && "bad"],
     ["Throughput", formatByteRate(totals.read_bytes_per_second + totals.written_bytes_per_second),

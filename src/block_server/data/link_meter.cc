@@ -1,0 +1,91 @@
+#include "block_server/data/link_meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace arenafs::block {
+namespace {
+
+// The time constants of the averages, and of the peak.
+constexpr double kCurrentSeconds = 0.25;
+constexpr double kSustainedSeconds = 2;
+constexpr double kPeakSeconds = 60;
+// Replies are counted when they are queued, so a healthy link that delays a
+// request has had a burst at its full rate shortly before.
+constexpr Duration kBurstInterval = 200ms;
+constexpr Duration kDelayLifetime = 600ms;
+// A delay at this fraction of the peak rate shows a saturated link. Its queue
+// can outlast the requests, the longer the more delays there were.
+constexpr double kSaturatedFraction = 0.8;
+constexpr Duration kDrainPerDelay = 100ms;
+constexpr Duration kMaxDrainDuration = 2s;
+// After a pause of the server, all reports of a delay arrive together.
+constexpr Duration kMinDelaySpan = 100ms;
+
+}  // namespace
+
+void LinkMeter::record_transfer(Direction direction, uint64_t size) {
+  apply_decay();
+  Rates& rates = rates_[static_cast<size_t>(direction)];
+  rates.current += static_cast<double>(size) / kCurrentSeconds;
+  rates.sustained += static_cast<double>(size) / kSustainedSeconds;
+  peak_rate_ = std::max(peak_rate_, rates.sustained);
+  burst_rates_.back() = std::max(burst_rates_.back(), rates.current);
+}
+
+void LinkMeter::record_delay(std::string_view member_name) {
+  apply_decay();
+  const TimePoint now = scheduler_.get_time();
+  delay_times_[std::string(member_name)] = now;
+  if (std::max(rates_[0].current, rates_[1].current) >
+      kSaturatedFraction * peak_rate_) {
+    saturation_expiry_ =
+        std::min(std::max(saturation_expiry_, now) + kDrainPerDelay,
+                 now + kMaxDrainDuration);
+  }
+}
+
+proto::LinkLoad LinkMeter::describe_load() {
+  apply_decay();
+  proto::LinkLoad load;
+  const bool is_draining = scheduler_.get_time() < saturation_expiry_;
+  load.set_current_rate(static_cast<uint64_t>(
+      std::max(std::ranges::max(burst_rates_), is_draining ? peak_rate_ : 0)));
+  load.set_peak_rate(static_cast<uint64_t>(peak_rate_));
+  load.set_delayed_mount_count(count_delayed_mounts());
+  if (!is_slow_) last_delayed_count_ = load.delayed_mount_count();
+  return load;
+}
+
+void LinkMeter::apply_decay() {
+  const TimePoint now = scheduler_.get_time();
+  // Bounds the cost per request.
+  if (now - update_time_ < 1ms) return;
+  const double seconds =
+      std::chrono::duration<double>(now - std::exchange(update_time_, now))
+          .count();
+  for (Rates& rates : rates_) {
+    rates.current *= std::exp(-seconds / kCurrentSeconds);
+    rates.sustained *= std::exp(-seconds / kSustainedSeconds);
+  }
+  peak_rate_ *= std::exp(-seconds / kPeakSeconds);
+  const auto count = (now - interval_start_time_) / kBurstInterval;
+  interval_start_time_ += count * kBurstInterval;
+  const auto end =
+      std::shift_left(burst_rates_.begin(), burst_rates_.end(), count);
+  std::fill(end, burst_rates_.end(), 0);
+}
+
+uint32_t LinkMeter::count_delayed_mounts() {
+  const TimePoint limit = scheduler_.get_time() - kDelayLifetime;
+  std::erase_if(delay_times_,
+                [limit](const auto& entry) { return entry.second < limit; });
+  if (delay_times_.empty()) return 0;
+  const auto [first, last] = std::ranges::minmax_element(
+      delay_times_, {}, [](const auto& entry) { return entry.second; });
+  return last->second - first->second < kMinDelaySpan
+             ? 0
+             : static_cast<uint32_t>(delay_times_.size());
+}
+
+}  // namespace arenafs::block

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+
+#include "protocol/lun.pb.h"
+#include "runtime/scheduler.h"
+
+namespace arenafs::block {
+
+// Measures the traffic between a block server and the mounts, by which the
+// leader tells a slow link from a busy one. See journal/slow-server-moves.md.
+class LinkMeter {
+ public:
+  enum class Direction { kReceived, kSent };
+
+  explicit LinkMeter(Scheduler& scheduler)
+      : scheduler_(scheduler),
+        update_time_(scheduler.get_time()),
+        interval_start_time_(update_time_) {}
+
+  void record_transfer(Direction direction, uint64_t size);
+  // Records that a request of the member is overdue, although no disk is.
+  void record_delay(std::string_view member_name);
+  proto::LinkLoad describe_load();
+
+  // Sets the leader's decision.
+  void set_slow(bool is_slow) { is_slow_ = is_slow; }
+  bool is_slow() const { return is_slow_; }
+  // Returns the mounts whose delays have made the leader move the LUNs.
+  uint32_t count_avoiding_mounts() const {
+    return is_slow_ ? last_delayed_count_ : 0;
+  }
+
+ private:
+  // Exponential moving averages, in bytes per second.
+  struct Rates {
+    double current = 0;
+    double sustained = 0;
+  };
+
+  void apply_decay();
+  uint32_t count_delayed_mounts();
+
+  Scheduler& scheduler_;
+  TimePoint update_time_;
+  // By Direction.
+  std::array<Rates, 2> rates_;
+  double peak_rate_ = 0;
+  // The highest `current` rate of each recent interval, the latest last.
+  std::array<double, 4> burst_rates_{};
+  TimePoint interval_start_time_;
+  // Until when the link counts as carrying `peak_rate_`.
+  TimePoint saturation_expiry_ = TimePoint::min();
+  // The last delay of each member, by name.
+  std::map<std::string, TimePoint> delay_times_;
+  uint32_t last_delayed_count_ = 0;
+  bool is_slow_ = false;
+};
+
+}  // namespace arenafs::block
