@@ -6,7 +6,7 @@
 
 namespace arenafs {
 
-inline constexpr uint16_t kWireVersion = 6;
+inline constexpr uint16_t kWireVersion = 7;
 
 // A frame is this header, the message and the payload.
 struct FrameHeader {
