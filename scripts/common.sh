@@ -25,8 +25,10 @@ get_job_count() {
   echo "${ARENAFS_JOB_COUNT:-$((job_count > 0 ? job_count : 1))}"
 }
 
+# SYSTEMD_OFFLINE keeps the packages of Samba and NFS-Ganesha from starting their services.
 run_apt_get() {
-  run_as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
+  run_as_root env DEBIAN_FRONTEND=noninteractive SYSTEMD_OFFLINE=1 \
+    apt-get -qq -o DPkg::Lock::Timeout=300 "$@"
 }
 
 # install_packages SECTION: installs the missing packages of that section of

@@ -7,6 +7,5 @@
 source "$(dirname "$0")/common.sh"
 
 install_packages test
-install_packages exports
 scripts/build.sh all
 run_pytest -m long --numprocesses 0 "$@"
