@@ -1,5 +1,6 @@
 """Runs arenafs clusters on this machine, through the public commands only."""
 
+import glob
 import json
 import os
 import re
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from c_library import LIBC
+from progress import CLUSTER_PATTERNS, ProgressDeadline, run_process
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = Path(
@@ -35,19 +37,19 @@ Value = TypeVar("Value")
 
 
 def wait_until(predicate: Callable[[], Value], description: str,
-               timeout: float = TIMEOUT_SECONDS) -> Value:
-    """Polls `predicate` and returns its first true result."""
-    deadline = time.monotonic() + timeout
+               timeout: float | None = None) -> Value:
+    """Polls `predicate` and returns its first true result. No commit extends a given `timeout`."""
+    deadline = (ProgressDeadline(TIMEOUT_SECONDS) if timeout is None
+                else ProgressDeadline(timeout, cluster_patterns=()))
     while not (result := predicate()):
-        assert time.monotonic() < deadline, f"timeout={timeout} s expired before {description}"
+        assert deadline.get_remaining_seconds(), f"the timeout expired before {description}"
         time.sleep(0.02)
     return result
 
 
 def run_arenafs(*arguments: Argument, check: bool = True) -> subprocess.CompletedProcess[str]:
     """Runs the command to completion. With `check`, asserts that it succeeds."""
-    result = subprocess.run([ARENAFS, *map(str, arguments)], capture_output=True, text=True,
-                            errors="replace", timeout=TIMEOUT_SECONDS)
+    result = run_process([ARENAFS, *arguments], TIMEOUT_SECONDS)
     assert not check or result.returncode == 0, f"{arguments}: {result.stderr}"
     return result
 
@@ -91,7 +93,7 @@ class Bench:
 
     def wait_for_report(self, check: bool = True, timeout: float = TIMEOUT_SECONDS) -> Any:
         """Returns the JSON report. With `check`, asserts no error, wrong byte or stale result."""
-        output, error_output = self.process.communicate(timeout=timeout)
+        output, error_output = ProgressDeadline(timeout).wait_for_output(self.process)
         assert self.process.returncode in (0, 1), error_output
         report = json.loads(output)
         assert not check or self.process.returncode == 0, report["error_messages"]
@@ -114,6 +116,7 @@ class Cluster:
         self.directory = directory
         self.config_path = directory / "arenafs.toml"
         self._children: list[subprocess.Popen[str]] = []
+        CLUSTER_PATTERNS.add(glob.escape(str(directory)))
 
     # False for the tests that need a deleted file's blocks to be reused at once.
     has_trash = True

@@ -1,6 +1,7 @@
 """Runs the reproducer of each bug, fixed or open. docs/testing.md describes the scripts."""
 
 import ast
+import glob
 import os
 import re
 import signal
@@ -13,6 +14,7 @@ import pytest
 
 from case_setup import PROCESS_CRASHED, TRIGGER_NOT_REACHED
 from harness import REPOSITORY, wait_until
+from progress import ProgressDeadline
 
 DIRECTORY = Path(__file__).parent
 NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
@@ -93,11 +95,14 @@ def run_script(scratch_directory):
 
     def run(name, *flags):
         command = [sys.executable, DIRECTORY / "case_launcher.py", get_script_path(name), *flags]
-        result = subprocess.run([*NAMESPACE_PREFIX, *command], cwd=REPOSITORY, env=environment,
-                                stdin=subprocess.DEVNULL, timeout=SCRIPT_TIMEOUT_SECONDS)
-        if result.returncode == TRIGGER_NOT_REACHED:
+        script = subprocess.Popen([*NAMESPACE_PREFIX, *command], cwd=REPOSITORY, env=environment,
+                                  stdin=subprocess.DEVNULL)
+        # Replicas can be on a file system that only the script's namespace has.
+        pattern = f"/proc/{script.pid}/root{glob.escape(str(scratch_directory))}/*"
+        ProgressDeadline(SCRIPT_TIMEOUT_SECONDS, [pattern]).wait_for_output(script)
+        if script.returncode == TRIGGER_NOT_REACHED:
             pytest.skip("this machine did not reach the trigger")
-        return result.returncode
+        return script.returncode
 
     yield run
     wait_until(lambda: kill_processes(scratch_directory) == 0, "the script's processes exited")

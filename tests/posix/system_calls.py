@@ -14,6 +14,7 @@ import pytest
 
 from c_library import LIBC
 from harness import TIMEOUT_SECONDS, wait_until
+from progress import run_process
 
 KIB = 1 << 10
 MIB = 1 << 20
@@ -85,8 +86,7 @@ def control_lock(descriptor, command, lock_type, start=0, length=0):
 
 def run_program(*command, **options):
     """Asserts that the program succeeds, and returns its output."""
-    result = subprocess.run(list(map(str, command)), capture_output=True, text=True,
-                            errors="replace", timeout=TIMEOUT_SECONDS, **options)
+    result = run_process(command, TIMEOUT_SECONDS, **options)
     assert result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
     return result.stdout
 

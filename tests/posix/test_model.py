@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import TIMEOUT_SECONDS
+from progress import ProgressDeadline
 from system_calls import requires_root
 
 pytestmark = [requires_root, pytest.mark.cluster_flags(mounts=3, size="4G")]
@@ -34,7 +35,8 @@ def test_mounts_match_a_local_file_system(cluster, mounts, seed_count, operation
         runs[seed] = start_model_run(cluster, seed, operation_count, directories)
     outcome_counts = collections.defaultdict(collections.Counter)
     for seed, run in runs.items():
-        output, error_output = run.communicate(timeout=TIMEOUT_SECONDS * operation_count / 2000)
+        deadline = ProgressDeadline(TIMEOUT_SECONDS * operation_count / 2000)
+        output, error_output = deadline.wait_for_output(run)
         assert run.returncode == 0, f"seed={seed}\n{error_output}"
         for operation_name, counts in json.loads(output).items():
             outcome_counts[operation_name].update(counts)
@@ -48,5 +50,5 @@ def test_model_detects_incoherent_mounts(cluster, mounts):
     for directory in directories:
         directory.mkdir()
     run = start_model_run(cluster, 0, 3000, directories)
-    _, error_output = run.communicate(timeout=TIMEOUT_SECONDS)
+    _, error_output = ProgressDeadline(TIMEOUT_SECONDS).wait_for_output(run)
     assert run.returncode == 1 and "expected=" in error_output

@@ -9,6 +9,7 @@ import subprocess
 import time
 
 from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_mounts
+from harness import wait_until
 
 IS_CPU_HEAVY = True
 
@@ -62,7 +63,7 @@ def run_json_command(directory, *arguments):
 
 
 def run_scenario(directory):
-    barrier = multiprocessing.Barrier(WORKER_COUNT + 1, timeout=90)
+    barrier = multiprocessing.Barrier(WORKER_COUNT + 1)
     results = multiprocessing.Queue()
     workers = [
         multiprocessing.Process(
@@ -72,9 +73,11 @@ def run_scenario(directory):
     ]
     for worker in workers:
         worker.start()
+    wait_until(lambda: barrier.n_waiting == WORKER_COUNT, "the workers had opened their files")
     barrier.wait()
     start_time, initial_cpu_seconds = time.monotonic(), read_cpu_seconds(directory)
-    accepted_sizes, error_counts, durations = zip(*(results.get(timeout=100) for _ in workers))
+    wait_until(lambda: results.qsize() == WORKER_COUNT, "the workers had closed their files")
+    accepted_sizes, error_counts, durations = zip(*(results.get() for _ in workers))
     for worker in workers:
         worker.join()
     print(

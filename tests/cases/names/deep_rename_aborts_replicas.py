@@ -10,6 +10,7 @@ import subprocess
 import time
 
 from case_setup import ARENAFS, IS_CONTROL, BugReproduced, run_and_exit, start_mounts
+from harness import wait_until
 
 IS_CPU_HEAVY = True
 
@@ -56,8 +57,7 @@ def serve_subtree(mount, index, connection):
 
 
 def receive_reply(connection):
-    if not connection.poll(600):
-        raise TimeoutError("a worker sent no reply within 600 s")
+    wait_until(connection.poll, "a worker replied")
     connection.recv()
 
 
@@ -79,14 +79,6 @@ def read_log_lines(directory, name, text):
         return [line.strip() for line in log if text in line]
 
 
-def wait_until(is_done, description):
-    deadline = time.monotonic() + 40
-    while not is_done():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{description} within 40 s")
-        time.sleep(0.2)
-
-
 def force_snapshots(directory, path):
     """Grows the log by 75 MiB, and waits until each replica has written a snapshot or
     has exited.
@@ -102,7 +94,7 @@ def force_snapshots(directory, path):
     wait_until(
         lambda: len(list_dead_replicas(directory)) >= 2
         or all(count_snapshots(name) > initial_counts[name] for name in REPLICA_NAMES),
-        "not every replica wrote a snapshot",
+        "every replica wrote a snapshot",
     )
     time.sleep(3)
 
@@ -136,7 +128,7 @@ def run_scenario(directory):
         print(f"built a tree of depth {DEPTH} in {time.monotonic() - start_time:.0f} s", flush=True)
         wait_until(
             lambda: not glob.glob(directory + "/metadata-*/snapshot.taking"),
-            "a snapshot did not end",
+            "the snapshots ended",
         )
         if not IS_CONTROL:
             connections[0].send("moved")

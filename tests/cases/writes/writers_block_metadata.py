@@ -9,11 +9,10 @@ import threading
 import time
 
 from case_setup import assert_correct, run_and_exit, start_cluster
+from harness import TIMEOUT_SECONDS
 from tcp_proxy import FORWARD, HOLD
 
-
-WRITER_COUNT = int(os.environ.get("WRITER_COUNT", 500))
-OUTAGE_SECONDS = int(os.environ.get("OUTAGE_SECONDS", 20))
+WRITER_COUNT = 500
 DATA = os.urandom(1 << 20)
 
 
@@ -23,8 +22,24 @@ def write_file(descriptor):
             file.write(DATA)
 
 
+def is_stat_prompt(path):
+    """The kernel has one queue, so the first calls can wait while the daemon copies 500 MiB."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while (start_time := time.monotonic()) < deadline:
+        caller = threading.Thread(target=os.stat, args=(path,))
+        caller.start()
+        caller.join(deadline - start_time)
+        duration = time.monotonic() - start_time
+        print(f"stat of the root during the outage: {duration:.3f} s")
+        if duration <= 3 and not caller.is_alive():
+            return True
+    return False
+
+
 def run_case():
     with start_cluster(mounts=2, size="3G") as cluster:
+        # No writer may make room by failing.
+        cluster.set_timers(operation_timeout=f"{2 * TIMEOUT_SECONDS:.0f}s")
         array = cluster.insert_proxies([0]).array
         a = cluster.get_mount_path(0)
         threads = [
@@ -34,17 +49,16 @@ def run_case():
             for index in range(WRITER_COUNT)
         ]
         array.set_policy(HOLD)
-        threading.Timer(OUTAGE_SECONDS, array.set_policy, [FORWARD]).start()
         for thread in threads:
             thread.start()
         time.sleep(3)
-        start_time = time.monotonic()
-        os.stat(a)
-        duration = time.monotonic() - start_time
+        is_prompt = is_stat_prompt(a)
+        are_writers_waiting = all(thread.is_alive() for thread in threads)
+        array.set_policy(FORWARD)
         for thread in threads:
             thread.join()
-    print(f"stat of the root during an array outage of {OUTAGE_SECONDS} s: {duration:.3f} s")
-    assert_correct(duration <= 3)
+    assert_correct(is_prompt)
+    assert are_writers_waiting
 
 
 if __name__ == "__main__":
