@@ -12,7 +12,14 @@ namespace arenafs::fence {
 class AgentFencer final : public ProcessFencer {
  public:
   AgentFencer(std::string path, std::shared_ptr<FenceAgents> agents)
-      : ProcessFencer(std::move(path)), agents_(std::move(agents)) {}
+      : ProcessFencer(std::move(path), /*is_direct=*/true),
+        agents_(std::move(agents)) {}
+
+  // Unlike `process`, it is of use on every storage.
+  Result<void> register_writer(proto::WriterIdentity& own,
+                               uint64_t random_value) override {
+    return lock_identity(own, random_value);
+  }
 
   Result<void> fence_writer(const proto::WriterIdentity& own,
                             const proto::WriterIdentity& target) override {
@@ -27,7 +34,7 @@ class AgentFencer final : public ProcessFencer {
         target.machine_id() == own.machine_id()) {
       return ProcessFencer::fence_writer(own, target);
     }
-    return agents_->power_off_host(target.server_name(), target.boot_id());
+    return agents_->power_off_host(target);
   }
 
  private:

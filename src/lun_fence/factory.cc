@@ -14,10 +14,12 @@ namespace {
 class SystemLunFence final : public LunFence {
  public:
   SystemLunFence(SystemRuntime& runtime, std::string server_name,
-                 std::unique_ptr<fence::Fencer> fencer)
+                 std::unique_ptr<fence::Fencer> fencer,
+                 std::shared_ptr<fence::FenceAgents> agents)
       : runtime_(runtime),
         server_name_(std::move(server_name)),
         fencer_(std::move(fencer)),
+        agents_(std::move(agents)),
         mutex_(runtime, 1) {}
 
   Task<Result<std::string>> register_writer() override {
@@ -57,6 +59,11 @@ class SystemLunFence final : public LunFence {
     co_return co_await run_call(call);
   }
 
+  std::set<uint64_t> list_ended_boots() const override {
+    return agents_->list_ended_boots();
+  }
+  void add_ended_boot(uint64_t boot) override { agents_->add_ended_boot(boot); }
+
  private:
   Result<void> require_registration() const {
     if (own_.has_value()) return {};
@@ -78,6 +85,7 @@ class SystemLunFence final : public LunFence {
   SystemRuntime& runtime_;
   const std::string server_name_;
   const std::unique_ptr<fence::Fencer> fencer_;
+  const std::shared_ptr<fence::FenceAgents> agents_;
   // Guards `fencer_` and `own_`.
   Semaphore mutex_;
   std::optional<proto::WriterIdentity> own_;
@@ -87,7 +95,7 @@ std::unique_ptr<fence::Fencer> make_fencer(
     const LunConfig& lun, const std::shared_ptr<fence::FenceAgents>& agents) {
   switch (lun.fence) {
     case FenceMethod::kProcess:
-      return std::make_unique<fence::ProcessFencer>(lun.path);
+      return std::make_unique<fence::ProcessFencer>(lun.path, lun.direct_io);
     case FenceMethod::kScsi:
       return std::make_unique<fence::ReservationFencer>(lun.path,
                                                         fence::open_scsi_paths);
@@ -113,7 +121,7 @@ LunFenceFactory make_lun_fence_factory(SystemRuntime& runtime,
     std::unique_ptr<fence::Fencer> fencer = make_fencer(lun, agents);
     if (!fencer) return nullptr;
     return std::make_unique<SystemLunFence>(runtime, server_name,
-                                            std::move(fencer));
+                                            std::move(fencer), agents);
   };
 }
 

@@ -1,6 +1,7 @@
 #include "lun_fence/fence_agents.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 #include "config/local_file.h"
 #include "lun_fence/system_calls.h"
@@ -15,6 +17,13 @@
 
 namespace arenafs::fence {
 namespace {
+
+constexpr int kPowerIsOffExitCode = 2;
+
+struct AgentExit {
+  int exit_code;
+  std::string output;
+};
 
 Result<Descriptor> create_memory_file(const std::string& text) {
   Descriptor file(memfd_create("fence-agent", MFD_CLOEXEC));
@@ -73,8 +82,10 @@ bool wait_for_agent(pid_t process_id, Duration timeout) {
   return true;
 }
 
-Result<void> run_agent(const FenceAgentConfig& agent, std::string_view action,
-                       int expected_exit_code) {
+// Fails unless the exit code is one of `expected_exit_codes`.
+Result<AgentExit> run_agent(const FenceAgentConfig& agent,
+                            std::string_view action,
+                            const std::set<int>& expected_exit_codes) {
   ASSIGN_OR_RETURN(const std::string options,
                    read_local_file(agent.options_file, 64 * kKiB));
   // An agent uses the last value of an option.
@@ -93,15 +104,29 @@ Result<void> run_agent(const FenceAgentConfig& agent, std::string_view action,
   }
   const int exit_code =
       WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
-  if (exit_code == expected_exit_code) return {};
+  if (expected_exit_codes.contains(exit_code)) {
+    return AgentExit{exit_code, read_output_tail(output)};
+  }
   return make_error(
       has_exited ? ErrorCode::kIoError : ErrorCode::kTimeout,
       "{} with {} and action={} {}: {}", agent.program, agent.options_file,
       action,
       has_exited ? fmt::format("exited with code {}, expected {}", exit_code,
-                               expected_exit_code)
+                               fmt::join(expected_exit_codes, " or "))
                  : fmt::format("exceeded timeout={}ms", agent.timeout / 1ms),
       read_output_tail(output));
+}
+
+// Returns false if the host was already off.
+Result<bool> switch_power_off(const FenceAgentConfig& agent) {
+  ASSIGN_OR_RETURN(
+      const AgentExit status,
+      run_agent(agent, "status", {EXIT_SUCCESS, kPowerIsOffExitCode}));
+  if (status.exit_code == kPowerIsOffExitCode) return false;
+  ASSIGN_OR_RETURN(const AgentExit off,
+                   run_agent(agent, "off", {EXIT_SUCCESS}));
+  // The agents of ClusterLabs print this if the state has changed meanwhile.
+  return off.output.find("Already OFF") == std::string::npos;
 }
 
 }  // namespace
@@ -113,9 +138,10 @@ FenceAgents::FenceAgents(const std::vector<BlockServerConfig>& servers) {
   }
 }
 
-Result<void> FenceAgents::power_off_host(const std::string& server_name,
-                                         uint64_t boot_id) {
-  constexpr int kPowerIsOffExitCode = 2;
+Result<void> FenceAgents::power_off_host(const proto::WriterIdentity& target) {
+  const std::string& server_name = target.server_name();
+  const uint64_t boot = compute_checksum(
+      to_bytes(fmt::format("{} {}", target.machine_id(), target.boot_id())));
   const auto entry = hosts_.find(server_name);
   if (entry == hosts_.end()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -124,12 +150,40 @@ Result<void> FenceAgents::power_off_host(const std::string& server_name,
   }
   Host& host = entry->second;
   const std::lock_guard lock(host.mutex);
-  if (host.ended_boot_ids.contains(boot_id)) return {};
-  RETURN_IF_ERROR(run_agent(host.agent, "off", EXIT_SUCCESS));
-  RETURN_IF_ERROR(run_agent(host.agent, "status", kPowerIsOffExitCode));
+  if (list_ended_boots().contains(boot)) return {};
+  if (host.stopping_boot != boot) {
+    ASSIGN_OR_RETURN(const bool was_on, switch_power_off(host.agent));
+    if (!was_on) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{} reports that the host of {} was already off, which includes a "
+          "suspended one: start that server, or attest that it is off",
+          host.agent.program, server_name);
+    }
+    host.stopping_boot = boot;
+  }
+  ASSIGN_OR_RETURN(
+      const AgentExit status,
+      run_agent(host.agent, "status", {EXIT_SUCCESS, kPowerIsOffExitCode}));
+  host.stopping_boot.reset();
+  if (status.exit_code != kPowerIsOffExitCode) {
+    return make_error(ErrorCode::kIoError,
+                      "{} reports that the host of {} is on after action=off",
+                      host.agent.program, server_name);
+  }
   COUNT_EVENT("lun_fence.host_powered_off");
-  host.ended_boot_ids.insert(boot_id);
+  add_ended_boot(boot);
   return {};
+}
+
+std::set<uint64_t> FenceAgents::list_ended_boots() const {
+  const std::lock_guard lock(mutex_);
+  return ended_boots_;
+}
+
+void FenceAgents::add_ended_boot(uint64_t boot) {
+  const std::lock_guard lock(mutex_);
+  ended_boots_.insert(boot);
 }
 
 }  // namespace arenafs::fence

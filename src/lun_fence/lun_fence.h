@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -35,6 +36,11 @@ class LunFence {
   // registration is gone or lacks a path: wait for all writes, and call
   // register_writer() again. Other errors mean that the storage did not answer.
   virtual Task<Result<void>> check_registration() = 0;
+
+  // Only the server that has powered a host off has proof of it, so the servers
+  // exchange opaque ids of the boots that they have ended. Neither call blocks.
+  virtual std::set<uint64_t> list_ended_boots() const { return {}; }
+  virtual void add_ended_boot(uint64_t /*boot*/) {}
 };
 
 // Returns the fence of one of the calling server's LUNs, or null for

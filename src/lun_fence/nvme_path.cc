@@ -43,6 +43,8 @@ class NvmePath final : public ReservationPath {
   // A registration covers every controller of the host.
   Result<void> check_key(uint64_t /*key*/) override { return {}; }
 
+  bool can_abort_all_commands() const override { return false; }
+
   Result<void> abort_all_commands() override {
     return make_error(ErrorCode::kNotSupported,
                       "the key has already left {}, and NVMe cannot wait for "

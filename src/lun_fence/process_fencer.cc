@@ -28,6 +28,22 @@ bool is_local_file(const Descriptor& file) {
          local_types.contains(static_cast<uint32_t>(file_system.f_type));
 }
 
+// A network file system abandons the wait for a request when its process is
+// killed, and fdatasync() covers only the page cache. Ceph and SMB can bypass
+// that cache without O_DIRECT.
+bool can_write_outlive_process(const Descriptor& file, bool is_direct) {
+  constexpr uint32_t kCephMagic = 0x00c36400;
+  constexpr uint32_t kCifsMagic = 0xff534d42;
+  constexpr uint32_t kSmb2Magic = 0xfe534d42;
+  struct stat status {};
+  struct statfs file_system {};
+  if (fstat(file.get(), &status) != 0 || fstatfs(file.get(), &file_system) != 0)
+    return true;
+  if (S_ISBLK(status.st_mode) || is_local_file(file)) return false;
+  return is_direct || std::set{kCephMagic, kCifsMagic, kSmb2Magic}.contains(
+                          static_cast<uint32_t>(file_system.f_type));
+}
+
 // A thread exits only after its disk call has returned.
 Result<void> kill_process(const proto::WriterIdentity& target) {
   constexpr Duration kExitTimeout = 2s;
@@ -71,6 +87,17 @@ Result<void> ProcessFencer::lock_name(const std::string& server_name) {
 
 Result<void> ProcessFencer::register_writer(proto::WriterIdentity& own,
                                             uint64_t random_value) {
+  RETURN_IF_ERROR(lock_identity(own, random_value));
+  if (!can_write_outlive_process(*file_, is_direct_)) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "fence = \"process\" cannot protect {} with direct_io={}: on "
+      "its file system, a write can outlive its process",
+      path_, is_direct_);
+}
+
+Result<void> ProcessFencer::lock_identity(proto::WriterIdentity& own,
+                                          uint64_t random_value) {
   RETURN_IF_ERROR(lock_name(own.server_name()));
   ASSIGN_OR_RETURN(Descriptor file, open_descriptor(path_, O_RDWR));
   struct stat status {};
@@ -103,6 +130,17 @@ Result<void> ProcessFencer::end_writer(
                       "cannot end process {} of {} to fence {}: {}",
                       target.process_id(), target.server_name(), path_, reason);
   };
+  const bool is_visible = is_process_visible(own, target);
+  if (is_visible && target.process_id() == own.process_id() &&
+      target.start_time_ticks() == own.start_time_ticks()) {
+    return {};
+  }
+  if (own.boot_id() == target.boot_id() &&
+      can_write_outlive_process(*file_, is_direct_)) {
+    return make_refusal(
+        "on this file system, a write can outlive its process, so restart the "
+        "host");
+  }
   if (has_process_ended(own, target)) return {};
   if (own.boot_id() != target.boot_id()) {
     if (is_local_file(*file_)) return {};
@@ -111,8 +149,6 @@ Result<void> ProcessFencer::end_writer(
                               "clone of this virtual machine"
                             : "it is or can be on another machine");
   }
-  const bool is_visible = is_process_visible(own, target);
-  if (is_visible && target.process_id() == own.process_id()) return {};
 
   struct flock lock = make_byte_lock(target.lock_offset());
   if (fcntl(file_->get(), F_OFD_GETLK, &lock) != 0) {

@@ -1,6 +1,5 @@
 #include "lun_fence/reservation_fencer.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/checksum.h"
@@ -72,12 +71,43 @@ Result<ReservationFencer::Reservation> ReservationFencer::ensure_reservation(
   return Reservation{path->get(), std::move(state.keys)};
 }
 
+Result<void> ReservationFencer::preempt_key(ReservationPath& path, uint64_t key,
+                                            uint64_t target_key) {
+  preempted_keys_.insert(target_key);
+  RETURN_IF_ERROR(path.preempt_key(key, target_key));
+  COUNT_EVENT("lun_fence.key_preempted");
+  fenced_keys_.insert(target_key);
+  return verify_fence(path, key, target_key);
+}
+
+Result<void> ReservationFencer::verify_fence(ReservationPath& path,
+                                             uint64_t key,
+                                             uint64_t target_key) {
+  ASSIGN_OR_RETURN(const ReservationState state, path.read_state());
+  fenced_keys_.erase(target_key);
+  if (state.type != ReservationType::kWriteExclusiveRegistrantsOnly ||
+      !state.keys.contains(key)) {
+    return make_error(ErrorCode::kFenced,
+                      "{} has lost its reservation or key={:#x} during a fence",
+                      device_path_, key);
+  }
+  if (target_key != 0 && state.keys.contains(target_key)) {
+    return make_error(ErrorCode::kIoError,
+                      "{} still has key={:#x} after its fence", device_path_,
+                      target_key);
+  }
+  fenced_keys_.insert(target_key);
+  return {};
+}
+
 Result<void> ReservationFencer::register_writer(proto::WriterIdentity& own,
                                                 uint64_t random_value) {
   ASSIGN_OR_RETURN(const ReservationPaths paths, open_paths_(device_path_));
   RETURN_IF_ERROR(lock_device());
   verified_paths_.clear();
   const uint64_t key = make_key(own, random_value);
+  // The caller has waited for the writes under its previous key.
+  fenced_keys_.insert(std::exchange(registered_key_, key));
   // One path suffices. check_registration() reports the others on their return.
   Result<void> result = paths.front()->register_key(key);
   for (const auto& path : std::span(paths).subspan(1)) {
@@ -92,7 +122,7 @@ Result<void> ReservationFencer::register_writer(proto::WriterIdentity& own,
   for (const uint64_t other_key :
        std::set(reservation.keys.begin(), reservation.keys.end())) {
     if (other_key == key || !is_same_server(other_key, key)) continue;
-    RETURN_IF_ERROR(reservation.path->preempt_key(key, other_key));
+    RETURN_IF_ERROR(preempt_key(*reservation.path, key, other_key));
   }
   own.set_reservation_key(key);
   return {};
@@ -102,24 +132,27 @@ Result<void> ReservationFencer::fence_writer(
     const proto::WriterIdentity& own, const proto::WriterIdentity& target) {
   const uint64_t key = own.reservation_key();
   const uint64_t target_key = target.reservation_key();
-  if (is_same_server(key, target_key)) return {};
+  if (target_key == key) return {};
   ASSIGN_OR_RETURN(const ReservationPaths paths, open_paths_(device_path_));
   ASSIGN_OR_RETURN(const Reservation reservation,
                    ensure_reservation(paths, key));
-  // The reservation refuses the new writes of a server that never registered.
-  if (target_key == 0) return reservation.path->abort_all_commands();
-  const auto is_successor = std::bind_front(is_same_server, target_key);
-  if (reservation.keys.contains(target_key)) {
-    RETURN_IF_ERROR(reservation.path->preempt_key(key, target_key));
-    COUNT_EVENT("lun_fence.key_preempted");
-  } else if (!fenced_keys_.contains(target_key) &&
-             std::ranges::none_of(reservation.keys, is_successor)) {
-    // A key disappears at the start of an abort, while its writes are pending.
-    RETURN_IF_ERROR(reservation.path->abort_all_commands());
-    COUNT_EVENT("lun_fence.lun_reset");
+  ReservationPath& path = *reservation.path;
+  // Zero stands for the servers that never registered. The reservation refuses
+  // their new writes.
+  if (target_key != 0) {
+    if (reservation.keys.contains(target_key))
+      return preempt_key(path, key, target_key);
+    if (fenced_keys_.contains(target_key)) return {};
+    // This host's registration has replaced the key. NVMe has no command that
+    // waits for its writes, which end with their controllers.
+    if (!path.can_abort_all_commands() && is_same_server(key, target_key) &&
+        !preempted_keys_.contains(target_key)) {
+      return {};
+    }
   }
-  fenced_keys_.insert(target_key);
-  return {};
+  RETURN_IF_ERROR(path.abort_all_commands());
+  COUNT_EVENT("lun_fence.lun_reset");
+  return verify_fence(path, key, target_key);
 }
 
 Result<void> ReservationFencer::check_registration(

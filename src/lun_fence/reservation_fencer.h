@@ -11,9 +11,8 @@ namespace arenafs::fence {
 // under which only registered hosts can write.
 //
 // The upper half of a key identifies the server and its machine, and the lower
-// half is random. A server's registration completes only after its earlier
-// writes have ended, so a new key proves that of every earlier key with that
-// upper half.
+// half is random. An absent key proves nothing, because it disappears at the
+// start of an abort, and when a registration replaces it.
 class ReservationFencer final : public Fencer {
  public:
   using PathOpener =
@@ -40,11 +39,23 @@ class ReservationFencer final : public Fencer {
   // Reserves the LUN unless it is reserved. kFenced if `key` is not registered.
   Result<Reservation> ensure_reservation(const ReservationPaths& paths,
                                          uint64_t key) const;
+  // Removes `target_key`, and waits for its writes.
+  Result<void> preempt_key(ReservationPath& path, uint64_t key,
+                           uint64_t target_key);
+  // Reads the state again, and adds `target_key` to `fenced_keys_` if the
+  // reservation refuses its writes.
+  Result<void> verify_fence(ReservationPath& path, uint64_t key,
+                            uint64_t target_key);
 
   const std::string device_path_;
   const PathOpener open_paths_;
   std::optional<Descriptor> locked_device_;
+  // Of the last registration, or zero.
+  uint64_t registered_key_ = 0;
+  // Their writes are known to have ended.
   std::set<uint64_t> fenced_keys_;
+  // This object has sent a preemption of each, whatever its result.
+  std::set<uint64_t> preempted_keys_;
   // The devices of the paths that had the key at the last check.
   std::set<std::string> verified_paths_;
 };

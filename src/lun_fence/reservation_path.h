@@ -39,6 +39,7 @@ class ReservationPath {
   // kFenced if this path lacks `key`, which another one of the host has. The
   // array may have to store the registrations again.
   virtual Result<void> check_key(uint64_t key) = 0;
+  virtual bool can_abort_all_commands() const = 0;
   // Returns after the pending commands of every host have ended.
   virtual Result<void> abort_all_commands() = 0;
 

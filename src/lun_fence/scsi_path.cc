@@ -1,14 +1,12 @@
 #include "lun_fence/scsi_path.h"
 
 #include <scsi/sg.h>
-#include <scsi/sg_cmds_basic.h>
-#include <scsi/sg_cmds_extra.h>
-#include <scsi/sg_lib.h>
 #include <scsi/sg_unaligned.h>
 #include <sys/ioctl.h>
 
 #include <array>
 
+#include "lun_fence/scsi_command.h"
 #include "lun_fence/system_calls.h"
 
 namespace arenafs::fence {
@@ -68,6 +66,8 @@ class ScsiPath final : public ReservationPath {
     return send_registration("REGISTER", kRegister, key, key);
   }
 
+  bool can_abort_all_commands() const override { return true; }
+
   Result<void> abort_all_commands() override {
     // SG_SCSI_RESET_NO_ESCALATE, which glibc does not define. Without it, a
     // failure resets the target and then the adapter.
@@ -79,8 +79,8 @@ class ScsiPath final : public ReservationPath {
 
  private:
   // Service actions of PERSISTENT RESERVE IN and PERSISTENT RESERVE OUT.
-  enum InAction { kReadKeys = 0, kReadReservation = 1 };
-  enum OutAction {
+  enum InAction : uint8_t { kReadKeys = 0, kReadReservation = 1 };
+  enum OutAction : uint8_t {
     kRegister = 0,
     kReserve = 1,
     kPreemptAndAbort = 5,
@@ -94,16 +94,16 @@ class ScsiPath final : public ReservationPath {
                                                InAction action) {
     constexpr size_t kHeaderSize = 8;
     std::array<uint8_t, 8192> reply{};
-    RETURN_IF_ERROR(run_command(name, [&] {
-      return sg_ll_persistent_reserve_in(descriptor_.get(), action,
-                                         reply.data(), reply.size(),
-                                         /*noisy=*/false, /*verbose=*/0);
-    }));
+    ASSIGN_OR_RETURN(const size_t received_size,
+                     run_command({.name = name,
+                                  .opcode = kReserveIn,
+                                  .action = action,
+                                  .data = reply}));
     const size_t size = kHeaderSize + sg_get_unaligned_be32(&reply[4]);
-    if (size > reply.size()) {
+    if (size > received_size) {
       return make_error(ErrorCode::kIoError,
-                        "the reply of {} to {} has {} bytes, above {}",
-                        device_path_, name, size, reply.size());
+                        "the reply of {} to {} has {} of {} bytes",
+                        device_path_, name, received_size, size);
     }
     return std::vector(reply.begin() + kHeaderSize, reply.begin() + size);
   }
@@ -123,36 +123,16 @@ class ScsiPath final : public ReservationPath {
     sg_put_unaligned_be64(key, parameters.data());
     sg_put_unaligned_be64(action_key, &parameters[8]);
     parameters[20] = flags;
-    return run_command(name, [&] {
-      return sg_ll_persistent_reserve_out(
-          descriptor_.get(), action, /*rq_scope=*/0, kReservationType,
-          parameters.data(), parameters.size(), /*noisy=*/false, /*verbose=*/0);
-    });
+    RETURN_IF_ERROR(run_command({.name = name,
+                                 .opcode = kReserveOut,
+                                 .action = action,
+                                 .type = kReservationType,
+                                 .data = parameters}));
+    return {};
   }
 
-  // `send_command` returns a category of libsgutils. A command that reports a
-  // unit attention was not executed, so it is repeated.
-  Result<void> run_command(const char* name,
-                           const std::function<int()>& send_command) {
-    constexpr int kMaxAttemptCount = 8;
-    int category = SG_LIB_CAT_UNIT_ATTENTION;
-    for (int attempt = 0;
-         attempt < kMaxAttemptCount && category == SG_LIB_CAT_UNIT_ATTENTION;
-         ++attempt) {
-      category = send_command();
-    }
-    if (category == 0) return {};
-    ErrorCode code = ErrorCode::kIoError;
-    if (category == SG_LIB_CAT_RES_CONFLICT) code = ErrorCode::kFenced;
-    if (category == SG_LIB_CAT_ILLEGAL_REQ ||
-        category == SG_LIB_CAT_INVALID_OP) {
-      code = ErrorCode::kNotSupported;
-    }
-    std::array<char, 128> text{};
-    return make_error(code, "SCSI command {} failed on {}: {}", name,
-                      device_path_,
-                      sg_get_category_sense_str(category, text.size(),
-                                                text.data(), /*verbose=*/0));
+  Result<size_t> run_command(const ReservationCommand& command) {
+    return run_scsi_command(descriptor_, device_path_, command);
   }
 };
 

@@ -21,6 +21,22 @@ def lun_path(scratch_directory: Path) -> Path:
     return path
 
 
+@pytest.fixture
+def network_file_system_prefix(scratch_directory: Path) -> tuple[str, ...]:
+    """Returns the prefix of a command to which each file appears to be on NFS."""
+    library_path = scratch_directory / "nfs_type.so"
+    source = """#include <linux/magic.h>
+        #include <sys/vfs.h>
+        int fstatfs(int descriptor, struct statfs* status) {
+          *status = (struct statfs){.f_type = NFS_SUPER_MAGIC};
+          return 0;
+        }
+        int fstatfs64(int, struct statfs*) __attribute__((alias("fstatfs")));"""
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library_path], input=source,
+                   text=True, check=True)
+    return ("env", f"LD_PRELOAD={library_path}", "ASAN_OPTIONS=verify_asan_link_order=0")
+
+
 @pytest.fixture(scope="session")
 def iscsi_daemon() -> Iterator[None]:
     with subprocess.Popen(["iscsid", "--foreground"], stderr=subprocess.DEVNULL) as daemon:

@@ -44,7 +44,8 @@ class Writers(ExitStack):
         self.writer_count = 0
 
     def start_writer(self, name: str, path: Path, method: str = "process",
-                     config_suffix: str = "", prefix: tuple[str, ...] = ()) -> Writer:
+                     config_suffix: str = "", prefix: tuple[str, ...] = (),
+                     is_direct: bool = False) -> Writer:
         self.writer_count += 1
         config_path = self.directory / f"writer-{self.writer_count}.toml"
         config_path.write_text(f"""
@@ -57,7 +58,7 @@ class Writers(ExitStack):
             id = 0
             path = "{path}"
             fence = "{method}"
-            direct_io = {str(method != "process").lower()}
+            direct_io = {str(is_direct or method != "process").lower()}
             {config_suffix}""")
         process = self.enter_context(subprocess.Popen(
             [*prefix, BUILD_DIRECTORY / "lun_writer", config_path, name], text=True,

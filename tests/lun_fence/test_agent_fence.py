@@ -8,12 +8,15 @@ from lun_writers import change_fields
 
 @pytest.fixture
 def start_owner(start_writer, lun_path, scratch_directory):
-    """Returns a function that starts writer b. Its arguments are the agent's shell commands."""
-    def start(off_command="exit 0", status_command="exit 2", timeout="60s"):
+    """Returns a function that starts writer b. Its arguments are the agent's shell commands.
+
+    By default, the host is off while the file `off` exists.
+    """
+    def start(off_command="touch off", status_command="[ ! -e off ] || exit 2", timeout="60s"):
         (scratch_directory / "options").write_text("plug=7")
         (scratch_directory / "calls").touch()
         (scratch_directory / "agent").write_text(
-            f"#!/bin/sh\ncase $(tee -a {scratch_directory}/calls) in\n"
+            f"#!/bin/sh\ncd {scratch_directory}\ncase $(tee -a calls) in\n"
             f"*action=off) {off_command} ;;\n*action=status) {status_command} ;;\nesac\n")
         (scratch_directory / "agent").chmod(0o755)
         agent = f"""[block_servers.fence_agent]
@@ -42,12 +45,21 @@ def test_host_is_powered_off_once_per_boot(start_owner, remote_identity, scratch
     for _ in range(2):
         assert owner.fence_identity(remote_identity) == "ok"
     assert (scratch_directory / "calls").read_text().split() == [
-        "plug=7", "action=off", "plug=7", "action=status"]
+        "plug=7", "action=status", "plug=7", "action=off", "plug=7", "action=status"]
+
+
+def test_failed_confirmation_is_repeated(start_owner, remote_identity):
+    owner = start_owner(status_command="[ -e off ] || exit 0; ! mkdir failed || exit 1; exit 2")
+    assert "action=status exited with code 1" in owner.fence_identity(remote_identity)
+    assert owner.fence_identity(remote_identity) == "ok"
 
 
 @pytest.mark.parametrize("agent, message", [
     ({"off_command": "echo no route >&2; exit 1"}, "off exited with code 1, expected 0: no route"),
-    ({"status_command": "exit 0"}, "action=status exited with code 0, expected 2"),
+    ({"status_command": "exit 0"}, "is on after action=off"),
+    ({"status_command": "exit 1"}, "action=status exited with code 1, expected 0 or 2"),
+    ({"status_command": "exit 2"}, "was already off"),
+    ({"off_command": "touch off; echo Success: Already OFF"}, "was already off"),
     ({"off_command": "sleep 600", "timeout": "200ms"}, "action=off exceeded timeout=200ms")])
 def test_failed_agent_is_no_fence(start_owner, remote_identity, agent, message):
     owner = start_owner(**agent)
@@ -70,3 +82,16 @@ def test_own_host_is_never_powered_off(start_owner, start_writer, lun_path, scra
     assert owner.fence_identity(identity) == "ok"
     assert writer.process.poll() == -signal.SIGKILL
     assert (scratch_directory / "calls").read_text() == ""
+
+
+def test_write_can_outlive_a_process_on_a_network_file_system(
+        start_writer, lun_path, network_file_system_prefix):
+    agent = '[block_servers.fence_agent]\nprogram = "/bin/false"\noptions_file = "/dev/null"'
+    old_owner = start_writer("a", lun_path, "agent", agent, network_file_system_prefix)
+    identity = old_owner.register_identity()
+    assert old_owner.fence_identity(identity) == "ok"
+    old_owner.process.communicate()
+    successor = start_writer("a", lun_path, "agent", agent, network_file_system_prefix)
+    successor.register_identity()
+    assert "can outlive its process" in successor.fence_identity(identity)
+    assert successor.fence_identity(change_fields(identity, "boot_id")) == "ok"

@@ -114,6 +114,13 @@ def test_earlier_identity_of_running_writer_is_fenced_without_signal(
     assert writer.fence_identity(identity) == "ok"
 
 
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_direct_writes_to_network_file_system_are_refused(
+        start_writer, lun_path, network_file_system_prefix, is_direct):
+    writer = start_writer("a", lun_path, prefix=network_file_system_prefix, is_direct=is_direct)
+    assert ("can outlive its process" in writer.run_command("register")) == is_direct
+
+
 @pytest.mark.parametrize("identity", ["ff", "28ffffffffffffffffff01"])
 def test_malformed_identity_is_refused(new_owner, identity):
     assert "is malformed" in new_owner.fence_identity(identity)

@@ -147,3 +147,41 @@ def test_only_a_fence_agent_excludes_an_earlier_boot(exit_stack, start_cluster, 
         cluster.run_command("lun", "move", *lun_ids, "--attest-off", "block-0")
     cluster.run_command("fence", "mount-0")
     assert (cluster.get_status()["withheld_bytes"] == 0) == (method == "agent")
+
+
+def test_one_power_off_fences_the_luns_of_every_new_owner(exit_stack, start_cluster, boot_server):
+    """Each new owner but the first finds the host already off, which alone proves nothing."""
+    cluster = start_cluster(block_servers=3, size="384M", paths=2)
+    cluster.kill(*cluster.get_names("block-"), signal_number=signal.SIGTERM)
+    lun_paths, agent_path = cluster.get_lun_paths(), cluster.directory / "agent"
+    with edit_config(cluster) as config:
+        for server in config["block_servers"]:
+            devices = exit_stack.enter_context(attach_loop_devices(lun_paths))
+            server["fence_agent"] = {"program": str(agent_path), "options_file": "/dev/null"}
+            for lun in server["luns"]:
+                lun.update(path=devices[lun["id"]], direct_io=True, fence="agent")
+            for lun in server["standby_luns"]:
+                lun["path"] = devices[lun["id"]]
+    lun_ids = {lun["id"] for lun in config["block_servers"][0]["luns"]}
+
+    def get_owner_names():
+        return {lun["server"] for lun in cluster.get_status()["luns"] if lun["id"] in lun_ids}
+
+    process = boot_server(cluster, "first")
+    agent_path.write_text(f"""#!/bin/sh
+        case $(cat) in
+        *action=off) mkdir "$0.off" && kill -KILL {process.pid} || echo Success: Already OFF ;;
+        *action=status) [ ! -e "$0.off" ] || exit 2 ;;
+        esac""")
+    agent_path.chmod(0o755)
+    wait_until(lambda: lun_ids <= set(cluster.get_status()["block_servers"][0].get(
+        "open_lun_ids", [])), "block-0 has opened its LUNs")
+    for name in ("block-1", "block-2"):
+        cluster.start_process(name)
+    cluster.run_command("wait-healthy")
+
+    process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: get_owner_names() == {"block-1", "block-2"}, "the LUNs have moved")
+    cluster.run_command("fence", "mount-0")
+    assert process.wait() == -signal.SIGKILL
+    assert not any(lun["unfenced_servers"] for lun in cluster.get_status()["luns"])

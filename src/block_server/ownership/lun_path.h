@@ -27,6 +27,7 @@ class LunPath {
   Task<void> run_registration_checker();
   bool is_registration_lost() const { return is_registration_lost_; }
   const proto::LunPath& get_description() const { return description_; }
+  LunFence& get_fence() { return *fence_; }
 
   void apply_route(const proto::LunRoute& route);
   // Returns after the next route, or after a second.

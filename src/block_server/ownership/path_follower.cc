@@ -31,17 +31,24 @@ Task<Result<void>> PathFollower::watch_paths(bool is_first) {
   proto::WatchPaths& watch = *request.mutable_watch_paths();
   watch.set_is_first(is_first);
   *watch.mutable_link_load() = link_.describe_load();
+  std::set<uint64_t> ended_boots;
   for (const auto& [lun_id, entry] : entries_) {
+    ended_boots.merge(entry.path->get_fence().list_ended_boots());
     proto::WatchPaths::Path& path = *watch.add_paths();
     path.set_lun_id(to_integer(lun_id));
     path.set_identity(entry.path->get_description().identity());
     path.set_is_usable(entry.is_usable());
   }
+  watch.mutable_ended_boots()->Assign(ended_boots.begin(), ended_boots.end());
   CO_ASSIGN_OR_RETURN(
       const proto::MetadataResponse response,
       co_await leader_.call(request, runtime_.get_time() + kMaxServerWait));
   link_.set_slow(response.is_link_slow());
   for (const auto& [lun_id, entry] : entries_) {
+    for (const uint64_t boot : response.ended_boots()) {
+      if (!ended_boots.contains(boot))
+        entry.path->get_fence().add_ended_boot(boot);
+    }
     const auto route = std::ranges::find(
         response.lun_routes(), to_integer(lun_id),
         [](const proto::LunRoute& other) { return other.lun().lun_id(); });

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,12 @@ class MoveController {
                            TimePoint now) const {
     return now < links_.get_slow_expiry(server_name) + failback_delay_;
   }
+  // Collects LunFence::list_ended_boots() of all servers.
+  void record_ended_boots(const proto::WatchPaths& heartbeat) {
+    ended_boots_.insert(heartbeat.ended_boots().begin(),
+                        heartbeat.ended_boots().end());
+  }
+  const std::set<uint64_t>& get_ended_boots() const { return ended_boots_; }
   // A committed RegisterLun counts as a heartbeat.
   void record_registration(const proto::Lun& registration, TimePoint now);
   // Refuses a second process with the name of a responsive one. Otherwise each
@@ -83,6 +90,7 @@ class MoveController {
   const Duration failback_delay_;
   const TimePoint start_time_;
   SlowLinkDetector links_;
+  std::set<uint64_t> ended_boots_;
   // By LUN id and server name.
   std::map<std::pair<uint32_t, std::string>, PathTimes> path_times_;
 };

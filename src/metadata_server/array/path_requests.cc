@@ -49,6 +49,7 @@ Task<Response> serve_watch_paths(LeaderTerm& term, const Principal& principal,
     }
   }
   term.moves.record_link_load(principal.name, request.link_load(), start_time);
+  term.moves.record_ended_boots(request);
   if (!request.is_first()) {
     co_await term.lun_feed.wait_for_change(kRouteFeedId,
                                            start_time + kPathHeartbeatInterval);
@@ -57,6 +58,8 @@ Task<Response> serve_watch_paths(LeaderTerm& term, const Principal& principal,
   proto::MetadataResponse response;
   response.set_is_link_slow(
       term.moves.is_failback_delayed(principal.name, term.runtime.get_time()));
+  for (const uint64_t boot : term.moves.get_ended_boots())
+    response.add_ended_boots(boot);
   const bool is_urgent = is_writer_fence_urgent(term);
   for (const proto::WatchPaths::Path& path : request.paths()) {
     std::optional<proto::Lun> lun = term.state.find_lun(LunId{path.lun_id()});
