@@ -33,8 +33,6 @@ Task<Result<void>> validate_open(ClientComponents& client, Operation operation,
 OpenedFile add_handle(ClientComponents& client, Operation operation,
                       const std::shared_ptr<OpenInode>& inode, OpenMode mode,
                       proto::Attributes attributes) {
-  // Only the sole handle of a file has a delegate.
-  if (inode->writer) inode->writer->revoke_delegation();
   auto handle = std::make_unique<FileHandle>(client.reader_context, inode);
   handle->write_version = attributes.write_version();
   if (mode.is_writable) {

@@ -35,7 +35,7 @@ class AttachmentServer {
 
   FileSystem& file_system_;
   DomainSet domains_;
-  MountView view_;
+  MountView view_{file_system_};
   RecordPublisher publisher_{file_system_.runtime, file_system_.client,
                              domains_, view_};
   dev_t device_ = 0;

@@ -126,7 +126,6 @@ class Mount {
     file_system_.replies.start(fuse_session_fd(session_.get()));
     runtime_.spawn(file_system_.sync_barrier.probe_kernel(
         [this] { return file_system_.page_writer.has_deferred_pages(); }));
-    file_system_.write_logs.start();
     attachments_.start(session_.get_deleter().location->device);
     accept_takeovers();
     const Result<void> served = co_await reader_.read_requests(session_.get());

@@ -59,6 +59,18 @@ shared_cache::InodeValue MountView::convert_inode(
   return value;
 }
 
+// A page fault uses the kernel's size, and chmod(2) its owner. An open updates
+// the size, so a record that precedes it can stay.
+bool MountView::needs_kernel_status(const proto::Attributes& attributes) const {
+  const fuse_ino_t node = attributes.inode_id();
+  if (!file_system_.kernel_inodes.has_node(node)) return false;
+  const KernelInodes::Permissions permissions =
+      file_system_.kernel_inodes.get_permissions(node);
+  return (S_ISREG(attributes.mode()) && file_system_.is_open(InodeId{node})) ||
+         permissions.uid != attributes.uid() ||
+         permissions.gid != attributes.gid();
+}
+
 std::optional<std::string> MountView::convert_listing(
     uint64_t inode_id, const proto::QueryResult& result) const {
   std::string listing;

@@ -116,7 +116,7 @@ void add_mount_metrics(MetricSet& metrics) {
                         {{"result", result}});
   }
   add_path_counter(metrics, "arenafs_mount_preload_written_bytes_total",
-                   "Written bytes that the preload library has passed.",
+                   "Zero, because the kernel gets every write.",
                    "preload.byte_written");
   add_path_counter(metrics, "arenafs_mount_preload_read_bytes_total",
                    "Read bytes that the preload library has served.",

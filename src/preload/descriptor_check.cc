@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 
 #include "preload/path_resolver.h"
 #include "preload/system_calls.h"
@@ -54,11 +53,9 @@ std::optional<CheckedDescriptor> check_descriptor(int descriptor) {
   const int flags = syscall(SYS_fcntl, descriptor, F_GETFL);
   if (flags < 0 || (flags & O_PATH) != 0) return std::nullopt;
   return CheckedDescriptor{
-      .mount_id = status.stx_mnt_id,
       .device = makedev(status.stx_dev_major, status.stx_dev_minor),
       .inode_id = status.stx_ino,
       .flags = flags,
-      .size = status.stx_size,
       .change_time_ns = static_cast<int64_t>(status.stx_ctime.tv_sec *
                                                  uint64_t{1'000'000'000} +
                                              status.stx_ctime.tv_nsec)};
@@ -68,16 +65,6 @@ void expect_mount_descriptor(int descriptor) {
   FailureHistory& history = get_failure_history(descriptor);
   history.failure_count.store(0, std::memory_order_relaxed);
   history.skip_count.store(0, std::memory_order_relaxed);
-}
-
-void refresh_size(int descriptor) {
-  const int saved_errno = errno;
-  expect_mount_descriptor(descriptor);
-  const std::optional<CheckedDescriptor> file = check_descriptor(descriptor);
-  struct stat status {};
-  if (file && (file->flags & O_ACCMODE) != O_RDONLY)
-    syscall(SYS_fstat, descriptor, &status);
-  errno = saved_errno;
 }
 
 }  // namespace arenafs::preload

@@ -9,14 +9,12 @@
 namespace arenafs::preload {
 
 struct CheckedDescriptor {
-  uint64_t mount_id = 0;
   // As st_dev.
   uint64_t device = 0;
   uint64_t inode_id = 0;
   // The result of F_GETFL.
   int flags = 0;
-  // Of the kernel's inode, so they can be outdated.
-  uint64_t size = 0;
+  // Of the kernel's inode, so it can be outdated.
   int64_t change_time_ns = 0;
 };
 
@@ -27,8 +25,5 @@ std::optional<CheckedDescriptor> check_descriptor(int descriptor);
 
 // Call it for a new descriptor of a mount, so that no check is skipped.
 void expect_mount_descriptor(int descriptor);
-
-// Adds the writes of a log to the kernel's size of the file. Preserves errno.
-void refresh_size(int descriptor);
 
 }  // namespace arenafs::preload

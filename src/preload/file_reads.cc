@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "preload/private_files.h"
 #include "preload/system_calls.h"
 #include "shared_cache/file_control.h"
 
@@ -20,9 +19,6 @@ using shared_cache::kSharedBlockSize;
 
 // The kernel's MAX_RW_COUNT.
 constexpr uint64_t kMaxCallLength = 0x7ffff000;
-
-// Set once an unknown user has moved an offset during read_next().
-constinit std::atomic<bool> has_offset_race;
 
 }  // namespace
 
@@ -127,38 +123,10 @@ std::optional<size_t> CachedReader::read_at(std::span<const iovec> vectors,
   auto& shards = attachment_->usage->shards;
   shards[static_cast<unsigned>(sched_getcpu()) % shards.size()]
       .served_byte_count.fetch_add(end - offset, std::memory_order_relaxed);
+  // An empty vector raises IN_ACCESS without a request.
+  if (end > static_cast<uint64_t>(offset))
+    syscall(SYS_preadv, descriptor_, nullptr, 0, offset, 0);
   return end - offset;
-}
-
-// No system call moves an offset only up to the end of the file, so this needs
-// a private file. The relative seek shows a user that libc has not created.
-std::optional<size_t> CachedReader::read_next(std::span<const iovec> vectors) {
-  constexpr FileAccess kAccess{.uses_offset = true};
-  if (has_offset_race || !is_private_file(descriptor_, kAccess))
-    return std::nullopt;
-  const int64_t offset = syscall(SYS_lseek, descriptor_, off_t{0}, SEEK_CUR);
-  const std::optional<size_t> length = read_at(vectors, offset);
-  if (!length || *length == 0) return length;
-  int64_t end = -1;
-  if (const PrivateFileLock lock(descriptor_, kAccess); lock.is_locked())
-    end = syscall(SYS_lseek, descriptor_, *length, SEEK_CUR);
-  if (end < 0) return std::nullopt;
-  const int64_t claimed_offset = end - static_cast<int64_t>(*length);
-  if (claimed_offset == offset) return length;
-  // Unlike the kernel's, the claim can pass the end of the file.
-  has_offset_race = true;
-  size_t done = 0;
-  for (const iovec& vector : vectors) {
-    const size_t expected = std::min(vector.iov_len, *length - done);
-    const int64_t count = syscall(SYS_pread64, descriptor_, vector.iov_base,
-                                  expected, claimed_offset + done);
-    done += std::max<int64_t>(count, 0);
-    if (count == static_cast<int64_t>(expected)) continue;
-    syscall(SYS_lseek, descriptor_, done - *length, SEEK_CUR);
-    if (done == 0 && count < 0) return std::nullopt;
-    break;
-  }
-  return done;
 }
 
 }  // namespace arenafs::preload

@@ -17,11 +17,9 @@ class CachedReader {
   // If false, nothing else may be called.
   bool is_usable() const { return attachment_ != nullptr; }
 
-  // As preadv(2) and readv(2). They return nothing if the kernel must get the
-  // call, whose vectors they can have overwritten. read_next() requires an
-  // OffsetUse.
+  // As preadv(2). Returns nothing if the kernel must get the call, whose
+  // vectors it can have overwritten.
   std::optional<size_t> read_at(std::span<const iovec> vectors, int64_t offset);
-  std::optional<size_t> read_next(std::span<const iovec> vectors);
 
  private:
   bool request_load(uint64_t offset, uint64_t length);

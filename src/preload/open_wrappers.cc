@@ -9,7 +9,6 @@
 #include "preload/descriptor_check.h"
 #include "preload/interposition.h"
 #include "preload/path_opener.h"
-#include "preload/private_files.h"
 #include "preload/system_calls.h"
 
 namespace arenafs::preload {
@@ -47,10 +46,8 @@ int wrap_open(const char* path, int flags, ...) {
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   const std::optional<int> result = open_path(AT_FDCWD, path, flags, mode);
-  const int descriptor =
-      result ? *result : GET_NEXT_FUNCTION(wrap_open, open)(path, flags, mode);
-  record_open(descriptor);
-  return descriptor;
+  return result ? *result
+                : GET_NEXT_FUNCTION(wrap_open, open)(path, flags, mode);
 }
 
 int wrap_openat(int directory, const char* path, int flags, ...) {
@@ -59,11 +56,9 @@ int wrap_openat(int directory, const char* path, int flags, ...) {
   const mode_t mode = needs_mode(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   const std::optional<int> result = open_path(directory, path, flags, mode);
-  const int descriptor = result ? *result
-                                : GET_NEXT_FUNCTION(wrap_openat, openat)(
-                                      directory, path, flags, mode);
-  record_open(descriptor);
-  return descriptor;
+  return result ? *result
+                : GET_NEXT_FUNCTION(wrap_openat, openat)(directory, path, flags,
+                                                         mode);
 }
 
 // libc aborts if the flags need a mode.
@@ -85,13 +80,10 @@ FILE* wrap_fopen(const char* path, const char* mode) {
   const std::optional<int> flags = convert_stream_mode(mode);
   const std::optional<int> descriptor =
       flags ? open_path(AT_FDCWD, path, *flags, DEFFILEMODE) : std::nullopt;
-  if (descriptor && *descriptor < 0) return nullptr;
-  FILE* const stream = descriptor
-                           ? fdopen(*descriptor, mode)
-                           : GET_NEXT_FUNCTION(wrap_fopen, fopen)(path, mode);
-  if (stream != nullptr) {
-    record_open(stream->_fileno);
-  } else if (descriptor) {
+  if (!descriptor) return GET_NEXT_FUNCTION(wrap_fopen, fopen)(path, mode);
+  if (*descriptor < 0) return nullptr;
+  FILE* const stream = fdopen(*descriptor, mode);
+  if (stream == nullptr) {
     close_descriptor(*descriptor);
     errno = ENOMEM;
   }

@@ -1,4 +1,6 @@
-// read(2) and its variants.
+// pread(2) and its variants. The kernel gets each call that uses the offset of
+// an open file, because only it can transfer the bytes and move that in one
+// step.
 #include <pthread.h>
 
 #include <cerrno>
@@ -6,52 +8,40 @@
 
 #include "preload/file_reads.h"
 #include "preload/interposition.h"
-#include "preload/private_files.h"
 #include "preload/system_calls.h"
 
 namespace arenafs::preload {
 namespace {
 
-// Without `offset`, reads at the descriptor's. Returns nothing if the kernel
-// must get the call.
+// Returns nothing if the kernel must get the call.
 std::optional<size_t> read_vectors(int descriptor, const iovec* vectors,
-                                   int count, std::optional<off_t> offset) {
+                                   int count, off_t offset) {
   const int saved_errno = errno;
   std::optional<size_t> length;
   CachedReader reader(descriptor);
   if (reader.is_usable() && count > 0 && count <= IOV_MAX &&
       is_readable_memory(vectors, count * sizeof(*vectors))) {
     pthread_testcancel();
-    const std::span span(vectors, count);
-    length = offset ? reader.read_at(span, *offset) : reader.read_next(span);
+    length = reader.read_at(std::span(vectors, count), offset);
   }
   errno = saved_errno;
   return length;
 }
 
 std::optional<size_t> read_buffer(int descriptor, void* buffer, size_t size,
-                                  std::optional<off_t> offset) {
+                                  off_t offset) {
   const int saved_errno = errno;
   std::optional<size_t> length;
   if (CachedReader reader(descriptor); reader.is_usable()) {
     pthread_testcancel();
     const std::array vectors{iovec{buffer, size}};
-    length =
-        offset ? reader.read_at(vectors, *offset) : reader.read_next(vectors);
+    length = reader.read_at(vectors, offset);
   }
   errno = saved_errno;
   return length;
 }
 
 }  // namespace
-
-extern "C" ssize_t wrap_read(int descriptor, void* buffer, size_t size) {
-  const OffsetUse use(descriptor);
-  if (const auto length = read_buffer(descriptor, buffer, size, {}))
-    return *length;
-  return GET_NEXT_FUNCTION(wrap_read, read)(descriptor, buffer, size);
-}
-EXPORT_FUNCTION(wrap_read, read);
 
 extern "C" ssize_t wrap_pread(int descriptor, void* buffer, size_t size,
                               off_t offset) {
@@ -63,14 +53,6 @@ EXPORT_FUNCTION(wrap_pread, pread);
 EXPORT_FUNCTION(wrap_pread, pread64);
 
 // libc reports an overflow.
-extern "C" ssize_t wrap_checked_read(int descriptor, void* buffer, size_t size,
-                                     size_t capacity) {
-  if (size <= capacity) return wrap_read(descriptor, buffer, size);
-  return GET_NEXT_FUNCTION(wrap_checked_read, __read_chk)(descriptor, buffer,
-                                                          size, capacity);
-}
-EXPORT_FUNCTION(wrap_checked_read, __read_chk);
-
 extern "C" ssize_t wrap_checked_pread(int descriptor, void* buffer, size_t size,
                                       off_t offset, size_t capacity) {
   if (size <= capacity) return wrap_pread(descriptor, buffer, size, offset);
@@ -79,14 +61,6 @@ extern "C" ssize_t wrap_checked_pread(int descriptor, void* buffer, size_t size,
 }
 EXPORT_FUNCTION(wrap_checked_pread, __pread_chk);
 EXPORT_FUNCTION(wrap_checked_pread, __pread64_chk);
-
-extern "C" ssize_t wrap_readv(int descriptor, const iovec* vectors, int count) {
-  const OffsetUse use(descriptor);
-  if (const auto length = read_vectors(descriptor, vectors, count, {}))
-    return *length;
-  return GET_NEXT_FUNCTION(wrap_readv, readv)(descriptor, vectors, count);
-}
-EXPORT_FUNCTION(wrap_readv, readv);
 
 extern "C" ssize_t wrap_preadv(int descriptor, const iovec* vectors, int count,
                                off_t offset) {
@@ -100,12 +74,9 @@ EXPORT_FUNCTION(wrap_preadv, preadv64);
 
 extern "C" ssize_t wrap_preadv2(int descriptor, const iovec* vectors, int count,
                                 off_t offset, int flags) {
-  const OffsetUse use(offset == -1 ? descriptor : -1);
-  const auto length =
-      flags != 0
-          ? std::nullopt
-          : read_vectors(descriptor, vectors, count,
-                         offset == -1 ? std::nullopt : std::optional(offset));
+  const auto length = flags != 0 || offset < 0
+                          ? std::nullopt
+                          : read_vectors(descriptor, vectors, count, offset);
   if (length) return *length;
   return GET_NEXT_FUNCTION(wrap_preadv2, preadv2)(descriptor, vectors, count,
                                                   offset, flags);

@@ -15,7 +15,7 @@
 namespace arenafs::shared_cache {
 
 // A change of a command's argument or of its memory's layout takes a new
-// number.
+// number. Libraries of 0.6.0 also send 0x20 and 0x21, which must fail.
 inline constexpr unsigned kControlType = 0xAF;
 
 // Part of the argument of a command that returns descriptors. The caller binds

@@ -55,7 +55,8 @@ RecordPublisher::CachedValue RecordPublisher::find_inode_value(
   if (!result) return {.query = query};
   const proto::Attributes& attributes = result->attributes();
   // A write changes the attributes without a recall.
-  if (client_.has_writer(inode_id)) return {};
+  if (client_.has_writer(inode_id) || view_.needs_kernel_status(attributes))
+    return {};
   SharedQueryResult extended = result;
   if (attributes.has_extended_attributes()) {
     query.mutable_get_inode()->set_with_extended_attributes(true);

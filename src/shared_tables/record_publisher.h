@@ -16,6 +16,10 @@ class KernelView {
       const shared_cache::DomainCredentials& credentials,
       const proto::Attributes& attributes,
       const proto::QueryResult& result) const = 0;
+  // Whether stat(2) must reach the kernel, because it updates attributes that
+  // later calls use without a request.
+  virtual bool needs_kernel_status(
+      const proto::Attributes& attributes) const = 0;
   // Returns the bytes of a RecordKind::kListing, or nothing.
   virtual std::optional<std::string> convert_listing(
       uint64_t inode_id, const proto::QueryResult& result) const = 0;

@@ -26,6 +26,10 @@ class OtherUserView : public KernelView {
         1,
         {.st_nlink = attributes.link_count(), .st_mode = attributes.mode()}};
   }
+  bool needs_kernel_status(
+      const proto::Attributes& /*attributes*/) const override {
+    return false;
+  }
   std::optional<std::string> convert_listing(
       uint64_t /*inode_id*/, const proto::QueryResult& result) const override {
     return result.SerializeAsString();

@@ -177,7 +177,6 @@ class Client:
         file = OpenFile(self._test_directory / str(file_id), file_id, flags | os.O_CREAT)
         fields = {"file": file_id, "open_time": file.open_time}
         end_position = position + self._random.choice([word_count // 4, word_count, 2 * word_count])
-        # The library takes a write log only for many writes.
         max_count = self._random.choice([word_count, word_count // 30, word_count // 100])
         if method == "mapping":
             max_count = min(max_count, MAX_PAGED_WORD_COUNT)
@@ -214,7 +213,6 @@ class Client:
             file.close_descriptor()
 
     def run_read(self) -> None:
-        """Few files stay open, because a second handle on the mount prevents a write log."""
         time.sleep(self._random.uniform(0, 2 * self._think_seconds))
         choice = self._random.random()
         if choice < 0.1:

@@ -116,11 +116,10 @@ class MachineHarness(FaultHarness):
         report = super().stop_and_check()
         self._data_run.check_history(
             self._random.sample(self._mounts, min(len(self._mounts), MAX_VERIFIER_COUNT)))
-        for counter_name in ("preload.byte_written", "preload.byte_read"):
-            byte_count = sum(read_event_count(self._cluster, counter_name, name)
-                             for name in self._mounts)
-            print(f"{counter_name}={byte_count}")
-            assert byte_count > 0, f"the library has served nothing: {counter_name}"
+        byte_count = sum(read_event_count(self._cluster, "preload.byte_read", name)
+                         for name in self._mounts)
+        print(f"preload.byte_read={byte_count}")
+        assert byte_count > 0, "the library has served no read"
         nodes = {disruption.node for disruption in self._data_run.disruptions}
         if None not in nodes:
             assert set(self.farm_report["errors_by_mount"]) <= {

@@ -9,7 +9,7 @@ from array import array
 from itertools import groupby
 
 WORD_SIZE = 8
-# Unaligned sizes: below a block, of a few blocks, and above a buffer of a write log.
+# Unaligned sizes: below a block, of a few blocks, and above 2 MiB.
 WORD_COUNTS = (3001, 40_003, 330_007)
 LAP_BITS = 8
 # The lap of the words beyond the end of the file, and of words that no write can have produced.

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 MODEL_DIRECTORY = Path(__file__).resolve().parent
-MODELS = ("block_cache", "fence", "recovery", "shared_table", "write_log")
+MODELS = ("block_cache", "fence", "recovery", "shared_table")
 MAJORITY_ROLLBACK = ("MAX_RESTART_COUNT=2", "MAJORITY_ROLLBACK")
 MEMBERSHIP_CHANGES = ("WITNESSES", "ADDITION", "REMOVAL")
 # The search for their counterexamples takes minutes.

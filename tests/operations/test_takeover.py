@@ -148,7 +148,7 @@ def test_library_does_not_read_the_memory_of_a_paused_old_daemon(cluster: Cluste
     assert (data, status[stat.ST_SIZE]) == (b"new data".hex(), 8)
 
 
-def test_write_log_loses_nothing(cluster: Cluster) -> None:
+def test_writer_with_library_loses_nothing(cluster: Cluster) -> None:
     job = FileAgent(cluster, (ARENAFS, "run", "--", sys.executable, preload_write_agent.__file__))
     descriptor = job.run_call("open", cluster.get_mount_path(0) / "frame", os.O_WRONLY | os.O_CREAT)
     count = 100_000
@@ -158,7 +158,6 @@ def test_write_log_loses_nothing(cluster: Cluster) -> None:
         assert job.wait_for_outcome().error_number == 0
     job.run_call("write_records", descriptor, 2, count)
     job.run_call("close", descriptor)
-    assert read_event_count(cluster, "preload.byte_written") > 0
     assert (cluster.get_mount_path(1) / "frame").read_bytes() == b"".join(
         bytes([value]) * preload_write_agent.RECORD_SIZE * count for value in range(3))
 

@@ -186,7 +186,6 @@ def set_file_system_user(uid):
 
 if __name__ == "__main__":
     sys.exit(serve_calls(change_entries, describe_attributes, resolve_path,
-                         read_with_stdio,
                          query_paths, describe_paths, list_with_seeks, call_with_invalid_pointers,
                          read_file, can_stat_in_children, read_in_threads, read_shared_tables,
                          replace_other_descriptors, set_file_system_user,

@@ -90,16 +90,6 @@ def read_after_pushback(path: str) -> str:
     return text
 
 
-def read_lines(path: str) -> str:
-    stream = ctypes.c_void_p(LIBC.fopen(path.encode(), b"r"))
-    line, capacity = ctypes.c_char_p(), ctypes.c_size_t()
-    text = ""
-    while LIBC.getline(ctypes.byref(line), ctypes.byref(capacity), stream) > 0:
-        text += (line.value or b"").decode()
-    LIBC.fclose(stream)
-    return text
-
-
 def read_records(descriptor: int) -> list[int]:
     """Returns the number in each record that this caller has got from the shared offset."""
     numbers = []
@@ -154,4 +144,4 @@ def request_load(descriptor: int, token: int, offset: int, length: int) -> None:
 
 if __name__ == "__main__":
     serve_calls(hash_file, run_descriptor_calls, run_stream_calls, share_offset, read_into_null,
-                read_lines, read_after_pushback, has_shared_text, attach_cache, request_load)
+                read_after_pushback, has_shared_text, attach_cache, request_load)

@@ -17,6 +17,7 @@ from preload_write_agent import WRITE_FLAGS, write_records
 
 PTRACE_TRACEME, PTRACE_SYSCALL = 0, 24
 SYS_READ = {"x86_64": 0, "aarch64": 63}[platform.machine()]
+SYS_PIDFD_GETFD = 438
 # Appends to descriptor argv[1], or to the one that this socket receives, and stores the offset.
 APPENDER_SOURCE = """
 import fcntl, os, socket, sys
@@ -44,15 +45,31 @@ def trace_child(prepare: Callable[[], object], call: Callable[[], object]) -> It
     assert status == 0
 
 
-def read_beside_child(path: str) -> list[int]:
+def copy_descriptor(process_id: int, number: int) -> None:
+    """Replaces the descriptor `number` with that of the process `process_id`."""
+    with open(os.pidfd_open(process_id), "rb", buffering=0) as process:
+        copy = call_c_library("syscall", SYS_PIDFD_GETFD, process.fileno(), number, 0)
+    os.dup2(copy, number)
+    os.close(copy)
+
+
+def read_beside_child(path: str, is_inherited: bool) -> list[int]:
     """Reads to the end at each step of a child's read. Returns all offsets that it then sees."""
     descriptor = os.open(path, os.O_RDONLY)
     buffer = ctypes.create_string_buffer(4096)
+
+    def prepare_child() -> None:
+        if not is_inherited:
+            os.dup2(os.open(path, os.O_RDONLY), descriptor)
+        hash_file(descriptor, len(buffer))
+
     offsets = set()
     for first_step in range(1000):
         os.lseek(descriptor, 0, os.SEEK_SET)
-        for step, _ in enumerate(trace_child(lambda: hash_file(descriptor, len(buffer)),
-                                             lambda: os.read(descriptor, len(buffer)))):
+        for step, child_id in enumerate(trace_child(prepare_child,
+                                                    lambda: os.read(descriptor, len(buffer)))):
+            if step == 0 and not is_inherited:
+                copy_descriptor(child_id, descriptor)
             if step >= first_step:
                 call_c_library("syscall", SYS_READ, descriptor, buffer, len(buffer))
                 offsets.add(os.lseek(descriptor, 0, os.SEEK_CUR))

@@ -2,7 +2,6 @@
 
 import ctypes
 import fcntl
-import mmap
 import os
 import random
 import resource
@@ -13,15 +12,14 @@ import sys
 import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from c_library import LIBC
 from file_agent import call_c_library, generate_data, serve_calls
 
 RECORD_SIZE = 100
 WRITE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
-# _IOWR(0xAF, 0x21, WriteGrant)
-OPEN_WRITE_BUFFER = 0xC028AF21
+# The ioctl with which the library of 0.6.0 asks for a write log.
+CREATE_WRITE_LOG = 0xC030AF20
 LIBC.fopen.restype = ctypes.c_void_p
 LIBC.ftell.restype = ctypes.c_long
 
@@ -145,7 +143,7 @@ def write_records_and_die(descriptor: int, count: int) -> None:
 
 
 def write_records_and_call(descriptor: int, name: str, *arguments: object) -> object:
-    """Makes the call while the descriptor has a grant."""
+    """Makes the call right after a series of writes."""
     write_records(descriptor, 1, 1000)
     return globals()[name](descriptor, *arguments)
 
@@ -179,35 +177,11 @@ def read_time_ns(_descriptor: int) -> int:
     return time.time_ns()
 
 
-def list_log_addresses() -> list[int]:
-    ranges = [[int(address, 16) for address in line.split()[0].split("-")]
-              for line in Path("/proc/self/maps").read_text().splitlines()
-              if "memfd:arenafs-preload" in line and " rw-s " in line]
-    return [start for start, end in ranges if 4 << 20 < end - start < 5 << 20]
-
-
-def count_logs_in_child(_descriptor: int) -> list[int]:
-    if (pid := os.fork()) == 0:
-        os._exit(len(list_log_addresses()))
-    return [len(list_log_addresses()), os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])]
-
-
-def punch_log(_descriptor: int) -> None:
-    call_c_library("madvise", ctypes.c_void_p(list_log_addresses()[0]), 4096, mmap.MADV_REMOVE)
-
-
-def corrupt_log(descriptor: int) -> None:
-    for address in list_log_addresses():
-        ctypes.memset(address, 0xff, 4 << 20)
-    os.close(descriptor)
-
-
-def request_grant(descriptor: int, token: int) -> None:
-    fcntl.ioctl(descriptor, OPEN_WRITE_BUFFER,
-                struct.pack("5Q", token, os.fstat(descriptor).st_ino, 0, 0, 0))
+def request_write_log(descriptor: int) -> None:
+    fcntl.ioctl(descriptor, CREATE_WRITE_LOG, bytes(48))
 
 
 if __name__ == "__main__":
     serve_calls(run_random_calls, run_random_stream_calls, write_records, write_concurrently,
                 write_with_signals, write_until_error, write_records_and_die,
-                write_records_and_call, request_grant)
+                write_records_and_call, request_write_log)

@@ -20,6 +20,7 @@ from file_agent import FileAgent
 from harness import ARENAFS, ARENAFS_BENCH, BUILD_DIRECTORY, run_arenafs, wait_until
 from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, ACL_USER,
                           ACL_USER_OBJ, UNPRIVILEGED_ID, encode_acl, requires_root, switch_user)
+from tcp_proxy import FORWARD, HOLD
 
 LIBRARY = BUILD_DIRECTORY / "libarenafs_preload.so"
 WITHOUT_LIBRARY = ("env", "--unset=LD_PRELOAD")
@@ -182,13 +183,19 @@ def test_depth_of_path_adds_few_requests(cluster, mounts, agents, call_name):
     wait_until(lambda: count_requests(agents.preloaded) < plain_count * 0.7, "fewer requests")
 
 
-def test_stream_needs_no_request_for_its_buffer(cluster, mounts, agents):
-    def count_requests():
-        start_count = read_event_count(cluster, "getattr")
-        assert agents.preloaded.run_call("read_with_stdio", mounts[0] / "shot/frame") == ord("s")
-        return read_event_count(cluster, "getattr") - start_count
-
-    wait_until(lambda: count_requests() <= 2, "only the checks of the directory and the file")
+@requires_root
+def test_status_after_missed_chown_updates_the_owner(cluster, mounts, agents):
+    """The kernel checks chmod(".") against its own copy of the owner, without a request."""
+    proxies = cluster.insert_proxies([0]).store
+    path = mounts[0] / "shot"
+    agents.switch_user(UNPRIVILEGED_ID)
+    agents.preloaded.run_call("chdir", path)
+    agents.fill_table([str(path)])
+    proxies.set_policy(HOLD)
+    os.chown(mounts[1] / "shot", UNPRIVILEGED_ID, -1)
+    proxies.set_policy(FORWARD)
+    agents.fill_table([str(path)])
+    agents.preloaded.run_call("chmod", ".", 0o700)
 
 
 def replace_link(root):

@@ -14,7 +14,7 @@ import pytest
 import preload_read_agent
 from event_counts import read_event_count
 from fault_cluster import FaultCluster
-from file_agent import FileAgent, generate_data
+from file_agent import FileAgent, call_c_library, generate_data
 from harness import ARENAFS, run_arenafs, wait_until
 from system_calls import UNPRIVILEGED_ID, repeat_in_background, requires_root
 
@@ -66,7 +66,8 @@ def test_results_are_those_of_a_local_file(cluster: FaultCluster, agent: FileAge
                 file.truncate(size)
         expected = getattr(preload_read_agent, function_name)(str(local_path), seed)
         assert agent.run_call(function_name, mounts[0] / str(seed), seed) == expected
-    wait_until(lambda: read_event_count(cluster, "preload.byte_read") > MIB, "reads were served")
+    if function_name == "run_descriptor_calls":
+        wait_until(lambda: read_event_count(cluster, "preload.byte_read") > MIB, "served reads")
 
 
 def test_pushback_before_first_read_is_kept(cluster: FaultCluster, agent: FileAgent,
@@ -76,14 +77,16 @@ def test_pushback_before_first_read_is_kept(cluster: FaultCluster, agent: FileAg
     assert agent.run_call("read_after_pushback", paths[0]) == "x" + text
 
 
-def test_lines_are_read_without_requests(cluster: FaultCluster, agent: FileAgent,
+def test_served_read_raises_access_event(cluster: FaultCluster, agent: FileAgent,
                                          paths: list[Path]) -> None:
-    paths[1].write_text(text := "".join(f"{'x' * (index % 300)}\n" for index in range(3000)))
-    open_served_file(cluster, agent, paths[0])
-    initial_count = read_event_count(cluster, "read")
-    assert agent.run_call("read_lines", paths[0]) == text
-    # Without the library, each of about 100 buffers takes one. A lapse of the lease adds some.
-    assert read_event_count(cluster, "read") - initial_count < 50
+    in_access = 0x1
+    paths[1].write_bytes(b"data")
+    descriptor = open_served_file(cluster, agent, paths[0])
+    with open(call_c_library("inotify_init1", os.O_NONBLOCK), "rb", buffering=0) as events:
+        call_c_library("inotify_add_watch", events.fileno(), bytes(paths[0]), in_access)
+        for _ in range(10):
+            agent.run_call("read_data", descriptor, 100)
+            assert events.read()
 
 
 def test_each_change_is_visible_in_the_next_read(cluster: FaultCluster, agent: FileAgent,

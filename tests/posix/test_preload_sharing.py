@@ -8,11 +8,11 @@ import pytest
 
 import preload_read_agent
 import preload_sharing_agent
-from event_counts import read_event_count
 from fault_cluster import FaultCluster
 from file_agent import FileAgent
 from harness import ARENAFS, wait_until
 from preload_write_agent import RECORD_SIZE
+from system_calls import requires_root
 
 RECORD_COUNT = 1000
 
@@ -26,7 +26,15 @@ def agent(cluster: FaultCluster) -> FileAgent:
 def test_offset_never_passes_the_end_of_the_file(agent: FileAgent, paths: list[Path]) -> None:
     """From beyond the end, a reader would skip the bytes of the next append."""
     paths[1].write_bytes(data := b"frame")
-    assert agent.run_call("read_beside_child", paths[0]) == [len(data)]
+    assert agent.run_call("read_beside_child", paths[0], True) == [len(data)]
+
+
+@requires_root
+def test_copied_descriptor_shows_no_offset_beyond_the_end(agent: FileAgent,
+                                                          paths: list[Path]) -> None:
+    """A process cannot see that another has copied its descriptor with pidfd_getfd(2)."""
+    paths[1].write_bytes(data := b"frame")
+    assert agent.run_call("read_beside_child", paths[0], False) == [len(data)]
 
 
 def test_killed_writer_leaves_no_hole(agent: FileAgent, paths: list[Path]) -> None:
@@ -35,14 +43,12 @@ def test_killed_writer_leaves_no_hole(agent: FileAgent, paths: list[Path]) -> No
 
 
 @pytest.mark.parametrize("method", ["fork", "vfork", "posix_spawn", "system", "execl", "sendmsg"])
-def test_append_without_library_sets_the_offset(cluster: FaultCluster, agent: FileAgent,
-                                                paths: list[Path], scratch_directory: Path,
-                                                method: str) -> None:
+def test_append_without_library_sets_the_offset(agent: FileAgent, paths: list[Path],
+                                                scratch_directory: Path, method: str) -> None:
     (output_path := scratch_directory / "offset").touch()
     agent.start_call("start_appender", paths[0], RECORD_COUNT, method, output_path)
     wait_until(output_path.read_text, "the append")
     assert int(output_path.read_text()) == RECORD_COUNT * RECORD_SIZE + 1
-    wait_until(lambda: read_event_count(cluster, "preload.byte_written") > 0, "a served write")
 
 
 def test_threads_read_each_record_once(agent: FileAgent, paths: list[Path]) -> None:

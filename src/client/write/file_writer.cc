@@ -124,7 +124,6 @@ void FileWriter::adopt_lease(const proto::MutationResult& result) {
 Task<Result<uint64_t>> FileWriter::write(Operation operation,
                                          std::optional<uint64_t> offset,
                                          Buffer data, WriteOptions options) {
-  revoke_delegation();
   const LossCursor cursor = loss_state_.get_cursor();
   std::optional<MemoryBudget::Deduction> deduction;
   if (!can_append() ||
@@ -150,39 +149,7 @@ Task<Result<uint64_t>> FileWriter::write(Operation operation,
   }
 }
 
-bool FileWriter::can_delegate(uint64_t length) const {
-  return can_append() && context_.membership.is_live() &&
-         !lease_->has_next_part && lease_->release_deadline == kNoDeadline &&
-         lease_->has_quota_for(kMaxFileSize - length, length);
-}
-
-void FileWriter::delegate_writes(std::function<void()> revoke) {
-  CHECK(lease_ && !revoke_delegate_);
-  revoke_delegate_ = std::move(revoke);
-  is_last_use_write_ = false;
-}
-
-void FileWriter::append_delegated_write(const DelegatedWrite& write) {
-  WriteLog& log = lease_->log;
-  if (log.empty()) lease_->progress_time = context_.runtime.get_time();
-  if (WriteLog::should_adopt(write.copy)) {
-    log.adopt(write.file_offset, write.copy);
-  } else {
-    copy_to_buffers(write.data, log.prepare_append(write.data.size()));
-    log.append(write.file_offset, write.data.size());
-  }
-  record_write(write.file_offset + write.data.size(), write.time_ns,
-               write.clear_privileges);
-  changed_->notify_all();
-}
-
-void FileWriter::revoke_delegation() {
-  is_last_use_write_ = false;
-  if (revoke_delegate_) std::exchange(revoke_delegate_, nullptr)();
-}
-
 Task<Result<void>> FileWriter::flush(Operation& operation, bool release) {
-  revoke_delegation();
   const std::shared_ptr<Lease> lease = lease_;
   if (!lease) co_return {};
   const uint64_t end = lease->log.get_end();
@@ -239,7 +206,6 @@ Task<Result<void>> FileWriter::settle_writes(Operation& operation) {
 }
 
 void FileWriter::request_commit(bool release) {
-  revoke_delegation();
   if (!lease_) return;
   lease_->seal_deadline = kNoDeadline;
   lease_->uploader.request_seal();
@@ -257,7 +223,6 @@ void FileWriter::request_commit(bool release) {
 
 Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     Operation operation, proto::Mutation mutation, bool must_keep_size) {
-  revoke_delegation();
   const LossCursor cursor = loss_state_.get_cursor();
   CO_RETURN_IF_ERROR(co_await drop_blocked_writes(operation, mutation));
   CO_RETURN_IF_ERROR(co_await lock(operation));
@@ -372,7 +337,6 @@ void FileWriter::report_handover_progress() {
 }
 
 void FileWriter::fail(const Error& error) {
-  revoke_delegation();
   loss_state_.record_failure(error, lease_ && !lease_->log.empty());
   if (!lease_) return;
   COUNT_EVENT("client.write_lease_failed");
@@ -432,8 +396,7 @@ uint64_t FileWriter::get_unsealed_memory() const {
   return lease_->log.get_memory_after(lease_->uploader.get_sealed_position());
 }
 
-std::optional<PendingAttributes> FileWriter::get_pending_attributes() {
-  revoke_delegation();
+std::optional<PendingAttributes> FileWriter::get_pending_attributes() const {
   if (!lease_ || lease_->log.empty()) return std::nullopt;
   return PendingAttributes{lease_->size,
                            lease_->log.get_end() - lease_->log.get_start(),
@@ -462,7 +425,6 @@ Task<Result<void>> FileWriter::lock(Operation& operation) {
          (lease_ ? lease_->is_release_requested : is_committing_)) {
     CO_RETURN_IF_ERROR(co_await wait_for_change(*changed_, operation));
   }
-  revoke_delegation();
   is_locked_ = true;
   co_return {};
 }
@@ -575,7 +537,6 @@ Task<Result<void>> FileWriter::wait_for_memory(Operation& operation,
 }
 
 void FileWriter::lower_quota(uint64_t remaining_bytes) {
-  revoke_delegation();
   if (lease_) lease_->quota.lower_limit(remaining_bytes);
 }
 
@@ -657,7 +618,6 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
                options.clear_privileges);
   set_next_part(options.has_next_part);
   if (context_.budget.is_exhausted()) context_.free_memory();
-  is_last_use_write_ = true;
   co_return file_offset;
 }
 

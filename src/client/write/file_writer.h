@@ -43,16 +43,6 @@ struct PendingAttributes {
   bool clear_privileges;
 };
 
-// A write that a delegate has accepted.
-struct DelegatedWrite {
-  uint64_t file_offset = 0;
-  ByteSpan data;
-  // Empty, or a copy of `data` that the writer can keep.
-  Buffer copy;
-  int64_t time_ns = 0;
-  bool clear_privileges = false;
-};
-
 // All writes of this member to one inode: the write lease, the uncommitted data
 // and its commits, which follow write order.
 class FileWriter {
@@ -71,18 +61,6 @@ class FileWriter {
   Task<Result<uint64_t>> write(Operation operation,
                                std::optional<uint64_t> offset, Buffer data,
                                WriteOptions options);
-  // Whether writes of `length` bytes in all can be accepted without a wait or a
-  // further check.
-  bool can_delegate(uint64_t length) const;
-  // Lets a delegate accept writes, within what can_delegate() has last allowed.
-  // Before the writer uses or changes its state, it calls `revoke`, which must
-  // pass all those writes to append_delegated_write() and accept no more.
-  void delegate_writes(std::function<void()> revoke);
-  void append_delegated_write(const DelegatedWrite& write);
-  void revoke_delegation();
-  // Whether nothing has been delegated, or has used the state, since write().
-  bool is_last_use_write() const { return is_last_use_write_; }
-
   // Commits every accepted write, then releases the lease if `release`. Like
   // every wait for uploads, it extends `operation` while they advance.
   Task<Result<void>> flush(Operation& operation, bool release);
@@ -127,7 +105,7 @@ class FileWriter {
   // See WriteOptions::has_next_part.
   bool is_release_deferred() const;
   // Empty if every write is committed.
-  std::optional<PendingAttributes> get_pending_attributes();
+  std::optional<PendingAttributes> get_pending_attributes() const;
   // Whether the committed file, which was read at `write_version` or earlier,
   // can hold a change that follows `pending`.
   bool is_superseded(const PendingAttributes& pending,
@@ -197,9 +175,6 @@ class FileWriter {
   std::weak_ptr<void> owner_;
   std::shared_ptr<Condition> changed_;
   std::shared_ptr<Lease> lease_;
-  // Set only while there is a lease, and no lock or release.
-  std::function<void()> revoke_delegate_;
-  bool is_last_use_write_ = false;
   bool is_locked_ = false;
   bool is_committing_ = false;
   bool is_file_open_ = false;

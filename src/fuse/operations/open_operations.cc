@@ -72,7 +72,6 @@ Task<Result<fuse_file_info>> add_cache_flags(Request request,
   info.direct_io = !file_system.is_buffered(info.flags);
   if (info.direct_io && get_open_mode(info.flags).is_writable) {
     file_system.truncations.add_inode(inode_id);
-    co_await file_system.write_logs.wait_for_earlier_grants();
   }
 #ifdef FUSE_CAP_DIRECT_IO_ALLOW_MMAP
   info.parallel_direct_writes = may_use_newer_kernel_features();

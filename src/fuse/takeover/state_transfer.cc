@@ -65,7 +65,7 @@ void StateTransfer::save_state(proto::MountState& state) {
                                 unnamed_files, copy_targets, listed_pages,
                                 writeback, pages, owners, sync_barrier,
                                 page_writer, mapping_owner, truncations,
-                                write_logs, buffers_io, handles, open_inodes,
+                                buffers_io, handles, open_inodes,
                                 fifo_attributes, active_request_count,
                                 requests_completed, is_draining,
                                 last_timeout_time, timed_out_thread_id,

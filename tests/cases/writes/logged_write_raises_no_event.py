@@ -8,8 +8,6 @@ import sys
 
 from case_setup import ARENAFS, IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N360"
-
 WRITER_SOURCE = """
 import ctypes, os, sys
 libc = ctypes.CDLL(None)
