@@ -123,11 +123,13 @@ Task<Result<void>> BackupFileWriter::open_file(std::string volume_id) {
   const OpenOptions options{.create = true, .lock = true};
   CO_ASSIGN_OR_RETURN(file_,
                       co_await storage_.open_file(partial_path_, options));
-  co_return co_await file_->set_size(0);
+  co_return {};
 }
 
 Task<Result<void>> BackupFileWriter::write_header(proto::BackupHeader header) {
   const DestinationWatchdog watchdog(path_);
+  CO_RETURN_IF_ERROR(co_await file_->set_size(0));
+  synced_size_ = checksum_ = 0;
   CO_RETURN_IF_ERROR(co_await file_->write(0, to_bytes(kSignature)));
   size_ = kSignature.size();
   header.set_version(kFormatVersion);

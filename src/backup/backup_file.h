@@ -23,7 +23,8 @@ class BackupFileWriter {
   // kAlreadyExists if `path` is a file other than a backup of `volume_id`,
   // and kBusy if another process is writing it. Changes neither.
   Task<Result<void>> open_file(std::string volume_id);
-  // Must precede the chunks. Sets `header.version`.
+  // Discards what was written, so it precedes the chunks. Sets
+  // `header.version`.
   Task<Result<void>> write_header(proto::BackupHeader header);
   Task<Result<void>> write_chunk(std::string chunk);
   // Ends the file and durably renames it to `path`.

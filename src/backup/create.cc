@@ -1,6 +1,5 @@
 #include "backup/create.h"
 
-#include "backup/backup_file.h"
 #include "protocol/timestamp.h"
 #include "scrubber/checkpoint.h"
 
@@ -22,8 +21,8 @@ Result<void> check_majority(const scrubber::Checkpoint& checkpoint) {
 }
 
 Task<Result<CreatedBackup>> write_backup(scrubber::ClusterAccess& access,
-                                         BackupFileWriter& writer) {
-  proto::BackupHeader header;
+                                         BackupFileWriter& writer,
+                                         proto::BackupHeader header) {
   header.set_volume_id(access.config.volume_id);
   *header.mutable_time() = make_timestamp(access.runtime.get_wall_time_ns());
   CO_ASSIGN_OR_RETURN(
@@ -41,22 +40,15 @@ Task<Result<CreatedBackup>> write_backup(scrubber::ClusterAccess& access,
   co_return CreatedBackup{header, writer.get_size()};
 }
 
-Task<Result<CreatedBackup>> attempt_backup(scrubber::ClusterAccess& access,
-                                           std::string path) {
-  BackupFileWriter writer(access.runtime.get_storage(), std::move(path));
-  CO_RETURN_IF_ERROR(co_await writer.open_file(access.config.volume_id));
-  Result<CreatedBackup> created = co_await write_backup(access, writer);
-  if (created.has_error()) std::ignore = co_await writer.discard_file();
-  co_return std::move(created);
-}
-
 }  // namespace
 
 Task<Result<CreatedBackup>> create_backup(scrubber::ClusterAccess& access,
-                                          std::string path) {
+                                          BackupFileWriter& writer,
+                                          proto::BackupHeader header) {
   while (true) {
     const size_t failed_count = access.failed_source_names.size();
-    Result<CreatedBackup> created = co_await attempt_backup(access, path);
+    Result<CreatedBackup> created =
+        co_await write_backup(access, writer, header);
     // Only the failure of a source is repeated, once for each replica.
     if (access.failed_source_names.size() <= failed_count)
       co_return std::move(created);

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <string>
-
-#include "backup/backup.pb.h"
+#include "backup/backup_file.h"
 #include "scrubber/cluster_access.h"
 
 namespace arenafs::backup {
@@ -12,10 +10,11 @@ struct CreatedBackup {
   uint64_t file_size = 0;
 };
 
-// Streams a checkpoint of the running store to `path`, one chunk at a time. It
-// succeeds only if a majority of the replicas holds that same state. After an
-// error, `path` is unchanged.
+// Streams a checkpoint of the running store to `writer`, which is open, one
+// chunk at a time. It publishes the file only if a majority of the replicas
+// holds that same state. Sets the volume, the time and the index in `header`.
 Task<Result<CreatedBackup>> create_backup(scrubber::ClusterAccess& access,
-                                          std::string path);
+                                          BackupFileWriter& writer,
+                                          proto::BackupHeader header);
 
 }  // namespace arenafs::backup

@@ -3,9 +3,11 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "backup/backup.pb.h"
 #include "runtime/storage.h"
 
 namespace arenafs::backup {
@@ -13,13 +15,32 @@ namespace arenafs::backup {
 // Returns the file name of a backup that is created now. Names sort by time.
 std::string generate_backup_name();
 
-// Removes all but the newest `keep_count` backups of `volume_id` up to
-// `new_path`, and the abandoned partial files before them. A file with a later
-// name, which a concurrent command can have written, neither counts nor is
-// removed. Nor is one whose header names another volume or is unreadable.
-// Returns the names of the removed backups.
-Task<Result<std::vector<std::string>>> remove_old_backups(
-    Storage& storage, std::filesystem::path new_path, std::string volume_id,
-    uint32_t keep_count);
+// Whether generate_backup_name() can have returned `name`, or its partial file
+// has it.
+bool is_generated_name(std::string_view name);
+
+// Returns the names that a snapshot has if it belongs to a backup of
+// `directory`: of a complete one, a partial one, or one that a header lists.
+Task<Result<std::set<std::string>>> list_snapshot_names(
+    Storage& storage, std::filesystem::path directory, std::string volume_id);
+
+struct ExpiredBackups {
+  std::vector<std::string> paths;
+  // Delete these first: without its file, nothing may identify a snapshot.
+  std::vector<std::string> snapshot_names;
+};
+
+// Returns all but the newest `keep_count` backups of the volume up to
+// `new_path`, which has `new_header`, and the abandoned partial files before
+// them. A file with a later name, which a concurrent command can have written,
+// neither counts nor expires. Nor does one whose header names another volume or
+// is unreadable.
+Task<Result<ExpiredBackups>> find_expired_backups(
+    Storage& storage, std::filesystem::path new_path,
+    proto::BackupHeader new_header, uint32_t keep_count);
+
+// Skips the files that a concurrent command has removed.
+Task<Result<void>> remove_backups(Storage& storage,
+                                  std::vector<std::string> paths);
 
 }  // namespace arenafs::backup

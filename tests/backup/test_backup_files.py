@@ -138,3 +138,19 @@ def test_only_readable_backups_of_the_volume_count_or_are_replaced(cluster, crea
         last_path = cluster.run_json_command("backup", "create", directory, "--keep", 2)["path"]
     assert set(map(str, directory.iterdir())) == {
         other_path, first_path, last_path, str(unreadable_path), partial_file.name}
+
+
+def test_rotation_deletes_only_its_own_snapshots(cluster):
+    def create_backup(directory_name):
+        directory = cluster.directory / directory_name
+        directory.mkdir(exist_ok=True)
+        return cluster.run_json_command("backup", "create", directory, "--snapshot", "--keep",
+                                        2)["path"]
+
+    weekly_path = create_backup("weekly")
+    hourly_paths = [create_backup("hourly") for _ in range(2)]
+    os.unlink(hourly_paths[0])
+    hourly_paths.append(create_backup("hourly"))
+    snapshots = cluster.run_json_command("snapshot", "list")["snapshots"]
+    assert {row["name"] for row in snapshots} == set(
+        map(os.path.basename, [weekly_path, *hourly_paths[1:]]))

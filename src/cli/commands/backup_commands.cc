@@ -61,11 +61,12 @@ bool is_destination_directory(const fs::path& path) {
   return fs::is_directory(path);
 }
 
-Task<Result<backup::CreatedBackup>> stream_backup(AdminClient& client,
-                                                  std::string path) {
+Task<Result<backup::CreatedBackup>> stream_backup(
+    AdminClient& client, backup::BackupFileWriter& writer,
+    proto::BackupHeader header) {
   scrubber::AdminAccess access(client.get_runtime(), client.get_config(),
                                client.get_credentials());
-  co_return co_await backup::create_backup(access, std::move(path));
+  co_return co_await backup::create_backup(access, writer, std::move(header));
 }
 
 // Deletes the snapshots of the root that are named after backup files.
@@ -79,6 +80,60 @@ Result<void> release_snapshots(AdminClient& client,
       RETURN_IF_ERROR(delete_snapshot(client, snapshot.id()));
   }
   return {};
+}
+
+// Returns a header with the snapshots of the other backups in `directory`.
+Result<proto::BackupHeader> start_header(AdminClient& client,
+                                         const fs::path& directory) {
+  ASSIGN_OR_RETURN(const SnapshotDirectory root,
+                   fetch_snapshot_directory(client, kRootInodeId));
+  proto::BackupHeader header;
+  if (std::ranges::none_of(root.snapshots, backup::is_generated_name,
+                           &proto::DirectorySnapshot::name)) {
+    return header;
+  }
+  SystemRuntime& runtime = client.get_runtime();
+  ASSIGN_OR_RETURN(
+      const std::set<std::string> names,
+      runtime.run(backup::list_snapshot_names(runtime.get_storage(), directory,
+                                              client.get_config().volume_id)));
+  for (const proto::DirectorySnapshot& snapshot : root.snapshots) {
+    if (names.contains(snapshot.name()))
+      header.add_earlier_snapshot_names(snapshot.name());
+  }
+  return header;
+}
+
+// The snapshot never exists without a file of its name, by which a later --keep
+// finds it.
+Result<backup::CreatedBackup> write_backup_file(AdminClient& client,
+                                                const fs::path& path,
+                                                bool holds_snapshot) {
+  SystemRuntime& runtime = client.get_runtime();
+  ASSIGN_OR_RETURN(proto::BackupHeader header,
+                   start_header(client, fs::absolute(path).parent_path()));
+  backup::BackupFileWriter writer(runtime.get_storage(), path);
+  RETURN_IF_ERROR(runtime.run(writer.open_file(client.get_config().volume_id)));
+  const auto create_contents = [&]() -> Result<backup::CreatedBackup> {
+    if (holds_snapshot) {
+      RETURN_IF_ERROR(create_snapshot(
+          client, {.inode_id = to_integer(kRootInodeId), .path = "/"},
+          path.filename()));
+    }
+    return runtime.run(stream_backup(client, writer, std::move(header)));
+  };
+  Result<backup::CreatedBackup> created = create_contents();
+  if (!created.has_error()) return created;
+  if (holds_snapshot &&
+      release_snapshots(client, {path.filename()}).has_error()) {
+    spdlog::warn(
+        "the snapshot {} of the failed backup can remain, until --keep removes "
+        "its partial file",
+        path.filename().string());
+  } else {
+    std::ignore = runtime.run(writer.discard_file());
+  }
+  return created;
 }
 
 Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
@@ -95,20 +150,8 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
   request.mutable_scrub()->mutable_get_status();
   RETURN_IF_ERROR(client.call_leader(request));
 
-  SystemRuntime& runtime = client.get_runtime();
-  if (arguments.holds_snapshot) {
-    RETURN_IF_ERROR(create_snapshot(
-        client, {.inode_id = to_integer(kRootInodeId), .path = "/"},
-        path.filename()));
-  }
-  const Result<backup::CreatedBackup> streamed =
-      runtime.run(stream_backup(client, path));
-  if (streamed.has_error() && arguments.holds_snapshot &&
-      release_snapshots(client, {path.filename()}).has_error()) {
-    spdlog::warn("the snapshot {} of the failed backup remains",
-                 path.filename().string());
-  }
-  ASSIGN_OR_RETURN(const backup::CreatedBackup created, streamed);
+  ASSIGN_OR_RETURN(const backup::CreatedBackup created,
+                   write_backup_file(client, path, arguments.holds_snapshot));
   print_report(describe_backup(path, created.header, created.file_size),
                arguments.is_json);
   request.mutable_record_backup();
@@ -118,11 +161,14 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
         recorded.get_error().message);
   }
   if (arguments.keep_count == 0) return {};
-  ASSIGN_OR_RETURN(const std::vector<std::string> removed_names,
-                   runtime.run(backup::remove_old_backups(
-                       runtime.get_storage(), path, created.header.volume_id(),
-                       arguments.keep_count)));
-  return release_snapshots(client, removed_names);
+  SystemRuntime& runtime = client.get_runtime();
+  ASSIGN_OR_RETURN(
+      const backup::ExpiredBackups expired,
+      runtime.run(backup::find_expired_backups(
+          runtime.get_storage(), path, created.header, arguments.keep_count)));
+  RETURN_IF_ERROR(release_snapshots(client, expired.snapshot_names));
+  return runtime.run(
+      backup::remove_backups(runtime.get_storage(), expired.paths));
 }
 
 Result<void> run_verify(const BackupArguments& arguments) {
