@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <set>
 
 #include "cli/cluster_report.h"
 #include "cli/temporary_member.h"
@@ -18,8 +19,11 @@ namespace fs = std::filesystem;
 
 constexpr Duration kProgressInterval = 1s;
 
-Task<Result<void>> restore_with_progress(Runtime& runtime, Client& member,
+Task<Result<void>> restore_with_progress(SystemRuntime& runtime, Client& member,
                                          TreeRestoreRequest request) {
+  // A member that ends without leaving is fenced.
+  runtime.spawn(runtime.wait_for_stop_signal());
+  request.is_interrupted = SystemRuntime::has_stop_signal;
   request.report_progress =
       [&runtime, path_count = request.paths.size(),
        report_time = runtime.get_time()](uint64_t finished_count) mutable {
@@ -92,9 +96,22 @@ std::vector<std::string> select_paths(const metadata::PathChanges& changes,
   return paths;
 }
 
+// A new name changes the times of its directory. Adds the parents of `paths`
+// that equal the snapshot's, so that they still do afterwards.
+std::vector<std::string> add_unchanged_parents(
+    const metadata::PathChanges& changes, std::vector<std::string> paths) {
+  std::set<std::string> parents;
+  for (const std::string& path : paths) {
+    std::string parent = fs::path(path).parent_path();
+    if (!changes.contains(parent)) parents.insert(std::move(parent));
+  }
+  paths.insert(paths.end(), parents.begin(), parents.end());
+  return paths;
+}
+
 Task<Result<void>> run_restore(const proto::DirectorySnapshot& snapshot,
-                               std::vector<std::string> paths, Runtime& runtime,
-                               Client& member) {
+                               std::vector<std::string> paths,
+                               SystemRuntime& runtime, Client& member) {
   TreeRestoreRequest request{.target_id = InodeId{snapshot.root_id()},
                              .paths = std::move(paths)};
   CO_ASSIGN_OR_RETURN(request.source_id,
@@ -107,7 +124,7 @@ Task<Result<void>> run_restore(const proto::DirectorySnapshot& snapshot,
 Task<Result<void>> run_clone(const proto::DirectorySnapshot& snapshot,
                              const std::string& subpath,
                              const proto::Rename& rename,
-                             RestoreSummary& summary, Runtime& runtime,
+                             RestoreSummary& summary, SystemRuntime& runtime,
                              Client& member) {
   CO_ASSIGN_OR_RETURN(
       const InodeId existing_id,
@@ -164,9 +181,11 @@ Result<RestoreSummary> restore_snapshot(AdminClient& client,
     if (paths.has_error()) return paths.get_error();
     return RestoreSummary();
   }
-  const Result<void> result =
-      run_as_member(client, "restore",
-                    std::bind_front(run_restore, snapshot, paths.get_value()));
+  const Result<void> result = run_as_member(
+      client, "restore",
+      std::bind_front(
+          run_restore, snapshot,
+          add_unchanged_parents(changes.get_value(), paths.get_value())));
   if (!result.has_error())
     return RestoreSummary{paths.get_value().size(), undo.name()};
   return make_error(result.get_error().code,

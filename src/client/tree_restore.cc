@@ -29,6 +29,31 @@ Task<Result<proto::Attributes>> find_attributes(Client& client,
   co_return std::move(found);
 }
 
+// Copies up to 1 MiB of the first data from `offset` on, and skips the hole
+// before it. Returns the offset that follows.
+Task<Result<uint64_t>> rewrite_next_data(Client& client, FileHandle* source,
+                                         FileHandle* target, uint64_t offset,
+                                         uint64_t size) {
+  const Result<uint64_t> start =
+      co_await client.seek_file(source, offset, /*is_hole=*/false);
+  if (start.has_error(ErrorCode::kPastEndOfFile)) {
+    CO_RETURN_IF_ERROR(co_await client.extend_file(target, size));
+    co_return size;
+  }
+  CO_ASSIGN_OR_RETURN(offset, start);
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t end,
+      co_await client.seek_file(source, offset, /*is_hole=*/true));
+  CO_ASSIGN_OR_RETURN(
+      const BufferList buffers,
+      co_await client.read(source, offset, std::min(kMiB, end - offset)));
+  for (const Buffer& buffer : buffers) {
+    CO_RETURN_IF_ERROR(co_await client.write(target, offset, buffer));
+    offset += buffer.size();
+  }
+  co_return offset;
+}
+
 Task<Result<void>> copy_data(Client& client, FileHandle* source,
                              FileHandle* target, uint64_t size) {
   for (uint64_t offset = 0; offset < size;) {
@@ -40,11 +65,10 @@ Task<Result<void>> copy_data(Client& client, FileHandle* source,
       continue;
     }
     // The store refuses to share very short slices.
-    CO_ASSIGN_OR_RETURN(const BufferList buffers,
-                        co_await client.read(source, offset, kMiB));
-    for (const Buffer& buffer : buffers) {
-      CO_RETURN_IF_ERROR(co_await client.write(target, offset, buffer));
-      offset += buffer.size();
+    const uint64_t end = std::min(size, offset + kMiB);
+    while (offset < end) {
+      CO_ASSIGN_OR_RETURN(offset, co_await rewrite_next_data(
+                                      client, source, target, offset, size));
     }
   }
   co_return {};
@@ -162,6 +186,8 @@ class TreeRestorer {
                       /*max_worker_count=*/1);
     co_await run_step(&TreeRestorer::link_path, further_link_paths_);
     co_await run_step(&TreeRestorer::finish_directory, directory_paths_);
+    if (!error_ && is_aborted_)
+      co_return make_error(ErrorCode::kInterrupted, "interrupted by a signal");
     if (!error_) co_return {};
     co_return make_error(error_->code, "{} ({} failed in all)", error_->message,
                          error_count_);
@@ -182,6 +208,10 @@ class TreeRestorer {
 
   Task<void> run_worker(Step step, const std::vector<std::string>& paths) {
     while (next_index_ < paths.size() && !is_aborted_) {
+      if (request_.is_interrupted && request_.is_interrupted()) {
+        is_aborted_ = true;
+        break;
+      }
       const std::string& path = paths[next_index_++];
       const Result<Location> location = co_await locate_path(path);
       Result<void> result;
@@ -266,11 +296,12 @@ class TreeRestorer {
       rename.set_target_parent_id(to_integer(location.target_parent_id));
       rename.set_source_name(first_name);
       rename.set_target_name(location.name);
+      rename.set_no_replace(S_ISDIR(location.source.mode()));
       result = co_await client_.rename_entry(rename);
     }
     if (result.has_error())
       std::ignore = co_await remove_name(location.target_parent_id, first_name,
-                                         /*is_directory=*/false);
+                                         S_ISDIR(location.source.mode()));
     co_return result;
   }
 
@@ -281,7 +312,7 @@ class TreeRestorer {
                              location.target_parent_id, std::move(name)));
     CO_RETURN_IF_ERROR(
         co_await copy_attributes(client_, location.source, copy));
-    if (location.source.link_count() > 1)
+    if (!S_ISDIR(location.source.mode()) && location.source.link_count() > 1)
       copy_ids_[location.source.inode_id()] = copy.inode_id();
     co_return {};
   }
@@ -291,7 +322,11 @@ class TreeRestorer {
     const proto::Attributes& source = location.source;
     if (source.inode_id() == 0) co_return {};
     if (S_ISDIR(source.mode())) {
-      if (!S_ISDIR(location.target.mode())) {
+      // A visible directory appears with its permissions, because a repetition
+      // cannot tell an unfinished one from a user's.
+      if (!S_ISDIR(location.target.mode()) && request_.is_target_visible) {
+        CO_RETURN_IF_ERROR(co_await publish_file(location));
+      } else if (!S_ISDIR(location.target.mode())) {
         CO_RETURN_IF_ERROR(co_await create_copy(
             client_, source, location.target_parent_id, location.name));
       }

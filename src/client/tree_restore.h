@@ -22,6 +22,8 @@ struct TreeRestoreRequest {
   bool is_target_visible = true;
   // Receives the number of finished paths.
   std::function<void(uint64_t)> report_progress;
+  // Once it returns true, no further path starts, and the restore fails.
+  std::function<bool()> is_interrupted;
 };
 
 // Returns every path of the tree of `directory_id`.

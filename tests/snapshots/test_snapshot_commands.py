@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from typing import Any
 
-from harness import expect_failure, wait_until
+from harness import ARENAFS, expect_failure, wait_until
 from shot_trees import MIB, change_show, copy_tree, create_show
 
 
@@ -136,3 +136,35 @@ def test_schedule_continues_under_a_new_leader(cluster):
     wait_until(lambda: not list_names() & earlier_names, "both snapshots were replaced")
     report = cluster.run_json_command("snapshot", "schedule", "/", "--every", "1s", "--keep", 0)
     assert not report["schedules"] and len(report["snapshots"]) == 2
+
+
+def test_clone_keeps_the_holes_between_short_slices(cluster: Any) -> None:
+    show = cluster.get_mount_path(0) / "show"
+    show.mkdir()
+    with open(show / "index", "wb", buffering=0) as file:
+        for index in range(3000):
+            os.pwrite(file.fileno(), b"x", index * 100)
+        file.truncate(MIB)
+    cluster.run_command("snapshot", "create", show, "old")
+    cluster.run_command("snapshot", "clone", show, "old", "/clone")
+    copy = cluster.get_mount_path(1) / "clone/index"
+    assert copy.read_bytes() == (show / "index").read_bytes()
+    assert copy.stat().st_blocks == (show / "index").stat().st_blocks
+
+
+def test_interrupted_restore_leaves_the_cluster(cluster: Any) -> None:
+    shot = cluster.get_mount_path(0) / "show/shot"
+    shot.mkdir(parents=True)
+    for index in range(3000):
+        (shot / str(index)).touch()
+    cluster.run_command("snapshot", "create", "/show", "old")
+    shot.rename(shot.parent.with_name("moved"))
+    process = cluster.start_child(ARENAFS, "snapshot", "restore", "/show", "old", "--config",
+                                  cluster.config_path)
+    while not shot.exists() and process.poll() is None:
+        pass
+    process.terminate()
+    assert process.wait() >= 0
+    assert not [name for name in os.listdir(shot) if name.startswith(".arenafs-restore-")]
+    assert not [member for member in cluster.get_status()["members"]
+                if member["name"].startswith("restore-")]
