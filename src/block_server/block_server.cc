@@ -294,6 +294,7 @@ class BlockServer::Implementation {
                            static_cast<int>(request.kind_case()));
     }
     const TimePoint start_time = runtime_.get_time();
+    if (principal.role == Role::kMount) link_.record_request(principal.name);
     const uint64_t write_size = payload.size();
     BlockReply reply;
     if (request.has_write()) {

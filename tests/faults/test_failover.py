@@ -2,16 +2,14 @@
 
 import errno
 import os
+from functools import partial
 
 import pytest
+from case_storage_loss import enable_storage_loss, get_owners
 from farm_load import FarmLoad
 from fault_cluster import KIB, MIB
 from harness import wait_until
 from tcp_proxy import BLACK_HOLE, FORWARD, ProxyGroup
-
-
-def get_owners(cluster):
-    return {lun["id"]: lun["server"] for lun in cluster.get_status().get("luns", [])}
 
 
 def wait_for_failback(cluster):
@@ -83,6 +81,37 @@ def test_lost_server_causes_no_error_and_returns(start_cluster, fault):
     cluster.run_command("wait-healthy")
     assert cluster.get_status()["lun_ids_without_standby"] == []
     assert cluster.get_fences() == []
+
+
+@pytest.mark.parametrize("fault", ["failed_storage", "stalled_storage", "cut_off_from_mounts"])
+def test_failed_path_causes_no_error_and_returns(start_cluster, is_timed, record_duration, fault):
+    """block-0 keeps sending heartbeats, and nobody restarts it."""
+    mount_count = 120 if is_timed else 3
+    cluster = start_cluster(mounts=mount_count, size="48G" if is_timed else "1G", paths=2)
+    cluster.set_timers(failback_delay="1s")
+    if fault == "cut_off_from_mounts":
+        proxies = ProxyGroup(cluster.insert_proxies(range(mount_count)).array[:1])
+        start_fault, end_fault = (partial(proxies.set_policy, policy)
+                                  for policy in (BLACK_HOLE, FORWARD))
+    else:
+        environment = {"STORAGE_QUEUES": "1"} if fault == "stalled_storage" else {}
+        flag_path = enable_storage_loss(cluster, "block-0", **environment)
+        start_fault, end_fault = flag_path.touch, flag_path.unlink
+    wait_for_failback(cluster)
+    load = FarmLoad(cluster)
+
+    start_fault()
+    wait_for_move(cluster)
+    load.wait_for_frames()
+    end_fault()
+    wait_for_failback(cluster)
+    wait_for_quarantine_end(cluster)
+    load.wait_for_frames()
+    record_duration("slowest frame", load.get_healthy_maximum_seconds(load.stop(), "max_ms"), 3)
+    load.verify_frames()
+    cluster.run_command("wait-healthy")
+    assert cluster.get_fences() == []
+    cluster.run_command("fence", "mount-0")
 
 
 def fill_volume(directory):

@@ -3,6 +3,7 @@
 
 #include "base/counter.h"
 #include "net/channel.h"
+#include "tests/simulation/path_faults.h"
 #include "tests/simulation/scenario.h"
 
 namespace arenafs {
@@ -65,6 +66,25 @@ class FailoverTest : public testing::TestWithParam<uint64_t> {
     scenario_->block_servers[0]->process->resume();
     scenario_->simulation.advance_clock(1s);
   }
+  std::function<void()> start_fault(PathFault fault,
+                                    const std::string& server_name = "block0") {
+    std::vector<std::string> mount_names;
+    for (const Node* node : scenario_->clients)
+      mount_names.push_back(node->name);
+    return start_path_fault(scenario_->simulation, fault, server_name,
+                            mount_names);
+  }
+  // Also fences a member, and expects the confirmation.
+  void expect_no_unfenced_writer(Duration timeout) {
+    scenario_->cluster.request_fence("client0");
+    EXPECT_TRUE(scenario_->cluster.wait_until(
+        [&] {
+          return scenario_->get_confirmed_fence_count() > 0 &&
+                 get_lun(LunId{0}).unfenced_writers().empty() &&
+                 get_lun(LunId{1}).unfenced_writers().empty();
+        },
+        timeout));
+  }
   void fill_volume() {
     Result<void> filled;
     for (int index = 0; !filled.has_error(); ++index) {
@@ -112,6 +132,82 @@ TEST_P(FailoverTest, FramesStayWithinTheirLimitAndTheLunReturns) {
       EXPECT_EQ(scenario.finish_run(), "");
     }
   }
+}
+
+TEST_P(FailoverTest, LunLeavesAFailedPathAndReturnsWithIt) {
+  for (const FenceMethod fence : {FenceMethod::kScsi, FenceMethod::kAgent}) {
+    for (const PathFault fault : kPathFaults) {
+      SCOPED_TRACE(fmt::format("fence={} fault={}", static_cast<int>(fence),
+                               static_cast<int>(fault)));
+      Scenario& scenario = start_cluster(fence);
+      const SimulatedProcess& process = *scenario.block_servers[0]->process;
+      publish_frames("old");
+      const auto end_fault = start_fault(fault);
+      EXPECT_LE(publish_frames("new") / 1ms, 3000);
+      scenario.simulation.advance_clock(3s);
+      // It outlasts the delay of the failback.
+      for (int index = 0; index < 12; ++index) {
+        EXPECT_EQ(get_lun(LunId{0}).server_name(), "block1");
+        scenario.simulation.advance_clock(1s);
+      }
+
+      end_fault();
+      scenario.simulation.advance_clock(1s);
+      expect_no_unfenced_writer(1s);
+      EXPECT_TRUE(scenario.cluster.poll_until(
+          [&] { return get_lun(LunId{0}).server_name() == "block0"; }));
+      EXPECT_TRUE(process.is_alive());
+      // Only block0 can take these frames.
+      scenario.simulation.advance_clock(1s);
+      scenario.block_servers[1]->process->crash();
+      EXPECT_LE(publish_frames("last") / 1ms, 3000);
+      scenario.cluster.start_node(*scenario.block_servers[1]);
+      EXPECT_EQ(scenario.finish_run(), "");
+    }
+  }
+}
+
+TEST_P(FailoverTest, ServerWhoseStorageStaysAwayIsFenced) {
+  for (const PathFault fault :
+       {PathFault::kFailedStorage, PathFault::kStalledStorage}) {
+    Scenario& scenario = start_cluster(FenceMethod::kAgent);
+    publish_frames("old");
+    const auto end_fault = start_fault(fault);
+    publish_frames("new");
+    expect_no_unfenced_writer(15s);
+    end_fault();
+    EXPECT_EQ(scenario.finish_run(), "");
+  }
+}
+
+TEST_P(FailoverTest, StallOfTheWholeArrayMovesNoLun) {
+  Scenario& scenario = start_cluster(FenceMethod::kScsi);
+  const uint64_t incarnation = get_lun(LunId{0}).incarnation();
+  const std::array end_faults = {
+      start_fault(PathFault::kStalledStorage),
+      start_fault(PathFault::kStalledStorage, "block1")};
+  scenario.simulation.advance_clock(5s);
+  end_faults[1]();
+  scenario.simulation.advance_clock(300ms);
+  end_faults[0]();
+  scenario.simulation.advance_clock(3s);
+  EXPECT_EQ(get_lun(LunId{0}).incarnation(), incarnation);
+  EXPECT_EQ(scenario.finish_run(), "");
+}
+
+TEST_P(FailoverTest, OwnerWithoutStandbyWritesAgainAfterAFailedSync) {
+  Scenario& scenario = start_cluster(FenceMethod::kAgent);
+  scenario.block_servers[1]->process->crash();
+  scenario.simulation.advance_clock(3s);
+  const OpenFile file = scenario.start_frame(*scenario.clients[0]);
+  double& probability = scenario.simulation.get_disk("block0")
+                            .get_options()
+                            .sync_error_probability;
+  probability = 1;
+  scenario.simulation.schedule_after(3s, [&probability] { probability = 0; });
+  EXPECT_FALSE(scenario.close_file(*scenario.clients[0], file).has_error());
+  scenario.cluster.start_node(*scenario.block_servers[1]);
+  EXPECT_EQ(scenario.finish_run(), "");
 }
 
 TEST_P(FailoverTest, HeldWriteDoesNotLandInReusedSpace) {

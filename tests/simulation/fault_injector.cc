@@ -1,6 +1,7 @@
 #include "tests/simulation/fault_injector.h"
 
 #include "base/counter.h"
+#include "tests/simulation/path_faults.h"
 
 namespace arenafs {
 
@@ -34,6 +35,7 @@ const std::vector<FaultInjector::FaultKind> FaultInjector::kKinds = {
 
 const std::vector<FaultInjector::FaultKind> FaultInjector::kFailoverKinds = {
     {"fail_block_server", &FaultInjector::fail_block_server},
+    {"fail_path", &FaultInjector::fail_path},
     {"drop_registration", &FaultInjector::drop_registration}};
 
 FaultInjector::FaultInjector(Cluster& cluster, FaultOptions options)
@@ -371,6 +373,22 @@ Repair FaultInjector::fail_block_server(Node& target) {
     simulation_.schedule_after(random_.get_between(1500ms, 8000ms),
                                [=, this] { end_fault(fault_id); });
   }
+  return nullptr;
+}
+
+// The server keeps sending heartbeats, and nobody restarts it.
+Repair FaultInjector::fail_path(Node& target) {
+  const Node& server = target.role == Role::kBlockServer
+                           ? target
+                           : pick_node(Role::kBlockServer);
+  std::vector<std::string> mount_names;
+  for (const Node* mount : cluster_.get_nodes(Role::kMount))
+    mount_names.push_back(mount->name);
+  const uint64_t fault_id = ++fault_count_;
+  repairs_[fault_id] = start_path_fault(
+      simulation_, random_.pick_element(kPathFaults), server.name, mount_names);
+  simulation_.schedule_after(random_.get_between(100ms, 8000ms),
+                             [=, this] { end_fault(fault_id); });
   return nullptr;
 }
 

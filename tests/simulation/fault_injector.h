@@ -73,6 +73,7 @@ class FaultInjector {
   Repair corrupt_replica(Node& target);
   Repair corrupt_extent(Node& target);
   Repair fail_block_server(Node& target);
+  Repair fail_path(Node& target);
   Repair drop_registration(Node& target);
   Repair fence_client(Node& target);
   Repair fence_behind_partition(Node& target);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/simulation/overload_run.h"
+#include "tests/simulation/path_faults.h"
 
 namespace arenafs {
 namespace {
@@ -187,6 +188,35 @@ TEST(SlowServerLinkTest, FramesTakeAtMostThreeSeconds) {
   EXPECT_GT(frame_count, 0.9 * 4 * kFramesPerSecond);
   EXPECT_LE(statistics.max_render_duration / 1ms, 3000);
 }
+
+using PathFaultTest = testing::TestWithParam<PathFault>;
+
+TEST_P(PathFaultTest, FramesOf120MountsTakeAtMostThreeSeconds) {
+  OverloadRun run(/*server_count=*/4, /*luns_per_server=*/3,
+                  /*direct_io=*/true, FenceMethod::kScsi);
+  std::vector<std::string> mount_names = {"mount0"};
+  while (mount_names.size() < 120) {
+    OverloadRun::Mount& mount = run.add_mount();
+    run.create_file(kBlockSize, mount);
+    mount_names.push_back(mount.process.get_machine_name());
+  }
+  run.create_frames(/*frame_count=*/120, /*frame_size=*/512 * kKiB);
+  run.start_renders(/*interval=*/20ms);
+  run.advance_clock(3s);
+  const auto end_fault = start_path_fault(run.get_cluster().get_simulation(),
+                                          GetParam(), "block0", mount_names);
+  run.advance_clock(6s);
+  end_fault();
+  run.advance_clock(3s);
+  run.stop_load();
+  const OverloadRun::Statistics& statistics = run.get_statistics();
+  fmt::print("max_render_duration={} ms\n",
+             statistics.max_render_duration / 1ms);
+  EXPECT_EQ(statistics.first_error, "");
+  EXPECT_LE(statistics.max_render_duration / 1ms, 3000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, PathFaultTest, testing::ValuesIn(kPathFaults));
 
 TEST(SlowMountLinkTest, TransfersKeepGoodput) {
   constexpr uint64_t kLinkRate = 2 * kMiB;

@@ -90,9 +90,11 @@ TEST(RandomRunTest, NoSeedViolatesAPromiseWithSharedLuns) {
   }
   if (seeds.size() < kSeedCount) return;
   for (const char* name :
-       {"block.standby_request_checked", "metadata_server.lun_moved",
-        "simulation.registration_lost", "simulation.reservation_conflict",
-        "simulation.writer_fenced"}) {
+       {"block.drain_repeated", "block.path_failed",
+        "block.standby_request_checked", "block.sync_error_cleared",
+        "metadata_server.unreachable_server_reported",
+        "metadata_server.lun_moved", "simulation.registration_lost",
+        "simulation.reservation_conflict", "simulation.writer_fenced"}) {
     EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
   }
 }

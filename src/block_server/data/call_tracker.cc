@@ -22,6 +22,21 @@ void CallTracker::Call::record_progress() {
   for (auto call = position_; call != tracker_->calls_.end(); ++call) {
     call->progress_time = now;
   }
+  for (auto& [lun_id, probe] : tracker_->probes_) {
+    if (position_->start_time <= probe.start_time) probe.progress_time = now;
+  }
+}
+
+void CallTracker::start_probe(LunId lun_id) {
+  const TimePoint now = scheduler_.get_time();
+  probes_[lun_id] = {lun_id, now, now};
+}
+
+Duration CallTracker::get_probe_idle_duration(LunId lun_id) const {
+  const auto probe = probes_.find(lun_id);
+  return probe == probes_.end()
+             ? Duration()
+             : scheduler_.get_time() - probe->second.progress_time;
 }
 
 std::optional<CallTracker::CallTimes> CallTracker::find_oldest_call(

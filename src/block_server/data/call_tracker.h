@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <optional>
 
 #include "base/identifiers.h"
@@ -48,10 +49,17 @@ class CallTracker {
     return calls_.empty() && completion_time_ <= start_time;
   }
 
+  // A probe advances like a call, but is no load. Each LUN has at most one.
+  void start_probe(LunId lun_id);
+  void end_probe(LunId lun_id) { probes_.erase(lun_id); }
+  // Returns for how long the running probe, if any, has not advanced.
+  Duration get_probe_idle_duration(LunId lun_id) const;
+
  private:
   Scheduler& scheduler_;
   // In order of `start_time`.
   std::list<CallTimes> calls_;
+  std::map<LunId, CallTimes> probes_;
   TimePoint completion_time_ = TimePoint::min();
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "block_server/records/locked_file.h"
+#include "block_server/records/records.h"
 #include "protocol/limits.h"
 
 namespace arenafs::block {
@@ -95,8 +96,10 @@ Task<void> Disk::run_probes() {
     co_await runtime_.sleep_for(kProbeInterval);
     limit_dirty_size();
     const TimePoint start_time = runtime_.get_time();
-    File& file = direct_file_ ? *direct_file_ : *file_;
-    const Result<void> result = co_await file.read(0, block.get_span());
+    calls_.start_probe(config_.id);
+    const Result<void> result =
+        co_await get_uncached_file().read(0, block.get_span());
+    calls_.end_probe(config_.id);
     if (result.has_error()) continue;
     permits_.record_probe(runtime_.get_time() - start_time,
                           calls_.is_idle_since(start_time));
@@ -181,8 +184,26 @@ Task<Result<void>> Disk::read(uint64_t offset, MutableByteSpan destination) {
     COUNT_EVENT("block.read_failed");
     // The file may have been truncated since open().
     co_await refresh_size();
+    if (config_.fence != FenceMethod::kNone)
+      result = co_await classify_read_error(result.get_error());
   }
   co_return result;
+}
+
+// Two distant blocks, because either can be a bad sector itself.
+Task<Error> Disk::classify_read_error(Error error) {
+  const Buffer block = Buffer::allocate(kBlockSize);
+  for (const uint64_t offset : {uint64_t{0}, kReservedAreaSize - kBlockSize}) {
+    const Result<void> result =
+        co_await get_uncached_file().read(offset, block.get_span());
+    if (!result.has_error()) co_return error;
+  }
+  co_await refresh_size();
+  if (size_ < kReservedAreaSize) co_return error;
+  COUNT_EVENT("block.path_failed");
+  co_return make_error(ErrorCode::kUnavailable,
+                       "no read of LUN {} reaches the storage: {}", config_.id,
+                       error.message);
 }
 
 Task<std::unique_ptr<PinnedBytes>> Disk::pin(uint64_t offset, uint64_t length) {
@@ -207,6 +228,7 @@ Task<Result<void>> Disk::write_range(uint64_t offset, ByteSpan source) {
   const TimePoint start_time = runtime_.get_time();
   const Result<void> result = co_await file_->write(offset, source);
   permits_.record_call(start_time);
+  has_last_write_failed_ = result.has_error(ErrorCode::kIoError);
   // A failed write can have changed part of its range.
   ++completed_write_count_;
   dirty_ranges_.insert(offset, source.size());
@@ -228,8 +250,10 @@ Task<Result<void>> Disk::read_uncached(uint64_t offset,
   CO_ASSIGN_OR_RETURN(
       const auto permit,
       co_await acquire_permit(TrafficClass::kScrub, destination.size()));
-  File& file = direct_file_ ? *direct_file_ : *file_;
-  co_return co_await file.read(offset, destination);
+  const Result<void> result =
+      co_await get_uncached_file().read(offset, destination);
+  if (!result.has_error()) co_return {};
+  co_return co_await classify_read_error(result.get_error());
 }
 
 Task<Result<RangeSet>> Disk::list_written_ranges(uint64_t offset,
@@ -241,6 +265,7 @@ Task<Result<RangeSet>> Disk::list_written_ranges(uint64_t offset,
 
 Task<Result<void>> Disk::flush(TimePoint deadline) {
   const uint64_t required_count = completed_write_count_;
+  const uint64_t cleared_count = cleared_sync_error_count_;
   while (durable_write_count_ < required_count) {
     if (sync_error_) co_return *sync_error_;
     if (!running_sync_) {
@@ -254,16 +279,32 @@ Task<Result<void>> Disk::flush(TimePoint deadline) {
                            "a sync of LUN {} is stalled", config_.id);
     }
   }
-  co_return {};
+  if (cleared_count == cleared_sync_error_count_) co_return {};
+  co_return make_error(ErrorCode::kIoError,
+                       "a sync of LUN {} has failed during the flush",
+                       config_.id);
 }
 
 Task<Result<void>> Disk::settle_writes(TimePoint deadline) {
   const Result<void> result = co_await flush(deadline);
   if (!result.has_error() || !sync_error_) co_return result;
   const Semaphore::Permit permit = co_await settlement_mutex_.acquire();
+  // This sync would consume the error of a later write.
+  if (!sync_error_) co_return co_await flush(deadline);
   COUNT_EVENT("block.sync_after_failure");
   file_->forget_sync_error();
   co_return co_await file_->sync();
+}
+
+Task<void> Disk::clear_write_errors() {
+  const Semaphore::Permit permit = co_await settlement_mutex_.acquire();
+  has_last_write_failed_ = false;
+  write_problem_.clear();
+  if (!sync_error_) co_return;
+  COUNT_EVENT("block.sync_error_cleared");
+  file_->forget_sync_error();
+  sync_error_.reset();
+  ++cleared_sync_error_count_;
 }
 
 Task<void> Disk::sync_file() {
@@ -287,9 +328,11 @@ Task<void> Disk::sync_file() {
   }
   COUNT_EVENT("block.sync_failed");
   sync_error_ = make_error(
-      ErrorCode::kIoError,
-      "LUN {} is read-only until its block server restarts: sync failed: {}",
-      config_.id, result.get_error().message);
+      ErrorCode::kIoError, "LUN {} is read-only until {}: sync failed: {}",
+      config_.id,
+      config_.fence == FenceMethod::kNone ? "its block server restarts"
+                                          : "it has been reopened",
+      result.get_error().message);
   spdlog::error("{}", sync_error_->message);
   limit_dirty_size();
 }

@@ -38,6 +38,13 @@ class Disk {
   }
   // Returns the longest time that a running call has not advanced.
   Duration get_idle_duration() const;
+  // The same for the running read of run_probes(), which no limit delays.
+  Duration get_probe_idle_duration() const {
+    return calls_.get_probe_idle_duration(config_.id);
+  }
+  bool has_sync_error() const { return sync_error_.has_value(); }
+  // Whether a sync has failed, or the storage has failed the last write.
+  bool has_write_error() const { return sync_error_ || has_last_write_failed_; }
   // Makes the running sync, if any, advance with each range that it writes.
   void watch_running_sync();
 
@@ -49,7 +56,8 @@ class Disk {
   Task<void> run_probes();
 
   // Both fail with kIoError beyond the end of the file, which never grows.
-  // `destination` must be aligned to kBlockSize.
+  // `destination` must be aligned to kBlockSize. A read of a LUN with a fence
+  // method fails with kUnavailable if the whole path to the storage has failed.
   Task<Result<void>> read(uint64_t offset, MutableByteSpan destination);
   Task<Result<void>> write(uint64_t offset, ByteSpan source);
 
@@ -59,7 +67,9 @@ class Disk {
   // Counts as a write.
   Task<Result<void>> discard(uint64_t offset, uint64_t length);
   // Reads the medium, and neither uses nor fills the page cache. Acquires its
-  // own permit. `destination` must be aligned to kBlockSize.
+  // own permit. `destination` must be aligned to kBlockSize. Fails with
+  // kUnavailable if the whole path has failed, which is no damage of the
+  // medium.
   Task<Result<void>> read_uncached(uint64_t offset,
                                    MutableByteSpan destination);
   // As the method of File. Acquires its own permit.
@@ -76,12 +86,10 @@ class Disk {
   // As flush(), but also succeeds for writes that a failed sync has lost, once
   // a later one shows that none of them is left to reach the medium.
   Task<Result<void>> settle_writes(TimePoint deadline);
-  // Accepts writes again after a failed sync. Requires a new incarnation, so
-  // that no member can flush the writes that were lost.
-  void clear_sync_error() {
-    file_->forget_sync_error();
-    sync_error_.reset();
-  }
+  // Accepts writes again after a failed sync. Requires that no write is
+  // running, and a new incarnation, so that no member can flush the writes that
+  // were lost.
+  Task<void> clear_write_errors();
 
  private:
   bool is_within_bounds(uint64_t offset, uint64_t length) const;
@@ -89,6 +97,9 @@ class Disk {
   // Queries the size again before it refuses, because a LUN can be repaired.
   Task<Result<void>> check_bounds(uint64_t offset, uint64_t length);
   Task<Result<void>> write_range(uint64_t offset, ByteSpan source);
+  // Replaces the `error` of a read with kUnavailable unless others succeed.
+  Task<Error> classify_read_error(Error error);
+  File& get_uncached_file() { return direct_file_ ? *direct_file_ : *file_; }
   bool is_queue_stalled() const;
   Task<void> sync_file();
   Task<void> follow_writeback();
@@ -108,6 +119,7 @@ class Disk {
   // Empty if the last write has succeeded.
   std::string write_problem_;
   TimePoint write_problem_expiry_;
+  bool has_last_write_failed_ = false;
 
   ConcurrencyLimit permits_;
   uint64_t queued_count_ = 0;
@@ -129,7 +141,8 @@ class Disk {
   bool is_following_writeback_ = false;
   Condition sync_completed_;
   std::optional<Error> sync_error_;
-  // Held during a sync after `sync_error_`.
+  uint64_t cleared_sync_error_count_ = 0;
+  // Held during a sync after `sync_error_`, and to clear it.
   Semaphore settlement_mutex_;
 };
 

@@ -14,6 +14,7 @@ constexpr double kPeakSeconds = 60;
 // request has had a burst at its full rate shortly before.
 constexpr Duration kBurstInterval = 200ms;
 constexpr Duration kDelayLifetime = 600ms;
+constexpr Duration kActivityLifetime = 1s;
 // A delay at this fraction of the peak rate shows a saturated link. Its queue
 // can outlast the requests, the longer the more delays there were.
 constexpr double kSaturatedFraction = 0.8;
@@ -31,6 +32,23 @@ void LinkMeter::record_transfer(Direction direction, uint64_t size) {
   rates.sustained += static_cast<double>(size) / kSustainedSeconds;
   peak_rate_ = std::max(peak_rate_, rates.sustained);
   burst_rates_.back() = std::max(burst_rates_.back(), rates.current);
+}
+
+void LinkMeter::record_request(std::string_view member_name) {
+  auto entry = request_times_.find(member_name);
+  if (entry == request_times_.end()) {
+    // Also bounds the map of a server that sends no heartbeats.
+    count_active_mounts();
+    entry = request_times_.emplace(member_name, TimePoint()).first;
+  }
+  entry->second = scheduler_.get_time();
+}
+
+uint32_t LinkMeter::count_active_mounts() {
+  const TimePoint limit = scheduler_.get_time() - kActivityLifetime;
+  std::erase_if(request_times_,
+                [limit](const auto& entry) { return entry.second < limit; });
+  return static_cast<uint32_t>(request_times_.size());
 }
 
 void LinkMeter::record_delay(std::string_view member_name) {
@@ -53,6 +71,7 @@ proto::LinkLoad LinkMeter::describe_load() {
       std::max(std::ranges::max(burst_rates_), is_draining ? peak_rate_ : 0)));
   load.set_peak_rate(static_cast<uint64_t>(peak_rate_));
   load.set_delayed_mount_count(count_delayed_mounts());
+  load.set_active_mount_count(count_active_mounts());
   if (!is_slow_) last_delayed_count_ = load.delayed_mount_count();
   return load;
 }

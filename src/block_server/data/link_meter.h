@@ -21,6 +21,7 @@ class LinkMeter {
         interval_start_time_(update_time_) {}
 
   void record_transfer(Direction direction, uint64_t size);
+  void record_request(std::string_view member_name);
   // Records that a request of the member is overdue, although no disk is.
   void record_delay(std::string_view member_name);
   proto::LinkLoad describe_load();
@@ -41,6 +42,8 @@ class LinkMeter {
   };
 
   void apply_decay();
+  // Both also erase the expired entries.
+  uint32_t count_active_mounts();
   uint32_t count_delayed_mounts();
 
   Scheduler& scheduler_;
@@ -55,6 +58,8 @@ class LinkMeter {
   TimePoint saturation_expiry_ = TimePoint::min();
   // The last delay of each member, by name.
   std::map<std::string, TimePoint> delay_times_;
+  // The same for its last request.
+  std::map<std::string, TimePoint, std::less<>> request_times_;
   uint32_t last_delayed_count_ = 0;
   bool is_slow_ = false;
 };

@@ -138,8 +138,12 @@ Task<Response> Lun::checksum_extent(const proto::Extent& extent,
   proto::LunScrubResponse response;
   const proto::Range table_range = get_table_range(extent);
   const Buffer contents = Buffer::allocate(table_range.length());
-  const Result<void> result = co_await disk_.read_uncached(
-      get_lun_offset(table_range.address()), contents.get_span());
+  const uint64_t table_offset = get_lun_offset(table_range.address());
+  Result<void> result =
+      co_await disk_.read_uncached(table_offset, contents.get_span());
+  // The path can have returned between the read and its classification.
+  if (result.has_error(ErrorCode::kIoError))
+    result = co_await disk_.read_uncached(table_offset, contents.get_span());
   if (!result.has_error()) {
     response.set_table_range_contents(contents.data(), contents.size());
   } else if (!result.has_error(ErrorCode::kIoError)) {

@@ -10,8 +10,8 @@ constexpr Duration kHeartbeatRetryInterval = 50ms;
 }  // namespace
 
 void PathFollower::add_path(LunId lun_id, LunPath& path,
-                            std::function<bool()> is_usable) {
-  entries_.emplace(lun_id, Entry{&path, std::move(is_usable)});
+                            HealthReader read_health) {
+  entries_.emplace(lun_id, Entry{&path, std::move(read_health)});
   runtime_.spawn(path.run_registration_checker());
   if (entries_.size() == 1) runtime_.spawn(run_heartbeats());
 }
@@ -35,14 +35,15 @@ Task<Result<void>> PathFollower::watch_paths(bool is_first) {
   for (const auto& [lun_id, entry] : entries_) {
     ended_boots.merge(entry.path->get_fence().list_ended_boots());
     proto::WatchPaths::Path& path = *watch.add_paths();
+    path = entry.read_health();
     path.set_lun_id(to_integer(lun_id));
     path.set_identity(entry.path->get_description().identity());
-    path.set_is_usable(entry.is_usable());
   }
   watch.mutable_ended_boots()->Assign(ended_boots.begin(), ended_boots.end());
   CO_ASSIGN_OR_RETURN(
       const proto::MetadataResponse response,
       co_await leader_.call(request, runtime_.get_time() + kMaxServerWait));
+  reply_time_ = runtime_.get_time();
   link_.set_slow(response.is_link_slow());
   for (const auto& [lun_id, entry] : entries_) {
     for (const uint64_t boot : response.ended_boots()) {

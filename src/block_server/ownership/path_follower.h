@@ -16,15 +16,20 @@ class PathFollower {
   PathFollower(Runtime& runtime, LeaderChannel& leader, LinkMeter& link)
       : runtime_(runtime), leader_(leader), link_(link) {}
 
+  // Returns the fields of a heartbeat that describe the storage.
+  using HealthReader = std::function<proto::WatchPaths::Path()>;
+
   // `path` must outlive the tasks of the runtime.
-  void add_path(LunId lun_id, LunPath& path, std::function<bool()> is_usable);
+  void add_path(LunId lun_id, LunPath& path, HealthReader read_health);
+  // Returns the time since the leader last answered a heartbeat.
+  Duration get_route_age() const { return runtime_.get_time() - reply_time_; }
 
   StandbyAdmission& get_standby_admission() { return standby_admission_; }
 
  private:
   struct Entry {
     LunPath* path;
-    std::function<bool()> is_usable;
+    HealthReader read_health;
   };
 
   Task<void> run_heartbeats();
@@ -34,6 +39,7 @@ class PathFollower {
   LeaderChannel& leader_;
   LinkMeter& link_;
   std::map<LunId, Entry> entries_;
+  TimePoint reply_time_ = runtime_.get_time();
   StandbyAdmission standby_admission_{runtime_, leader_};
 };
 

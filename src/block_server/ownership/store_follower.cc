@@ -41,13 +41,32 @@ bool StoreFollower::has_usable_path() const {
          reserved_area_.get_ownership().get_abandonment_reason().empty();
 }
 
+std::string_view StoreFollower::find_storage_problem() const {
+  // A sync on a busy disk can take seconds without a sign of progress. A lost
+  // path stalls the probe too, which the leader notices sooner.
+  constexpr Duration kMaxCallIdleDuration = 10s;
+  if (!reserved_area_.get_ownership().is_storage_readable())
+    return "cannot read the storage";
+  if (disk_.has_write_error()) return "cannot write the storage";
+  if (disk_.get_idle_duration() >= kMaxCallIdleDuration)
+    return "has a stalled disk call";
+  return "";
+}
+
+proto::WatchPaths::Path StoreFollower::describe_path_health() const {
+  proto::WatchPaths::Path health;
+  health.set_is_usable(!is_refused_ && !path_->is_registration_lost() &&
+                       find_storage_problem().empty());
+  health.set_storage_idle_ms(static_cast<uint32_t>(
+      std::min<int64_t>(disk_.get_probe_idle_duration() / 1ms, UINT32_MAX)));
+  return health;
+}
+
 void StoreFollower::spawn_tasks() {
   if (path_) {
-    paths_->add_path(
-        LunId{reserved_area_.get_label().lun_id()}, *path_, [this] {
-          return !is_refused_ && !path_->is_registration_lost() &&
-                 reserved_area_.get_ownership().is_storage_readable();
-        });
+    paths_->add_path(LunId{reserved_area_.get_label().lun_id()}, *path_,
+                     [this] { return describe_path_health(); });
+    runtime_.spawn(run_sync_recovery());
   }
   runtime_.spawn(run_watcher());
   runtime_.spawn(run_confirmer());
@@ -68,9 +87,10 @@ std::string StoreFollower::describe_closure() const {
     return "closed: the store was restored, see `arenafs backup adopt`";
   }
   if (has_usable_path() && path_->is_standby()) {
-    return reserved_area_.get_ownership().is_storage_readable()
-               ? ""
-               : "the standby cannot read the storage";
+    if (paths_->get_route_age() >= kIsolationThreshold)
+      return "the standby cannot follow the metadata store";
+    const std::string_view problem = find_storage_problem();
+    return problem.empty() ? "" : fmt::format("the standby {}", problem);
   }
   return "closed: " + (last_error_message_.empty()
                            ? "waiting for the metadata store"
@@ -225,8 +245,18 @@ Task<Result<void>> StoreFollower::drain_lun(TimePoint deadline) {
   co_return co_await disk_.settle_writes(deadline);
 }
 
+Task<void> StoreFollower::repeat_drain(uint64_t incarnation) {
+  while (!is_stopping_) {
+    co_await runtime_.sleep_for(kRetryInterval);
+    COUNT_EVENT("block.drain_repeated");
+    const Result<void> settled = co_await disk_.settle_writes(kNoDeadline);
+    if (!settled.has_error()) co_return co_await report_drain(incarnation);
+  }
+}
+
 // The store withholds the space that this server could still write.
 Task<void> StoreFollower::report_drain(uint64_t incarnation) {
+  if (path_) path_->end_incarnation(incarnation);
   while (true) {
     const Result<void> result =
         co_await send_release(incarnation, runtime_.get_time() + kCallTimeout);
@@ -245,9 +275,34 @@ Task<void> StoreFollower::close_lun_for_owner() {
   if (!was_open) co_return;
   const uint64_t incarnation = incarnation_;
   const Result<void> drained = co_await drain_lun(kNoDeadline);
-  if (drained.has_error()) co_return;
-  if (path_) path_->end_incarnation(incarnation);
-  runtime_.spawn(report_drain(incarnation));
+  runtime_.spawn(drained.has_error() ? repeat_drain(incarnation)
+                                     : report_drain(incarnation));
+}
+
+// Without its incarnation, no member can flush the writes that were lost.
+Task<void> StoreFollower::clear_write_errors() {
+  incarnation_ = 0;
+  co_await disk_.clear_write_errors();
+}
+
+Task<void> StoreFollower::run_sync_recovery() {
+  // Leaves the leader time for a move. A sync without dirty pages can succeed
+  // on a path that fails every write.
+  constexpr Duration kRecoveryDelay = 4s;
+  constexpr Duration kCheckInterval = 500ms;
+  const auto needs_recovery = [this] {
+    return is_open_ && disk_.has_sync_error();
+  };
+  while (!is_stopping_) {
+    co_await runtime_.sleep_for(kCheckInterval);
+    if (!needs_recovery()) continue;
+    co_await runtime_.sleep_for(kRecoveryDelay);
+    if (!needs_recovery()) continue;
+    const Result<void> settled = co_await disk_.settle_writes(kNoDeadline);
+    if (settled.has_error() || !needs_recovery()) continue;
+    COUNT_EVENT("block.reopened_after_sync_error");
+    co_await close_lun_for_owner();
+  }
 }
 
 void StoreFollower::close_lun() {
@@ -278,7 +333,13 @@ Task<Result<void>> StoreFollower::follow_route() {
     incarnation_ = 0;
     co_await reserved_area_.wait_for_writes();
     CO_RETURN_IF_ERROR(co_await path_->register_writer());
-    disk_.clear_sync_error();
+    co_await clear_write_errors();
+  } else if (disk_.has_write_error()) {
+    // Another task can have closed the LUN.
+    while (table_.get_drained_index() < table_.get_log_index())
+      co_await confirmation_possible_.wait();
+    const Result<void> settled = co_await disk_.settle_writes(kNoDeadline);
+    if (!settled.has_error()) co_await clear_write_errors();
   }
   if (is_refused_) {
     // The owner can have reused an extent's space during its verification.

@@ -68,15 +68,24 @@ class StoreFollower {
   uint64_t get_base_index() const;
   // Whether the store has accepted this path.
   bool has_usable_path() const;
+  // Says why this server could not own the LUN now, or is empty.
+  std::string_view find_storage_problem() const;
+  proto::WatchPaths::Path describe_path_health() const;
   bool serves_as_standby(const Claim& claim) const;
   // Registers the LUN once the route calls for it.
   Task<Result<void>> follow_route();
+  // Makes a closed and drained LUN writable again.
+  Task<void> clear_write_errors();
+  // Reopens a LUN that a failed sync has made read-only, unless it moves first.
+  Task<void> run_sync_recovery();
   void close_lun();
   // Waits for the admitted requests of a closed LUN, and flushes.
   Task<Result<void>> drain_lun(TimePoint deadline);
   // Closes and drains a LUN that another server may have taken.
   Task<void> close_lun_for_owner();
   Task<Result<void>> send_release(uint64_t incarnation, TimePoint deadline);
+  // Repeats the flush until it succeeds, and then calls report_drain().
+  Task<void> repeat_drain(uint64_t incarnation);
   Task<void> report_drain(uint64_t incarnation);
   Task<void> run_watcher();
   proto::RegisterLun make_registration() const;

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "protocol/limits.h"
+#include "protocol/lun_paths.h"
 #include "protocol/priority.h"
 #include "protocol/request_metrics.h"
 
@@ -23,6 +24,7 @@ constexpr Duration kSlowServerPeriod = 300s;
 constexpr Duration kCongestedLatency = 1s;
 constexpr Duration kCongestionPeriod = 3s;
 constexpr Duration kReloadInterval = 250ms;
+constexpr Duration kStallSuspicion = 750ms;
 
 bool is_server_error(const Error& error) {
   return is_transport_error(error) || error.code == ErrorCode::kUnauthenticated;
@@ -75,10 +77,14 @@ Task<PathSelector::Response> ArrayClient::send_read(
     Operation operation, LunId lun_id, const proto::BlockRequest& request) {
   CO_ASSIGN_OR_RETURN(const proto::Lun* const lun,
                       co_await find_lun(operation, lun_id));
-  // After a checksum mismatch, only the owner's read is conclusive.
-  if (lun->paths_size() < 2 || request.read().bypasses_cache()) {
-    co_return co_await call(operation, lun_id, request,
-                            membership_.get_wait_deadline(operation));
+  // After a checksum mismatch, the owner's read is the most conclusive.
+  if (lun->paths().empty() || request.read().bypasses_cache()) {
+    PathSelector::Response response = co_await call(
+        operation, lun_id, request, membership_.get_wait_deadline(operation));
+    if (!response.has_error() || !is_transport_error(response.get_error()) ||
+        lun->paths_size() < 2) {
+      co_return std::move(response);
+    }
   }
   PathSelector::Sender send = [this, operation, lun_id,
                                request](const proto::LunPath& path) {
@@ -187,11 +193,19 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
           ServiceId::kBlock, request, deadline, payload, mode, extension);
   if (reply.has_error()) {
     membership_.observe_error(operation.generation, reply.get_error());
-    if (is_server_error(reply.get_error())) start_lun_reload();
+    const bool has_paths = !lun->paths().empty();
+    if (is_server_error(reply.get_error())) {
+      start_lun_reload();
+      if (has_paths)
+        reachability_.check_server(path != nullptr ? path->server_name()
+                                                   : lun->server_name());
+    } else if (has_paths && reply.has_error(ErrorCode::kIoError)) {
+      start_lun_reload();
+    }
   } else {
     connection.last_reply_time = runtime_.get_time();
     if (reply.get_value().message.is_standby() && !is_for_standby &&
-        lun->paths_size() > 1) {
+        !lun->paths().empty()) {
       start_lun_reload();
     }
     if (transfer_size >= kBulkTransferSize) {
@@ -337,7 +351,7 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
     removed_luns_.erase(LunId{lun.lun_id()});
     addresses_.forget_addresses(lun.server_name(), lun.former_addresses());
     const proto::Lun previous = std::exchange(luns_[LunId{lun.lun_id()}], lun);
-    if (previous.paths_size() > 1 &&
+    if (!previous.paths().empty() &&
         previous.server_name() != lun.server_name()) {
       COUNT_EVENT("client.lun_moved");
       avoidance_expiries_.erase(LunId{lun.lun_id()});
@@ -361,12 +375,54 @@ void ArrayClient::start_lun_reload() {
   if (!std::exchange(is_reloading_luns_, true)) runtime_.spawn(reload_luns());
 }
 
-Task<void> ArrayClient::poll_routes(std::weak_ptr<void> probe) {
+Task<void> ArrayClient::poll_routes(std::weak_ptr<void> probe,
+                                    std::string server_name) {
   while (true) {
     co_await runtime_.sleep_for(kProbeInterval);
     if (probe.expired()) co_return;
     start_lun_reload();
+    reachability_.check_server(server_name);
   }
+}
+
+Task<void> ArrayClient::wait_for_new_route(LunId lun_id, Duration duration) {
+  const TimePoint end_time = runtime_.get_time() + duration;
+  const proto::Lun& lun = luns_.at(lun_id);
+  const uint64_t incarnation = lun.incarnation();
+  while (!lun.paths().empty() && runtime_.get_time() < end_time) {
+    start_lun_reload();
+    co_await runtime_.sleep_for(kProbeInterval);
+    if (lun.incarnation() != incarnation) co_return;
+  }
+  co_await runtime_.sleep_until(end_time);
+}
+
+std::optional<ReachabilityMonitor::Target> ArrayClient::find_probe_target(
+    const std::string& server_name) {
+  for (const auto& [lun_id, lun] : luns_) {
+    if (removed_luns_.contains(lun_id) || lun.paths_size() < 2 ||
+        find_lun_path(lun, server_name) == nullptr) {
+      continue;
+    }
+    ReachabilityMonitor::Target target{.lun_id = lun_id,
+                                       .receive_time = TimePoint::min()};
+    for (const proto::LunPath& path : lun.paths()) {
+      (path.server_name() == server_name
+           ? target.address
+           : target.other_addresses.emplace_back()) =
+          addresses_.resolve_address(path.server_name(), path.server_address());
+    }
+    for (auto* connections : {&connections_, &write_connections_}) {
+      for (const Connection& connection :
+           (*connections)[target.address].channels) {
+        if (!connection.channel) continue;
+        target.receive_time = std::max(target.receive_time,
+                                       connection.channel->get_receive_time());
+      }
+    }
+    return target;
+  }
+  return std::nullopt;
 }
 
 Task<void> ArrayClient::reload_luns() {
@@ -410,9 +466,10 @@ Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
   request.set_has_overdue_request(has_overdue_request);
   request.set_probe_lun_id(to_integer(lun_id));
   const auto lifetime = std::make_shared<bool>();
-  if (luns_.contains(lun_id) && luns_.at(lun_id).paths_size() > 1) {
-    runtime_.spawn(poll_routes(lifetime));
-  }
+  const bool has_paths =
+      luns_.contains(lun_id) && !luns_.at(lun_id).paths().empty();
+  if (has_paths)
+    runtime_.spawn(poll_routes(lifetime, luns_.at(lun_id).server_name()));
   const Result<Reply<proto::BlockResponse>> reply =
       co_await call(membership_.begin_background_operation(), lun_id, request,
                     runtime_.get_time() + timeout);
@@ -421,6 +478,9 @@ Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
   std::optional<Duration> idle_duration;
   if (response.has_backlog_idle_ms()) {
     idle_duration = 1ms * response.backlog_idle_ms();
+    // A stalled disk loses its LUN, which can happen before the next probe.
+    if (has_paths && *idle_duration >= kStallSuspicion)
+      runtime_.spawn(wait_for_new_route(lun_id, kStallSuspicion));
   }
   co_return idle_duration;
 }
@@ -509,7 +569,7 @@ Task<void> ArrayClient::announce_priority() {
 }
 
 Task<void> ArrayClient::probe_lun(LunId lun_id, Duration delay) {
-  co_await runtime_.sleep_for(delay);
+  co_await wait_for_new_route(lun_id, delay);
   while (true) {
     co_await runtime_.sleep_for(kProbeInterval);
     const Result<Reply<proto::BlockResponse>> reply =

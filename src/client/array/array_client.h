@@ -6,6 +6,7 @@
 
 #include "client/array/path_selector.h"
 #include "client/array/progress_monitor.h"
+#include "client/array/reachability_monitor.h"
 #include "client/array/write_scheduler.h"
 #include "client/session/metadata_client.h"
 #include "config/address_overrides.h"
@@ -127,7 +128,11 @@ class ArrayClient {
   void start_lun_reload();
   // Reloads the routes until `probe` expires, to find a move away from a server
   // that neither answers nor closes its connections.
-  Task<void> poll_routes(std::weak_ptr<void> probe);
+  Task<void> poll_routes(std::weak_ptr<void> probe, std::string server_name);
+  // Reloads the routes for `duration`, or until the LUN has a new incarnation.
+  Task<void> wait_for_new_route(LunId lun_id, Duration duration);
+  std::optional<ReachabilityMonitor::Target> find_probe_target(
+      const std::string& server_name);
   // Fails the calls in progress on `connections` to the owner of `lun`.
   void disconnect_owner(const proto::Lun& lun,
                         std::map<std::string, Connections>& connections);
@@ -156,7 +161,10 @@ class ArrayClient {
   std::map<LunId, proto::Lun> luns_;
   // Those that have left the volume. Calls in progress refer to their entries.
   std::set<LunId> removed_luns_;
-  PathSelector path_selector_{runtime_};
+  PathSelector path_selector_{runtime_, [this] { start_lun_reload(); }};
+  ReachabilityMonitor reachability_{
+      runtime_, credentials_, membership_, metadata_,
+      std::bind_front(&ArrayClient::find_probe_target, this)};
   WriteScheduler writes_{
       runtime_, std::bind_front(&ArrayClient::leave_slow_server, this)};
   bool is_reloading_luns_ = false;

@@ -29,6 +29,8 @@ struct PathSelector::Read {
   Condition changed;
   Sender send;
   std::string owner_name;
+  // In the order of the attempts.
+  std::vector<std::string> tried_names;
   std::set<std::string> pending_names;
   // Of the server that gave `response`.
   std::string responder_name;
@@ -41,38 +43,58 @@ Task<PathSelector::Response> PathSelector::send_read(const proto::Lun& lun,
   const auto read = std::make_shared<Read>(scheduler_);
   read->send = std::move(send);
   read->owner_name = lun.server_name();
-  std::vector<proto::LunPath> paths(lun.paths().begin(), lun.paths().end());
-  TimePoint start_time = scheduler_.get_time();
-  std::ranges::stable_sort(paths, {}, [&](const proto::LunPath& path) {
-    return std::pair(
-        std::max(start_time, servers_[path.server_name()].avoidance_expiry),
-        path.server_name() != read->owner_name);
-  });
-  std::string previous_name;
-  for (proto::LunPath& path : paths) {
+  TimePoint start_time;
+  while (!read->response) {
+    std::optional<proto::LunPath> path = select_path(lun, *read);
+    if (!path) {
+      if (read->pending_names.empty()) co_return *read->error;
+      // A standby can have returned since the route was loaded.
+      const bool is_notified = co_await read->changed.wait(
+          lun.paths_size() < 2 ? scheduler_.get_time() + kNextPathDelay
+                               : kNoDeadline);
+      if (!is_notified) reload_routes_();
+      continue;
+    }
+    std::string name;
     bool is_race = false;
-    if (!previous_name.empty()) {
-      is_race = co_await wait_for_attempt(*read, previous_name);
+    if (!read->tried_names.empty()) {
+      name = read->tried_names.back();
+      is_race = co_await wait_for_attempt(*read, name, start_time);
       if (read->response) break;
       COUNT_EVENT("client.read_next_path");
     }
-    const std::string name = std::exchange(previous_name, path.server_name());
     const TimePoint now = scheduler_.get_time();
     const Duration age = now - std::exchange(start_time, now);
-    read->pending_names.insert(path.server_name());
-    scheduler_.spawn(is_race ? run_race(read, std::move(path), name, age)
-                             : run_attempt(read, std::move(path)));
+    read->tried_names.push_back(path->server_name());
+    read->pending_names.insert(path->server_name());
+    scheduler_.spawn(is_race ? run_race(read, std::move(*path), name, age)
+                             : run_attempt(read, std::move(*path)));
   }
-  while (!read->response && !read->pending_names.empty()) {
-    co_await read->changed.wait();
-  }
-  if (read->response) co_return std::move(*read->response);
-  co_return *read->error;
+  co_return std::move(*read->response);
 }
 
-Task<bool> PathSelector::wait_for_attempt(Read& read, std::string name) {
+std::optional<proto::LunPath> PathSelector::select_path(const proto::Lun& lun,
+                                                        const Read& read) {
+  const TimePoint now = scheduler_.get_time();
+  const auto compute_rank = [&](const proto::LunPath& path) {
+    return std::pair(
+        std::max(now, servers_[path.server_name()].avoidance_expiry),
+        path.server_name() != read.owner_name);
+  };
+  const proto::LunPath* best = nullptr;
+  for (const proto::LunPath& path : lun.paths()) {
+    if (std::ranges::count(read.tried_names, path.server_name()) > 0) continue;
+    if (best == nullptr || compute_rank(path) < compute_rank(*best))
+      best = &path;
+  }
+  if (best == nullptr) return std::nullopt;
+  return *best;
+}
+
+Task<bool> PathSelector::wait_for_attempt(Read& read, std::string name,
+                                          TimePoint start_time) {
   Server& server = servers_[name];
-  TimePoint deadline = scheduler_.get_time() + kNextPathDelay;
+  TimePoint deadline = start_time + kNextPathDelay;
   while (!read.response && read.pending_names.contains(name)) {
     const TimePoint now = scheduler_.get_time();
     if (now >= deadline) {
@@ -125,7 +147,9 @@ Task<void> PathSelector::run_attempt(std::shared_ptr<Read> read,
   if (read->response) co_return;
   read->changed.notify_all();
   const bool is_owner = name == read->owner_name;
-  if (!response.has_error() || (is_owner && !is_unreachable)) {
+  // Another path can succeed after an I/O error.
+  if (!response.has_error() || (is_owner && !is_unreachable &&
+                                !response.has_error(ErrorCode::kIoError))) {
     read->responder_name = name;
     read->response.emplace(std::move(response));
   } else if (is_owner || !read->error) {

@@ -9,6 +9,13 @@ namespace {
 
 class PathSelectorTest : public testing::Test {
  protected:
+  PathSelectorTest() { load_route(); }
+  void load_route() {
+    lun_.Clear();
+    lun_.set_server_name("owner");
+    lun_.add_paths()->set_server_name("standby");
+    lun_.add_paths()->set_server_name("owner");
+  }
   Task<PathSelector::Response> send_request(std::string name) {
     ++request_counts_[name];
     co_await scheduler_.sleep_for(delays_[name] + 10ms);
@@ -16,15 +23,11 @@ class PathSelectorTest : public testing::Test {
     co_return Reply<proto::BlockResponse>();
   }
   Task<void> run_read() {
-    proto::Lun lun;
-    lun.set_server_name("owner");
-    lun.add_paths()->set_server_name("standby");
-    lun.add_paths()->set_server_name("owner");
     const TimePoint start_time = scheduler_.get_time();
     const PathSelector::Sender send = [this](const proto::LunPath& path) {
       return send_request(path.server_name());
     };
-    response_.emplace(co_await selector_.send_read(lun, send));
+    response_.emplace(co_await selector_.send_read(lun_, send));
     latency_ = scheduler_.get_time() - start_time;
   }
   Duration measure_read() {
@@ -36,7 +39,8 @@ class PathSelectorTest : public testing::Test {
 
   Simulation simulation_;
   Scheduler& scheduler_ = simulation_.start_process("mount");
-  PathSelector selector_{scheduler_};
+  proto::Lun lun_;
+  PathSelector selector_{scheduler_, [this] { load_route(); }};
   std::map<std::string, Duration> delays_;
   std::map<std::string, int> request_counts_;
   std::map<std::string, ErrorCode> errors_;
@@ -76,6 +80,21 @@ TEST_F(PathSelectorTest, RefusalStartsNextPathAtOnce) {
   errors_["owner"] = ErrorCode::kUnavailable;
   EXPECT_LT(measure_read(), 100ms);
   EXPECT_FALSE(response_.value().has_error());
+}
+
+TEST_F(PathSelectorTest, IoErrorIsFinalOnlyAfterEveryPath) {
+  errors_["owner"] = ErrorCode::kIoError;
+  EXPECT_LT(measure_read(), 100ms);
+  EXPECT_FALSE(response_.value().has_error());
+  errors_["standby"] = ErrorCode::kUnavailable;
+  EXPECT_LT(measure_read(), 100ms);
+  EXPECT_TRUE(response_.value().has_error(ErrorCode::kIoError));
+}
+
+TEST_F(PathSelectorTest, SlowReadFindsAStandbyThatItsRouteLacks) {
+  lun_.mutable_paths()->DeleteSubrange(0, 1);
+  delays_["owner"] = 2s;
+  EXPECT_LT(measure_read(), 500ms);
 }
 
 TEST_F(PathSelectorTest, ErrorOfStandbyIsNotFinal) {

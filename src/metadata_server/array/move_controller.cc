@@ -17,15 +17,18 @@ void MoveController::record_heartbeat(const proto::Lun& lun,
                          .try_emplace({path.lun_id(), server_name},
                                       PathTimes{.usable_time = start_time_})
                          .first->second;
-  if (!path.is_usable() || times.identity != path.identity() ||
+  const Duration idle_duration = 1ms * path.storage_idle_ms();
+  const bool can_own = path.is_usable() && idle_duration < kMoveTimeout / 2 &&
+                       !reachability_.is_unreachable(server_name, now);
+  if (!can_own || times.identity != path.identity() ||
       now - times.usable_time >= kMoveTimeout) {
     times.usable_since.reset();
   }
   times.identity = path.identity();
   times.heartbeat_time = now;
-  if (!path.is_usable()) return;
-  times.usable_time = now;
-  if (!times.usable_since) times.usable_since = now;
+  if (path.is_usable())
+    times.usable_time = std::max(times.usable_time, now - idle_duration);
+  if (can_own && !times.usable_since) times.usable_since = now;
 }
 
 void MoveController::record_registration(const proto::Lun& registration,
@@ -77,6 +80,31 @@ bool MoveController::is_usable(const proto::Lun& lun,
          now - times.usable_time < kMoveTimeout / 2;
 }
 
+bool MoveController::is_usable_for(const proto::Lun& lun,
+                                   const proto::LunPath& path,
+                                   Duration duration, TimePoint now) const {
+  return is_usable(lun, path, now) &&
+         now - get_times(lun, path).usable_since.value_or(now) >= duration;
+}
+
+bool MoveController::has_owner_failed(const proto::Lun& lun,
+                                      const proto::LunPath& owner,
+                                      const proto::LunPath& standby,
+                                      TimePoint now) const {
+  // The owner's next probe starts up to 500 ms after the loss of its storage.
+  constexpr Duration kStorageTimeout = kMoveTimeout - 500ms;
+  constexpr Duration kMinAdvantage = kMoveTimeout / 2;
+  const PathTimes times = get_times(lun, owner);
+  if (has_elapsed(times.heartbeat_time, kMoveTimeout / 2, now))
+    return has_elapsed(times.usable_time, kMoveTimeout, now);
+  // A fault of the whole array reaches and leaves the paths at different times.
+  if (!is_usable_for(lun, standby, kMinAdvantage, now)) return false;
+  return reachability_.is_unreachable(owner.server_name(), now) ||
+         (has_elapsed(times.usable_time, kStorageTimeout, now) &&
+          get_times(lun, standby).usable_time >=
+              times.usable_time + kMinAdvantage);
+}
+
 bool MoveController::has_elapsed(TimePoint start_time, Duration duration,
                                  TimePoint now) const {
   return health_.get_healthy_duration(start_time, now) >= duration;
@@ -106,8 +134,6 @@ const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
                                                        TimePoint now) const {
   const proto::LunPath* owner = find_lun_path(lun, lun.server_name());
   if (owner == nullptr) return nullptr;
-  const bool has_owner_failed =
-      has_elapsed(get_times(lun, *owner).usable_time, kMoveTimeout, now);
   const auto is_slow = [&](const proto::LunPath& path) {
     return now < links_.get_slow_expiry(path.server_name());
   };
@@ -121,10 +147,12 @@ const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
     if (best == nullptr || compute_rank(path) < compute_rank(*best))
       best = &path;
   }
-  if (best == nullptr || has_owner_failed || is_slow(*owner)) return best;
-  const bool is_failback_due =
-      best->is_preferred() && !is_failback_delayed(best->server_name(), now) &&
-      now - get_times(lun, *best).usable_since.value_or(now) >= failback_delay_;
+  if (best == nullptr || is_slow(*owner) ||
+      has_owner_failed(lun, *owner, *best, now))
+    return best;
+  const bool is_failback_due = best->is_preferred() &&
+                               !is_failback_delayed(best->server_name(), now) &&
+                               is_usable_for(lun, *best, failback_delay_, now);
   return is_failback_due ? best : nullptr;
 }
 
@@ -156,10 +184,29 @@ std::vector<proto::ChangeLunRoute> MoveController::plan_changes(
   return changes;
 }
 
-uint64_t MoveController::select_writer_to_fence(const proto::Lun& lun,
-                                                const std::string& server_name,
-                                                bool is_urgent,
-                                                TimePoint now) const {
+bool MoveController::can_end_responsive_writer(
+    const proto::Lun& lun, const std::vector<proto::Lun>& luns,
+    const proto::LunPath& writer, bool is_urgent, TimePoint now) const {
+  const Duration timeout = is_urgent ? kUrgentDrainTimeout : kDrainTimeout;
+  const proto::LunPath* owner = find_lun_path(lun, lun.server_name());
+  if (owner == nullptr || owner->server_name() == writer.server_name() ||
+      !is_usable_for(lun, *owner, timeout, now) ||
+      !has_elapsed(get_times(lun, writer).usable_time, timeout, now)) {
+    return false;
+  }
+  const auto needs_writer = [&](const proto::Lun& other) {
+    return other.server_name() == writer.server_name() &&
+           std::ranges::none_of(other.paths(), [&](const proto::LunPath& path) {
+             return path.server_name() != writer.server_name() &&
+                    is_usable(other, path, now);
+           });
+  };
+  return std::ranges::none_of(luns, needs_writer);
+}
+
+uint64_t MoveController::select_writer_to_fence(
+    const proto::Lun& lun, const std::vector<proto::Lun>& luns,
+    const std::string& server_name, bool is_urgent, TimePoint now) const {
   for (const proto::UnfencedWriter& writer : lun.unfenced_writers()) {
     const proto::LunPath& path = writer.path();
     const PathTimes times = get_times(lun, path);
@@ -167,18 +214,20 @@ uint64_t MoveController::select_writer_to_fence(const proto::Lun& lun,
     if (path.identity().empty()) {
       return fencer_name == server_name ? writer.incarnation() : 0;
     }
+    const bool is_awaited = is_urgent || writer.is_fence_requested();
     // A writer that has lost its storage cannot drain. Only a reservation
     // fences it without ending its other LUNs.
     const TimePoint response_time =
         path.is_fence_destructive() ? times.heartbeat_time : times.usable_time;
-    if (!has_elapsed(response_time, kMoveTimeout, now)) {
-      // A responsive writer drains. Its successor can fence it without ending
-      // a running server.
-      if (times.identity.empty() || times.identity == path.identity()) continue;
+    if (has_elapsed(response_time, kMoveTimeout, now)) {
+      if (path.is_fence_destructive() && !is_awaited &&
+          !has_elapsed(times.heartbeat_time, kDrainTimeout, now)) {
+        continue;
+      }
+    } else if (!times.identity.empty() && times.identity != path.identity()) {
+      // Its successor can fence it without ending a running server.
       fencer_name = path.server_name();
-    } else if (path.is_fence_destructive() && !is_urgent &&
-               !writer.is_fence_requested() &&
-               !has_elapsed(times.heartbeat_time, kDrainTimeout, now)) {
+    } else if (!can_end_responsive_writer(lun, luns, path, is_awaited, now)) {
       continue;
     }
     return fencer_name == server_name ? writer.incarnation() : 0;

@@ -7,20 +7,25 @@
 #include <vector>
 
 #include "base/result.h"
+#include "metadata_server/array/reachability_tracker.h"
 #include "metadata_server/array/slow_link_detector.h"
 #include "metadata_server/leader_health.h"
 #include "protocol/metadata.pb.h"
 
 namespace arenafs::metadata_server {
 
-// Decides from the heartbeats of block servers which path owns each LUN, and
-// when an earlier owner is fenced. A wrong decision costs only time.
+// Decides from the heartbeats of block servers and the reports of mounts which
+// path owns each LUN, and when an earlier owner is fenced. A wrong decision
+// costs only time.
 class MoveController {
  public:
   static constexpr Duration kMoveTimeout = 2s;
   // A paused server gets this long to drain before its process or host is
   // ended, unless a member waits for its fence.
   static constexpr Duration kDrainTimeout = 30s;
+  // The least that a responsive server without storage gets even then. It
+  // outlasts the usual interruption of a path.
+  static constexpr Duration kUrgentDrainTimeout = 10s;
   // An unresponsive standby is forgotten after this long.
   static constexpr Duration kStandbyTimeout = 60s;
 
@@ -35,6 +40,12 @@ class MoveController {
   void record_link_load(const std::string& server_name,
                         const proto::LinkLoad& load, TimePoint now) {
     links_.record_load(server_name, load, now);
+    reachability_.record_heartbeat(server_name, load, now);
+  }
+  void record_unreachable_server(const std::string& server_name,
+                                 const std::string& member_name,
+                                 TimePoint now) {
+    reachability_.record_report(server_name, member_name, now);
   }
   // Whether the server's link has been slow too recently for a failback.
   bool is_failback_delayed(const std::string& server_name,
@@ -61,7 +72,9 @@ class MoveController {
 
   // Returns LunRoute.incarnation_to_fence for `server_name`. Only one server
   // gets one at a time, because overlapping aborts can hang a SCSI target.
+  // `luns` are all those of the volume.
   uint64_t select_writer_to_fence(const proto::Lun& lun,
+                                  const std::vector<proto::Lun>& luns,
                                   const std::string& server_name,
                                   bool is_urgent, TimePoint now) const;
 
@@ -69,8 +82,9 @@ class MoveController {
   struct PathTimes {
     std::string identity;
     TimePoint heartbeat_time;
+    // When the path is last known to have reached the storage.
     TimePoint usable_time;
-    // The start of the uninterrupted series of usable heartbeats.
+    // Since when it has done so without an interruption, and mounts reach it.
     std::optional<TimePoint> usable_since;
   };
   using LunCounts = std::map<std::string, int>;
@@ -78,6 +92,15 @@ class MoveController {
   PathTimes get_times(const proto::Lun& lun, const proto::LunPath& path) const;
   bool is_usable(const proto::Lun& lun, const proto::LunPath& path,
                  TimePoint now) const;
+  bool is_usable_for(const proto::Lun& lun, const proto::LunPath& path,
+                     Duration duration, TimePoint now) const;
+  bool has_owner_failed(const proto::Lun& lun, const proto::LunPath& owner,
+                        const proto::LunPath& standby, TimePoint now) const;
+  // Whether a destructive fence may end `writer`, although it answers.
+  bool can_end_responsive_writer(const proto::Lun& lun,
+                                 const std::vector<proto::Lun>& luns,
+                                 const proto::LunPath& writer, bool is_urgent,
+                                 TimePoint now) const;
   bool has_elapsed(TimePoint start_time, Duration duration,
                    TimePoint now) const;
   bool are_most_servers_unresponsive(const std::vector<proto::Lun>& luns,
@@ -90,6 +113,7 @@ class MoveController {
   const Duration failback_delay_;
   const TimePoint start_time_;
   SlowLinkDetector links_;
+  ReachabilityTracker reachability_;
   std::set<uint64_t> ended_boots_;
   // By LUN id and server name.
   std::map<std::pair<uint32_t, std::string>, PathTimes> path_times_;

@@ -58,7 +58,8 @@ class MoveControllerTest : public testing::Test {
   }
   uint64_t select_writer(const std::string& name,
                          bool is_urgent = false) const {
-    return controller_.select_writer_to_fence(luns_[0], name, is_urgent, now_);
+    return controller_.select_writer_to_fence(luns_[0], luns_, name, is_urgent,
+                                              now_);
   }
 
   TimePoint now_{};
@@ -203,6 +204,59 @@ TEST_F(MoveControllerTest, OnlyAReservationFencesAWriterWithoutStorage) {
   auto& path = *luns_[0].mutable_unfenced_writers(0)->mutable_path();
   path.set_is_fence_destructive(true);
   EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 0);
+}
+
+TEST_F(MoveControllerTest, WriterWithoutStorageIsEndedUnlessALunNeedsIt) {
+  add_lun({"a", "b"});
+  add_unfenced_writer(/*is_fence_destructive=*/true);
+  advance_time(1s, {"a", "b"});
+  unusable_name_ = "a";
+  advance_time(MoveController::kUrgentDrainTimeout, {"a", "b"});
+  EXPECT_EQ(select_writer("b"), 0);
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 7);
+  advance_time(MoveController::kDrainTimeout, {"a", "b"});
+  EXPECT_EQ(select_writer("b"), 7);
+  add_lun({"a"});
+  EXPECT_EQ(select_writer("b", /*is_urgent=*/true), 0);
+}
+
+class UnreachableServerTest : public MoveControllerTest {
+ protected:
+  UnreachableServerTest() {
+    add_lun({"a", "b"});
+    send_heartbeats(3s, {"a", "b"});
+  }
+  void send_heartbeats(Duration duration, const std::set<std::string>& names) {
+    proto::LinkLoad load;
+    load.set_active_mount_count(20);
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      advance_time(250ms, names);
+      for (const std::string& name : names)
+        controller_.record_link_load(name, load, now_);
+    }
+  }
+  void report_server(const std::string& name, int mount_count) {
+    for (int index = 0; index < mount_count; ++index)
+      controller_.record_unreachable_server(name, std::to_string(index), now_);
+  }
+};
+
+TEST_F(UnreachableServerTest, LunMovesOnceATenthOfTheMountsReportItsOwner) {
+  report_server("a", 1);
+  EXPECT_EQ(plan_owners(), "");
+  report_server("a", 2);
+  EXPECT_EQ(plan_owners(), "b");
+  report_server("b", 2);
+  send_heartbeats(250ms, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "");
+}
+
+TEST_F(UnreachableServerTest, ReportsOfAShortPauseMoveNothing) {
+  send_heartbeats(1500ms, {"b"});
+  report_server("a", 20);
+  send_heartbeats(250ms, {"a", "b"});
+  report_server("a", 20);
+  EXPECT_EQ(plan_owners(), "");
 }
 
 TEST_F(MoveControllerTest, RestartedServerFencesItsPredecessor) {

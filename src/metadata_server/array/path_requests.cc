@@ -22,7 +22,25 @@ bool is_writer_fence_urgent(const LeaderTerm& term) {
              });
 }
 
+std::vector<proto::Lun> describe_all_luns(const LeaderTerm& term) {
+  std::vector<proto::Lun> luns;
+  for (const auto& [lun_id, row] : term.state.get_state()->luns.get_rows())
+    luns.push_back(metadata::describe_lun(lun_id, row));
+  return luns;
+}
+
 }  // namespace
+
+proto::MetadataResponse serve_unreachable_servers(
+    LeaderTerm& term, const Principal& principal,
+    const proto::ReportUnreachableServers& request) {
+  if (principal.role != Role::kMount) return {};
+  COUNT_EVENT("metadata_server.unreachable_server_reported");
+  for (const std::string& name : request.server_names())
+    term.moves.record_unreachable_server(name, principal.name,
+                                         term.runtime.get_time());
+  return {};
+}
 
 Task<Response> serve_read_members(LeaderTerm& term,
                                   const proto::ReadMembers& request) {
@@ -61,12 +79,15 @@ Task<Response> serve_watch_paths(LeaderTerm& term, const Principal& principal,
   for (const uint64_t boot : term.moves.get_ended_boots())
     response.add_ended_boots(boot);
   const bool is_urgent = is_writer_fence_urgent(term);
+  std::vector<proto::Lun> luns;
   for (const proto::WatchPaths::Path& path : request.paths()) {
     std::optional<proto::Lun> lun = term.state.find_lun(LunId{path.lun_id()});
     if (!lun) continue;
+    if (luns.empty() && !lun->unfenced_writers().empty())
+      luns = describe_all_luns(term);
     proto::LunRoute& route = *response.add_lun_routes();
     route.set_incarnation_to_fence(term.moves.select_writer_to_fence(
-        *lun, principal.name, is_urgent, term.runtime.get_time()));
+        *lun, luns, principal.name, is_urgent, term.runtime.get_time()));
     *route.mutable_lun() = std::move(*lun);
   }
   co_return response;

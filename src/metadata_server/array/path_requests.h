@@ -10,6 +10,9 @@ inline constexpr LunId kRouteFeedId{kMaxLunCount + 1};
 
 Task<Response> serve_watch_paths(LeaderTerm& term, const Principal& principal,
                                  const proto::WatchPaths& request);
+proto::MetadataResponse serve_unreachable_servers(
+    LeaderTerm& term, const Principal& principal,
+    const proto::ReportUnreachableServers& request);
 Task<Response> serve_read_members(LeaderTerm& term,
                                   const proto::ReadMembers& request);
 Task<Result<void>> change_lun_route(LeaderTerm& term,

@@ -33,6 +33,8 @@ std::optional<uint64_t> find_generation(const Request& request) {
       return request.poll().generation();
     case Request::kUpdatePageLeases:
       return request.update_page_leases().generation();
+    case Request::kReportUnreachableServers:
+      return request.report_unreachable_servers().generation();
     case Request::kQuery:
       return request.query().generation();
     case Request::kMutation:
@@ -57,6 +59,9 @@ Task<Response> select_member_handler(LeaderTerm& term,
       return serve_poll(term, request.poll());
     case Request::kUpdatePageLeases:
       return serve_page_leases(term, request.update_page_leases());
+    case Request::kReportUnreachableServers:
+      return return_response(serve_unreachable_servers(
+          term, principal, request.report_unreachable_servers()));
     case Request::kQuery:
       return serve_query(term, request.query());
     case Request::kMutation:

@@ -11,8 +11,6 @@ import time
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from case_storage_loss import enable_storage_loss, interrupt_storage, run_writers
 
-OPEN_BUG = "G22"
-
 
 def run_case():
     """--control pauses each block server instead."""

@@ -11,8 +11,6 @@ from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_clus
 from case_storage_loss import get_owners
 from tcp_proxy import BLACK_HOLE, FORWARD, ProxyGroup
 
-OPEN_BUG = "G22"
-
 
 def run_case():
     """--control also cuts block-0 off from the store."""

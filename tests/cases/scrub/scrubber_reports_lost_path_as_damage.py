@@ -11,8 +11,6 @@ from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_clus
 from case_storage_loss import enable_storage_loss, get_owners
 from harness import wait_until
 
-OPEN_BUG = "G12"
-
 
 def run_case():
     """--control kills block-0 instead."""
