@@ -42,6 +42,16 @@ struct CachedFile {
     return size_update_count > 0 && data_change_count == 0;
   }
 
+  // Whether the thread of an earlier reply can still truncate the pages below
+  // `size`.
+  bool can_be_truncated(uint64_t size) const {
+    return (early_refresh && early_refresh->size < size) ||
+           unleased_lowering_size.value_or(size) < size;
+  }
+  bool has_unleased_setattr() const {
+    return applied_setattr_count < unleased_setattr_count;
+  }
+
   const InodeId id;
   bool is_open = true;
 
@@ -56,6 +66,10 @@ struct CachedFile {
   // Of the last recall.
   Duration drop_duration{};
   uint64_t waiter_count = 0;
+  // The changes of data that wait for it.
+  uint64_t waiting_write_count = 0;
+  // Until then, try_page_lease() starts no acquisition.
+  TimePoint next_try_time = TimePoint::min();
   // Of the acquisitions.
   uint64_t failure_count = 0;
   Error last_failure{};
@@ -86,7 +100,7 @@ struct CachedFile {
   uint64_t applied_setattr_count = 0;
   // The threads that wait for the inode's lock to show that.
   uint64_t lock_pass_count = 0;
-  // `setattr_count` after the last one that found no O_RDWR handle.
+  // `setattr_count` after the last one without the exclusive lease.
   uint64_t unleased_setattr_count = 0;
 
   // The kernel's size at the last probe, unless a change has followed it.
@@ -102,6 +116,12 @@ struct CachedFile {
   uint64_t total_update_count = 0;
   TimePoint next_update_time = TimePoint::min();
   std::array<std::atomic<pid_t>, 16> size_updater_ids{};
+  // The raises outside the lease that can still set the size. Loads wait.
+  uint64_t unleased_raise_count = 0;
+  // While a thread lowers the size outside the lease, the lowest one that it
+  // can truncate the pages to.
+  std::optional<uint64_t> unleased_lowering_size;
+  uint64_t total_unleased_update_count = 0;
 
   // A refresh of KernelInodes that has received a size before the first READ.
   // Its thread can still truncate the pages to that size.

@@ -25,6 +25,12 @@ constexpr Duration kMaxDropCredit = 500ms;
 // The timeout grows slowly, because it is wasted whenever the holder of the
 // lock waits for a page.
 constexpr int kLockTimeoutDivisor = 16;
+constexpr Duration kTryTimeout = 300ms;
+// Outlasts a request's position in the leader's queue, which would otherwise
+// become old enough to revoke a write lease.
+constexpr Duration kTryInterval = 3 * kMaxServerWait;
+// A lease without pages would only pass a pause of this mount on to writers.
+constexpr Duration kUnusedLeaseTimeout = 250ms;
 
 }  // namespace
 
@@ -145,15 +151,36 @@ Task<Result<void>> PageLeaseHolder::poll_page_lease(FilePointer file,
   co_return {};
 }
 
+Task<Result<bool>> PageLeaseHolder::try_page_lease(
+    FilePointer file, std::function<bool()> is_usable) {
+  const TimePoint deadline = runtime_.get_time() + kTryTimeout;
+  const TimePoint final_deadline = client_.get_operation_deadline();
+  while (!is_usable()) {
+    const TimePoint now = runtime_.get_time();
+    if (file->state == State::kNone || file->state == State::kAcquiring) {
+      if (now < file->next_try_time) co_return false;
+      if (now >= deadline) {
+        file->next_try_time = now + kTryInterval;
+        co_return false;
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await poll_page_lease(file, final_deadline));
+  }
+  co_return true;
+}
+
 Task<void> PageLeaseHolder::run_lease(FilePointer file) {
   file->generation = client_.get_generation();
   Result<void> acquired;
   while (true) {
     acquired = co_await client_.get_page_leases().acquire_lease(
-        file->id, file->is_exclusive);
+        file->id, file->is_exclusive, file->waiting_write_count > 0);
     if (!acquired.has_error(ErrorCode::kWouldBlock)) break;
-    if (file->waiter_count == 0 || is_stopping_)
+    // A new O_RDWR handle waits for the end of a shared request.
+    if (file->waiter_count == 0 || is_stopping_ ||
+        (file->is_recalled && !file->is_exclusive)) {
       co_return co_await release_lease(file);
+    }
     co_await runtime_.sleep_for(kBlockedThreadInterval);
   }
   if (acquired.has_error()) {
@@ -200,7 +227,7 @@ Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
   file->state = State::kHeld;
   file->first_load_time.reset();
   file->changed.notify_all();
-  while (file->is_open && !file->is_recalled) co_await file->changed.wait();
+  co_await wait_for_recall(file);
   co_await runtime_.sleep_until(grant_time + kBlockedThreadInterval);
   while (!file->first_load_time &&
          (file->load_count > 0 || file->has_leased_size_update())) {
@@ -238,6 +265,21 @@ Task<void> PageLeaseHolder::serve_and_drop_pages(FilePointer file) {
   file->loaded_end = 0;
   file->has_expired_pages = false;
   file->state = State::kDrained;
+}
+
+Task<void> PageLeaseHolder::wait_for_recall(FilePointer file) {
+  while (file->is_open && !file->is_recalled) {
+    if (file->loaded_end > 0) {
+      co_await file->changed.wait();
+      continue;
+    }
+    const bool is_notified =
+        co_await file->changed.wait(runtime_.get_time() + kUnusedLeaseTimeout);
+    if (!is_notified && file->loaded_end == 0 && file->reads.empty() &&
+        file->attribute_change_count == 0) {
+      file->is_recalled = true;
+    }
+  }
 }
 
 // The order of the inode IDs prevents a cycle of such waits.

@@ -35,6 +35,10 @@ class PageLeaseHolder {
   // Starts the acquisition if necessary, and waits briefly for a change of
   // `file`. Fails from `deadline` on.
   Task<Result<void>> poll_page_lease(FilePointer file, TimePoint deadline);
+  // For a call that can continue without the lease. Returns true once
+  // `is_usable` does, and false if another mount does not yield promptly.
+  Task<Result<bool>> try_page_lease(FilePointer file,
+                                    std::function<bool()> is_usable);
   void recall_lease(InodeId inode_id);
   // Holds the lease that the previous daemon of this mount has acquired.
   void adopt_lease(FilePointer file);
@@ -60,6 +64,8 @@ class PageLeaseHolder {
   Task<void> hold_lease(FilePointer file);
   // Serves READs until a recall, and then drops the pages.
   Task<void> serve_and_drop_pages(FilePointer file);
+  // Also ends if the lease stays unused, or the file is closed.
+  Task<void> wait_for_recall(FilePointer file);
   // One instruction can need the pages of two files.
   Task<void> wait_for_higher_files(FilePointer file);
   // Whether a write(2) to `file` holds its lock, and waits for a page of its

@@ -169,7 +169,7 @@ Task<std::optional<uint64_t>> PageNotifier::probe_size(CachedFile& file) {
 
 // Unlike a GETATTR, FUSE_NOTIFY_STORE is never discarded and truncates no page.
 void PageNotifier::start_size_update(const FilePointer& file, uint64_t size,
-                                     bool is_raise) {
+                                     bool is_raise, PageScope scope) {
   if (is_raise && size == 0) return;
   COUNT_EVENT("fuse.size_updated");
   file->next_update_time = runtime_.get_time() + kSizeUpdateInterval;
@@ -190,8 +190,11 @@ void PageNotifier::start_size_update(const FilePointer& file, uint64_t size,
     });
   };
   inodes_.record_size(to_integer(file->id), size);
+  const PageScope update =
+      make_counting_scope(file, &CachedFile::size_update_count);
   runtime_.spawn(run_notification(
-      update_size, make_counting_scope(file, &CachedFile::size_update_count)));
+      update_size,
+      PageScope(file.get(), [update, scope = std::move(scope)](void*) {})));
 }
 
 Task<void> PageNotifier::pass_inode_lock(FilePointer file) {

@@ -40,7 +40,9 @@ class PageNotifier {
 
   // Returns the kernel's size, or nothing if the inode is unreachable.
   Task<std::optional<uint64_t>> probe_size(CachedFile& file);
-  void start_size_update(const FilePointer& file, uint64_t size, bool is_raise);
+  // `scope` ends with the update.
+  void start_size_update(const FilePointer& file, uint64_t size, bool is_raise,
+                         PageScope scope = {});
   // Takes and releases the inode's lock, which shows that the kernel has
   // applied the reply to each earlier SETATTR.
   Task<void> pass_inode_lock(FilePointer file);

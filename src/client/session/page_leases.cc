@@ -12,14 +12,25 @@ void describe_lease(InodeId inode_id, uint64_t lease_id,
   message.set_lease_id(lease_id);
 }
 
+proto::Mutation make_lease_mutation(InodeId inode_id,
+                                    proto::FileLock::Type type) {
+  proto::Mutation mutation;
+  *mutation.mutable_set_lock() = make_page_lease(inode_id, type);
+  return mutation;
+}
+
 }  // namespace
 
 Task<Result<void>> PageLeases::acquire_lease(InodeId inode_id,
-                                             bool is_exclusive) {
+                                             bool is_exclusive,
+                                             bool is_for_write) {
   CO_ASSIGN_OR_RETURN(const Operation operation, membership_.begin_operation());
   if (is_exclusive) {
-    co_return co_await set_exclusive_lease(operation, inode_id,
-                                           proto::FileLock::EXCLUSIVE);
+    proto::Mutation mutation =
+        make_lease_mutation(inode_id, proto::FileLock::EXCLUSIVE);
+    mutation.set_spares_holders(!is_for_write);
+    CO_RETURN_IF_ERROR(co_await metadata_.run_mutation(operation, mutation));
+    co_return {};
   }
   CO_ASSIGN_OR_RETURN(const uint64_t session_id,
                       co_await session_.wait_for_id(operation));
@@ -42,9 +53,9 @@ Task<Result<void>> PageLeases::acquire_lease(InodeId inode_id,
 
 Task<void> PageLeases::release_lease(InodeId inode_id, bool is_exclusive) {
   if (is_exclusive) {
-    std::ignore =
-        co_await set_exclusive_lease(membership_.begin_background_operation(),
-                                     inode_id, proto::FileLock::UNLOCKED);
+    std::ignore = co_await metadata_.run_mutation(
+        membership_.begin_background_operation(),
+        make_lease_mutation(inode_id, proto::FileLock::UNLOCKED));
   } else if (const auto node = shared_leases_.extract(inode_id)) {
     queue_release(inode_id, node.mapped().id);
   }
@@ -67,15 +78,6 @@ void PageLeases::list_shared_leases(proto::StartSession& request) const {
     if (lease.generation == Generation{request.generation()})
       describe_lease(inode_id, lease.id, *request.add_page_leases());
   }
-}
-
-Task<Result<void>> PageLeases::set_exclusive_lease(Operation operation,
-                                                   InodeId inode_id,
-                                                   proto::FileLock::Type type) {
-  proto::Mutation mutation;
-  *mutation.mutable_set_lock() = make_page_lease(inode_id, type);
-  CO_RETURN_IF_ERROR(co_await metadata_.run_mutation(operation, mutation));
-  co_return {};
 }
 
 void PageLeases::queue_release(InodeId inode_id, uint64_t lease_id) {

@@ -27,8 +27,10 @@ class PageLeases {
   }
   // Calls of these two must alternate for each inode, also after a failure.
   // kWouldBlock if the other holders remain for kMaxServerWait: then no release
-  // is needed.
-  Task<Result<void>> acquire_lease(InodeId inode_id, bool is_exclusive);
+  // is needed. Only an exclusive request `is_for_write` may revoke a stalled
+  // write lease after the handover timeout.
+  Task<Result<void>> acquire_lease(InodeId inode_id, bool is_exclusive,
+                                   bool is_for_write);
   Task<void> release_lease(InodeId inode_id, bool is_exclusive);
 
   void recall_lease(InodeId inode_id) const { recall_handler_(inode_id); }
@@ -44,8 +46,6 @@ class PageLeases {
     Generation generation{};
   };
 
-  Task<Result<void>> set_exclusive_lease(Operation operation, InodeId inode_id,
-                                         proto::FileLock::Type type);
   void queue_release(InodeId inode_id, uint64_t lease_id);
   Task<void> send_releases();
 

@@ -30,7 +30,8 @@ std::optional<LeaseRequest> find_lease_request(
   const Generation generation{mutation.generation()};
   if (is_page_lease_request(mutation.set_lock())) {
     return LeaseRequest{generation, InodeId{mutation.set_lock().inode_id()},
-                        LeaseKind::kExclusivePages};
+                        LeaseKind::kExclusivePages,
+                        !mutation.spares_holders()};
   }
   if (mutation.has_acquire_write_lease()) {
     return LeaseRequest{generation,
@@ -39,6 +40,16 @@ std::optional<LeaseRequest> find_lease_request(
   if (!mutation.set_attributes().has_size()) return std::nullopt;
   return LeaseRequest{generation,
                       InodeId{mutation.set_attributes().inode_id()}};
+}
+
+// A reader spares a stalled holder's data until shortly before its own timeout.
+void enqueue_request(LeaderTerm& term, LeaseRequest& request) {
+  term.lease_queue.add_request(request.inode_id, request.generation,
+                               request.may_revoke);
+  if (request.may_revoke) return;
+  request.may_revoke = term.lease_queue.escalate_request(
+      request.inode_id, request.generation,
+      term.timers.operation_timeout * 5 / 6, term.runtime.get_time());
 }
 
 // Returns the holder of the exclusive page lease, or zero.
@@ -163,14 +174,14 @@ Task<Result<AppliedCommand>> propose_mutation(
 Task<Result<AppliedCommand>> execute_mutation(
     LeaderTerm& term, const AdmissionControl::Ticket& ticket,
     proto::Mutation& request, TimePoint deadline) {
-  const std::optional<LeaseRequest> lease = find_lease_request(request);
+  std::optional<LeaseRequest> lease = find_lease_request(request);
   const auto write_lease =
       lease ? term.state.find_write_lease(lease->inode_id) : std::nullopt;
   if (!lease || (lease->kind == LeaseKind::kWrite && write_lease &&
                  write_lease->generation == lease->generation)) {
     co_return co_await propose_mutation(term, ticket, request, lease);
   }
-  term.lease_queue.add_request(lease->inode_id, lease->generation);
+  enqueue_request(term, *lease);
   co_await wait_for_lease(term, *lease, deadline);
   Result<AppliedCommand> applied =
       co_await propose_mutation(term, ticket, request, lease);
@@ -198,14 +209,9 @@ Task<Response> serve_page_leases(LeaderTerm& term,
     CO_RETURN_IF_ERROR(co_await term.confirm_leadership());
   const InodeId inode_id{request.requested().inode_id()};
 
-  term.lease_queue.add_request(inode_id, generation, /*may_revoke=*/false);
-  // A reader spares a stalled holder's data until shortly before its own
-  // timeout.
-  const LeaseRequest lease{
-      generation, inode_id, LeaseKind::kSharedPages,
-      term.lease_queue.escalate_request(inode_id, generation,
-                                        term.timers.operation_timeout * 5 / 6,
-                                        term.runtime.get_time())};
+  LeaseRequest lease{generation, inode_id, LeaseKind::kSharedPages,
+                     /*may_revoke=*/false};
+  enqueue_request(term, lease);
   const bool is_available = co_await wait_for_lease(
       term, lease, term.runtime.get_time() + kMaxServerWait);
   term.lease_queue.remove_request(inode_id, generation, !is_available,

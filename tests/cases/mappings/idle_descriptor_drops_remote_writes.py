@@ -14,7 +14,6 @@ import time
 from case_calls import read_file, try_call
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "G3"
 OUTAGE_SECONDS = 15
 # A poll that comes between a file's commit and the outage spares that file.
 FILE_COUNT = 4

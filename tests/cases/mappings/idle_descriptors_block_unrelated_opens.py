@@ -15,7 +15,6 @@ from case_calls import read_file, write_file
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from tcp_proxy import FORWARD, HOLD
 
-OPEN_BUG = "G3"
 FILE_COUNT = 8 if IS_CONTROL else 24
 # A mount polls the sizes of its open files once per second.
 POLL_WAIT_SECONDS = 3
