@@ -34,3 +34,9 @@ on 0.2.0. So did a variant whose writer had idle priority on a busy CPU.
 
 The case `fstat_precedes_size_of_buffered_write` delays each WRITE's reply with a preloaded library, and fails without `wait_for_extension`. It also showed that the wait's timeout of 3 s let the bug
 through. The wait now ends only when the kernel has the size, or accepts a refresh, which it does once the call has returned. So a `stat` can wait for a whole `write` that extends the file.
+
+## Again, before a file's first load
+
+With page leases, the check applied only from the first load on. `fstat_precedes_size_of_buffered_write` failed once under load, when its write had overtaken that load,
+and a model then reproduced it with a delay of 0.3 s, which the case now has. The check now also applies if another thread's write reaches the size in the reply.
+Such a `stat` starts a refresh, unless no write has followed the last one.

@@ -275,7 +275,8 @@ Task<Result<void>> set_attributes(Request request, fuse_ino_t node,
   CO_RETURN_IF_ERROR(co_await prepare_data_update(request, inode_id, fields));
   CO_ASSIGN_OR_RETURN(
       const PageScope change,
-      co_await file_system.pages.begin_attribute_change(inode_id, /*changes_data=*/(fields & FUSE_SET_ATTR_SIZE) != 0));
+      co_await file_system.pages.begin_attribute_change(
+          inode_id, /*changes_data=*/(fields & FUSE_SET_ATTR_SIZE) != 0));
   InodeOverwrite overwrite(request, node);
   proto::SetAttributes requested = make_update(node, values, fields);
   if (requested.has_size()) requested.set_caller_uid(request.get_context().uid);

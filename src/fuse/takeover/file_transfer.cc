@@ -90,15 +90,17 @@ void StateTransfer::save_pages(FileState& state) const {
     // has_pending_page_work() is false, so the omitted fields are idle.
     const auto& [id, is_open, lease_state, generation, is_exclusive,
                  is_recalled, has_expired_pages, first_load_time, drop_duration,
-                 waiter_count, waiting_write_count, next_try_time, failure_count, last_failure, timeout_expiry,
-                 reads, total_read_count, load_count, loaded_end, loaded_ranges,
+                 waiter_count, waiting_write_count, next_try_time,
+                 failure_count, last_failure, timeout_expiry, reads,
+                 total_read_count, load_count, loaded_end, loaded_ranges,
                  readers, zero_offset, change_count, data_change_count,
                  attribute_change_count, buffered_write_count, setattr_count,
                  applied_setattr_count, lock_pass_count, unleased_setattr_count,
                  kernel_size, caller_id, is_unreachable, writers, written_end,
                  unanswered_write_count, size_update_count, total_update_count,
-                 next_update_time, size_updater_ids, unleased_raise_count, unleased_lowering_size, total_unleased_update_count, early_refresh, changed] =
-        *file;
+                 next_update_time, size_updater_ids, unleased_raise_count,
+                 unleased_lowering_size, total_unleased_update_count,
+                 early_refresh, changed] = *file;
     FileState::CachedFile& message = *state.add_cached_files();
     message.set_inode_id(to_integer(id));
     message.set_has_lease(lease_state == CachedFile::LeaseState::kHeld);

@@ -30,8 +30,7 @@ std::optional<LeaseRequest> find_lease_request(
   const Generation generation{mutation.generation()};
   if (is_page_lease_request(mutation.set_lock())) {
     return LeaseRequest{generation, InodeId{mutation.set_lock().inode_id()},
-                        LeaseKind::kExclusivePages,
-                        !mutation.spares_holders()};
+                        LeaseKind::kExclusivePages, !mutation.spares_holders()};
   }
   if (mutation.has_acquire_write_lease()) {
     return LeaseRequest{generation,

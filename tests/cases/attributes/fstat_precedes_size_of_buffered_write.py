@@ -5,6 +5,7 @@ The kernel raises its size after the last reply of a call, and libwrite_delay.so
 
 import ctypes
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from case_calls import map_shared, try_call, write_file
 from case_setup import KIB, MIB, assert_correct, run_and_exit, start_cluster
 
 
-def list_read_outcomes(path: Path, length: int) -> set[str]:
+def list_read_outcomes(path: Path, length: int, start_delay: float = 0) -> set[str]:
     """Reads the last mapped byte until a write of `length` bytes has returned."""
     write_file(path, b"x")
     descriptor = os.open(path, os.O_RDWR)
@@ -21,6 +22,7 @@ def list_read_outcomes(path: Path, length: int) -> set[str]:
     outcomes = set()
     with ThreadPoolExecutor(1) as executor:
         writing = executor.submit(os.pwrite, descriptor, b"x" * length, 0)
+        time.sleep(start_delay)
         while not writing.done():
             last_byte = ctypes.c_char.from_address(address + os.fstat(descriptor).st_size - 1)
             # A system call gives EFAULT where a load raises SIGBUS.
@@ -41,6 +43,9 @@ def run_case() -> None:
         for length, delay_seconds in ((8 * KIB, 1), (2 * MIB, 1), (12 * KIB, 4)):
             (cluster.directory / "late").write_text(str(delay_seconds))
             outcomes |= list_read_outcomes(cluster.get_mount_path(0) / str(length), length)
+        # The write precedes the first page load.
+        (cluster.directory / "late").write_text("1")
+        outcomes |= list_read_outcomes(cluster.get_mount_path(0) / "unread", 2 * MIB, 0.3)
     assert_correct(outcomes == {"ok"})
 
 
