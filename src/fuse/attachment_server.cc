@@ -5,6 +5,7 @@
 
 #include "client/session/session.h"
 #include "fuse/descriptor_transfer.h"
+#include "fuse/table_access.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -20,25 +21,16 @@ Result<shared_cache::RequestArguments> parse_arguments(
   return make_error(ErrorCode::kInvalidArgument, "malformed request name");
 }
 
-// A table knows nothing of a security module's rules, and its IDs and times are
-// those of the daemon's namespaces.
-bool can_use_table(pid_t thread_id) {
-  const std::string label = read_thread_file(thread_id, "attr/current");
-  return (label.starts_with("unconfined") ||
-          label == read_thread_file(getpid(), "attr/current")) &&
-         has_own_namespace(thread_id, "user") &&
-         has_own_namespace(thread_id, "time");
-}
-
-// The thread waits for this request, so its credentials cannot change.
+// The thread waits for this request, so its credentials cannot change. Can
+// block.
 Result<shared_cache::DomainCredentials> read_credentials(
-    const fuse_ctx& context) {
+    const fuse_ctx& context, dev_t device) {
   const Caller caller = read_caller(context.pid, context.uid, context.gid);
   shared_cache::DomainCredentials credentials{context.uid, context.gid};
   const auto groups = std::span(caller.gids).subspan(1);
   if (caller.has_borrowed_credentials || !caller.is_complete ||
       groups.size() > credentials.groups.size() ||
-      !can_use_table(context.pid)) {
+      !can_use_table(context.pid, device)) {
     return make_error(ErrorCode::kAccessDenied, "thread_id={} may not attach",
                       context.pid);
   }
@@ -70,26 +62,35 @@ Task<Result<std::string>> AttachmentServer::serve_request(Request request,
   CO_ASSIGN_OR_RETURN(const shared_cache::RequestArguments arguments,
                       parse_arguments(name));
   if (name.starts_with(shared_cache::kAttachPrefix))
-    co_return attach_caller(request.get_context(), inode_id, arguments);
+    co_return co_await attach_caller(request.get_context(), inode_id,
+                                     arguments);
   CO_RETURN_IF_ERROR(co_await publisher_.fill_table(
       request.get_context().uid, inode_id, arguments[0], arguments[1]));
   co_return std::string();
 }
 
-Result<std::string> AttachmentServer::attach_caller(
-    const fuse_ctx& caller, InodeId root_id,
+Task<Result<std::string>> AttachmentServer::attach_caller(
+    fuse_ctx caller, InodeId root_id,
     shared_cache::RequestArguments socket_id) {
-  ASSIGN_OR_RETURN(const shared_cache::DomainCredentials credentials,
-                   read_credentials(caller));
-  ASSIGN_OR_RETURN(const std::shared_ptr<Domain> domain,
-                   domains_.acquire_domain(credentials, root_id));
+  Result<shared_cache::DomainCredentials> credentials =
+      shared_cache::DomainCredentials();
+  const auto inspect_thread = [&] {
+    credentials = read_credentials(caller, device_);
+  };
+  co_await file_system_.runtime.run_blocking(inspect_thread);
+  if (credentials.has_error()) co_return credentials.get_error();
+  if (file_system_.attachments == nullptr)
+    co_return make_error(ErrorCode::kBusy, "the mount is stopping");
+  CO_ASSIGN_OR_RETURN(
+      const std::shared_ptr<Domain> domain,
+      domains_.acquire_domain(credentials.get_value(), root_id));
   shared_cache::Attachment attachment{{socket_id}, domain->token, device_};
   const std::array descriptors{domain->table_memory.get_descriptor(),
-                               domain->mailbox_memory.get_descriptor()};
-  RETURN_IF_ERROR(
+                               domain->mailbox_memory->get_descriptor()};
+  CO_RETURN_IF_ERROR(
       send_descriptors(caller.pid, descriptors, attachment.transfer));
-  return std::string(reinterpret_cast<const char*>(&attachment),
-                     sizeof(attachment));
+  co_return std::string(reinterpret_cast<const char*>(&attachment),
+                        sizeof(attachment));
 }
 
 }  // namespace arenafs::fuse

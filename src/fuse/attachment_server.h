@@ -30,8 +30,9 @@ class AttachmentServer {
                                           std::string name);
 
  private:
-  Result<std::string> attach_caller(const fuse_ctx& caller, InodeId root_id,
-                                    shared_cache::RequestArguments socket_id);
+  Task<Result<std::string>> attach_caller(
+      fuse_ctx caller, InodeId root_id,
+      shared_cache::RequestArguments socket_id);
 
   FileSystem& file_system_;
   DomainSet domains_;

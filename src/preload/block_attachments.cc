@@ -1,11 +1,16 @@
 #include "preload/block_attachments.h"
 
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
+
 #include "preload/descriptor_transfer.h"
+#include "preload/process_state.h"
 #include "preload/system_calls.h"
 
 namespace arenafs::preload {
@@ -16,20 +21,29 @@ using shared_cache::BlockUsage;
 
 constexpr int64_t kAttachIntervalNs = 1'000'000'000;
 
+// Only the thread that has left a phase may change the attachment.
+enum class Phase { kUnmapped, kChanging, kAttached, kDetached };
+
 struct DeviceState {
   // Zero if the element is unused.
   std::atomic<uint64_t> device;
-  std::atomic<const BlockAttachment*> attachment;
-  // The thread that raises it attaches.
-  std::atomic<int64_t> next_attach_time_ns;
+  std::atomic<Phase> phase;
+  BlockAttachment attachment;
+  int64_t next_attach_time_ns;
+};
+
+struct alignas(shared_cache::kCacheLineSize) UseCount {
+  std::atomic<uint32_t> value;
 };
 
 // The kernel zeroes it in a child, even of a raw clone(2).
 struct AttachmentTable {
+  // Of the AttachmentUses, by the CPU on which they began.
+  std::array<UseCount, 64> use_counts;
   std::array<DeviceState, 256> devices;
-  // Never reused, because a reader can be paused for any time.
-  std::array<BlockAttachment, 1024> attachments;
-  std::atomic<size_t> attachment_count;
+  // Of the calls of detach_all_block_caches().
+  std::atomic<uint64_t> reset_count;
+  std::atomic<uint32_t> detached_count;
 };
 
 constinit std::atomic<AttachmentTable*> attachment_table;
@@ -102,7 +116,8 @@ bool attach_cache(int descriptor, BlockAttachment& attachment) {
   const uint64_t slot_count = usage_size - BlockUsage::get_size(0);
   if (memory != nullptr && usage != nullptr &&
       size == BlockCache::get_size(slot_count)) {
-    attachment = {memory, static_cast<BlockUsage*>(usage), slot_count};
+    attachment = {memory, static_cast<BlockUsage*>(usage), slot_count,
+                  geteuid()};
     return true;
   }
   if (memory != nullptr) syscall(SYS_munmap, memory, size);
@@ -110,53 +125,105 @@ bool attach_cache(int descriptor, BlockAttachment& attachment) {
   return false;
 }
 
-void detach_device(DeviceState& state, const BlockAttachment* attachment) {
-  if (attachment == nullptr ||
-      !state.attachment.compare_exchange_strong(attachment, nullptr)) {
-    return;
+bool begin_change(DeviceState& state, Phase phase) {
+  return state.phase == phase &&
+         state.phase.compare_exchange_strong(phase, Phase::kChanging);
+}
+
+void detach_device(AttachmentTable& table, DeviceState& state) {
+  if (!begin_change(state, Phase::kAttached)) return;
+  constexpr int kFlags =
+      MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+  const BlockAttachment& attachment = state.attachment;
+  map_memory(attachment.memory, BlockCache::get_size(attachment.slot_count),
+             PROT_READ, kFlags);
+  map_memory(attachment.usage, BlockUsage::get_size(attachment.slot_count),
+             PROT_READ | PROT_WRITE, kFlags);
+  ++table.detached_count;
+  state.phase = Phase::kDetached;
+}
+
+bool has_uses(const AttachmentTable& table) {
+  return std::ranges::any_of(
+      table.use_counts, [](const UseCount& count) { return count.value != 0; });
+}
+
+// A use that begins after a detachment does not get that attachment.
+void unmap_detached_caches(AttachmentTable& table) {
+  if (table.detached_count == 0 || has_uses(table)) return;
+  for (DeviceState& state : table.devices) {
+    if (!begin_change(state, Phase::kDetached)) continue;
+    if (has_uses(table)) {
+      state.phase = Phase::kDetached;
+      return;
+    }
+    const BlockAttachment& attachment = state.attachment;
+    syscall(SYS_munmap, attachment.memory,
+            BlockCache::get_size(attachment.slot_count));
+    syscall(SYS_munmap, attachment.usage,
+            BlockUsage::get_size(attachment.slot_count));
+    --table.detached_count;
+    state.phase = Phase::kUnmapped;
   }
-  map_memory(attachment->memory, BlockCache::get_size(attachment->slot_count),
-             PROT_READ,
-             MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
 }
 
 }  // namespace
 
-const BlockAttachment* get_block_attachment(int descriptor,
-                                            const CheckedDescriptor& file) {
+AttachmentUse::AttachmentUse() {
   AttachmentTable* const table = get_attachment_table();
-  DeviceState* const state =
-      table == nullptr ? nullptr : get_device_state(*table, file.device);
-  if (state == nullptr) return nullptr;
-  if (const BlockAttachment* attachment = state->attachment) return attachment;
-  const int64_t now_ns = read_time_ns();
-  int64_t attach_time_ns = state->next_attach_time_ns;
-  BlockAttachment attachment;
-  if (now_ns < attach_time_ns ||
-      !state->next_attach_time_ns.compare_exchange_strong(attach_time_ns,
-                                                          INT64_MAX)) {
-    return nullptr;
-  }
-  if (table->attachment_count <
-          table->attachments.size() - table->devices.size() &&
-      attach_cache(descriptor, attachment)) {
-    state->attachment =
-        &(table->attachments[table->attachment_count++] = attachment);
-  }
-  state->next_attach_time_ns = now_ns + kAttachIntervalNs;
-  return state->attachment;
+  if (table == nullptr) return;
+  use_count_ = &table
+                    ->use_counts[static_cast<unsigned>(sched_getcpu()) %
+                                 table->use_counts.size()]
+                    .value;
+  ++*use_count_;
 }
 
-void detach_block_cache(uint64_t device, const BlockAttachment* attachment) {
-  detach_device(*get_device_state(*attachment_table, device), attachment);
+AttachmentUse::~AttachmentUse() {
+  if (use_count_ == nullptr) return;
+  --*use_count_;
+  unmap_detached_caches(*attachment_table);
+}
+
+const BlockAttachment* AttachmentUse::get_attachment(
+    int descriptor, const CheckedDescriptor& file) const {
+  AttachmentTable* const table = attachment_table;
+  DeviceState* const state =
+      use_count_ == nullptr ? nullptr : get_device_state(*table, file.device);
+  if (state == nullptr) return nullptr;
+  if (begin_change(*state, Phase::kUnmapped)) {
+    const uint64_t reset_count = table->reset_count;
+    const int64_t now_ns = read_time_ns();
+    const bool may_attach = now_ns >= state->next_attach_time_ns;
+    if (may_attach) state->next_attach_time_ns = now_ns + kAttachIntervalNs;
+    state->phase = may_attach && attach_cache(descriptor, state->attachment)
+                       ? Phase::kAttached
+                       : Phase::kUnmapped;
+    if (table->reset_count != reset_count) detach_device(*table, *state);
+  }
+  if (state->phase != Phase::kAttached) return nullptr;
+  if (state->attachment.uid == geteuid()) return &state->attachment;
+  // The change of the credentials has bypassed libc.
+  reset_process_state();
+  return nullptr;
+}
+
+void detach_block_cache(uint64_t device) {
+  AttachmentTable& table = *attachment_table;
+  detach_device(table, *get_device_state(table, device));
 }
 
 void detach_all_block_caches() {
   AttachmentTable* const table = attachment_table;
   if (table == nullptr) return;
+  const int saved_errno = errno;
+  ++table->reset_count;
   for (DeviceState& state : table->devices) {
-    detach_device(state, state.attachment);
+    if (state.device == 0) break;
+    detach_device(*table, state);
   }
+  unmap_detached_caches(*table);
+  errno = saved_errno;
 }
 
 }  // namespace arenafs::preload

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "preload/descriptor_transfer.h"
 #include "preload/system_calls.h"
@@ -49,10 +50,13 @@ bool DomainMemory::attach_to_mount(const char* mount_point, uint64_t device) {
   return table != nullptr;
 }
 
+// A child of another thread's fork(2) must not find an address that is
+// unmapped.
 void DomainMemory::unmap_memory() {
-  if (table != nullptr) syscall(SYS_munmap, table, sizeof(*table));
-  if (mailbox != nullptr) syscall(SYS_munmap, mailbox, sizeof(*mailbox));
-  *this = {};
+  const DomainMemory memory = std::exchange(*this, {});
+  if (memory.table != nullptr) syscall(SYS_munmap, memory.table, sizeof(Table));
+  if (memory.mailbox != nullptr)
+    syscall(SYS_munmap, memory.mailbox, sizeof(DomainMailbox));
 }
 
 bool DomainMemory::request_records(int directory, const char* start_path,

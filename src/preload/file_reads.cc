@@ -26,7 +26,7 @@ CachedReader::CachedReader(int descriptor) : descriptor_(descriptor) {
   const std::optional<CheckedDescriptor> checked = check_descriptor(descriptor);
   if (!checked || (checked->flags & (O_ACCMODE | O_DIRECT)) != O_RDONLY) return;
   checked_ = *checked;
-  attachment_ = get_block_attachment(descriptor, checked_);
+  attachment_ = use_.emplace().get_attachment(descriptor, checked_);
 }
 
 bool CachedReader::request_load(uint64_t offset, uint64_t length) {
@@ -37,7 +37,7 @@ bool CachedReader::request_load(uint64_t offset, uint64_t length) {
       0) {
     return true;
   }
-  if (errno == ESTALE) detach_block_cache(checked_.device, attachment_);
+  if (errno == ESTALE) detach_block_cache(checked_.device);
   return false;
 }
 

@@ -31,6 +31,7 @@ class CachedReader {
 
   int descriptor_;
   CheckedDescriptor checked_;
+  std::optional<AttachmentUse> use_;
   const BlockAttachment* attachment_ = nullptr;
 };
 

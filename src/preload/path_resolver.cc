@@ -118,7 +118,11 @@ bool PathResolver::attach_to_mount(Mount& mount) {
            has_credentials(table->credentials);
   };
   if (has_own_table()) return true;
-  if (mount.memory.table != nullptr) get_state().release_directories();
+  if (const shared_cache::Table* const table = mount.memory.table) {
+    // The change of the credentials has bypassed libc.
+    if (!has_credentials(table->credentials)) reset_process_state();
+    get_state().release_directories();
+  }
   mount.memory.unmap_memory();
   if (!may_request_now(mount)) return false;
   const bool is_attached =

@@ -34,6 +34,8 @@ class PathResolver {
   // A result other than kUnknown was true at one instant during this function,
   // and is what the kernel would have answered then. Keeps errno.
   Resolution resolve_call(const PathCall& call);
+  // For a call that ends without the destructor.
+  void release_state() { lock_.release_state(); }
 
   // The rest is valid after kFound.
   ProcessState& get_state() const { return *lock_.get_state(); }
@@ -55,7 +57,7 @@ class PathResolver {
   bool attach_to_mount(Mount& mount);
   Step run_walk(const Mount& mount, bool may_request);
 
-  const StateLock lock_;
+  StateLock lock_;
   const PathCall* call_ = nullptr;
   shared_cache::WalkOptions options_;
   Resolution resolution_{};

@@ -5,9 +5,9 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <utility>
 
 #include "preload/block_attachments.h"
-#include "preload/interposition.h"
 
 // Only the arenafs executable defines it.
 extern "C" __attribute__((weak, visibility("default")))
@@ -30,9 +30,13 @@ __attribute__((
 // Zero while the library serves no calls.
 constinit std::atomic<pid_t> owner_process_id;
 
+// Identifies the calling thread.
+const void* get_thread_key() { return &last_state_index; }
+
 bool try_lock(ProcessState& state) {
-  return !state.is_locked.load(std::memory_order_relaxed) &&
-         !state.is_locked.exchange(true, std::memory_order_acquire);
+  const void* owner = state.owner;
+  return owner == nullptr &&
+         state.owner.compare_exchange_strong(owner, get_thread_key());
 }
 
 // Requires the lock of `state`.
@@ -44,17 +48,25 @@ void complete_reset(ProcessState& state) {
   errno = saved_errno;
 }
 
+// If a reset has found the state locked, either it or this function completes
+// it.
+void unlock_state(ProcessState& state) {
+  do {
+    complete_reset(state);
+    state.owner = nullptr;
+  } while (state.needs_reset && get_verified_process_id() != 0 &&
+           try_lock(state));
+}
+
 void handle_fork() {
   if (owner_process_id == 0) return;
-  const int saved_errno = errno;
   owner_process_id = syscall(SYS_getpid);
-  reset_process_state();
-  // The threads that use these do not exist here, so they stay locked.
+  // The other threads do not exist here.
   for (ProcessState& state :
        std::span(process_states).first(used_state_count)) {
-    if (state.is_locked) state.release_directories();
+    if (state.owner != get_thread_key()) state.owner = nullptr;
   }
-  errno = saved_errno;
+  reset_process_state();
 }
 
 __attribute__((constructor)) void initialize_library() {
@@ -62,17 +74,6 @@ __attribute__((constructor)) void initialize_library() {
       pthread_atfork(nullptr, nullptr, handle_fork) == 0) {
     owner_process_id = syscall(SYS_getpid);
   }
-}
-
-// No descriptor or mapping may lead out of a new root or namespace.
-template <typename Function, typename... Arguments>
-int change_environment(Function function, Arguments... arguments) {
-  const int result = function(arguments...);
-  if (result == 0) {
-    reset_process_state();
-    detach_all_block_caches();
-  }
-  return result;
 }
 
 }  // namespace
@@ -121,16 +122,15 @@ StateLock::StateLock() {
   complete_reset(*state_);
 }
 
-StateLock::~StateLock() {
+void StateLock::release_state() {
   if (state_ == nullptr) return;
-  complete_reset(*state_);
   // A program that uses no mount has no descriptor of the library.
   if (state_->use_count == 0 && state_->mounts.is_watching()) {
     const int saved_errno = errno;
     state_->mounts.stop_watching();
     errno = saved_errno;
   }
-  state_->is_locked.store(false, std::memory_order_release);
+  unlock_state(*std::exchange(state_, nullptr));
 }
 
 pid_t get_verified_process_id() {
@@ -139,30 +139,13 @@ pid_t get_verified_process_id() {
 }
 
 void reset_process_state() {
+  detach_all_block_caches();
   if (get_verified_process_id() == 0) return;
   for (ProcessState& state :
        std::span(process_states).first(used_state_count)) {
     state.needs_reset = true;
-    if (!try_lock(state)) continue;
-    complete_reset(state);
-    state.is_locked = false;
+    if (try_lock(state)) unlock_state(state);
   }
 }
-
-extern "C" int wrap_unshare(int flags) {
-  return change_environment(GET_NEXT_FUNCTION(wrap_unshare, unshare), flags);
-}
-EXPORT_FUNCTION(wrap_unshare, unshare);
-
-extern "C" int wrap_setns(int descriptor, int type) {
-  return change_environment(GET_NEXT_FUNCTION(wrap_setns, setns), descriptor,
-                            type);
-}
-EXPORT_FUNCTION(wrap_setns, setns);
-
-extern "C" int wrap_chroot(const char* path) {
-  return change_environment(GET_NEXT_FUNCTION(wrap_chroot, chroot), path);
-}
-EXPORT_FUNCTION(wrap_chroot, chroot);
 
 }  // namespace arenafs::preload

@@ -16,10 +16,12 @@ struct alignas(shared_cache::kCacheLineSize) ProcessState {
   // Counts a call of any file system. Returns whether there are mounts.
   bool discover_mounts();
   void release_directories();
-  // For a change of the root directory, a namespace or the process.
+  // For a change of the credentials, the root directory, a namespace or the
+  // process.
   void release_resources();
 
-  std::atomic<bool> is_locked = false;
+  // Identifies the thread that has locked it, or is null.
+  std::atomic<const void*> owner = nullptr;
   std::atomic<bool> needs_reset = false;
   // Of calls on other file systems. The mounts are read again at zero.
   uint32_t remaining_call_count = 0;
@@ -40,8 +42,9 @@ class StateLock {
   StateLock();
   StateLock(const StateLock&) = delete;
   StateLock& operator=(const StateLock&) = delete;
-  ~StateLock();
+  ~StateLock() { release_state(); }
 
+  void release_state();
   // Null if all are in use, or if the library serves no calls.
   ProcessState* get_state() const { return state_; }
 
@@ -53,8 +56,8 @@ class StateLock {
 // descriptors: in a child of vfork(2) or of a raw clone(2), for example.
 pid_t get_verified_process_id();
 
-// Calls release_resources() of each state. For one that is in use, the end of
-// that call does.
+// Detaches the block caches, and calls release_resources() of each state. For
+// one that is in use, the end of that call does. Keeps errno.
 void reset_process_state();
 
 }  // namespace arenafs::preload

@@ -16,12 +16,12 @@ namespace {
 // Returns nothing if the kernel must get the call.
 std::optional<size_t> read_vectors(int descriptor, const iovec* vectors,
                                    int count, off_t offset) {
+  pthread_testcancel();
   const int saved_errno = errno;
   std::optional<size_t> length;
   CachedReader reader(descriptor);
   if (reader.is_usable() && count > 0 && count <= IOV_MAX &&
       is_readable_memory(vectors, count * sizeof(*vectors))) {
-    pthread_testcancel();
     length = reader.read_at(std::span(vectors, count), offset);
   }
   errno = saved_errno;
@@ -30,10 +30,10 @@ std::optional<size_t> read_vectors(int descriptor, const iovec* vectors,
 
 std::optional<size_t> read_buffer(int descriptor, void* buffer, size_t size,
                                   off_t offset) {
+  pthread_testcancel();
   const int saved_errno = errno;
   std::optional<size_t> length;
   if (CachedReader reader(descriptor); reader.is_usable()) {
-    pthread_testcancel();
     const std::array vectors{iovec{buffer, size}};
     length = reader.read_at(vectors, offset);
   }

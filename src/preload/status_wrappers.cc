@@ -98,9 +98,10 @@ CallOutcome serve_extended_status(int directory, const char* path, int flags,
   return 0;
 }
 
-// W_OK also depends on the mount's flags, and on snapshots.
+// W_OK also depends on the mount's flags, and on snapshots. One entry of an ACL
+// must grant all bits of `mode`, and a table has them separately.
 CallOutcome serve_access(int directory, const char* path, int mode, int flags) {
-  if ((mode & ~(R_OK | X_OK)) != 0 ||
+  if ((mode != F_OK && mode != R_OK && mode != X_OK) ||
       (flags & ~(AT_EACCESS | AT_SYMLINK_NOFOLLOW)) != 0) {
     return std::nullopt;
   }

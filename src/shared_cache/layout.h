@@ -60,7 +60,7 @@ struct EntryValue {
 enum class AbsentAttributes : uint64_t { kNone, kAcls, kAll };
 
 struct InodeValue {
-  // The combination of R_OK and X_OK that the domain has.
+  // R_OK and X_OK, each if the domain has it by itself.
   uint32_t access = 0;
   // If zero, only `st_mode` is set.
   uint32_t has_status = 0;

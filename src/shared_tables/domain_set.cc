@@ -26,33 +26,34 @@ constexpr Duration kRetentionTime = 300s;
 // Of one kind, between two renewals. A higher count is not from the library.
 constexpr uint64_t kMaxCallCount = uint64_t{1} << 32;
 
-// Adds the new calls of `domain` to the metrics. Returns whether there are any.
-bool collect_call_counts(Domain& domain) {
+// Adds the new calls of `domain` to the metrics, and counts them as a use.
+Task<void> collect_call_counts(Runtime& runtime,
+                               std::shared_ptr<Domain> domain) {
   static const std::array totals{&get_counter("preload.call_served"),
                                  &get_counter("preload.call_shortened"),
                                  &get_counter("preload.call_forwarded")};
   CallCounters counters{};
-  domain.mailbox_memory.read_object(offsetof(DomainMailbox, counters),
-                                    counters);
-  bool has_calls = false;
+  co_await domain->mailbox_memory->read_object(
+      offsetof(DomainMailbox, counters), counters);
   for (size_t index = 0; index < totals.size(); ++index) {
     uint64_t sum = 0;
     for (const CallCounters::Shard& shard : counters.shards) {
       sum += shard.counts[index].load(std::memory_order_relaxed);
     }
     const uint64_t count =
-        sum - std::exchange(domain.reported_counts[index], sum);
+        sum - std::exchange(domain->reported_counts[index], sum);
     if (count == 0 || count > kMaxCallCount) continue;
     *totals[index] += count;
-    has_calls = true;
+    domain->last_use_time = runtime.get_time();
   }
-  return has_calls;
+  domain->is_collecting_counts = false;
 }
 
 }  // namespace
 
 Domain::Domain(const shared_cache::DomainCredentials& credentials,
-               SharedMemory new_table_memory, SharedMemory new_mailbox_memory)
+               SharedMemory new_table_memory,
+               std::unique_ptr<UserMemory> new_mailbox_memory)
     : table_memory(std::move(new_table_memory)),
       mailbox_memory(std::move(new_mailbox_memory)),
       table(table_memory.get_object<shared_cache::Table>()),
@@ -82,8 +83,8 @@ Result<std::shared_ptr<Domain>> DomainSet::acquire_domain(
   }
   ASSIGN_OR_RETURN(SharedMemory table, SharedMemory::create_memory(
                                            sizeof(shared_cache::Table), false));
-  ASSIGN_OR_RETURN(SharedMemory mailbox,
-                   SharedMemory::create_memory(sizeof(DomainMailbox), true));
+  ASSIGN_OR_RETURN(std::unique_ptr<UserMemory> mailbox,
+                   UserMemory::create_memory(runtime_, sizeof(DomainMailbox)));
   const auto domain = std::make_shared<Domain>(credentials, std::move(table),
                                                std::move(mailbox));
   COUNT_EVENT("preload.domain_created");
@@ -145,9 +146,9 @@ void DomainSet::retire_idle_domains(Duration idle_time) {
     domain->writer.retire_table();
     const uid_t uid = domain->table.credentials.uid;
     retired_memory_.add_memory(
-        domain->table_memory,
+        domain->table_memory.get_descriptor(),
         {uid, domain->get_memory_size() - sizeof(DomainMailbox)});
-    retired_memory_.add_memory(domain->mailbox_memory,
+    retired_memory_.add_memory(domain->mailbox_memory->get_descriptor(),
                                {uid, sizeof(DomainMailbox)});
     return true;
   });
@@ -182,7 +183,8 @@ bool DomainSet::poll_activity() {
   const TimePoint now = runtime_.get_time();
   bool is_active = false;
   for (const std::shared_ptr<Domain>& domain : domains_) {
-    if (collect_call_counts(*domain)) domain->last_use_time = now;
+    if (!std::exchange(domain->is_collecting_counts, true))
+      runtime_.spawn(collect_call_counts(runtime_, domain));
     is_active |= now < domain->last_use_time + kActiveTime;
   }
   retire_idle_domains(kRetentionTime);

@@ -9,6 +9,7 @@
 #include "shared_cache/table_writer.h"
 #include "shared_tables/retired_memory.h"
 #include "shared_tables/shared_memory.h"
+#include "shared_tables/user_memory.h"
 
 namespace arenafs {
 
@@ -17,16 +18,18 @@ namespace arenafs {
 // it.
 struct Domain {
   Domain(const shared_cache::DomainCredentials& credentials,
-         SharedMemory new_table_memory, SharedMemory new_mailbox_memory);
+         SharedMemory new_table_memory,
+         std::unique_ptr<UserMemory> new_mailbox_memory);
 
   // Bounds the size of the pages that the daemon has touched.
   uint64_t get_memory_size() const;
 
   SharedMemory table_memory;
-  SharedMemory mailbox_memory;
+  std::unique_ptr<UserMemory> mailbox_memory;
   shared_cache::Table& table;
   shared_cache::TableWriter writer;
   std::array<uint64_t, shared_cache::kCallResultCount> reported_counts{};
+  bool is_collecting_counts = false;
   TimePoint last_use_time;
   InodeId root_id{};
   uint64_t token = 0;

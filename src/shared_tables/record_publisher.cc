@@ -177,7 +177,7 @@ Task<Result<void>> RecordPublisher::fill_table(uid_t uid, InodeId start_id,
   }
   using shared_cache::DomainMailbox;
   shared_cache::FillRequest request{};
-  domain->mailbox_memory.read_object(
+  co_await domain->mailbox_memory->read_object(
       offsetof(DomainMailbox, requests) +
           request_index % DomainMailbox::kRequestCount * sizeof(request),
       request);

@@ -4,13 +4,12 @@
 
 namespace arenafs {
 
-void RetiredMemory::add_memory(const SharedMemory& memory, Usage usage) {
+void RetiredMemory::add_memory(int descriptor, Usage usage) {
   if (!notifier_ || notifier_->get() < 0) {
     notifier_.emplace(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
   }
   const int watch = inotify_add_watch(
-      notifier_->get(),
-      fmt::format("/proc/self/fd/{}", memory.get_descriptor()).c_str(),
+      notifier_->get(), fmt::format("/proc/self/fd/{}", descriptor).c_str(),
       IN_DELETE_SELF);
   if (watch >= 0) usage_by_watch_[watch] = usage;
 }

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "shared_tables/shared_memory.h"
+#include "system/descriptor.h"
 
 namespace arenafs {
 
@@ -17,7 +17,7 @@ class RetiredMemory {
   };
 
   // Does nothing if the kernel grants no inotify(7) watch.
-  void add_memory(const SharedMemory& memory, Usage usage);
+  void add_memory(int descriptor, Usage usage);
   // Returns those that still exist, by their watch descriptor.
   const std::map<int, Usage>& poll_usage();
 

@@ -7,24 +7,23 @@
 
 namespace arenafs {
 
-// A mapped memfd whose size is sealed.
+Result<Descriptor> create_memory_file(size_t size);
+// Adds `seals`, and those against a change of the size and against further
+// seals.
+Result<void> seal_memory_file(const Descriptor& descriptor, int seals);
+
+// A mapped memfd that only the daemon writes.
 class SharedMemory {
  public:
-  // Unless `is_writable_by_others`, only this mapping can ever change it.
-  // Otherwise they can add that seal.
+  // Unless `allows_hole_punching`, only this mapping can ever change it.
+  // Otherwise processes must get a read-only descriptor.
   static Result<SharedMemory> create_memory(size_t size,
-                                            bool is_writable_by_others);
+                                            bool allows_hole_punching);
 
   int get_descriptor() const { return descriptor_.get(); }
   template <typename T>
   T& get_object() const {
     return *static_cast<T*>(mapping_.get());
-  }
-  // For memory that others can write: a page fault would wait while they punch
-  // holes. Leaves `copy` unchanged after an error.
-  template <typename T>
-  void read_object(size_t offset, T& copy) const {
-    std::ignore = pread(descriptor_.get(), &copy, sizeof(copy), offset);
   }
 
  private:

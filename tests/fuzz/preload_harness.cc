@@ -1,5 +1,6 @@
 // Writes a domain's mailbox as a program can, and has the daemon serve it.
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "client/session/session.h"
 #include "fuzz_inputs.pb.h"
@@ -36,6 +37,11 @@ class OtherUserView : public KernelView {
   }
 };
 
+void write_mailbox(const Domain& domain, size_t offset, const auto& value) {
+  CHECK(pwrite(domain.mailbox_memory->get_descriptor(), &value, sizeof(value),
+               offset) == sizeof(value));
+}
+
 class PreloadRun {
  public:
   PreloadRun() {
@@ -55,16 +61,20 @@ class PreloadRun {
   bool run_step(const PreloadInput::Step& step) {
     const std::shared_ptr<Domain> domain =
         domains_.acquire_domain({.uid = kUserId}, kRootInodeId).get_value();
-    auto& mailbox =
-        domain->mailbox_memory.get_object<shared_cache::DomainMailbox>();
-    shared_cache::FillRequest& request =
-        mailbox.requests[step.request_index() % mailbox.requests.size()];
+    using shared_cache::DomainMailbox;
+    shared_cache::FillRequest request{};
     request.goal = static_cast<shared_cache::WalkGoal>(step.goal());
     request.follows_last_link = step.follows_last_link();
     request.path_length =
         step.path().copy(request.path.data(), request.path.size()) +
         step.extra_length();
-    mailbox.counters.shards[0].counts[0] = step.call_count();
+    write_mailbox(*domain,
+                  offsetof(DomainMailbox, requests) +
+                      step.request_index() % DomainMailbox::kRequestCount *
+                          sizeof(request),
+                  request);
+    write_mailbox(*domain, offsetof(DomainMailbox, counters),
+                  step.call_count());
     // The first request only makes the client ask for a cache lease.
     std::ignore = client_.has_cache_lease();
     servers_.advance_clock(step.delay_ms());

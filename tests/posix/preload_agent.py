@@ -1,7 +1,9 @@
 """The calls that test_preload.py makes with and without the preload library."""
 
 import ctypes
+import fcntl
 import os
+import platform
 import signal
 import subprocess
 import sys
@@ -12,6 +14,7 @@ from file_agent import AT_FDCWD, call_c_library, serve_calls
 
 STATX_BASIC_STATS_AND_MOUNT_ID = 0x17ff
 CLONE_NEWNET = 0x40000000
+SYS_SETRESUID = {"x86_64": 117, "aarch64": 147}[platform.machine()]
 # The fields up to stx_mnt_id.
 STATX_COMPARED_SIZE = 152
 for function_name in ["fopen", "opendir", "readdir", "realpath"]:
@@ -184,9 +187,29 @@ def set_file_system_user(uid):
     LIBC.setfsuid(uid)
 
 
+def set_thread_user(uid):
+    call_c_library("syscall", SYS_SETRESUID, uid, uid, uid)
+
+
+def read_positioned(path):
+    with open(path, "rb", buffering=0) as file:
+        os.pread(file.fileno(), 1, 0)
+
+
+def list_library_resources():
+    """Returns the modes of the daemon's mapped memory, and "directory" for O_PATH descriptors."""
+    kinds = {line.split()[1] for line in read_file("/proc/self/maps").splitlines()
+             if "memfd:arenafs-preload" in line}
+    if any((flags := LIBC.fcntl(number, fcntl.F_GETFL)) > 0 and flags & os.O_PATH
+           for number in range(1024)):
+        kinds.add("directory")
+    return sorted(kinds)
+
+
 if __name__ == "__main__":
     sys.exit(serve_calls(change_entries, describe_attributes, resolve_path,
                          query_paths, describe_paths, list_with_seeks, call_with_invalid_pointers,
                          read_file, can_stat_in_children, read_in_threads, read_shared_tables,
-                         replace_other_descriptors, set_file_system_user,
+                         replace_other_descriptors, set_file_system_user, set_thread_user,
+                         read_positioned, list_library_resources,
                          count_entries_after_removal, enter_network_namespace))

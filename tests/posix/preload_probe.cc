@@ -1,8 +1,9 @@
-// Usage: preload_probe signals|vfork|fork FILE ABSENT_PATH
+// Usage: preload_probe signals|vfork|fork|cancel|longjmp FILE ABSENT_PATH
 //
 // Makes calls in the states that Python cannot reach, and exits with 1 after a
 // wrong result. FILE must be readable only by root, and hold its own path.
 #include <fcntl.h>
+#include <pthread.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -12,7 +13,10 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <csetjmp>
 #include <csignal>
+#include <fstream>
+#include <string>
 #include <string_view>
 #include <thread>
 
@@ -76,12 +80,22 @@ bool has_path_descriptor() {
   return false;
 }
 
+bool has_shared_memory() {
+  std::ifstream stream("/proc/self/maps");
+  for (std::string line; std::getline(stream, line);) {
+    if (line.find("memfd:arenafs-preload") != std::string::npos) return true;
+  }
+  return false;
+}
+
 // The child has other descriptors and credentials than the state that it has
 // inherited or, after vfork(2), shares.
 [[noreturn]] void run_child(bool shares_memory) {
   const bool had_descriptor = !shares_memory && has_path_descriptor();
   require_condition(!had_descriptor,
                     "a child of fork(2) has inherited a descriptor");
+  require_condition(shares_memory || !has_shared_memory(),
+                    "a child of fork(2) has inherited a table");
   // Without a cache lease, the library forwards the calls.
   do {
     check_calls();
@@ -118,6 +132,44 @@ void check_children(bool shares_memory) {
   }
 }
 
+// Blocks in the open of a FIFO at ABSENT_PATH.
+void* open_fifo(void* /*argument*/) {
+  open(absent_path, O_RDONLY);
+  require_condition(false, "the open of a FIFO has returned");
+  return nullptr;
+}
+
+void cancel_open() {
+  pthread_t thread{};
+  pthread_create(&thread, nullptr, open_fifo, nullptr);
+  usleep(50'000);
+  pthread_cancel(thread);
+  pthread_join(thread, nullptr);
+}
+
+void jump_out_of_open() {
+  static sigjmp_buf target;
+  require_condition(
+      signal(SIGALRM, [](int) { siglongjmp(target, 1); }) != SIG_ERR,
+      "signal failed");
+  if (sigsetjmp(target, 1) != 0) return;
+  ualarm(50'000, 0);
+  open_fifo(nullptr);
+}
+
+void check_abandoned_calls(void (*abandon_call)()) {
+  require_condition(mkfifo(absent_path, S_IRUSR) == 0, "mkfifo failed");
+  for (int index = 0; index < 10 || !has_path_descriptor(); ++index) {
+    struct stat status {};
+    require_condition(stat(absent_path, &status) == 0,
+                      "stat of the FIFO failed");
+    abandon_call();
+  }
+  require_condition(setuid(kUnprivilegedId) == 0, "setuid failed");
+  require_condition(!has_path_descriptor() && !has_shared_memory(),
+                    "an abandoned call has kept a descriptor or a table");
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
@@ -128,6 +180,8 @@ int main(int argument_count, char** arguments) {
   check_calls();
   if (mode == "signals") {
     check_signal_handlers();
+  } else if (mode == "cancel" || mode == "longjmp") {
+    check_abandoned_calls(mode == "cancel" ? cancel_open : jump_out_of_open);
   } else {
     check_children(mode == "vfork");
   }

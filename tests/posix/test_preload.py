@@ -6,6 +6,7 @@ import mmap
 import os
 import random
 import socket
+import stat
 import struct
 import subprocess
 import sys
@@ -20,7 +21,6 @@ from file_agent import FileAgent
 from harness import ARENAFS, ARENAFS_BENCH, BUILD_DIRECTORY, run_arenafs, wait_until
 from system_calls import (ACCESS_ACL_NAME, ACL_GROUP_OBJ, ACL_MASK, ACL_OTHER, ACL_USER,
                           ACL_USER_OBJ, UNPRIVILEGED_ID, encode_acl, requires_root, switch_user)
-from tcp_proxy import FORWARD, HOLD
 
 LIBRARY = BUILD_DIRECTORY / "libarenafs_preload.so"
 WITHOUT_LIBRARY = ("env", "--unset=LD_PRELOAD")
@@ -185,17 +185,16 @@ def test_depth_of_path_adds_few_requests(cluster, mounts, agents, call_name):
 
 @requires_root
 def test_status_after_missed_chown_updates_the_owner(cluster, mounts, agents):
-    """The kernel checks chmod(".") against its own copy of the owner, without a request."""
-    proxies = cluster.insert_proxies([0]).store
-    path = mounts[0] / "shot"
+    """The kernel checks chmod(2) of an O_PATH descriptor against its own copy of the owner."""
+    path = mounts[0] / "shot/frame"
     agents.switch_user(UNPRIVILEGED_ID)
-    agents.preloaded.run_call("chdir", path)
+    descriptor = agents.preloaded.run_call("open", path, os.O_PATH)
     agents.fill_table([str(path)])
-    proxies.set_policy(HOLD)
-    os.chown(mounts[1] / "shot", UNPRIVILEGED_ID, -1)
-    proxies.set_policy(FORWARD)
-    agents.fill_table([str(path)])
-    agents.preloaded.run_call("chmod", ".", 0o700)
+    cluster.kill(cluster.get_leader())
+    os.chown(mounts[1] / "shot/frame", UNPRIVILEGED_ID, -1)
+    agents.fill_table([str(mounts[0] / "unlisted")])
+    assert agents.preloaded.run_call("stat", path)[stat.ST_UID] == UNPRIVILEGED_ID
+    agents.preloaded.run_call("chmod", f"/proc/self/fd/{descriptor}", 0o600)
 
 
 def replace_link(root):
@@ -299,6 +298,19 @@ def test_credential_change_applies_to_next_call(mounts, agents):
 
 
 @requires_root
+@pytest.mark.parametrize("function_name", ["setuid", "seteuid", "set_file_system_user",
+                                           "set_thread_user"])
+def test_credential_change_leaves_no_descriptor_or_mapping(mounts, agents, function_name):
+    def has_all_resources():
+        agents.preloaded.run_call("read_positioned", mounts[0] / "private/secret")
+        return agents.preloaded.run_call("list_library_resources") == ["directory", "r--s", "rw-s"]
+
+    wait_until(has_all_resources, "the library has a directory and mappings")
+    agents.preloaded.run_call(function_name, UNPRIVILEGED_ID)
+    assert agents.preloaded.run_call("list_library_resources") == []
+
+
+@requires_root
 def test_new_submount_hides_table(mounts, agents):
     agents.compare_call("enter_mount_namespace")
     paths = join_paths(mounts[0], ["shot/frame", "shot/file"])
@@ -344,6 +356,16 @@ def test_daemon_refuses_invalid_requests(mounts, agents):
 
 
 @requires_root
+def test_daemon_does_not_map_the_mailbox(cluster, mounts):
+    """Its munmap(2) would wait for the hole punches of any user."""
+    with open_mailbox(mounts[0]) as (_, mailbox):
+        mappings = preload_agent.read_file(f"/proc/{cluster.get_pid('mount-0')}/maps").splitlines()
+        ranges = [[int(address, 16) for address in line.split()[0].split("-")]
+                  for line in mappings if "memfd:arenafs-preload" in line]
+        assert ranges and all(end - start > 2 * len(mailbox) for start, end in ranges)
+
+
+@requires_root
 def test_request_in_unsearchable_directory_publishes_nothing(mounts, agents):
     """The kernel checks no permission of the directory whose attribute is the request."""
     (mounts[1] / "private/link").symlink_to("private-target")
@@ -378,7 +400,7 @@ def test_container_sees_only_its_bind_mount(mounts, agents, tmp_path):
 
 
 @requires_root
-@pytest.mark.parametrize("mode", ["signals", "vfork", "fork"])
+@pytest.mark.parametrize("mode", ["signals", "vfork", "fork", "cancel", "longjmp"])
 def test_calls_are_right_in_handlers_and_children(cluster, mounts, mode):
     path = mounts[0] / "shot/frame"
     path.parent.mkdir()

@@ -298,8 +298,10 @@ Task<Result<void>> attach_block_cache(Request request, OpenHandle& handle,
   CO_ASSIGN_OR_RETURN(const DomainPointer domain,
                       file_system.block_stores.acquire_domain(
                           identity.get_value(), request.get_context().uid));
-  CO_RETURN_IF_ERROR(send_descriptors(
-      thread_id, domain->store->get_descriptors(), argument.transfer));
+  const std::array descriptors{domain->store->get_descriptor(),
+                               domain->usage->get_descriptor()};
+  CO_RETURN_IF_ERROR(
+      send_descriptors(thread_id, descriptors, argument.transfer));
   co_await request.reply(fuse_reply_ioctl, 0, &argument, sizeof(argument));
   co_return {};
 }

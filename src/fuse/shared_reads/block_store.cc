@@ -12,15 +12,14 @@ namespace {
 
 using shared_cache::BlockCache;
 using shared_cache::BlockEntry;
-using shared_cache::BlockUsage;
 using shared_cache::kSharedBlockSize;
 
 // Holds the readahead of 8 streams.
 constexpr uint64_t kMaxProbationSize = 64 * kMiB;
 // Bounds the duration of one eviction.
 constexpr int kMaxClockStepCount = 256;
-// Between two renewals. A higher count is not from the library.
-constexpr uint64_t kMaxServedByteCount = 1024 * kGiB;
+// Bounds the memory by which a store can exceed its share.
+constexpr size_t kMaxUnfreedSlotCount = 64;
 
 uint32_t take_oldest_slot(std::deque<uint32_t>& slots) {
   const uint32_t slot = slots.front();
@@ -42,9 +41,6 @@ Result<std::unique_ptr<BlockStore>> BlockStore::create_store(
   ASSIGN_OR_RETURN(
       SharedMemory memory,
       SharedMemory::create_memory(BlockCache::get_size(slot_count), true));
-  ASSIGN_OR_RETURN(
-      SharedMemory usage,
-      SharedMemory::create_memory(BlockUsage::get_size(slot_count), true));
   Descriptor read_only(
       open(fmt::format("/proc/self/fd/{}", memory.get_descriptor()).c_str(),
            O_RDONLY | O_CLOEXEC));
@@ -54,15 +50,13 @@ Result<std::unique_ptr<BlockStore>> BlockStore::create_store(
                       describe_errno(errno));
   }
   return std::make_unique<BlockStore>(std::move(memory), std::move(read_only),
-                                      std::move(usage), slot_count, token);
+                                      slot_count, token);
 }
 
 BlockStore::BlockStore(SharedMemory memory, Descriptor read_only_memory,
-                       SharedMemory usage_memory, uint64_t slot_count,
-                       uint64_t token)
+                       uint64_t slot_count, uint64_t token)
     : memory_(std::move(memory)),
       read_only_memory_(std::move(read_only_memory)),
-      usage_memory_(std::move(usage_memory)),
       slot_count_(slot_count),
       max_probation_count_(
           std::min(slot_count / 2, kMaxProbationSize / kSharedBlockSize)),
@@ -80,28 +74,18 @@ BlockStore::~BlockStore() {
   for (uint32_t slot = 0; slot < unused_slot_; ++slot) {
     cache_.get_entry(slot).clear_value();
   }
-  const uint64_t offset = BlockCache::get_block_offset(slot_count_, 0);
-  punch_memory(memory_, offset, slot_count_ * kSharedBlockSize);
+  punch_memory(memory_, 0, BlockCache::get_size(slot_count_));
 }
 
 uint64_t BlockStore::get_memory_size() const {
-  return BlockCache::get_block_offset(slot_count_,
-                                      unused_slot_ - released_slots_.size());
+  return BlockCache::get_block_offset(
+      slot_count_,
+      unused_slot_ - unfreed_slots_.size() - released_slots_.size());
 }
 
-// A page fault would wait for as long as a process keeps punching holes.
-uint64_t BlockStore::collect_usage() {
-  const int descriptor = usage_memory_.get_descriptor();
-  BlockUsage usage{};
-  std::ignore = pread(descriptor, &usage, sizeof(usage), 0);
-  uint64_t sum = 0;
-  for (const auto& shard : usage.shards) sum += shard.served_byte_count;
-  const uint64_t count = sum - std::exchange(reported_byte_count_, sum);
-  if (count == 0 || count > kMaxServedByteCount) return 0;
-  std::ignore =
-      pread(descriptor, read_epochs_.data(), unused_slot_, sizeof(usage));
+void BlockStore::record_read_epochs(std::span<const uint8_t> epochs) {
+  std::ranges::copy(epochs, read_epochs_.begin());
   ++cache_.get_header().usage_epoch;
-  return count;
 }
 
 void BlockStore::publish_file(const shared_cache::FileEntry& entry) {
@@ -161,12 +145,23 @@ void BlockStore::publish_block(Reservation reservation,
 }
 
 bool BlockStore::release_block() {
+  if (unfreed_slots_.size() >= kMaxUnfreedSlotCount) return false;
   const std::optional<uint32_t> slot = evict_block(/*prefers_probation=*/false);
-  if (!slot) return false;
-  punch_memory(memory_, BlockCache::get_block_offset(slot_count_, *slot),
-               kSharedBlockSize);
-  released_slots_.push_back(*slot);
-  return true;
+  if (slot) unfreed_slots_.push_back(*slot);
+  return slot.has_value();
+}
+
+void BlockStore::free_blocks(std::span<const uint32_t> slots) const {
+  for (const uint32_t slot : slots) {
+    punch_memory(memory_, BlockCache::get_block_offset(slot_count_, slot),
+                 kSharedBlockSize);
+  }
+}
+
+void BlockStore::reuse_slots(size_t slot_count) {
+  const auto end = unfreed_slots_.begin() + slot_count;
+  released_slots_.insert(released_slots_.end(), unfreed_slots_.begin(), end);
+  unfreed_slots_.erase(unfreed_slots_.begin(), end);
 }
 
 bool BlockStore::exchange_history(const BlockEntry& entry) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "shared_cache/block_cache.h"
@@ -21,17 +22,17 @@ class BlockStore {
   static Result<std::unique_ptr<BlockStore>> create_store(uint64_t slot_count,
                                                           uint64_t token);
   BlockStore(SharedMemory memory, Descriptor read_only_memory,
-             SharedMemory usage_memory, uint64_t slot_count, uint64_t token);
+             uint64_t slot_count, uint64_t token);
   BlockStore(const BlockStore&) = delete;
-  // Frees the blocks, even if a process keeps them mapped.
+  // Frees the memory, even if a process keeps it mapped. See free_blocks().
   ~BlockStore();
 
   const shared_cache::BlockCache& get_cache() const { return cache_; }
   // For a process of the domain.
-  std::array<int, 2> get_descriptors() const {
-    return {read_only_memory_.get(), usage_memory_.get_descriptor()};
-  }
-  // Includes the index.
+  int get_descriptor() const { return read_only_memory_.get(); }
+  // Of the slots that were ever used.
+  uint32_t get_used_slot_count() const { return unused_slot_; }
+  // Includes the index, but no block after its release_block().
   uint64_t get_memory_size() const;
   bool has_blocks() const {
     return !probation_slots_.empty() || !retained_slots_.empty();
@@ -39,9 +40,8 @@ class BlockStore {
   uint64_t get_probation_size() const {
     return max_probation_count_ * shared_cache::kSharedBlockSize;
   }
-  // Notes the blocks in use. Returns the bytes that processes have read since
-  // the last call.
-  uint64_t collect_usage();
+  // Takes a copy of BlockUsage's epochs, and starts the next epoch.
+  void record_read_epochs(std::span<const uint8_t> epochs);
 
   void publish_file(const shared_cache::FileEntry& entry);
   void remove_file(uint64_t inode_id);
@@ -58,8 +58,19 @@ class BlockStore {
                                           absl::FunctionRef<bool()> may_grow);
   void publish_block(Reservation reservation,
                      const shared_cache::BlockEntry& entry);
-  // Evicts a block and frees its memory. Returns false if there is none.
+  // Evicts a block, whose memory free_blocks() must free. Returns false if
+  // there is none, or if too many wait for that.
   bool release_block();
+  // Returns the slots of those blocks, oldest first.
+  const std::vector<uint32_t>& get_unfreed_slots() const {
+    return unfreed_slots_;
+  }
+  // Visits every mapping of the memory, of which a process can create any
+  // number. It therefore must not run under the runtime's lock, and may run
+  // beside the other functions.
+  void free_blocks(std::span<const uint32_t> slots) const;
+  // Call it after free_blocks() of the first `slot_count` unfreed slots.
+  void reuse_slots(size_t slot_count);
 
  private:
   // Returns whether the block was recently on probation, and records that it
@@ -69,14 +80,13 @@ class BlockStore {
 
   SharedMemory memory_;
   Descriptor read_only_memory_;
-  SharedMemory usage_memory_;
   const uint64_t slot_count_;
   const uint64_t max_probation_count_;
   shared_cache::BlockCache cache_;
   uint64_t last_sequence_ = 0;
-  uint64_t reported_byte_count_ = 0;
   // The slots from this one on were never used.
   uint32_t unused_slot_ = 0;
+  std::vector<uint32_t> unfreed_slots_;
   // Without memory.
   std::vector<uint32_t> released_slots_;
   // Oldest first.

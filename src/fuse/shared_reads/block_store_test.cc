@@ -53,6 +53,27 @@ TEST_F(BlockStoreTest, CopyFailsAfterRelease) {
   EXPECT_FALSE(store_->release_block());
 }
 
+TEST_F(BlockStoreTest, ReleasedSlotIsReusedOnlyAfterItIsFreed) {
+  add_block(1, /*is_stream=*/false);
+  ASSERT_TRUE(store_->release_block());
+  const std::vector<uint32_t> slots = store_->get_unfreed_slots();
+  add_block(2, /*is_stream=*/false);
+  store_->free_blocks(slots);
+  store_->reuse_slots(slots.size());
+  add_block(3, /*is_stream=*/false);
+  EXPECT_EQ(*store_->get_cache().get_block(find_block(2).value().slot), 2);
+  EXPECT_EQ(std::vector{find_block(3).value().slot}, slots);
+}
+
+TEST_F(BlockStoreTest, DestructionFreesTheIndex) {
+  add_block(1, /*is_stream=*/false);
+  const Descriptor descriptor(dup(store_->get_descriptor()));
+  store_.reset();
+  struct stat status {};
+  ASSERT_EQ(fstat(descriptor.get(), &status), 0);
+  EXPECT_EQ(status.st_blocks, 0);
+}
+
 TEST_F(BlockStoreTest, FileEntryEndsWithLeaseOrRemoval) {
   const shared_cache::BlockCache& cache = store_->get_cache();
   cache.get_header().lease_expiry_ns = 10;
