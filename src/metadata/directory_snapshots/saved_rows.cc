@@ -84,10 +84,10 @@ void save_inode(State& state, InodeId inode_id) {
 template <typename Key, typename Row>
 void save_positioned_row(State& state, const Table<Key, Row>& live,
                          Table<SavedKey, Row>& saved, ChangeKind kind,
-                         const Key& live_key, RowChange change) {
+                         const Key& live_key, RowChange change,
+                         const CoveringSnapshots& snapshots) {
   const auto& [inode_id, position] = live_key;
-  for (const auto& [root_id, snapshot_id] :
-       list_covering_snapshots(state, inode_id)) {
+  for (const auto& [root_id, snapshot_id] : snapshots) {
     const SavedKey key{root_id, inode_id, position, snapshot_id};
     const Row* version = find_version(saved, key);
     if (version == nullptr) {
@@ -106,6 +106,24 @@ void save_positioned_row(State& state, const Table<Key, Row>& live,
     }
   }
 }
+
+// The snapshots of the file whose slices the current command changes. Listing
+// them walks every link and ancestor, which is too slow for each slice. No
+// command changes a link or a snapshot between two slices of one file.
+class FileSnapshotCache {
+ public:
+  const CoveringSnapshots& list_snapshots(const State& state,
+                                          InodeId inode_id) {
+    const std::pair key(state.globals.applied_index, inode_id);
+    if (std::exchange(key_, key) != key)
+      snapshots_ = list_covering_snapshots(state, inode_id);
+    return snapshots_;
+  }
+
+ private:
+  std::pair<uint64_t, InodeId> key_;
+  CoveringSnapshots snapshots_;
+};
 
 // The inode stays in the snapshots that enclose the link. So do the contents of
 // a directory, which can be older than it.
@@ -244,11 +262,14 @@ void observe_live_tables(State& state) {
       [&state](InodeId inode_id, RowChange) { save_inode(state, inode_id); });
   state.entries.set_observer([&state](const EntryKey& key, RowChange change) {
     save_positioned_row(state, state.entries, state.saved_entries,
-                        ChangeKind::kEntry, key, change);
+                        ChangeKind::kEntry, key, change,
+                        list_covering_snapshots(state, key.parent_id));
   });
-  state.slices.set_observer([&state](const SliceKey& key, RowChange change) {
+  state.slices.set_observer([&state, cache = FileSnapshotCache()](
+                                const SliceKey& key, RowChange change) mutable {
     save_positioned_row(state, state.slices, state.saved_slices,
-                        ChangeKind::kSlice, key, change);
+                        ChangeKind::kSlice, key, change,
+                        cache.list_snapshots(state, key.inode_id));
   });
   state.extent_owners.set_observer(
       [&state](const ExtentOwner& owner, RowChange change) {

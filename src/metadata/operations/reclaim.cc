@@ -5,6 +5,7 @@
 #include "metadata/extent_map.h"
 #include "metadata/locks.h"
 #include "metadata/operations/operations.h"
+#include "metadata/size_limit.h"
 #include "metadata/state_machine.h"
 #include "metadata/trash/entries.h"
 #include "metadata/write_leases.h"
@@ -68,16 +69,24 @@ Result<void> apply_reclaim(Context& context, const proto::Reclaim& request) {
                       request.inode_ids_size(), kMaxReclaimInodeCount);
   }
   size_t row_count = 0;
+  // A refused inode must not keep the others from freeing memory.
+  Result<void> result;
   for (const uint64_t requested_id : request.inode_ids()) {
     if (row_count >= kReclaimRowLimit) break;
     const InodeId inode_id{requested_id};
-    if (context.state.indexes.unlinked_inode_ids.contains(inode_id)) {
-      row_count +=
-          reclaim_inode(context, inode_id, kReclaimRowLimit - row_count);
+    if (!context.state.indexes.unlinked_inode_ids.contains(inode_id)) continue;
+    if (!find_trash_entry(context.state, inode_id)) {
+      if (Result<void> check = check_erasure_copies(context, inode_id);
+          check.has_error()) {
+        result = std::move(check);
+        ++row_count;
+        continue;
+      }
     }
+    row_count += reclaim_inode(context, inode_id, kReclaimRowLimit - row_count);
   }
   deduplicate_keys(context.effects);
-  return {};
+  return result;
 }
 
 }  // namespace arenafs::metadata

@@ -27,8 +27,12 @@ MutationOutcome apply_report_data_loss(Context& context,
            .has_error()) {
     release_write_lease(context, inode_id);
   }
-  // No cached result shows the flags.
-  InodeRow& inode = context.state.inodes.edit_row(inode_id);
+  // No cached result or snapshot shows the flags. A report cannot be refused,
+  // so it must not save the inode beyond the state's size limit.
+  auto& inodes = context.state.inodes;
+  InodeRow& inode = context.rules_version >= 6
+                        ? inodes.edit_unobserved_row(inode_id)
+                        : inodes.edit_row(inode_id);
   if (get_write_version(inode) > request.write_version())
     return proto::MutationResult();
   // A later notification must not restore a mark that a truncation has cleared.

@@ -4,6 +4,7 @@
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
 #include "metadata/pending_holes.h"
+#include "metadata/size_limit.h"
 #include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 
@@ -40,7 +41,10 @@ void apply_revoke_write_lease(Context& context,
   const WriteLeaseRow* lease = context.state.write_leases.find_row(inode_id);
   if (lease == nullptr && request.lease_epoch() == 0 &&
       context.rules_version >= 2 &&
-      !read_regular_file(context, inode_id).has_error()) {
+      !read_regular_file(context, inode_id).has_error() &&
+      !check_snapshot_copies(context, [&](CopyEstimate& estimate) {
+         estimate.add_hidden_slices(inode_id);
+       }).has_error()) {
     erase_unreachable_slices(context, inode_id);
   }
   if (lease == nullptr || lease->epoch != LeaseEpoch{request.lease_epoch()}) {

@@ -67,6 +67,8 @@ class Table {
   using Key = KeyType;
   using Row = RowType;
   using Map = PagedMap<Key, Row>;
+  // A row takes half of this in a page that is 2/3 full.
+  static constexpr uint64_t kTripledRowSize = (sizeof(Key) + sizeof(Row)) * 3;
 
   // Visits the rows as they were at its construction, in key order, while the
   // table changes. The table must outlive it.
@@ -153,9 +155,9 @@ class Table {
   }
 
   const Map& get_rows() const { return rows_; }
-  // An estimate that depends only on the rows, with pages that are 2/3 full.
+  // An estimate that depends only on the rows.
   uint64_t get_memory_size() const {
-    return rows_.size() * (sizeof(Key) + sizeof(Row)) * 3 / 2 + heap_size_;
+    return rows_.size() * kTripledRowSize / 2 + heap_size_;
   }
   auto get_range(const Key& first, const Key& last) const {
     return get_key_range(rows_, first, last);
@@ -172,6 +174,9 @@ class Table {
   }
   Row& edit_row(const Key& key) {
     if (observer_) observer_(key, RowChange::kUpdate);
+    return edit_unobserved_row(key);
+  }
+  Row& edit_unobserved_row(const Key& key) {
     save_row(key);
     Row* row = rows_.find_row(key);
     CHECK(row != nullptr);

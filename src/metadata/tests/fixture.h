@@ -93,6 +93,7 @@ class StateTest : public ::testing::Test {
 
   ErrorCode apply_command(proto::Command command) {
     command.set_rules_version(rules_version);
+    if (state_size_limit != 0) command.set_state_size_limit(state_size_limit);
     command.set_entropy(std::string(kEntropySize, 'k'));
     command.set_wall_time_ns(static_cast<int64_t>(get_index() + 1) *
                              1'000'000'000);
@@ -285,6 +286,7 @@ class StateTest : public ::testing::Test {
   StateMachine machine;
   // Zero applies commands as a log of release 0.1.0 does.
   uint32_t rules_version = kRulesVersion;
+  uint64_t state_size_limit = 0;
   uint64_t first_member = 0;
   uint64_t second_member = 0;
   uint64_t sender = 0;

@@ -1,6 +1,6 @@
 #include "metadata/size_limit.h"
 
-#include "metadata/tests/fixture.h"
+#include "metadata/tests/directory_snapshot_fixture.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -52,6 +52,144 @@ TEST_F(SizeLimitTest, LoadedSnapshotHasTheSameSize) {
   SnapshotReader reader(machine);
   const Result<StateMachine> loaded = load_chunks(read_chunks(reader));
   EXPECT_EQ(compute_state_size(*loaded.get_value().get_state()), get_size());
+}
+
+// Files with attributes and slices, below snapshots of nested directories.
+class SnapshotSizeLimitTest : public DirectorySnapshotTest {
+ public:
+  static constexpr int kFileCount = 40;
+  static constexpr int kRootCount = 8;
+  static constexpr uint64_t kSliceCount = 20;
+  using Change = std::function<ErrorCode(int)>;
+
+  SnapshotSizeLimitTest() {
+    std::vector<uint64_t> root_ids;
+    for (int depth = 0; depth < kRootCount; ++depth)
+      root_ids.push_back(directory_id = create_directory(directory_id, "d"));
+    for (int index = 0; index < kFileCount; ++index) {
+      file_ids.push_back(create_inode(directory_id, std::to_string(index)));
+      get_result(
+          "set_extended_attribute {inode_id: $ name: 'user.a' value: '$'}",
+          file_ids.back(), std::string(10'000, 'x'));
+      std::vector<proto::Slice> slices(kSliceCount);
+      const uint64_t address = allocate_extent(1);
+      for (uint64_t position = 0; position < kSliceCount; ++position)
+        slices[position] = make_slice(2 * position, 1, address);
+      CHECK(commit_slices(acquire_lease(file_ids.back()), 2 * kSliceCount,
+                          slices) == kSuccess);
+    }
+    for (const uint64_t root_id : root_ids)
+      snapshot_ids.push_back(create_snapshot(root_id, "daily"));
+  }
+
+  uint64_t get_size() { return compute_state_size(get_state()); }
+
+  // Returns the index of the first file whose change is refused.
+  int change_files_until_refusal(const Change& change) {
+    // The retry record and the event of a refusal.
+    constexpr uint64_t kSlackSize = 2000;
+    state_size_limit = get_size() * 9 / 8;
+    int refused_index = kFileCount;
+    for (int index = 0; index < kFileCount; ++index) {
+      const ErrorCode code = change(index);
+      if (code == ErrorCode::kNoSpace) {
+        refused_index = std::min(refused_index, index);
+      } else {
+        EXPECT_EQ(code, kSuccess);
+      }
+      EXPECT_LE(get_size(), state_size_limit * 9 / 8 + kSlackSize);
+    }
+    return refused_index;
+  }
+
+  void expect_refusal_until_snapshots_are_deleted(const Change& change) {
+    const int refused_index = change_files_until_refusal(change);
+    ASSERT_GT(refused_index, 0);
+    ASSERT_LT(refused_index, kFileCount);
+    for (const uint64_t snapshot_id : snapshot_ids)
+      delete_snapshot(snapshot_id);
+    prune_snapshots();
+    EXPECT_EQ(change(refused_index), kSuccess);
+  }
+
+  ErrorCode change_mode(uint64_t inode_id) {
+    return run_mutation("set_attributes {inode_id: $ mode: 0600}", inode_id);
+  }
+
+  uint64_t directory_id = kRoot;
+  std::vector<uint64_t> file_ids;
+  std::vector<uint64_t> snapshot_ids;
+};
+
+TEST_F(SnapshotSizeLimitTest, LimitsAttributeChanges) {
+  expect_refusal_until_snapshots_are_deleted(
+      [&](int index) { return change_mode(file_ids[index]); });
+}
+
+TEST_F(SnapshotSizeLimitTest, LimitsAttributeRemovals) {
+  expect_refusal_until_snapshots_are_deleted([&](int index) {
+    return run_mutation("set_extended_attribute {inode_id: $ name: 'user.a'}",
+                        file_ids[index]);
+  });
+}
+
+TEST_F(SnapshotSizeLimitTest, LimitsRemovals) {
+  expect_refusal_until_snapshots_are_deleted([&](int index) {
+    return remove_name(directory_id, std::to_string(index));
+  });
+}
+
+TEST_F(SnapshotSizeLimitTest, LimitsRenames) {
+  expect_refusal_until_snapshots_are_deleted([&](int index) {
+    const std::string name = std::to_string(index);
+    return rename_entry(directory_id, name, kRoot, name);
+  });
+}
+
+TEST_F(SnapshotSizeLimitTest, LimitsTheSlicesOfTruncations) {
+  for (const uint64_t inode_id : file_ids) change_mode(inode_id);
+  expect_refusal_until_snapshots_are_deleted([&](int index) {
+    return run_mutation("set_attributes {inode_id: $ size: 1}",
+                        file_ids[index]);
+  });
+}
+
+TEST_F(SnapshotSizeLimitTest, LimitsTheSlicesOfReclaims) {
+  for (int index = 0; index < kFileCount; ++index)
+    remove_name(directory_id, std::to_string(index));
+  expect_refusal_until_snapshots_are_deleted(
+      [&](int index) { return reclaim_inode(file_ids[index]); });
+}
+
+TEST_F(SnapshotSizeLimitTest, LimitsCommitsAndTheReportsOfTheirLoss) {
+  expect_refusal_until_snapshots_are_deleted([&](int index) {
+    const ErrorCode code = write_extent(acquire_lease(file_ids[index]), 0, 100,
+                                        allocate_extent(100));
+    if (code != kSuccess) {
+      get_result("report_data_loss {inode_id: $ write_version: $}",
+                 file_ids[index], get_index());
+    }
+    return code;
+  });
+}
+
+TEST_F(SnapshotSizeLimitTest, AllowsChangesThatNeedNoCopy) {
+  const uint64_t later_id = create_inode(directory_id, "later");
+  ASSERT_EQ(change_mode(file_ids[0]), kSuccess);
+  ASSERT_EQ(remove_name(directory_id, "1"), kSuccess);
+  state_size_limit = 1;
+  EXPECT_EQ(change_mode(file_ids[0]), kSuccess);
+  EXPECT_EQ(change_mode(later_id), kSuccess);
+  EXPECT_EQ(remove_name(directory_id, "later"), kSuccess);
+  EXPECT_EQ(run_command("reclaim {inode_ids: [$, $]}", file_ids[1], later_id),
+            ErrorCode::kNoSpace);
+  EXPECT_EQ(get_state().inodes.find_row(InodeId{later_id}), nullptr);
+}
+
+TEST_F(SnapshotSizeLimitTest, EarlierRulesRefuseNoCopy) {
+  rules_version = 5;
+  state_size_limit = 1;
+  EXPECT_EQ(change_mode(file_ids[0]), kSuccess);
 }
 
 }  // namespace

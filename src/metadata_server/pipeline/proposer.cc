@@ -113,8 +113,9 @@ void Proposer::warn_if_state_full(uint64_t state_size_limit) {
   }
   next_warning_time_ = runtime_.get_time() + kWarningInterval;
   spdlog::warn(
-      "the metadata has size={} and limit={}, so new files fail with ENOSPC: "
-      "delete files, or give the replicas more memory",
+      "the metadata has size={} and limit={}, so new files and changes to "
+      "files of snapshots fail with ENOSPC: delete snapshots or other files, "
+      "or give the replicas more memory",
       size, state_size_limit);
 }
 

@@ -13,8 +13,6 @@ import time
 from case_calls import try_call
 from case_setup import ARENAFS, IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "G17"
-IS_CRASH_THE_BUG = True
 # The metadata limit is an eighth of it.
 MEMORY_LIMIT = 768 * MIB
 # 72 MiB of extended attributes, which is below the 84 MiB from which snapshots are refused.
