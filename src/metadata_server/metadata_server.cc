@@ -7,6 +7,7 @@
 #include <array>
 #include <functional>
 
+#include "base/checksum.h"
 #include "base/counter.h"
 #include "base/metrics.h"
 #include "base/version.h"
@@ -49,6 +50,12 @@ int get_first_field_number(ByteSpan message) {
       static_cast<int>(message.size()));
   constexpr int kWireTypeBitCount = 3;
   return static_cast<int>(input.ReadTag() >> kWireTypeBitCount);
+}
+
+// `entropy` is that of the first command, which the state keeps.
+uint64_t compute_format_id(std::string_view entropy) {
+  if (entropy.size() != metadata::kEntropySize) return 0;
+  return compute_checksum(to_bytes(entropy)) | 1;
 }
 
 raft::ReplicaOptions make_replica_options(const Config& config,
@@ -156,6 +163,16 @@ class MetadataServer::Implementation final : public raft::Application {
       term_->handle_applied_command(position.index, command,
                                     std::move(outcome));
     }
+  }
+
+  uint64_t get_format_id() const override {
+    return compute_format_id(state_.get_state()->globals.name_hash_key);
+  }
+
+  uint64_t read_format_id(std::string_view serialized) const override {
+    proto::Command command;
+    if (parse_message(to_bytes(serialized), command).has_error()) return 0;
+    return compute_format_id(command.entropy());
   }
 
   std::unique_ptr<raft::SnapshotSource> begin_snapshot() override {

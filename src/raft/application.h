@@ -72,6 +72,14 @@ class Application {
   virtual void apply_command(LogPosition position,
                              std::string_view command) = 0;
 
+  // A random number that the group's first command has chosen, and that every
+  // snapshot keeps. Zero before that command, and while no state is loaded.
+  virtual uint64_t get_format_id() const { return 0; }
+  // Returns the number that `command` would choose as the first, or zero.
+  virtual uint64_t read_format_id(std::string_view /*command*/) const {
+    return 0;
+  }
+
   // Opens a snapshot of the state after the commands applied so far.
   virtual std::unique_ptr<SnapshotSource> begin_snapshot() = 0;
   // Frees the state before begin_restore(), so that a replica never holds two.

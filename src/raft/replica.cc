@@ -88,6 +88,8 @@ class Replica::Implementation {
         .max_backlog_size = options.max_backlog_size};
     context.core.emplace(core_options, std::move(stored_state),
                          context.runtime.get_time());
+    CO_RETURN_IF_ERROR(co_await context.format.load_from_log(
+        context.log_store, context.core->get_state()));
     context.directory.enable_retries(context.runtime,
                                      options.timing.stall_timeout);
     context.runtime.spawn(run_core_loop());
@@ -223,7 +225,7 @@ class Replica::Implementation {
   }
 
   Result<void> authorize_request(const Principal& principal,
-                                 const wire::Request& request) const {
+                                 const wire::Request& request) {
     const std::string& name = context.options.name;
     if (principal.role != Role::kMetadataServer || principal.name == name) {
       return make_error(ErrorCode::kNotPermitted,
@@ -237,6 +239,8 @@ class Replica::Implementation {
     if (!context.core) {
       return Error{ErrorCode::kUnavailable, "the replica is starting"};
     }
+    RETURN_IF_ERROR(context.format.check_request(context.core->get_state(),
+                                                 principal.name, request));
     if (!context.core->accepts_sender(principal.name, request)) {
       COUNT_EVENT("raft.non_member_refused");
       return make_error(ErrorCode::kNotPermitted,

@@ -4,6 +4,7 @@
 
 #include "raft/application.h"
 #include "raft/core/core.h"
+#include "raft/format_identity.h"
 #include "raft/storage/log_store.h"
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
@@ -28,6 +29,7 @@ struct ReplicaContext {
   Application& application;
   Directory directory;
   LogStore log_store;
+  FormatIdentity format{application};
   // Empty until the replica has started.
   std::optional<Core> core;
   std::optional<Error> storage_error;

@@ -63,6 +63,7 @@ void Transport::attach_epoch_lease(PeerRequest& request) {
 }
 
 Task<void> Transport::run_peer_request(PeerRequest request) {
+  request.message.set_format_id(context_.format.get_id());
   if (request.message.has_heartbeat()) attach_epoch_lease(request);
   Task<Result<wire::Response>> task =
       request.message.has_snapshot() ? send_snapshot(request)

@@ -65,6 +65,13 @@ class ConfigurationHistory {
     return configurations_.rbegin()->second;
   }
   uint64_t get_latest_index() const { return configurations_.rbegin()->first; }
+  // Returns an index up to which the log is committed. A leader appends a
+  // configuration only once the previous one is.
+  uint64_t get_committed_index() const {
+    return configurations_.size() < 2
+               ? 0
+               : std::next(configurations_.rbegin())->first;
+  }
   // Sets the configuration of each entry of `batch` that has one.
   void annotate_entries(wire::EntryBatch& batch) const;
 

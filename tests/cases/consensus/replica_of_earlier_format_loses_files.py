@@ -12,8 +12,6 @@ import time
 
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, run_and_print, start_cluster
 
-OPEN_BUG = "G8"
-
 
 def write_files(cluster, prefix, count):
     contents = {f"{prefix}-{index}": os.urandom(100000) for index in range(count)}
