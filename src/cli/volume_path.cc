@@ -93,6 +93,11 @@ class LocalPathResolver {
   Result<std::optional<std::string>> resolve_path(const fs::path& local_path) {
     std::error_code error;
     const fs::path absolute_path = fs::absolute(local_path, error);
+    if (error) {
+      return make_error(ErrorCode::kNotFound,
+                        "the working directory was removed or unmounted: {}",
+                        error.message());
+    }
     names_.assign(absolute_path.begin(), absolute_path.end());
     while (!names_.empty()) RETURN_IF_ERROR(enter_next_name());
     if (const auto location = find_location(mounts_, current_path_)) {
@@ -101,7 +106,14 @@ class LocalPathResolver {
       return std::optional(std::move(volume_path));
     }
     if (last_link_) return make_external_link_error(*last_link_);
-    if (!has_entered_mount_) return std::optional<std::string>();
+    if (!has_entered_mount_) {
+      // From the root of the volume, "." would select all of it.
+      const fs::path first_name = *local_path.begin();
+      if (first_name != "." && first_name != "..")
+        return std::optional<std::string>();
+      return make_error(ErrorCode::kNotFound,
+                        "the working directory is in no mount of arenafs");
+    }
     return make_error(ErrorCode::kNotFound, "the path leaves its mount, to {}",
                       format_json(current_path_.string()));
   }

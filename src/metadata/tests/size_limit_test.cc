@@ -63,9 +63,9 @@ class SnapshotSizeLimitTest : public DirectorySnapshotTest {
   using Change = std::function<ErrorCode(int)>;
 
   SnapshotSizeLimitTest() {
-    std::vector<uint64_t> root_ids;
-    for (int depth = 0; depth < kRootCount; ++depth)
-      root_ids.push_back(directory_id = create_directory(directory_id, "d"));
+    std::array<uint64_t, kRootCount> root_ids{};
+    for (uint64_t& root_id : root_ids)
+      root_id = directory_id = create_directory(directory_id, "d");
     for (int index = 0; index < kFileCount; ++index) {
       file_ids.push_back(create_inode(directory_id, std::to_string(index)));
       get_result(
