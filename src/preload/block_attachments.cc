@@ -47,6 +47,7 @@ struct AttachmentTable {
 };
 
 constinit std::atomic<AttachmentTable*> attachment_table;
+constinit std::atomic<bool> are_caches_disabled;
 
 void* map_memory(void* address, size_t size, int protection, int flags,
                  int descriptor = -1) {
@@ -99,7 +100,8 @@ void* map_descriptor(int descriptor, int protection, size_t& size) {
 bool attach_cache(int descriptor, BlockAttachment& attachment) {
   // The mapping would take address space that the program has counted on.
   rlimit limit{};
-  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY) {
+  if (are_caches_disabled || getrlimit(RLIMIT_AS, &limit) != 0 ||
+      limit.rlim_cur != RLIM_INFINITY) {
     return false;
   }
   shared_cache::AttachArgument argument;
@@ -211,6 +213,11 @@ const BlockAttachment* AttachmentUse::get_attachment(
 void detach_block_cache(uint64_t device) {
   AttachmentTable& table = *attachment_table;
   detach_device(table, *get_device_state(table, device));
+}
+
+void disable_block_caches() {
+  are_caches_disabled = true;
+  detach_all_block_caches();
 }
 
 void detach_all_block_caches() {

@@ -43,5 +43,7 @@ class AttachmentUse {
 void detach_block_cache(uint64_t device);
 // Includes those that other threads are attaching. Keeps errno.
 void detach_all_block_caches();
+// The same, and the process never attaches again.
+void disable_block_caches();
 
 }  // namespace arenafs::preload

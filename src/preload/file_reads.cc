@@ -114,7 +114,7 @@ std::optional<size_t> CachedReader::read_at(std::span<const iovec> vectors,
     const std::span destination(static_cast<char*>(vector.iov_base),
                                 std::min(vector.iov_len, end - position));
     if (destination.empty()) continue;
-    if (!is_readable_memory(destination.data(), destination.size()) ||
+    if (!is_writable_memory(destination.data(), destination.size()) ||
         !copy_range(*file, position, destination, end)) {
       return std::nullopt;
     }

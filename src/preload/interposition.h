@@ -3,7 +3,7 @@
 
 #include <dlfcn.h>
 
-#include <atomic>
+#include <array>
 
 // Exports `function`, which has C linkage, as `symbol`. Unlike a definition
 // under that name, it does not inherit libc's `nonnull` attributes.
@@ -13,12 +13,30 @@
 
 // Returns the definition of `symbol` that the program would call without this
 // library. It has the type of `function`.
-#define GET_NEXT_FUNCTION(function, symbol)                 \
-  [] {                                                      \
-    static std::atomic<void*> cached_address;               \
-    void* address = cached_address;                         \
-    if (address == nullptr) {                               \
-      cached_address = address = dlsym(RTLD_NEXT, #symbol); \
-    }                                                       \
-    return reinterpret_cast<decltype(&function)>(address);  \
-  }()
+#define GET_NEXT_FUNCTION(function, symbol) \
+  reinterpret_cast<decltype(&function)>(    \
+      ::arenafs::preload::NextSymbol<std::to_array(#symbol)>::get_address())
+
+namespace arenafs::preload {
+
+// Resolved when the library is loaded. A later dlsym(3) would wait for another
+// thread's dlopen(3), and free the message of dlerror(3).
+template <std::array kName>
+class NextSymbol {
+ public:
+  static void* get_address() {
+    return address_ != nullptr ? address_ : find_address();
+  }
+
+ private:
+  // Also for a call from a constructor that precedes those of this library.
+  static void* find_address() {
+    // The caller of dlsym(3) must be in this library, so it is no tail call.
+    void* volatile const address = dlsym(RTLD_NEXT, kName.data());
+    return address;
+  }
+
+  static inline void* const address_ = find_address();
+};
+
+}  // namespace arenafs::preload

@@ -31,7 +31,7 @@ class MountTable {
   void clear_mounts();
   // Closes only that descriptor.
   void stop_watching() { watch_.release_descriptor(); }
-  bool is_watching() const { return watch_.is_open(); }
+  const PrivateDescriptor& get_watch() const { return watch_; }
 
   std::span<Mount> get_mounts() { return {mounts_.data(), mount_count_}; }
   // These return null if there is none.

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -125,7 +126,7 @@ StateLock::StateLock() {
 void StateLock::release_state() {
   if (state_ == nullptr) return;
   // A program that uses no mount has no descriptor of the library.
-  if (state_->use_count == 0 && state_->mounts.is_watching()) {
+  if (state_->use_count == 0 && state_->mounts.get_watch().is_open()) {
     const int saved_errno = errno;
     state_->mounts.stop_watching();
     errno = saved_errno;
@@ -136,6 +137,21 @@ void StateLock::release_state() {
 pid_t get_verified_process_id() {
   const pid_t process_id = syscall(SYS_getpid);
   return process_id == owner_process_id ? process_id : 0;
+}
+
+bool is_private_descriptor(int number) {
+  const int saved_errno = errno;
+  const auto has_number = [&](const CachedDirectory& directory) {
+    return directory.descriptor.has_number(number);
+  };
+  const bool is_private = std::ranges::any_of(
+      std::span(process_states).first(used_state_count),
+      [&](const ProcessState& state) {
+        return state.mounts.get_watch().has_number(number) ||
+               std::ranges::any_of(state.directories, has_number);
+      });
+  errno = saved_errno;
+  return is_private;
 }
 
 void reset_process_state() {

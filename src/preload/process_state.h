@@ -56,6 +56,9 @@ class StateLock {
 // descriptors: in a child of vfork(2) or of a raw clone(2), for example.
 pid_t get_verified_process_id();
 
+// Whether any state has the descriptor `number`. Keeps errno.
+bool is_private_descriptor(int number);
+
 // Detaches the block caches, and calls release_resources() of each state. For
 // one that is in use, the end of that call does. Keeps errno.
 void reset_process_state();

@@ -33,13 +33,13 @@ CallOutcome convert_failure(Resolution resolution) {
 
 // Also fails with kUnknown if the kernel would give EFAULT.
 Resolution resolve_with_output(PathResolver& resolver, const PathCall& call,
-                               const void* output, size_t output_size) {
+                               void* output, size_t output_size) {
   const Resolution resolution = resolver.resolve_call(call);
   if (resolution != Resolution::kFound) return resolution;
   const int saved_errno = errno;
-  const bool is_mapped = is_readable_memory(output, output_size);
+  const bool is_writable = is_writable_memory(output, output_size);
   errno = saved_errno;
-  return is_mapped ? resolution : Resolution::kUnknown;
+  return is_writable ? resolution : Resolution::kUnknown;
 }
 
 // A descriptor's status goes to the kernel, which can have a fenced handle.

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -65,13 +66,11 @@ bool is_on_heap_or_main_stack(uintptr_t address) {
           initial_frame - frame < kMaxStackDepth);
 }
 
-// rt_sigprocmask(2) copies its argument before it rejects the operation.
-bool is_readable_page(uintptr_t address) {
-  const uintptr_t page = address & ~(kMinPageSize - 1);
-  return page != 0 &&
-         syscall(SYS_rt_sigprocmask, -1, page, nullptr, sizeof(uint64_t)) !=
-             0 &&
-         errno == EINVAL;
+// `advice` makes the kernel handle the page faults of that access, or fail.
+bool populate_memory(const void* address, size_t size, int advice) {
+  const auto start = reinterpret_cast<uintptr_t>(address);
+  return syscall(SYS_madvise, start - start % kMinPageSize,
+                 size + start % kMinPageSize, advice) == 0;
 }
 
 }  // namespace
@@ -88,17 +87,19 @@ int64_t read_time_ns() {
 }
 
 bool is_readable_memory(const void* address, size_t size) {
-  const auto first = reinterpret_cast<uintptr_t>(address);
-  const uintptr_t last = first + size - 1;
-  return is_readable_page(first) &&
-         (first / kMinPageSize == last / kMinPageSize ||
-          is_readable_page(last));
+  return populate_memory(address, size, MADV_POPULATE_READ);
+}
+
+bool is_writable_memory(void* address, size_t size) {
+  return populate_memory(address, size, MADV_POPULATE_WRITE);
 }
 
 size_t measure_string(const char* text, size_t max_length) {
   for (size_t length = 0; length <= max_length;) {
     const uintptr_t address = reinterpret_cast<uintptr_t>(text) + length;
-    if (!is_on_heap_or_main_stack(address) && !is_readable_page(address)) break;
+    if (!is_on_heap_or_main_stack(address) &&
+        !is_readable_memory(text + length, 1))
+      break;
     const size_t page_rest = kMinPageSize - address % kMinPageSize;
     const size_t part_length = strnlen(text + length, page_rest);
     length += part_length;
@@ -168,11 +169,16 @@ int PrivateDescriptor::get_verified_number() {
   return -1;
 }
 
+bool PrivateDescriptor::has_number(int number) const {
+  struct statx status {};
+  return number == number_ && number != 0 &&
+         read_cached_status(number, "", status) &&
+         has_inode(status.stx_mnt_id, status.stx_ino) &&
+         syscall(SYS_fcntl, number, F_GETFL) == flags_;
+}
+
 void PrivateDescriptor::release_descriptor() {
-  if (get_verified_number() >= 0 &&
-      syscall(SYS_fcntl, number_, F_GETFL) == flags_) {
-    close_descriptor(number_);
-  }
+  if (has_number(number_)) close_descriptor(number_);
   forget_number();
 }
 

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,8 +14,10 @@ namespace arenafs::preload {
 // CLOCK_BOOTTIME.
 int64_t read_time_ns();
 
-// Whether the kernel could read the memory. If not, a call must give EFAULT.
+// Whether the kernel could read or write the memory. If not, a call must give
+// EFAULT.
 bool is_readable_memory(const void* address, size_t size);
+bool is_writable_memory(void* address, size_t size);
 // Returns SIZE_MAX if `text` is unreadable or longer than `max_length`.
 size_t measure_string(const char* text, size_t max_length);
 
@@ -40,6 +43,8 @@ class PrivateDescriptor {
   bool adopt_descriptor(int number);
   // Returns -1 if it has none, or no longer.
   int get_verified_number();
+  // Whether the descriptor `number` is this one. Any thread may call it.
+  bool has_number(int number) const;
   void release_descriptor();
   bool is_open() const { return number_ != 0; }
   bool has_inode(uint64_t mount_id, uint64_t inode_id) const {
@@ -50,10 +55,10 @@ class PrivateDescriptor {
   void forget_number();
 
   // Zero is none, which keeps arrays of these out of the library's file.
-  int number_ = 0;
-  int flags_ = 0;
-  uint64_t mount_id_ = 0;
-  uint64_t inode_id_ = 0;
+  std::atomic<int> number_ = 0;
+  std::atomic<int> flags_ = 0;
+  std::atomic<uint64_t> mount_id_ = 0;
+  std::atomic<uint64_t> inode_id_ = 0;
 };
 
 }  // namespace arenafs::preload

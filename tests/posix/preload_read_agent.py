@@ -5,12 +5,13 @@ import fcntl
 import hashlib
 import os
 import random
+import resource
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
 from c_library import LIBC
-from file_agent import serve_calls
+from file_agent import call_c_library, serve_calls
 
 RECORD_SIZE = 1000
 ATTACH_COMMAND, LOAD_COMMAND = 0xC028AF01, 0x4018AF02
@@ -119,6 +120,29 @@ def read_into_null(descriptor: int) -> list[int]:
     return [LIBC.pread(descriptor, None, 1, ctypes.c_long(0)), ctypes.get_errno()]
 
 
+def use_read_only_buffer(descriptor: int, path: str) -> list[int]:
+    """Returns the errno of pread(2) and of stat(2)."""
+    address = ctypes.cast(LIBC.getpid, ctypes.c_void_p)
+    os.stat(path)
+    return [call() and ctypes.get_errno()
+            for call in (lambda: LIBC.pread(descriptor, address, 1, ctypes.c_long(0)),
+                         lambda: LIBC.stat(path.encode(), address))]
+
+
+def get_address_space_size() -> int:
+    with open("/proc/self/statm") as file:
+        return int(file.read().split()[0]) * resource.getpagesize()
+
+
+def limit_address_space() -> None:
+    resource.setrlimit(resource.RLIMIT_AS, (2**28, 2**28))
+
+
+def lock_memory() -> None:
+    mcl_future = 2
+    call_c_library("mlockall", mcl_future)
+
+
 def has_shared_text(text: str) -> bool:
     """Whether the first blocks of any read-only mapping of a daemon's memory hold `text`."""
     with open("/proc/self/maps") as maps:
@@ -144,4 +168,5 @@ def request_load(descriptor: int, token: int, offset: int, length: int) -> None:
 
 if __name__ == "__main__":
     serve_calls(hash_file, run_descriptor_calls, run_stream_calls, share_offset, read_into_null,
-                read_after_pushback, has_shared_text, attach_cache, request_load)
+                read_after_pushback, has_shared_text, attach_cache, request_load,
+                use_read_only_buffer, get_address_space_size, limit_address_space, lock_memory)

@@ -446,4 +446,4 @@ def test_library_exports_only_symbols_of_libc():
     dependencies = [line.split() for line in listing.splitlines() if "=>" in line]
     assert [fields[0] for fields in dependencies] == ["libc.so.6"]
     assert "stat" in list_symbols(LIBRARY)
-    assert list_symbols(LIBRARY) <= list_symbols(dependencies[0][2])
+    assert list_symbols(LIBRARY) - {"__asan_default_options"} <= list_symbols(dependencies[0][2])

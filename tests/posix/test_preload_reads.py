@@ -144,6 +144,7 @@ def test_invalid_calls_give_the_kernels_errors(cluster: FaultCluster, agent: Fil
     paths[1].write_bytes(b"data")
     descriptor = open_served_file(cluster, agent, paths[0])
     assert agent.run_call("read_into_null", descriptor) == [-1, errno.EFAULT]
+    assert agent.run_call("use_read_only_buffer", descriptor, paths[0]) == 2 * [errno.EFAULT]
     assert agent.try_call("pread", descriptor, 1, -1).error_number == errno.EINVAL
     for flags in [os.O_PATH, os.O_WRONLY]:
         other = agent.run_call("open", paths[0], flags)
@@ -234,6 +235,18 @@ def test_user_sees_no_data_of_another_domain(cluster: FaultCluster, agent: FileA
     _, memory, _ = agent.run_call("attach_cache", descriptor)
     assert agent.try_call("ftruncate", memory, 0).error_number == errno.EINVAL
     assert agent.try_call("open", f"/proc/self/fd/{memory}", os.O_RDWR).error_number == errno.EACCES
+
+
+@pytest.mark.parametrize("function_name", ["limit_address_space",
+                                           pytest.param("lock_memory", marks=requires_root)])
+def test_block_cache_is_unmapped_for_a_limit(cluster: FaultCluster, agent: FileAgent,
+                                             paths: list[Path], function_name: str) -> None:
+    paths[1].write_bytes(b"data")
+    descriptor = open_served_file(cluster, agent, paths[0])
+    initial_size = agent.run_call("get_address_space_size")
+    agent.run_call(function_name)
+    assert agent.run_call("read_data", descriptor, 100) == b"data".hex()
+    assert agent.run_call("get_address_space_size") < initial_size - 64 * MIB
 
 
 def test_daemon_survives_invalid_requests(agent: FileAgent, paths: list[Path]) -> None:
