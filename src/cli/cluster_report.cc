@@ -7,10 +7,10 @@
 #include <cmath>
 #include <map>
 
-#include "cli/temporary_member.h"
 #include "cli/text_output.h"
 #include "monitoring/activity.h"
 #include "monitoring/role_state.h"
+#include "protocol/member_name.h"
 
 namespace arenafs {
 namespace {

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <regex>
-
 #include "cli/key_file.h"
 
 namespace arenafs {
@@ -38,11 +36,6 @@ Result<void> run_as_member(AdminClient& client, std::string_view name_prefix,
       runtime, config,
       derive_credentials(cluster_key, config.volume_id, {Role::kMount, name}));
   return runtime.run(run_membership(runtime, member, task));
-}
-
-bool is_temporary_member_name(const std::string& name) {
-  static const std::regex kPattern("(sync|mover|restore)-[0-9a-f]{10}");
-  return std::regex_match(name, kPattern);
 }
 
 }  // namespace arenafs

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <string>
 #include <string_view>
 
 #include "cli/admin_client.h"
@@ -13,10 +12,8 @@ namespace arenafs {
 using MemberTask = std::function<Task<Result<void>>(SystemRuntime&, Client&)>;
 
 // The member's name is `name_prefix` with a suffix that is unique to this
-// thread. `name_prefix` must be "sync", "mover" or "restore".
+// thread. It must satisfy is_temporary_member_name().
 Result<void> run_as_member(AdminClient& client, std::string_view name_prefix,
                            const MemberTask& task);
-
-bool is_temporary_member_name(const std::string& name);
 
 }  // namespace arenafs

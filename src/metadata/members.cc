@@ -10,6 +10,7 @@
 #include "metadata/lun_routes.h"
 #include "metadata/space.h"
 #include "metadata/write_leases.h"
+#include "protocol/member_name.h"
 
 namespace arenafs::metadata {
 namespace {
@@ -33,7 +34,8 @@ void erase_retired_member(State& state, Generation generation) {
   state.members.erase_row(generation);
 }
 
-void retire_if_finished(State& state, Generation generation) {
+void retire_if_finished(Context& context, Generation generation) {
+  State& state = context.state;
   const MemberRow& member = state.members.get_row(generation);
   if (!member.is_released || !member.is_confirmed) return;
   if (find_latest_generation(state, member.name) != generation) {
@@ -43,10 +45,18 @@ void retire_if_finished(State& state, Generation generation) {
   absl::btree_set<Generation>& retired = state.indexes.retired_generations;
   retired.insert(generation);
   if (retired.size() <= kMaxRetiredMemberCount) return;
-  const auto oldest =
-      std::find_if(retired.begin(), retired.end(), [&](Generation candidate) {
-        return !state.members.get_row(candidate).is_name_retired;
-      });
+  const auto find_oldest = [&](bool must_be_temporary) {
+    return std::ranges::find_if(retired, [&](Generation candidate) {
+      const MemberRow& row = state.members.get_row(candidate);
+      return !row.is_name_retired &&
+             (!must_be_temporary ||
+              (candidate != generation && is_temporary_member_name(row.name)));
+    });
+  };
+  // A command's name never returns, but a node that is off can.
+  auto oldest = find_oldest(/*must_be_temporary=*/context.rules_version >= 6);
+  if (oldest == retired.end())
+    oldest = find_oldest(/*must_be_temporary=*/false);
   if (oldest != retired.end()) erase_retired_member(state, *oldest);
 }
 
@@ -134,7 +144,7 @@ Generation insert_member(Context& context, MemberRow member) {
   const Generation generation{context.log_index};
   state.indexes.member_names.emplace(member.name, generation);
   state.members.put_row(generation, std::move(member));
-  if (previous) retire_if_finished(state, *previous);
+  if (previous) retire_if_finished(context, *previous);
   context.effects.joined_generations.push_back(generation);
   return generation;
 }
@@ -169,7 +179,7 @@ void release_member(Context& context, Generation generation) {
   }
   state.members.edit_row(generation).is_released = true;
   context.effects.released_generations.push_back(generation);
-  retire_if_finished(state, generation);
+  retire_if_finished(context, generation);
 }
 
 void confirm_fences(Context& context) {
@@ -190,7 +200,7 @@ void confirm_fences(Context& context) {
       record_confirmation(context, member.fence_event_id);
     }
     context.effects.confirmed_generations.push_back(generation);
-    retire_if_finished(state, generation);
+    retire_if_finished(context, generation);
   }
 }
 

@@ -149,6 +149,13 @@ TEST_F(MembershipTest, FencedMembersAndEventsAreBounded) {
   EXPECT_EQ(machine.list_events().events_size(), kMaxEventCount);
   sender = forgotten;
   EXPECT_EQ(try_create(kRoot, "f"), kFenced);
+
+  // The members of commands do not evict a node.
+  const Generation node{retire_member("last-node")};
+  for (size_t index = 0; index < kMaxRetiredMemberCount + 10; ++index)
+    retire_member(fmt::format("sync-{:010x}", index));
+  EXPECT_EQ(get_state().members.get_rows().size(), 2 + kMaxRetiredMemberCount);
+  EXPECT_NE(get_state().members.find_row(node), nullptr);
 }
 
 TEST_F(MembershipTest, LongCauseIsCutBetweenCharacters) {
