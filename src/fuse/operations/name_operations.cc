@@ -272,6 +272,17 @@ void record_move(FileSystem& file_system, fuse_ino_t node,
   file_system.directories.record_location(node);
 }
 
+// Tells the trash how the caller removes the name.
+void describe_remover(Request request, proto::Remove& remove) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId parent_id{remove.parent_id()};
+  const pid_t thread_id = request.get_context().pid;
+  remove.set_thread_id(thread_id);
+  remove.set_is_parent_open(file_system.is_open(parent_id));
+  remove.set_is_temporary(file_system.temporary_files.record_removal(
+      parent_id, remove.name(), thread_id));
+}
+
 template <bool IsDirectory>
 Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
                                 std::string name) {
@@ -282,6 +293,7 @@ Task<Result<void>> remove_entry(Request request, fuse_ino_t parent,
   remove.set_parent_id(to_integer(get_inode_id(parent)));
   remove.set_name(std::move(name));
   remove.set_is_directory(IsDirectory);
+  describe_remover(request, remove);
   StickyCheck sticky_check(request, {{parent, remove.name()}});
   const auto apply_remove = [&] {
     return sticky_check.apply_removal(&Client::remove_entry, remove);

@@ -99,6 +99,8 @@ Task<Result<void>> open_file(Request request, fuse_ino_t inode,
   if (S_ISREG(opened.attributes.mode())) {
     CO_ASSIGN_OR_RETURN(info, co_await add_cache_flags(request, opened, info));
   }
+  if (S_ISDIR(opened.attributes.mode()))
+    file_system.temporary_files.record_directory_open(get_inode_id(inode));
   file_system.origins.add_origin(inode);
   co_return co_await request.reply_open(opened, info, /*is_create=*/false);
 }
@@ -173,6 +175,10 @@ Task<Result<void>> create_file(Request request, fuse_ino_t parent,
   if (!opened) {
     co_await request.reply(fuse_reply_err, ELOOP);
     co_return {};
+  }
+  if ((info.flags & O_EXCL) != 0) {
+    request.get_file_system().temporary_files.record_exclusive_creation(
+        get_inode_id(parent), create.name(), request.get_context().pid);
   }
   CO_ASSIGN_OR_RETURN(info, co_await add_cache_flags(request, *opened, info));
   co_return co_await request.reply_open(*opened, info,

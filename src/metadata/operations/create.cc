@@ -115,13 +115,13 @@ MutationOutcome apply_create(Context& context, const proto::Create& request) {
   }
   const InodeRow inode = make_inode(request, parent, default_acl);
   Transfer transfer = plan_link(state, InodeId{}, inode, parent_id);
-  if (!request.is_unnamed())
+  if (!request.is_unnamed() && !request.ignores_quota())
     RETURN_IF_ERROR(check_transfers(context, {transfer}));
   const InodeId inode_id = transfer.inode_id = insert_inode(context, inode);
   context.effects.changed_keys.push_back({inode_id});
   if (request.is_unnamed()) {
     state.indexes.unlinked_inode_ids.insert(inode_id);
-    if (context.rules_version >= 2)
+    if (context.rules_version >= 2 && !request.ignores_quota())
       charge_unlinked_file(state, inode_id, parent_id);
     context.effects.unlinked_inodes.push_back({inode_id});
   } else {

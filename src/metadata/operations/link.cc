@@ -16,6 +16,12 @@ Result<void> check_link_count(InodeId inode_id, const InodeRow& inode) {
                     inode_id, inode.link_count);
 }
 
+Result<void> check_expected_inode(const EntrySlot& slot, uint64_t expected_id) {
+  if (expected_id == 0 || slot.inode_id == InodeId{expected_id}) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the name no longer refers to inode_id={}", expected_id);
+}
+
 void link_entry(Context& context, const EntrySlot& slot,
                 const Transfer& transfer) {
   const InodeId inode_id = transfer.inode_id;
@@ -52,7 +58,8 @@ MutationOutcome apply_link(Context& context, const proto::Link& request) {
   const Transfer transfer =
       plan_link(context.state, inode_id, *inode, slot.key.parent_id);
   const LinkChanges link_changes = plan_link_changes(context.state, {transfer});
-  RETURN_IF_ERROR(check_transfers(context, {transfer}, link_changes));
+  if (!request.ignores_quota())
+    RETURN_IF_ERROR(check_transfers(context, {transfer}, link_changes));
 
   apply_link_changes(context.state, link_changes);
   link_entry(context, slot, transfer);
@@ -64,6 +71,7 @@ MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
       const EntrySlot slot,
       read_entry(context, InodeId{request.parent_id()}, request.name()));
   RETURN_IF_ERROR(check_present(slot));
+  RETURN_IF_ERROR(check_expected_inode(slot, request.expected_inode_id()));
   RETURN_IF_ERROR(check_access(context, request.expected_access()));
   RETURN_IF_ERROR(check_sticky_bit(context, slot, request.uid()));
   RETURN_IF_ERROR(check_deletable(context, slot, request.is_directory()));

@@ -60,6 +60,8 @@ MutationOutcome apply_record_verification(
 MutationOutcome apply_claim_orphans(
     Context& context, const proto::ScrubMutation::ClaimOrphans& request);
 
+// kFailedPrecondition unless `expected_id` is zero or the inode of `slot`.
+Result<void> check_expected_inode(const EntrySlot& slot, uint64_t expected_id);
 // The steps of a link that the trash shares. kTooManyLinks, and the effect of
 // a `transfer` of plan_link() that the quotas allow.
 Result<void> check_link_count(InodeId inode_id, const InodeRow& inode);

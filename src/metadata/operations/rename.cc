@@ -143,6 +143,9 @@ MutationOutcome apply_rename(Context& context, const proto::Rename& request) {
   ASSIGN_OR_RETURN(const EntrySlot target,
                    read_entry(context, InodeId{request.target_parent_id()},
                               request.target_name()));
+  RETURN_IF_ERROR(check_expected_inode(source, request.expected_source_id()));
+  if (target.is_present())
+    RETURN_IF_ERROR(check_expected_inode(target, request.expected_target_id()));
   RETURN_IF_ERROR(check_names(context, request, source, target));
   const bool is_same_inode = source.inode_id == target.inode_id;
   if (!is_same_inode) {
