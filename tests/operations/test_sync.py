@@ -262,3 +262,22 @@ def test_bad_paths_are_refused(cluster, source):
     expect_refusal(cluster, "sync", mount / "show", "/show/inner", message="into itself")
     assert sorted(os.listdir(mount)) == ["file", "show"]
     assert os.listdir(mount / "show/inner") == []
+
+
+def test_update_does_not_change_a_link_that_the_source_lacks(cluster, source):
+    copy = cluster.get_mount_path(0) / "copy"
+    cluster.run_command("sync", source, copy)
+    other_path = copy.with_name("other")
+    os.link(copy / "shot/program", other_path)
+    (source / "shot/program").chmod(0o600)
+    cluster.run_command("sync", source, copy)
+    assert describe_tree(copy) == describe_tree(source)
+    assert stat.S_IMODE(other_path.stat().st_mode) == 0o6755
+
+
+def test_access_time_that_alone_differs_is_updated(cluster, source):
+    copy = cluster.get_mount_path(0) / "copy"
+    cluster.run_command("sync", source, copy)
+    os.utime(source / "hole", ns=(123, (source / "hole").stat().st_mtime_ns))
+    cluster.run_command("sync", source, copy)
+    assert (copy / "hole").stat().st_atime_ns == 123

@@ -9,10 +9,28 @@
 namespace arenafs::tree_sync {
 namespace {
 
-bool has_source_time(const SourceEntry& source, const proto::Attributes& copy) {
-  const timespec& time = source.status.st_mtim;
-  return copy.modification_time().seconds() == time.tv_sec &&
-         copy.modification_time().nanoseconds() == time.tv_nsec;
+// Delays the end of a run during an outage.
+constexpr Duration kRejoinTimeout = 10s;
+
+bool is_same_time(const timespec& time, const proto::Timestamp& timestamp) {
+  return timestamp.seconds() == time.tv_sec &&
+         timestamp.nanoseconds() == time.tv_nsec;
+}
+
+// Compares the mode, the owner, the group and the modification time.
+bool has_source_status(const SourceEntry& source,
+                       const proto::Attributes& copy) {
+  const struct stat& status = source.status;
+  return copy.mode() == status.st_mode && copy.uid() == status.st_uid &&
+         copy.gid() == status.st_gid &&
+         is_same_time(status.st_mtim, copy.modification_time());
+}
+
+// Whether a read of the copy has failed in a way that a new copy cures.
+template <typename Value>
+bool is_unreadable(const Result<Value>& result) {
+  return result.has_error(ErrorCode::kChecksumMismatch) ||
+         result.has_error(ErrorCode::kIoError);
 }
 
 proto::Create make_create(const SourceEntry& source, Destination destination,
@@ -84,15 +102,30 @@ Task<Result<InodeId>> EntryCopier::create_copy(const SourceEntry& source,
   proto::Attributes copy;
   const Result<void> created = co_await create_entry(source, destination, copy);
   if (!created.has_error()) co_return InodeId{copy.inode_id()};
-  if (copy.inode_id() != 0) std::ignore = co_await remove_name(destination);
+  if (copy.inode_id() != 0)
+    std::ignore = co_await remove_copy(destination, InodeId{copy.inode_id()});
   co_return created.get_error();
 }
 
-Task<Result<void>> EntryCopier::remove_name(Destination destination) {
+Task<Result<void>> EntryCopier::remove_copy(Destination destination,
+                                            InodeId copy_id) {
   proto::Remove remove;
   remove.set_parent_id(to_integer(destination.parent_id));
   remove.set_name(std::move(destination.name));
-  return client_.remove_entry(std::move(remove));
+  remove.set_expected_inode_id(to_integer(copy_id));
+  remove.set_is_temporary(true);
+  Result<void> result = co_await client_.remove_entry(remove);
+  if (result.has_error(ErrorCode::kFenced) ||
+      result.has_error(ErrorCode::kSuspended)) {
+    CO_RETURN_IF_ERROR(
+        co_await client_.wait_until_live(runtime_.get_time() + kRejoinTimeout));
+    result = co_await client_.remove_entry(remove);
+  }
+  if (result.has_error(ErrorCode::kNotFound) ||
+      result.has_error(ErrorCode::kFailedPrecondition)) {
+    co_return {};
+  }
+  co_return result;
 }
 
 Task<Result<bool>> EntryCopier::is_copy_current(const SourceEntry& source,
@@ -101,7 +134,7 @@ Task<Result<bool>> EntryCopier::is_copy_current(const SourceEntry& source,
   if ((status.st_mode & S_IFMT) != (copy.mode() & S_IFMT)) co_return false;
   if (S_ISREG(status.st_mode)) {
     co_return copy.size() == static_cast<uint64_t>(status.st_size) &&
-        has_source_time(source, copy);
+        is_same_time(status.st_mtim, copy.modification_time());
   }
   if (!S_ISLNK(status.st_mode))
     co_return copy.device_number() == status.st_rdev;
@@ -117,21 +150,29 @@ Task<Result<bool>> EntryCopier::compare_data(const SourceEntry& source,
                       co_await client_.open_file(copy_id, {}));
   const Result<bool> is_equal = co_await compare_open_file(source, copy.handle);
   CO_RETURN_IF_ERROR(co_await client_.close_file(copy.handle));
-  if (is_equal.has_error(ErrorCode::kChecksumMismatch)) co_return false;
   co_return is_equal;
+}
+
+Task<Result<bool>> EntryCopier::has_equal_attributes(
+    const SourceEntry& source, const proto::Attributes& copy) {
+  if (!has_source_status(source, copy)) co_return false;
+  CO_ASSIGN_OR_RETURN(const ExtendedAttributeMap attributes,
+                      co_await read_attribute_map(client_, copy));
+  co_return attributes == source.extended_attributes;
 }
 
 Task<Result<bool>> EntryCopier::update_attributes(
     const SourceEntry& source, const proto::Attributes& copy) {
   const struct stat& status = source.status;
-  CO_ASSIGN_OR_RETURN(const bool has_changed,
-                      co_await replace_extended_attributes(
-                          client_, copy, source.extended_attributes));
-  if (!has_changed && copy.mode() == status.st_mode &&
-      copy.uid() == status.st_uid && copy.gid() == status.st_gid &&
-      has_source_time(source, copy)) {
+  const Result<bool> replaced = co_await replace_extended_attributes(
+      client_, copy, source.extended_attributes);
+  // The limit of one inode does not stop the other entries.
+  if (replaced.has_error(ErrorCode::kNoSpace))
+    co_return Error{ErrorCode::kValueTooLarge, replaced.get_error().message};
+  CO_ASSIGN_OR_RETURN(bool has_changed, replaced);
+  has_changed |= !has_source_status(source, copy);
+  if (!has_changed && is_same_time(status.st_atim, copy.access_time()))
     co_return false;
-  }
   proto::SetAttributes update;
   update.set_inode_id(copy.inode_id());
   if (!S_ISLNK(status.st_mode)) update.set_mode(status.st_mode & ALLPERMS);
@@ -143,7 +184,7 @@ Task<Result<bool>> EntryCopier::update_attributes(
       fuse::convert_to_timestamp(status.st_mtim);
   CO_RETURN_IF_ERROR(
       co_await client_.set_attributes(std::move(update), nullptr));
-  co_return true;
+  co_return has_changed;
 }
 
 Task<std::optional<Semaphore::Permit>> EntryCopier::begin_stream(
@@ -197,8 +238,9 @@ Task<Result<void>> EntryCopier::create_entry(const SourceEntry& source,
         const bool is_equal,
         co_await compare_data(source, InodeId{copy.inode_id()}));
     if (!is_equal) {
-      co_return make_error(ErrorCode::kChecksumMismatch,
-                           "the new copy differs from the source");
+      co_return make_error(
+          ErrorCode::kChecksumMismatch,
+          "the new copy is unreadable, or differs from the source");
     }
   }
   CO_RETURN_IF_ERROR(co_await update_attributes(source, copy));
@@ -225,13 +267,15 @@ Task<Result<bool>> EntryCopier::compare_open_file(const SourceEntry& source,
   uint64_t offset = 0;
   for (SourceChunk chunk; !chunk.is_last;) {
     CO_ASSIGN_OR_RETURN(chunk, co_await read_chunk(source, reader));
-    CO_ASSIGN_OR_RETURN(
-        bool is_equal,
-        co_await is_range_zero(client_, copy, offset, chunk.offset));
+    const Result<bool> is_zero =
+        co_await is_range_zero(client_, copy, offset, chunk.offset);
+    if (is_unreadable(is_zero)) co_return false;
+    CO_ASSIGN_OR_RETURN(bool is_equal, is_zero);
     if (!is_equal || chunk.data.empty()) co_return is_equal;
-    CO_ASSIGN_OR_RETURN(
-        const BufferList data,
-        co_await client_.read(copy, chunk.offset, chunk.data.size()));
+    Result<BufferList> read =
+        co_await client_.read(copy, chunk.offset, chunk.data.size());
+    if (is_unreadable(read)) co_return false;
+    CO_ASSIGN_OR_RETURN(const BufferList data, std::move(read));
     const auto compare = [&] { is_equal = is_same_data(data, chunk.data); };
     co_await runtime_.run_unlocked(chunk.data.size(), compare);
     if (!is_equal) co_return false;

@@ -41,13 +41,18 @@ class EntryCopier {
   // wrong modification time until it is complete. A failure removes the copy.
   Task<Result<InodeId>> create_copy(const SourceEntry& source,
                                     Destination destination);
-  Task<Result<void>> remove_name(Destination destination);
+  // Removes the name unless it refers to another inode than `copy_id` by now.
+  Task<Result<void>> remove_copy(Destination destination, InodeId copy_id);
   // Compares the type, the size, the modification time, the device number and
   // the target of a symbolic link.
   Task<Result<bool>> is_copy_current(const SourceEntry& source,
                                      const proto::Attributes& copy);
-  // Requires a regular file of the source's size.
+  // Requires a regular file of the source's size. A copy that the array cannot
+  // read differs.
   Task<Result<bool>> compare_data(const SourceEntry& source, InodeId copy_id);
+  // Compares all but the access time.
+  Task<Result<bool>> has_equal_attributes(const SourceEntry& source,
+                                          const proto::Attributes& copy);
   // Returns whether any attribute has differed, except the access time.
   Task<Result<bool>> update_attributes(const SourceEntry& source,
                                        const proto::Attributes& copy);

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
-#include "base/checksum.h"
 #include "client/tree_restore.h"
 
 namespace arenafs::tree_sync {
@@ -13,6 +13,10 @@ namespace {
 
 constexpr size_t kWorkerCount = 512;
 constexpr Duration kReportInterval = 1s;
+// Each run that starts meanwhile can cost an entry two attempts.
+constexpr int kMaxAttemptCount = 5;
+// Precedes 16 hexadecimal digits.
+constexpr std::string_view kTemporaryPrefix = ".arenafs-sync-";
 
 enum class Outcome { kCopied, kUpdated, kUnchanged, kDeferred };
 
@@ -29,10 +33,29 @@ struct Directory {
   size_t unfinished_count = 0;
 };
 
-using SourceId = std::pair<dev_t, ino_t>;
+// A source in use gives the number of a deleted inode to another file, which
+// has a later change time.
+using SourceId = std::tuple<dev_t, ino_t, time_t, int64_t>;
 
 SourceId get_source_id(const SourceEntry& source) {
-  return {source.status.st_dev, source.status.st_ino};
+  const struct stat& status = source.status;
+  return {status.st_dev, status.st_ino, status.st_ctim.tv_sec,
+          status.st_ctim.tv_nsec};
+}
+
+bool is_temporary_name(std::string_view name) {
+  return name.starts_with(kTemporaryPrefix) &&
+         name.size() == kTemporaryPrefix.size() + 16 &&
+         name.find_first_not_of("0123456789abcdef", kTemporaryPrefix.size()) ==
+             std::string_view::npos;
+}
+
+// Whether another run or a user has taken the name, or removed the copy.
+template <typename Value>
+bool has_lost_race(const Result<Value>& result) {
+  return result.has_error(ErrorCode::kAlreadyExists) ||
+         result.has_error(ErrorCode::kStaleInode) ||
+         result.has_error(ErrorCode::kFailedPrecondition);
 }
 
 // The names of one source inode.
@@ -42,7 +65,7 @@ struct LinkGroup {
   Semaphore mutex;
   // Zero until a name has a complete copy.
   InodeId copy_id{};
-  uint64_t seen_count = 0;
+  uint64_t finished_count = 0;
 };
 
 // Walks depth first, which bounds the open directories.
@@ -63,6 +86,7 @@ class TreeSynchronizer {
   Task<Result<void>> sync_root() {
     CO_ASSIGN_OR_RETURN(SourceEntry source,
                         co_await read_entry(request_.source_descriptor, "."));
+    summary_.unsupported_attribute_count += source.has_unsupported_attribute;
     const Destination& destination = request_.destination;
     std::optional<proto::Attributes> existing;
     if (destination.name.empty()) {
@@ -168,20 +192,27 @@ class TreeSynchronizer {
       entry.emplace(read_source_entry(directory, name));
     };
     co_await copier_.call_source(read_source);
-    if (!entry->has_error() && entry->get_value().has_unsupported_attribute)
-      ++summary_.unsupported_attribute_count;
     co_return std::move(*entry);
   }
 
+  // Each attempt reads the source again, so that a run that was paused does not
+  // replace a newer copy with an older one.
   Task<Result<Outcome>> sync_entry(DirectoryPointer parent, std::string name) {
-    CO_ASSIGN_OR_RETURN(
-        SourceEntry source,
-        co_await read_entry(parent->source.descriptor->get(), name));
-    const bool is_regular_file = S_ISREG(source.status.st_mode);
-    Result<Outcome> outcome =
-        co_await sync_source(std::move(parent), std::move(name), source);
-    if (is_regular_file) co_await close_source(source);
-    co_return std::move(outcome);
+    for (int attempt = 1;; ++attempt) {
+      CO_ASSIGN_OR_RETURN(
+          SourceEntry source,
+          co_await read_entry(parent->source.descriptor->get(), name));
+      if (attempt == 1 && source.has_unsupported_attribute)
+        ++summary_.unsupported_attribute_count;
+      const bool is_regular_file = S_ISREG(source.status.st_mode);
+      Result<Outcome> outcome = co_await sync_source(
+          parent, name, source, /*can_exist=*/!parent->is_new || attempt > 1);
+      if (is_regular_file) co_await close_source(source);
+      if (!has_lost_race(outcome) || attempt == kMaxAttemptCount ||
+          !is_running()) {
+        co_return std::move(outcome);
+      }
+    }
   }
 
   // A close can block too.
@@ -192,10 +223,10 @@ class TreeSynchronizer {
 
   // Moves from `source` if it is a directory.
   Task<Result<Outcome>> sync_source(DirectoryPointer parent, std::string name,
-                                    SourceEntry& source) {
+                                    SourceEntry& source, bool can_exist) {
     const Destination destination{parent->copy_id, name};
     std::optional<proto::Attributes> existing;
-    if (!parent->is_new) {
+    if (can_exist) {
       const Result<proto::Attributes> found =
           co_await client_.look_up(parent->copy_id, name);
       if (!found.has_error(ErrorCode::kNotFound)) {
@@ -204,7 +235,7 @@ class TreeSynchronizer {
     }
     const bool is_directory = S_ISDIR(source.status.st_mode);
     if (existing && S_ISDIR(existing->mode()) != is_directory) {
-      co_return make_error(ErrorCode::kAlreadyExists,
+      co_return make_error(ErrorCode::kInvalidArgument,
                            "only the {} is a directory: delete the destination",
                            is_directory ? "source" : "destination");
     }
@@ -238,16 +269,45 @@ class TreeSynchronizer {
     CO_ASSIGN_OR_RETURN(directory->names, std::move(names));
     directory->is_new = !existing;
     if (!existing) {
-      CO_ASSIGN_OR_RETURN(existing, co_await copier_.create_directory(
-                                        directory->source, destination));
+      Result<proto::Attributes> copy =
+          co_await copier_.create_directory(directory->source, destination);
+      if (copy.has_error(ErrorCode::kAlreadyExists)) {
+        directory->is_new = false;
+        copy =
+            co_await client_.look_up(destination.parent_id, destination.name);
+      }
+      CO_ASSIGN_OR_RETURN(existing, std::move(copy));
     }
     directory->copy_id = InodeId{existing->inode_id()};
+    if (!directory->is_new)
+      CO_RETURN_IF_ERROR(co_await remove_temporary_files(*directory));
     if (!directory->parent) root_id_ = directory->copy_id;
     directory->unfinished_count = directory->names.size() + 1;
     if (!directory->names.empty()) stack_.push_back(directory);
     work_changed_.notify_one();
     co_await finish_entry(directory);
     co_return {};
+  }
+
+  // They are the remains of a crash, or belong to a run that then starts the
+  // entry again.
+  Task<Result<void>> remove_temporary_files(const Directory& directory) {
+    for (uint64_t cookie = 0;;) {
+      CO_ASSIGN_OR_RETURN(
+          const DirectoryPage page,
+          co_await client_.list_directory(directory.copy_id, cookie));
+      if (page.entries.empty()) co_return {};
+      cookie = page.entries.back().cookie();
+      for (const proto::DirectoryEntry& entry : page.entries) {
+        if (!is_temporary_name(entry.name()) || S_ISDIR(entry.mode()) ||
+            std::ranges::count(directory.names, entry.name()) > 0) {
+          continue;
+        }
+        const Destination name{directory.copy_id, entry.name()};
+        CO_RETURN_IF_ERROR(
+            co_await copier_.remove_copy(name, InodeId{entry.inode_id()}));
+      }
+    }
   }
 
   Task<Result<Outcome>> sync_link(
@@ -257,53 +317,83 @@ class TreeSynchronizer {
     std::shared_ptr<LinkGroup>& slot = link_groups_[key];
     if (!slot) slot = std::make_shared<LinkGroup>(runtime_);
     const std::shared_ptr<LinkGroup> group = slot;
-    if (++group->seen_count >= source.status.st_nlink) link_groups_.erase(key);
+    std::optional<Result<Outcome>> outcome;
     {
       const Semaphore::Permit permit = co_await group->mutex.acquire();
       if (group->copy_id == InodeId{}) {
-        co_return co_await sync_file(source, destination, existing,
-                                     group->copy_id);
+        outcome.emplace(
+            co_await sync_file(source, destination, existing, group->copy_id));
       }
     }
-    if (existing && InodeId{existing->inode_id()} == group->copy_id)
+    if (!outcome)
+      outcome.emplace(
+          co_await link_copy(group->copy_id, destination, existing));
+    if (!has_lost_race(*outcome) &&
+        ++group->finished_count >= source.status.st_nlink) {
+      link_groups_.erase(key);
+    }
+    co_return std::move(*outcome);
+  }
+
+  Task<Result<Outcome>> link_copy(
+      InodeId copy_id, const Destination& destination,
+      const std::optional<proto::Attributes>& existing) {
+    if (existing && InodeId{existing->inode_id()} == copy_id)
       co_return Outcome::kUnchanged;
-    CO_ASSIGN_OR_RETURN(const Destination first,
-                        co_await prepare_name(destination, existing));
+    const Destination first = choose_first_name(destination, existing);
     proto::Link link;
-    link.set_inode_id(to_integer(group->copy_id));
+    link.set_inode_id(to_integer(copy_id));
     link.set_parent_id(to_integer(first.parent_id));
     link.set_name(first.name);
     CO_RETURN_IF_ERROR(co_await client_.create_link(std::move(link)));
-    co_return co_await publish_name(first, destination);
+    if (existing) {
+      CO_RETURN_IF_ERROR(
+          co_await replace_file(first, copy_id, destination, *existing));
+    }
+    co_return Outcome::kCopied;
   }
 
-  // Sets `copy_id` once the copy's data is complete.
+  // Sets `copy_id` once `destination` has complete data.
   Task<Result<Outcome>> sync_file(
       const SourceEntry& source, const Destination& destination,
       const std::optional<proto::Attributes>& existing, InodeId& copy_id) {
-    bool is_current = false;
     if (existing) {
+      CO_ASSIGN_OR_RETURN(const bool is_kept,
+                          co_await can_keep_copy(source, *existing));
+      if (is_kept) {
+        CO_ASSIGN_OR_RETURN(
+            const bool has_changed,
+            co_await copier_.update_attributes(source, *existing));
+        copy_id = InodeId{existing->inode_id()};
+        co_return has_changed ? Outcome::kUpdated : Outcome::kUnchanged;
+      }
+    }
+    const Destination first = choose_first_name(destination, existing);
+    CO_ASSIGN_OR_RETURN(const InodeId new_id,
+                        co_await copiers_.create_copy(source, first));
+    if (existing) {
+      CO_RETURN_IF_ERROR(
+          co_await replace_file(first, new_id, destination, *existing));
+    }
+    copy_id = new_id;
+    co_return Outcome::kCopied;
+  }
+
+  Task<Result<bool>> can_keep_copy(const SourceEntry& source,
+                                   const proto::Attributes& copy) {
+    CO_ASSIGN_OR_RETURN(bool is_current,
+                        co_await copier_.is_copy_current(source, copy));
+    // An update would also change the names that the source's file lacks.
+    if (is_current && copy.link_count() > source.status.st_nlink) {
       CO_ASSIGN_OR_RETURN(is_current,
-                          co_await copier_.is_copy_current(source, *existing));
+                          co_await copier_.has_equal_attributes(source, copy));
     }
-    is_current = is_current && claim_copy(source, *existing);
-    if (is_current && request_.should_verify && S_ISREG(existing->mode())) {
-      CO_ASSIGN_OR_RETURN(is_current,
-                          co_await copiers_.compare_data(
-                              source, InodeId{existing->inode_id()}));
-      summary_.mismatch_count += !is_current;
-    }
-    if (is_current) {
-      copy_id = InodeId{existing->inode_id()};
-      CO_ASSIGN_OR_RETURN(
-          const bool has_changed,
-          co_await copier_.update_attributes(source, *existing));
-      co_return has_changed ? Outcome::kUpdated : Outcome::kUnchanged;
-    }
-    CO_ASSIGN_OR_RETURN(const Destination first,
-                        co_await prepare_name(destination, existing));
-    CO_ASSIGN_OR_RETURN(copy_id, co_await copiers_.create_copy(source, first));
-    co_return co_await publish_name(first, destination);
+    if (!is_current || !claim_copy(source, copy)) co_return false;
+    if (!request_.should_verify || !S_ISREG(copy.mode())) co_return true;
+    CO_ASSIGN_OR_RETURN(is_current, co_await copiers_.compare_data(
+                                        source, InodeId{copy.inode_id()}));
+    summary_.mismatch_count += !is_current;
+    co_return is_current;
   }
 
   // Names that are hard links in the destination can be separate files in the
@@ -318,29 +408,30 @@ class TreeSynchronizer {
   }
 
   // Returns the name under which a copy grows. An `existing` file stays until
-  // its replacement is complete. A later run removes that name's remains.
-  Task<Result<Destination>> prepare_name(
-      Destination destination,
+  // its replacement is complete.
+  Destination choose_first_name(
+      const Destination& destination,
       const std::optional<proto::Attributes>& existing) {
-    if (!existing) co_return std::move(destination);
-    destination.name = fmt::format(
-        ".arenafs-sync-{:016x}", compute_checksum(to_bytes(destination.name)));
-    const Result<void> removed = co_await copier_.remove_name(destination);
-    if (removed.has_error() && !removed.has_error(ErrorCode::kNotFound))
-      co_return removed.get_error();
-    co_return std::move(destination);
+    if (!existing) return destination;
+    return {destination.parent_id,
+            fmt::format("{}{:016x}", kTemporaryPrefix, runtime_.get_random())};
   }
 
-  Task<Result<Outcome>> publish_name(const Destination& first,
-                                     const Destination& last) {
-    if (first.name == last.name) co_return Outcome::kCopied;
+  // Renames the copy over `existing`, or else removes it.
+  Task<Result<void>> replace_file(const Destination& first, InodeId copy_id,
+                                  const Destination& last,
+                                  const proto::Attributes& existing) {
     proto::Rename rename;
     rename.set_source_parent_id(to_integer(first.parent_id));
     rename.set_source_name(first.name);
+    rename.set_expected_source_id(to_integer(copy_id));
     rename.set_target_parent_id(to_integer(last.parent_id));
     rename.set_target_name(last.name);
-    CO_RETURN_IF_ERROR(co_await client_.rename_entry(std::move(rename)));
-    co_return Outcome::kCopied;
+    rename.set_expected_target_id(existing.inode_id());
+    Result<void> result = co_await client_.rename_entry(std::move(rename));
+    if (result.has_error())
+      std::ignore = co_await copier_.remove_copy(first, copy_id);
+    co_return result;
   }
 
   const Request& request_;
