@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/cluster_report.h"
+#include "cli/directory_privacy.h"
 #include "cli/temporary_member.h"
 #include "cli/volume_path.h"
 #include "client/tree_restore.h"
@@ -83,14 +84,20 @@ Result<void> check_subpath(AdminClient& client,
 }
 
 // Returns the changes at and below `subpath`, and its missing ancestors.
-std::vector<std::string> select_paths(const metadata::PathChanges& changes,
-                                      const std::string& subpath) {
+Result<std::vector<std::string>> select_paths(
+    const metadata::PathChanges& changes, const std::string& subpath) {
   std::vector<std::string> paths;
   for (const auto& [path, change] : changes) {
+    const proto::Attributes& present = change.old_attributes();
+    const bool is_ancestor =
+        subpath.starts_with(path + "/") && changes.contains(subpath);
     if (subpath.empty() || path == subpath || path.starts_with(subpath + "/") ||
-        (changes.contains(subpath) && subpath.starts_with(path + "/") &&
-         !S_ISDIR(change.old_attributes().mode()))) {
+        (is_ancestor && !S_ISDIR(present.mode()))) {
       paths.push_back(path);
+    } else if (subpath.starts_with(path + "/") && S_ISDIR(present.mode()) &&
+               present.inode_id() != change.new_attributes().inode_id()) {
+      RETURN_IF_ERROR(
+          check_directory_privacy(path, present, change.new_attributes()));
     }
   }
   return paths;

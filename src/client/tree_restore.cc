@@ -98,11 +98,29 @@ Task<Result<void>> copy_attributes(Client& client,
   co_return {};
 }
 
+Task<Result<void>> link_beyond_quota(Client& client, const OpenedFile& file,
+                                     const proto::Create& create) {
+  proto::Link link;
+  link.set_inode_id(file.attributes.inode_id());
+  link.set_parent_id(create.parent_id());
+  link.set_name(create.name());
+  link.set_ignores_quota(true);
+  CO_RETURN_IF_ERROR(co_await client.link_unnamed_file(file.handle, link));
+  co_return {};
+}
+
+bool can_differ_in_access(const proto::Attributes& first,
+                          const proto::Attributes& second) {
+  return first.uid() != second.uid() || first.gid() != second.gid() ||
+         first.mode() != second.mode() || first.has_extended_attributes() ||
+         second.has_extended_attributes();
+}
+
 // Only the owner has access until copy_attributes(). A directory stays empty.
 Task<Result<proto::Attributes>> create_copy(Client& client,
                                             const proto::Attributes& source,
-                                            InodeId parent_id,
-                                            std::string name) {
+                                            InodeId parent_id, std::string name,
+                                            bool ignores_quota = false) {
   const InodeId source_id{source.inode_id()};
   proto::Create create;
   create.set_parent_id(to_integer(parent_id));
@@ -111,6 +129,7 @@ Task<Result<proto::Attributes>> create_copy(Client& client,
   create.set_uid(source.uid());
   create.set_gid(source.gid());
   create.set_device_number(source.device_number());
+  create.set_ignores_quota(ignores_quota);
   if (S_ISLNK(source.mode())) {
     CO_ASSIGN_OR_RETURN(*create.mutable_symlink_target(),
                         co_await client.read_symlink(source_id));
@@ -119,12 +138,16 @@ Task<Result<proto::Attributes>> create_copy(Client& client,
     co_return co_await client.create_node(create);
   CO_ASSIGN_OR_RETURN(const OpenedFile input,
                       co_await client.open_file(source_id, {}));
+  // The data of a file with a name always counts.
+  create.set_is_unnamed(ignores_quota);
   const Result<OpenedFile> output =
       co_await client.create_file(create, {.is_writable = true});
   Result<void> copied;
   if (!output.has_error()) {
     copied = co_await copy_data(client, input.handle, output.get_value().handle,
                                 source.size());
+    if (!copied.has_error() && ignores_quota)
+      copied = co_await link_beyond_quota(client, output.get_value(), create);
     const Result<void> closed =
         co_await client.close_file(output.get_value().handle);
     if (!copied.has_error()) copied = closed;
@@ -149,13 +172,26 @@ int64_t compute_growth(const Location& location) {
                               location.target.mapped_bytes());
 }
 
-// Whether the quotas allow the source once the target is gone.
-bool has_room_to_replace(const proto::Usage& usage, const Location& location) {
-  const proto::QuotaLimit& bytes = usage.byte_quota();
-  const proto::QuotaLimit& inodes = usage.inode_quota();
+// Whether the quotas allow one source once it has replaced the targets of
+// `locations`, which are its names.
+bool has_room_to_replace(const proto::Usage& usage,
+                         const std::vector<Location>& locations) {
+  auto byte_growth = static_cast<int64_t>(locations[0].source.mapped_bytes());
+  int64_t inode_growth = 1;
+  absl::flat_hash_map<uint64_t, uint64_t> name_counts;
+  for (const Location& location : locations) {
+    const proto::Attributes& target = location.target;
+    if (++name_counts[target.inode_id()] != target.link_count()) continue;
+    byte_growth -= static_cast<int64_t>(target.mapped_bytes());
+    --inode_growth;
+  }
+  const auto has_room = [](const proto::QuotaLimit& quota, int64_t growth) {
+    return growth <= 0 || quota.used() + growth <= quota.limit();
+  };
   return (!usage.has_byte_quota() ||
-          bytes.used() + compute_growth(location) <= bytes.limit()) &&
-         (!usage.has_inode_quota() || inodes.used() <= inodes.limit());
+          has_room(usage.byte_quota(), byte_growth)) &&
+         (!usage.has_inode_quota() ||
+          has_room(usage.inode_quota(), inode_growth));
 }
 
 class TreeRestorer {
@@ -184,7 +220,10 @@ class TreeRestorer {
       refused_paths.push_back(std::move(path));
     co_await run_step(&TreeRestorer::replace_file, refused_paths,
                       /*max_worker_count=*/1);
-    co_await run_step(&TreeRestorer::link_path, further_link_paths_);
+    std::vector<std::string> link_paths;
+    for (auto& [source_id, path] : further_link_paths_)
+      link_paths.push_back(std::move(path));
+    co_await run_step(&TreeRestorer::link_path, link_paths);
     co_await run_step(&TreeRestorer::finish_directory, directory_paths_);
     if (!error_ && is_aborted_)
       co_return make_error(ErrorCode::kInterrupted, "interrupted by a signal");
@@ -305,11 +344,12 @@ class TreeRestorer {
     co_return result;
   }
 
-  Task<Result<void>> create_file(const Location& location, std::string name) {
-    CO_ASSIGN_OR_RETURN(
-        const proto::Attributes copy,
-        co_await create_copy(client_, location.source,
-                             location.target_parent_id, std::move(name)));
+  Task<Result<void>> create_file(const Location& location, std::string name,
+                                 bool ignores_quota) {
+    CO_ASSIGN_OR_RETURN(const proto::Attributes copy,
+                        co_await create_copy(client_, location.source,
+                                             location.target_parent_id,
+                                             std::move(name), ignores_quota));
     CO_RETURN_IF_ERROR(
         co_await copy_attributes(client_, location.source, copy));
     if (!S_ISDIR(location.source.mode()) && location.source.link_count() > 1)
@@ -329,13 +369,18 @@ class TreeRestorer {
       } else if (!S_ISDIR(location.target.mode())) {
         CO_RETURN_IF_ERROR(co_await create_copy(
             client_, source, location.target_parent_id, location.name));
+      } else if (request_.is_target_visible &&
+                 can_differ_in_access(source, location.target)) {
+        // Its present owner must not read the files meanwhile.
+        CO_RETURN_IF_ERROR(
+            co_await copy_attributes(client_, source, location.target));
       }
       directory_paths_.push_back(path);
       co_return {};
     }
     if (source.link_count() > 1 &&
         !copy_ids_.try_emplace(source.inode_id()).second) {
-      further_link_paths_.push_back(path);
+      further_link_paths_.emplace(source.inode_id(), path);
       co_return {};
     }
     const Result<void> result = co_await publish_file(location);
@@ -347,26 +392,33 @@ class TreeRestorer {
     co_return {};
   }
 
-  Task<Result<void>> publish_file(const Location& location) {
+  Task<Result<void>> publish_file(const Location& location,
+                                  bool ignores_quota = false) {
     const std::string first_name = choose_first_name(location);
-    const Result<void> created = co_await create_file(location, first_name);
+    const Result<void> created =
+        co_await create_file(location, first_name, ignores_quota);
     co_return co_await publish_name(location, first_name, created);
   }
 
-  // A quota may have room for either version of a file, but not for both.
-  Task<Result<void>> replace_file(const std::string& /*path*/,
+  // A quota may have room for either version of a file, but not for both. The
+  // copy then exceeds it, until it has replaced every name of the target.
+  Task<Result<void>> replace_file(const std::string& path,
                                   const Location& location) {
-    const Result<void> result = co_await publish_file(location);
-    if (!result.has_error(ErrorCode::kQuotaExceeded) ||
-        location.target.link_count() != 1) {
-      co_return result;
+    const uint64_t source_id = location.source.inode_id();
+    std::vector<Location> locations = {location};
+    const auto [first, last] = further_link_paths_.equal_range(source_id);
+    for (auto link = first; link != last; ++link) {
+      CO_ASSIGN_OR_RETURN(Location other, co_await locate_path(link->second));
+      locations.push_back(std::move(other));
     }
     CO_ASSIGN_OR_RETURN(const proto::Usage usage,
                         co_await client_.get_usage(location.target_parent_id));
-    if (!has_room_to_replace(usage, location)) co_return result;
-    CO_RETURN_IF_ERROR(co_await remove_name(
-        location.target_parent_id, location.name, /*is_directory=*/false));
-    co_return co_await publish_file(location);
+    CO_RETURN_IF_ERROR(
+        co_await publish_file(location, has_room_to_replace(usage, locations)));
+    further_link_paths_.erase(source_id);
+    for (size_t index = 1; index < locations.size(); ++index)
+      CO_RETURN_IF_ERROR(co_await link_path(path, locations[index]));
+    co_return {};
   }
 
   Task<Result<void>> link_path(const std::string& /*path*/,
@@ -393,7 +445,8 @@ class TreeRestorer {
   Client& client_;
   TreeRestoreRequest request_;
   std::vector<std::string> directory_paths_;
-  std::vector<std::string> further_link_paths_;
+  // By source.
+  std::multimap<uint64_t, std::string> further_link_paths_;
   // The files that a quota has refused, by their growth.
   std::multimap<int64_t, std::string> refused_paths_;
   // For each source with several links. Zero until its copy is complete.

@@ -168,3 +168,19 @@ def test_interrupted_restore_leaves_the_cluster(cluster: Any) -> None:
     assert not [name for name in os.listdir(shot) if name.startswith(".arenafs-restore-")]
     assert not [member for member in cluster.get_status()["members"]
                 if member["name"].startswith("restore-")]
+
+
+def test_directory_is_private_before_its_files_return(cluster: Any) -> None:
+    private = cluster.get_mount_path(0) / "show/private"
+    private.mkdir(0o700, parents=True)
+    for index in range(500):
+        (private / str(index)).touch()
+    cluster.run_command("snapshot", "create", "/show", "old")
+    private.rename(private.parent.with_name("moved"))
+    private.mkdir(0o755)
+    process = cluster.start_child(ARENAFS, "snapshot", "restore", "/show", "old", "--config",
+                                  cluster.config_path)
+    while not os.listdir(private) and process.poll() is None:
+        pass
+    assert private.stat().st_mode & 0o777 == 0o700
+    assert process.wait() == 0

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "protocol/types.pb.h"
+
+namespace arenafs {
+
+// Refuses to restore the contents of the directory `deleted` to `present`,
+// which has taken its `path`, if that can expose them: kAccessDenied.
+Result<void> check_directory_privacy(const std::string& path,
+                                     const proto::Attributes& present,
+                                     const proto::Attributes& deleted);
+
+}  // namespace arenafs
