@@ -152,8 +152,12 @@ Result<void> FenceAgents::power_off_host(const proto::WriterIdentity& target) {
   const std::lock_guard lock(host.mutex);
   if (list_ended_boots().contains(boot)) return {};
   if (host.stopping_boot != boot) {
-    ASSIGN_OR_RETURN(const bool was_on, switch_power_off(host.agent));
+    bool was_on = false;
+    if (!host.unproven_boots.contains(boot)) {
+      ASSIGN_OR_RETURN(was_on, switch_power_off(host.agent));
+    }
     if (!was_on) {
+      host.unproven_boots.insert(boot);
       return make_error(
           ErrorCode::kFailedPrecondition,
           "{} reports that the host of {} was already off, which includes a "

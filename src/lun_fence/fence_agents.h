@@ -33,6 +33,9 @@ class FenceAgents {
     // The boot for which action=off has succeeded, and only the confirmation by
     // action=status is missing.
     std::optional<uint64_t> stopping_boot;
+    // The boots for which the host was already off. If it is on later, someone
+    // has started it, and its server will drain or fence its predecessor.
+    std::set<uint64_t> unproven_boots;
   };
 
   std::map<std::string, Host> hosts_;

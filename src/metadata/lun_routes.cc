@@ -7,6 +7,32 @@
 #include "protocol/lun_paths.h"
 
 namespace arenafs::metadata {
+namespace {
+
+bool has_unfenced_writer(const proto::Lun& route, uint64_t incarnation) {
+  return std::ranges::count(route.unfenced_writers(), incarnation,
+                            &proto::UnfencedWriter::incarnation) > 0;
+}
+
+// An arena that no other writer of `route` can write waits only for the fence
+// of `incarnation`. Otherwise one host that never returns would keep the arenas
+// of every later move.
+void quarantine_writer_arenas(Context& context, LunId lun_id,
+                              const proto::Lun& route, uint64_t incarnation) {
+  State& state = context.state;
+  std::vector<uint64_t> exclusive_addresses;
+  for (const auto& [address, grant] : state.grants.get_rows()) {
+    if (context.rules_version < 6 || get_lun_id(address) != lun_id) continue;
+    uint64_t& undrained = state.arenas.edit_row(address).undrained_incarnation;
+    if (undrained == 0) exclusive_addresses.push_back(address);
+    if (has_unfenced_writer(route, undrained)) undrained = kUnfencedWriters;
+  }
+  quarantine_granted_arenas(context, lun_id, kUnfencedWriters);
+  for (const uint64_t address : exclusive_addresses)
+    state.arenas.edit_row(address).undrained_incarnation = incarnation;
+}
+
+}  // namespace
 
 proto::Lun load_route(const LunRow& row) {
   proto::Lun route;
@@ -49,22 +75,23 @@ void supersede_writer(Context& context, LunId lun_id) {
   writer.set_incarnation(row.incarnation);
   *writer.mutable_path() = *path;
   writer.set_confirmed_index(row.confirmed_index);
-  quarantine_granted_arenas(context, lun_id, kUnfencedWriters);
+  quarantine_writer_arenas(context, lun_id, route, row.incarnation);
   store_route(context.state, lun_id, route);
 }
 
 Result<void> add_unregistered_writer(Context& context, LunId lun_id) {
   State& state = context.state;
+  proto::Lun route = load_route(state.luns.get_row(lun_id));
   std::vector<uint64_t> addresses;
   for (const uint64_t address : state.indexes.quarantined_arena_addresses) {
-    if (get_lun_id(address) == lun_id &&
-        state.arenas.get_row(address).undrained_incarnation !=
-            kUnfencedWriters) {
+    const uint64_t undrained =
+        state.arenas.get_row(address).undrained_incarnation;
+    if (get_lun_id(address) == lun_id && undrained != kUnfencedWriters &&
+        (context.rules_version < 6 || !has_unfenced_writer(route, undrained))) {
       addresses.push_back(address);
     }
   }
   if (addresses.empty()) return {};
-  proto::Lun route = load_route(state.luns.get_row(lun_id));
   if (route.paths().empty()) {
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -85,10 +112,7 @@ Result<void> add_unregistered_writer(Context& context, LunId lun_id) {
 bool is_unfenced_writer(const State& state, LunId lun_id,
                         uint64_t incarnation) {
   const LunRow* row = state.luns.find_row(lun_id);
-  if (row == nullptr) return false;
-  const proto::Lun route = load_route(*row);
-  return std::ranges::count(route.unfenced_writers(), incarnation,
-                            &proto::UnfencedWriter::incarnation) > 0;
+  return row != nullptr && has_unfenced_writer(load_route(*row), incarnation);
 }
 
 void remove_unfenced_writer(Context& context, LunId lun_id,
@@ -101,6 +125,8 @@ void remove_unfenced_writer(Context& context, LunId lun_id,
                                }),
                 writers.end());
   store_route(context.state, lun_id, route);
+  if (context.rules_version >= 6)
+    reuse_quarantined_arenas(context, lun_id, incarnation);
   if (writers.empty()) {
     reuse_quarantined_arenas(context, lun_id, kUnfencedWriters);
   }

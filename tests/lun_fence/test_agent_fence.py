@@ -48,6 +48,15 @@ def test_host_is_powered_off_once_per_boot(start_owner, remote_identity, scratch
         "plug=7", "action=status", "plug=7", "action=off", "plug=7", "action=status"]
 
 
+def test_host_that_was_off_can_be_started(start_owner, remote_identity, scratch_directory):
+    owner = start_owner()
+    (scratch_directory / "off").touch()
+    assert "was already off" in owner.fence_identity(remote_identity)
+    (scratch_directory / "off").unlink()
+    assert "was already off" in owner.fence_identity(remote_identity)
+    assert not (scratch_directory / "off").exists()
+
+
 def test_failed_confirmation_is_repeated(start_owner, remote_identity):
     owner = start_owner(status_command="[ -e off ] || exit 0; ! mkdir failed || exit 1; exit 2")
     assert "action=status exited with code 1" in owner.fence_identity(remote_identity)

@@ -3,10 +3,9 @@
 namespace arenafs::metadata {
 namespace {
 
-using LunRoutesTest = StateTest;
-
-TEST_F(LunRoutesTest, OldOwnerHoldsArenasAndFencesUntilItIsFenced) {
-  const auto register_path = [&](const std::string& name) {
+class LunRoutesTest : public StateTest {
+ protected:
+  auto register_path(const std::string& name) {
     proto::Command command;
     proto::Lun& lun = *command.mutable_register_lun()->mutable_lun();
     lun = *machine.find_lun(LunId{0});
@@ -15,7 +14,10 @@ TEST_F(LunRoutesTest, OldOwnerHoldsArenasAndFencesUntilItIsFenced) {
     lun.add_paths()->set_server_name(name);
     lun.mutable_paths(0)->set_identity(name);
     return apply_command(command);
-  };
+  }
+};
+
+TEST_F(LunRoutesTest, OldOwnerHoldsArenasAndFencesUntilItIsFenced) {
   ASSERT_EQ(register_path("array"), kSuccess);
   const uint64_t incarnation = get_index();
   ASSERT_EQ(register_path("standby"), kSuccess);
@@ -33,6 +35,28 @@ TEST_F(LunRoutesTest, OldOwnerHoldsArenasAndFencesUntilItIsFenced) {
   ASSERT_EQ(run_command("release_lun {incarnation: $}", incarnation), kSuccess);
   EXPECT_EQ(machine.get_status().usage().withheld_bytes(), 0);
   EXPECT_EQ(machine.get_status().fence_count(), 1);
+}
+
+TEST_F(LunRoutesTest, WriterHoldsOnlyTheArenasThatItCanWrite) {
+  for (const char* name : {"array", "standby"})
+    ASSERT_EQ(register_path(name), kSuccess);
+  // Each registration of the owner supersedes its previous incarnation.
+  std::vector<uint64_t> incarnations;
+  for (int index = 0; index < 2; ++index) {
+    incarnations.push_back(machine.find_lun(LunId{0})->incarnation());
+    acquire_grant();
+    ASSERT_EQ(register_path("array"), kSuccess);
+  }
+  fence_member(first_member);
+  ASSERT_EQ(confirm_lun(0), kSuccess);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), 2 * kArenaSize);
+
+  ASSERT_EQ(run_command("release_lun {incarnation: $}", incarnations[1]),
+            kSuccess);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), kArenaSize);
+  ASSERT_EQ(run_command("release_lun {incarnation: $}", incarnations[0]),
+            kSuccess);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), 0);
 }
 
 TEST_F(LunRoutesTest, StatementReturnsNoArena) {

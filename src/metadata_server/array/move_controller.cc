@@ -207,7 +207,12 @@ bool MoveController::can_end_responsive_writer(
 uint64_t MoveController::select_writer_to_fence(
     const proto::Lun& lun, const std::vector<proto::Lun>& luns,
     const std::string& server_name, bool is_urgent, TimePoint now) const {
-  for (const proto::UnfencedWriter& writer : lun.unfenced_writers()) {
+  // The fence of an attested writer can fail for ever.
+  std::vector<proto::UnfencedWriter> writers(lun.unfenced_writers().begin(),
+                                             lun.unfenced_writers().end());
+  std::ranges::stable_sort(writers, {},
+                           &proto::UnfencedWriter::is_attested_off);
+  for (const proto::UnfencedWriter& writer : writers) {
     const proto::LunPath& path = writer.path();
     const PathTimes times = get_times(lun, path);
     std::string fencer_name = lun.server_name();
