@@ -80,6 +80,14 @@ void ArrayWatermarkStore::record_relay(const std::string& server_name,
                           runtime_.get_time() + 2 * kMaxServerWait};
 }
 
+std::string ArrayWatermarkStore::find_relay_address(
+    const std::string& server_name) const {
+  const auto relay = relays_.find(server_name);
+  return relay != relays_.end() && runtime_.get_time() < relay->second.expiry
+             ? relay->second.address
+             : "";
+}
+
 Task<Result<std::string>> ArrayWatermarkStore::relay_request(
     const proto::RelayBlockRequest& relayed) {
   proto::BlockRequest request;
@@ -216,9 +224,10 @@ Task<Result<proto::BlockResponse>> ArrayWatermarkStore::call_server(
   }
   ++server.pending_call_count;
   Task<Result<Reply<proto::BlockResponse>>> call =
-      server.is_relayed ? call_relay(server, request, deadline)
-                        : server.channel->call<proto::BlockResponse>(
-                              ServiceId::kBlock, request, deadline);
+      server.is_relayed
+          ? call_relay(*server.channel, server.name, request, deadline)
+          : server.channel->call<proto::BlockResponse>(ServiceId::kBlock,
+                                                       request, deadline);
   auto reply = co_await call;
   --server.pending_call_count;
   if (!reply.has_error()) co_return std::move(reply.get_value().message);
@@ -234,14 +243,14 @@ Task<Result<proto::BlockResponse>> ArrayWatermarkStore::call_server(
 }
 
 Task<Result<Reply<proto::BlockResponse>>> ArrayWatermarkStore::call_relay(
-    BlockServer& server, const proto::BlockRequest& request,
-    TimePoint deadline) {
+    Channel& channel, const std::string& server_name,
+    const proto::BlockRequest& request, TimePoint deadline) {
   proto::MetadataRequest envelope;
-  envelope.mutable_relay_block_request()->set_server_name(server.name);
+  envelope.mutable_relay_block_request()->set_server_name(server_name);
   envelope.mutable_relay_block_request()->set_request(
       request.SerializeAsString());
   CO_ASSIGN_OR_RETURN(const Reply<proto::MetadataResponse> relayed,
-                      co_await server.channel->call<proto::MetadataResponse>(
+                      co_await channel.call<proto::MetadataResponse>(
                           ServiceId::kMetadata, envelope, deadline));
   Reply<proto::BlockResponse> reply;
   CO_RETURN_IF_ERROR(

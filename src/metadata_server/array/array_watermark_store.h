@@ -41,6 +41,12 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
   // Also calls `server_name` through the replica at `relay_address`, for as
   // long as that one relays its requests.
   void record_relay(const std::string& server_name, std::string relay_address);
+  // Returns the address of that replica while it does, or an empty string.
+  std::string find_relay_address(const std::string& server_name) const;
+  // Sends `request` to `server_name` through `channel`, which leads to a relay.
+  static Task<Result<Reply<proto::BlockResponse>>> call_relay(
+      Channel& channel, const std::string& server_name,
+      const proto::BlockRequest& request, TimePoint deadline);
   // The side of that replica. Returns the serialized response.
   Task<Result<std::string>> relay_request(
       const proto::RelayBlockRequest& relayed);
@@ -89,9 +95,6 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
       const raft::Configuration& configuration,
       const std::optional<raft::Watermark>& raised_value) const;
   Task<Result<proto::BlockResponse>> call_server(
-      BlockServer& server, const proto::BlockRequest& request,
-      TimePoint deadline);
-  static Task<Result<Reply<proto::BlockResponse>>> call_relay(
       BlockServer& server, const proto::BlockRequest& request,
       TimePoint deadline);
   Task<void> raise_progress(BlockServer& server, raft::Watermark watermark,

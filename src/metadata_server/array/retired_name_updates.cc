@@ -23,22 +23,29 @@ struct ListVersion {
 struct Updates {
   // Null at first: the LUNs can hold any list of an earlier term.
   std::shared_ptr<ListVersion> version;
-  std::set<std::string> pending_servers;
+  // By server name, and by its address or that of its relay.
+  std::set<std::pair<std::string, std::string>> pending_calls;
 };
 
 Task<void> store_names(std::shared_ptr<LeaderTerm> term,
                        Credentials credentials, std::string server_name,
-                       std::string address, std::shared_ptr<Updates> updates,
+                       std::string address, bool is_relayed,
+                       std::shared_ptr<Updates> updates,
                        std::shared_ptr<ListVersion> version) {
   proto::BlockRequest request;
   proto::RetiredNames& list = *request.mutable_store_retired_names();
   list.set_log_index(version->log_index);
   for (const std::string& name : version->names) list.add_names(name);
-  Channel channel(term->runtime, credentials, std::move(address));
-  const auto reply = co_await channel.call<proto::BlockResponse>(
-      ServiceId::kBlock, request,
-      term->runtime.get_time() + term->timers.operation_timeout);
-  updates->pending_servers.erase(server_name);
+  Channel channel(term->runtime, credentials, address);
+  const TimePoint deadline =
+      term->runtime.get_time() + term->timers.operation_timeout;
+  Task<Result<Reply<proto::BlockResponse>>> call =
+      is_relayed ? ArrayWatermarkStore::call_relay(channel, server_name,
+                                                   request, deadline)
+                 : channel.call<proto::BlockResponse>(ServiceId::kBlock,
+                                                      request, deadline);
+  const auto reply = co_await call;
+  updates->pending_calls.erase({server_name, address});
   if (reply.has_error() || version != updates->version) co_return;
   version->acknowledging_servers.insert(server_name);
   term->stored_retired_names = version->names;
@@ -59,12 +66,14 @@ Task<void> run_retired_name_updates(std::shared_ptr<LeaderTerm> term,
     }
     for (const auto& [name, address] :
          term->watermark_store.get_directory().list_addresses()) {
-      if (version->acknowledging_servers.contains(name) ||
-          !updates->pending_servers.insert(name).second) {
-        continue;
-      }
-      term->runtime.spawn(
-          store_names(term, credentials, name, address, updates, version));
+      if (version->acknowledging_servers.contains(name)) continue;
+      const std::string relay_address =
+          term->watermark_store.find_relay_address(name);
+      const bool is_relayed = !relay_address.empty();
+      const std::string& target = is_relayed ? relay_address : address;
+      if (!updates->pending_calls.emplace(name, target).second) continue;
+      term->runtime.spawn(store_names(term, credentials, name, target,
+                                      is_relayed, updates, version));
     }
     co_await term->runtime.sleep_for(kUpdateInterval);
   }
