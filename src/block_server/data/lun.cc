@@ -210,7 +210,7 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
     }
   }
   // While its link is idle, it would win races and attract the reads again.
-  if (!is_open() && context_.link.is_slow()) {
+  if (!is_open() && context_.link.is_slow() && !request.is_repetition()) {
     co_return make_error(ErrorCode::kUnavailable,
                          "LUN {} has moved, because the link of {} is slow",
                          config_.id, context_.server.name);

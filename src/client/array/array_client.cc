@@ -69,6 +69,7 @@ Task<Result<Buffer>> ArrayClient::read_blocks(Operation operation,
     }
     if (!is_transport_error(reply.get_error())) co_return reply.get_error();
     COUNT_EVENT("client.read_retried");
+    envelope.mutable_read()->set_is_repetition(true);
     CO_RETURN_IF_ERROR(co_await membership_.wait_before_retry(operation));
   }
 }
@@ -159,9 +160,11 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
       !payload.empty() && transfer_size >= kBulkTransferSize
           ? PayloadMode::kByReference
           : PayloadMode::kCopy;
-  ProgressMonitor& monitor = get_monitor(lun_id);
   const bool is_for_standby =
       path != nullptr && path->server_name() != lun->server_name();
+  ProgressMonitor& monitor =
+      is_for_standby ? get_standby_monitor(lun_id, path->server_name())
+                     : get_monitor(lun_id);
   const std::string& address =
       is_for_standby ? addresses_.resolve_address(path->server_name(),
                                                   path->server_address())
@@ -460,19 +463,41 @@ ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {
   return monitors_.try_emplace(lun_id, runtime_, probe).first->second;
 }
 
+ProgressMonitor& ArrayClient::get_standby_monitor(
+    LunId lun_id, const std::string& server_name) {
+  const auto probe = [this, lun_id, server_name] {
+    return probe_backlog(lun_id, max_backlog_wait_,
+                         /*has_overdue_request=*/false, server_name);
+  };
+  return standby_monitors_.try_emplace({lun_id, server_name}, runtime_, probe)
+      .first->second;
+}
+
 Task<Result<std::optional<Duration>>> ArrayClient::probe_backlog(
-    LunId lun_id, Duration timeout, bool has_overdue_request) {
+    LunId lun_id, Duration timeout, bool has_overdue_request,
+    std::string standby_name) {
   proto::BlockRequest request;
   request.set_has_overdue_request(has_overdue_request);
   request.set_probe_lun_id(to_integer(lun_id));
   const auto lifetime = std::make_shared<bool>();
   const bool has_paths =
       luns_.contains(lun_id) && !luns_.at(lun_id).paths().empty();
-  if (has_paths)
-    runtime_.spawn(poll_routes(lifetime, luns_.at(lun_id).server_name()));
+  std::optional<proto::LunPath> standby;
+  if (!standby_name.empty()) {
+    const proto::LunPath* path = find_lun_path(luns_.at(lun_id), standby_name);
+    if (path == nullptr)
+      co_return Error{ErrorCode::kUnavailable,
+                      "the standby has left the route"};
+    standby = *path;
+  }
+  if (has_paths) {
+    runtime_.spawn(poll_routes(
+        lifetime, standby ? standby_name : luns_.at(lun_id).server_name()));
+  }
+  const proto::LunPath* const path = standby ? &*standby : nullptr;
   const Result<Reply<proto::BlockResponse>> reply =
       co_await call(membership_.begin_background_operation(), lun_id, request,
-                    runtime_.get_time() + timeout);
+                    runtime_.get_time() + timeout, {}, {}, path);
   if (reply.has_error()) co_return reply.get_error();
   const proto::BlockResponse& response = reply.get_value().message;
   std::optional<Duration> idle_duration;

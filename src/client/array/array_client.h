@@ -142,8 +142,13 @@ class ArrayClient {
                                 const std::string& address,
                                 uint64_t transfer_size);
   ProgressMonitor& get_monitor(LunId lun_id);
+  // A delay at a standby says nothing about the owner.
+  ProgressMonitor& get_standby_monitor(LunId lun_id,
+                                       const std::string& server_name);
+  // Asks the owner, unless `standby_name` is set.
   Task<Result<std::optional<Duration>>> probe_backlog(
-      LunId lun_id, Duration timeout, bool has_overdue_request = false);
+      LunId lun_id, Duration timeout, bool has_overdue_request = false,
+      std::string standby_name = {});
   void suspend_lun(LunId lun_id, const Error& error);
   Task<Result<Reply<proto::BlockResponse>>> read_first_block(LunId lun_id);
   Task<void> announce_priority();
@@ -177,6 +182,7 @@ class ArrayClient {
   // By name: until when a server counts as slow.
   std::map<std::string, TimePoint> slow_server_expiries_;
   std::map<LunId, ProgressMonitor> monitors_;
+  std::map<std::pair<LunId, std::string>, ProgressMonitor> standby_monitors_;
   std::set<LunId> suspended_luns_;
   // Until when a slow LUN takes no new data.
   std::map<LunId, TimePoint> avoidance_expiries_;
