@@ -32,6 +32,8 @@ Task<Result<proto::BlockResponse>> call_block_server(
     proto::BlockRequest request) {
   for (const LunConfig& lun : server.luns)
     request.add_assigned_lun_ids(to_integer(lun.id));
+  // An empty list would stand for those of the server's own file.
+  if (server.luns.empty()) request.add_assigned_lun_ids(kMaxLunCount);
   Channel channel(context.runtime, context.credentials, server.address);
   auto reply = co_await channel.call<proto::BlockResponse>(
       ServiceId::kBlock, request, context.runtime.get_time() + kCallTimeout);
@@ -94,7 +96,14 @@ Task<Result<LunEpochs>> fetch_lun_epochs(AdminContext context) {
     if (status.has_error())
       co_return make_block_server_error(status.get_error());
     for (const auto& lun : status.get_value().lun_epochs()) {
-      luns[LunId{lun.lun_id()}] = lun;
+      const LunId lun_id{lun.lun_id()};
+      proto::LunEpoch& known = luns.try_emplace(lun_id, lun).first->second;
+      if (std::ranges::count(server.luns, lun_id, &LunConfig::id) > 0)
+        known.set_uuid(lun.uuid());
+      known.set_reserved_epoch(
+          std::max(known.reserved_epoch(), lun.reserved_epoch()));
+      known.set_highest_log_index(
+          std::max(known.highest_log_index(), lun.highest_log_index()));
     }
   }
   co_return std::move(luns);
@@ -243,6 +252,34 @@ Task<Result<void>> create_replica(AdminContext context,
   co_return co_await restorer.publish_snapshot();
 }
 
+bool has_attached_lun(const proto::BlockServerStatus& status, LunId lun_id) {
+  return std::ranges::count(status.lun_healths(), to_integer(lun_id),
+                            &proto::BlockServerStatus::LunHealth::lun_id) > 0;
+}
+
+// Any server with a path can have owned the LUN under the lost store, also one
+// that the file no longer lists as a standby.
+Task<Result<void>> drain_other_paths(AdminContext context,
+                                     const BlockServerConfig& owner,
+                                     LunId lun_id) {
+  if (std::ranges::find(owner.luns, lun_id, &LunConfig::id)->fence ==
+      FenceMethod::kNone)
+    co_return {};
+  proto::BlockRequest request;
+  request.set_adopt_lun_id(to_integer(lun_id));
+  for (const BlockServerConfig& standby : context.config.block_servers) {
+    if (standby.name == owner.name) continue;
+    const auto status = co_await fetch_status(context, standby);
+    if (status.has_error()) {
+      if (std::ranges::count(standby.standby_luns, lun_id, &LunConfig::id) > 0)
+        co_return status.get_error();
+    } else if (has_attached_lun(status.get_value(), lun_id)) {
+      CO_RETURN_IF_ERROR(co_await call_block_server(context, standby, request));
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<RestoreReport>> restore_backup(AdminContext context,
@@ -298,8 +335,7 @@ Task<Result<uint64_t>> adopt_lun(AdminContext context,
                                  uint64_t store_epoch) {
   CO_ASSIGN_OR_RETURN(const proto::BlockServerStatus status,
                       co_await fetch_status(context, server));
-  if (std::ranges::count(status.lun_epochs(), to_integer(lun_id),
-                         &proto::LunEpoch::lun_id) == 0) {
+  if (!has_attached_lun(status, lun_id)) {
     co_return make_error(
         ErrorCode::kUnavailable,
         "{} does not serve LUN {}: restart it with a file that "
@@ -312,12 +348,7 @@ Task<Result<uint64_t>> adopt_lun(AdminContext context,
     CO_RETURN_IF_ERROR(co_await call_block_server(context, server, request));
   }
   request.set_adopt_lun_id(to_integer(lun_id));
-  // A standby can have owned the LUN under the lost store.
-  for (const BlockServerConfig& standby : context.config.block_servers) {
-    if (std::ranges::count(standby.standby_luns, lun_id, &LunConfig::id) == 0)
-      continue;
-    CO_RETURN_IF_ERROR(co_await call_block_server(context, standby, request));
-  }
+  CO_RETURN_IF_ERROR(co_await drain_other_paths(context, server, lun_id));
   CO_ASSIGN_OR_RETURN(const proto::BlockResponse response,
                       co_await call_block_server(context, server, request));
   co_return response.store_epoch();

@@ -132,10 +132,7 @@ class BlockServer::Implementation {
     status.set_rejected_write_count(rejected_write_count_);
     for (const auto& [lun_id, lun] : luns_) {
       if (lun.is_open()) status.add_open_lun_ids(to_integer(lun_id));
-      // Only the preferred server adopts a LUN.
-      if (lun.get_follower().is_preferred_path()) {
-        *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
-      }
+      *status.add_lun_epochs() = describe_epoch(lun.get_reserved_area());
       *status.add_lun_healths() = lun.describe_health();
     }
     for (const MetadataServerConfig& replica : leader_.list_replicas()) {
@@ -251,15 +248,18 @@ class BlockServer::Implementation {
         co_await reload_config(runtime_.get_storage(), config_.path));
     CO_ASSIGN_OR_RETURN(const BlockServerConfig server,
                         find_block_server_config(config, name_));
-    const auto lun = std::ranges::find(server.luns, lun_id, &LunConfig::id);
-    if (lun == server.luns.end()) {
+    const bool is_preferred =
+        std::ranges::count(server.luns, lun_id, &LunConfig::id) > 0;
+    const std::vector<LunConfig>& luns =
+        is_preferred ? server.luns : server.standby_luns;
+    const auto lun = std::ranges::find(luns, lun_id, &LunConfig::id);
+    if (lun == luns.end()) {
       co_return make_error(
           ErrorCode::kFailedPrecondition,
           "{} on the machine of {} does not assign LUN {} to it", config_.path,
           name_, lun_id);
     }
-    CO_RETURN_IF_ERROR(co_await open_lun(*lun, /*is_preferred=*/true,
-                                         server.luns.size(),
+    CO_RETURN_IF_ERROR(co_await open_lun(*lun, is_preferred, server.luns.size(),
                                          runtime_.get_time() + kMaxServerWait));
     spdlog::info("attached LUN {} ({})", lun_id, lun->path);
     luns_.at(lun_id).spawn_tasks();
@@ -411,12 +411,13 @@ class BlockServer::Implementation {
     const auto& assigned_ids = request.assigned_lun_ids();
     std::vector<Task<Result<void>>> acquisitions;
     for (auto& [lun_id, lun] : luns_) {
-      if (assigned_ids.empty()
-              ? !lun.get_follower().is_preferred_path()
+      const bool is_assigned =
+          assigned_ids.empty()
+              ? lun.get_follower().is_preferred_path()
               : std::count(assigned_ids.begin(), assigned_ids.end(),
-                           to_integer(lun_id)) == 0) {
-        continue;
-      }
+                           to_integer(lun_id)) > 0;
+      lun.get_follower().set_preferred_path(is_assigned);
+      if (!is_assigned) continue;
       acquisitions.push_back(lun.get_reserved_area().acquire_ownership());
     }
     std::ignore = co_await collect_all(runtime_, std::move(acquisitions));

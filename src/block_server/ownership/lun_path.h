@@ -27,6 +27,9 @@ class LunPath {
   Task<void> run_registration_checker();
   bool is_registration_lost() const { return is_registration_lost_; }
   const proto::LunPath& get_description() const { return description_; }
+  void set_preferred(bool is_preferred) {
+    description_.set_is_preferred(is_preferred);
+  }
   LunFence& get_fence() { return *fence_; }
 
   void apply_route(const proto::LunRoute& route);

@@ -19,6 +19,11 @@ class StoreFollower {
 
   // For a LUN with a fence method. Call it before the reserved area opens.
   void set_path(std::unique_ptr<LunPath> path, PathFollower& paths);
+  // For a restore, whose file can assign the LUN otherwise than that of the
+  // attachment. Only the preferred server adopts the LUN, and registers first.
+  void set_preferred_path(bool is_preferred) {
+    if (path_) path_->set_preferred(is_preferred);
+  }
   // False for one of the server's `standby_luns`.
   bool is_preferred_path() const {
     return !path_ || path_->get_description().is_preferred();

@@ -92,6 +92,22 @@ Result<void> check_usable(MaintenanceClient& client, const Target& target,
       is_standby ? "a standby" : attachment.problem());
 }
 
+// A standby that is down attaches the LUN at its start.
+void attach_standbys(MaintenanceClient& client, uint32_t lun_id) {
+  for (const BlockServerConfig& server : client.get_config().block_servers) {
+    if (std::ranges::count(server.standby_luns, LunId{lun_id},
+                           &LunConfig::id) == 0)
+      continue;
+    const Result<proto::LunAttachment> attachment = client.inspect_lun(
+        server.name, server.address, lun_id, /*attach=*/true);
+    if (attachment.has_error()) {
+      fmt::print(stderr,
+                 "arenafs: the standby {} has not attached LUN {}: {}\n",
+                 server.name, lun_id, attachment.get_error().message);
+    }
+  }
+}
+
 Result<void> wait_until_served(MaintenanceClient& client,
                                const std::vector<Target>& targets) {
   for (const Target& target : targets) {
@@ -99,6 +115,7 @@ Result<void> wait_until_served(MaintenanceClient& client,
       return check_usable(client, target, /*accepts_standby=*/false);
     }));
     fmt::print("LUN {} is open on {}\n", target.lun_id, target.server->name);
+    attach_standbys(client, target.lun_id);
   }
   RETURN_IF_ERROR(
       client.repeat_request(make_topology_request(), check_current_witnesses));
