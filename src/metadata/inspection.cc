@@ -85,7 +85,8 @@ std::optional<WriteLease> StateMachine::find_write_lease(
 
 std::vector<LockConflict> StateMachine::list_lock_conflicts(
     Generation generation, const proto::FileLock& lock) const {
-  return metadata::list_lock_conflicts(*state_, generation, lock, kMaxUint64);
+  return metadata::list_lock_conflicts(*state_, generation, lock, kMaxUint64,
+                                       ConflictScope::kMember);
 }
 
 std::vector<InodeId> StateMachine::list_unlinked_inodes(

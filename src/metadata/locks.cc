@@ -30,7 +30,8 @@ Result<void> check_lock_request(const proto::FileLock& lock) {
 std::vector<LockConflict> list_lock_conflicts(const State& state,
                                               Generation generation,
                                               const proto::FileLock& lock,
-                                              size_t max_count) {
+                                              size_t max_count,
+                                              ConflictScope scope) {
   std::vector<LockConflict> conflicts;
   if (lock.type() == proto::FileLock::UNLOCKED) return conflicts;
   const bool is_exclusive = lock.type() == proto::FileLock::EXCLUSIVE;
@@ -53,6 +54,10 @@ std::vector<LockConflict> list_lock_conflicts(const State& state,
         if (row.last_offset >= lock.first_offset() &&
             (is_exclusive || row.is_exclusive)) {
           conflicts.push_back({key.generation, describe_lock(key, row)});
+          if (scope == ConflictScope::kMember) {
+            owner_key.owner = kMaxUint64;
+            owner_key.is_flock = true;
+          }
           break;
         }
       }

@@ -25,12 +25,13 @@ proto::FileLock describe_lock(const LockKey& key, const LockRow& row);
 // kInvalidArgument for an unknown type or an inverted range.
 Result<void> check_lock_request(const proto::FileLock& lock);
 
-// Returns the first lock that conflicts with `lock` of each other owner, up to
-// `max_count`. It skips the locks outside the range of `lock`.
-std::vector<LockConflict> list_lock_conflicts(const State& state,
-                                              Generation generation,
-                                              const proto::FileLock& lock,
-                                              size_t max_count);
+enum class ConflictScope { kOwner, kMember };
+
+// Returns the first lock that conflicts with `lock` of each other owner or
+// member, up to `max_count`. It skips the locks outside the range of `lock`.
+std::vector<LockConflict> list_lock_conflicts(
+    const State& state, Generation generation, const proto::FileLock& lock,
+    size_t max_count, ConflictScope scope = ConflictScope::kOwner);
 
 // Removes the locks of one member on one inode, and returns their number.
 size_t release_locks(Context& context, Generation generation, InodeId inode_id);

@@ -118,7 +118,7 @@ class StateMachine {
   // Inodes.
 
   std::optional<WriteLease> find_write_lease(InodeId inode_id) const;
-  // Returns the locks of other owners that conflict with `lock`.
+  // Returns one lock of another owner that conflicts with `lock` per member.
   std::vector<LockConflict> list_lock_conflicts(
       Generation generation, const proto::FileLock& lock) const;
   // Returns up to `max_count` inodes without links above `after_id`, ascending.

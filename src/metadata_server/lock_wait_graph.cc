@@ -3,6 +3,8 @@
 #include <set>
 #include <vector>
 
+#include "metadata/locks.h"
+
 namespace arenafs::metadata_server {
 
 bool LockWaitGraph::has_cycle(const metadata::StateMachine& state,
@@ -16,7 +18,8 @@ bool LockWaitGraph::has_cycle(const metadata::StateMachine& state,
     const auto [sender, request] = requests.back();
     requests.pop_back();
     if (request->is_flock() || request->is_description_lock()) continue;
-    for (const auto& conflict : state.list_lock_conflicts(sender, *request)) {
+    for (const auto& conflict : metadata::list_lock_conflicts(
+             *state.get_state(), sender, *request, metadata::kMaxUint64)) {
       const Owner holder{conflict.generation, conflict.lock.owner()};
       if (holder == requester) return true;
       if (!visited_owners.insert(holder).second) continue;

@@ -1,5 +1,7 @@
 #include "metadata_server/quota_moves.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "metadata/directory_totals.h"
 #include "metadata_server/leader_term.h"
 #include "metadata_server/lease_releases.h"
@@ -29,15 +31,35 @@ bool enters_quota(const metadata::State& state, InodeId old_parent_id,
          !metadata::is_in_subtree(state, old_parent_id, quota_id);
 }
 
-bool has_name_in_subtree(const metadata::State& state, InodeId inode_id,
-                         InodeId root_id) {
-  for (const auto& [link, row] : metadata::get_links(state, inode_id)) {
-    if (metadata::is_in_subtree(state, link.entry.parent_id, root_id))
-      return true;
+// Visits each directory once, however many names lie below it.
+class SubtreeFilter {
+ public:
+  SubtreeFilter(const metadata::State& state, InodeId root_id)
+      : state_(state), results_{{root_id, true}, {InodeId{}, false}} {}
+
+  bool has_name_of(InodeId file_id) {
+    for (const auto& [link, row] : metadata::get_links(state_, file_id)) {
+      if (contains_directory(link.entry.parent_id)) return true;
+    }
+    // An unlinked file has only its charge.
+    return contains_directory(
+        metadata::find_charged_directory(state_, file_id));
   }
-  // An unlinked file has only its charge.
-  return metadata::is_in_subtree(state, inode_id, root_id);
-}
+
+ private:
+  bool contains_directory(InodeId directory_id) {
+    std::vector<InodeId> visited_ids;
+    for (; !results_.contains(directory_id);
+         directory_id = metadata::find_charged_directory(state_, directory_id))
+      visited_ids.push_back(directory_id);
+    const bool result = results_.at(directory_id);
+    for (const InodeId visited_id : visited_ids) results_[visited_id] = result;
+    return result;
+  }
+
+  const metadata::State& state_;
+  absl::flat_hash_map<InodeId, bool> results_;
+};
 
 }  // namespace
 
@@ -79,9 +101,9 @@ Task<void> renew_allowances(LeaderTerm& term, std::vector<InodeId> inode_ids) {
   for (const InodeId inode_id : inode_ids) {
     const auto state = term.state.get_state();
     if (state->directories.find_row(inode_id) == nullptr) continue;
+    SubtreeFilter filter(*state, inode_id);
     for (const auto& [file_id, lease] : state->write_leases.get_rows()) {
-      if (has_name_in_subtree(*state, file_id, inode_id))
-        file_ids.push_back(file_id);
+      if (filter.has_name_of(file_id)) file_ids.push_back(file_id);
     }
   }
   return request_lease_releases(term, std::move(file_ids));

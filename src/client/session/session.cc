@@ -277,15 +277,12 @@ Task<void> Session::run() {
 }
 
 // The poll in run() may be waiting at the leader, so reports get their own.
+// Only one is in flight, because each reply can repeat all open inodes.
 Task<void> Session::run_closed_reporter() {
   while (true) {
-    co_await inode_closed_.wait();
-    runtime_.spawn(send_closed_report());
+    while (closed_inode_ids_.empty()) co_await inode_closed_.wait();
+    co_await send_poll();
   }
-}
-
-Task<void> Session::send_closed_report() {
-  if (!closed_inode_ids_.empty()) co_await send_poll();
 }
 
 Task<void> Session::send_poll() {

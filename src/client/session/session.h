@@ -144,7 +144,6 @@ class Session : public Membership::Observer,
   Task<void> run_closed_reporter();
   Task<Result<void>> open_session(Operation operation);
   Task<Result<void>> poll(Operation operation);
-  Task<void> send_closed_report();
   Task<void> send_poll();
   Task<Result<proto::MetadataResponse>> send(
       Operation operation, const proto::MetadataRequest& request);

@@ -186,7 +186,9 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request) {
   for (const uint64_t inode_id : request.closed_inode_ids()) {
     term.reclaim.record_closed(generation, InodeId{inode_id});
   }
-  if (term.sessions.get_notices(generation).is_empty()) {
+  // The member's next report waits for this reply.
+  if (request.closed_inode_ids().empty() &&
+      term.sessions.get_notices(generation).is_empty()) {
     co_await term.sessions.wait_for_notice(
         generation, term.runtime.get_time() + kMaxServerWait);
     if (!term.is_active()) co_return make_not_leader_error();

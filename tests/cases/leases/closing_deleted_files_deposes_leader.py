@@ -14,7 +14,6 @@ from pathlib import Path
 
 from case_setup import IS_CONTROL, MIB, assert_correct, create_cluster, run_and_exit
 
-OPEN_BUG = "G19"
 IS_CPU_HEAVY = True
 
 WORKER_COUNT = 16
@@ -48,7 +47,7 @@ def run_case():
         cluster.has_trash = True
         cluster.start(mounts=2, size="1G", paths=2)
         first, second = cluster.get_mount_paths()
-        barrier = multiprocessing.Barrier(WORKER_COUNT + 1, timeout=300)
+        barrier = multiprocessing.Barrier(WORKER_COUNT + 1)
         workers = [multiprocessing.Process(target=hold_files, args=(first / str(index), barrier),
                                            daemon=True) for index in range(WORKER_COUNT)]
         for worker in workers:

@@ -15,7 +15,6 @@ import time
 
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "G19"
 IS_CPU_HEAVY = True
 
 LOCKING_MOUNT_COUNT = 4
@@ -66,7 +65,7 @@ def run_case():
     with start_cluster(mounts=LOCKING_MOUNT_COUNT + 1, size="256M", paths=2) as cluster:
         other_mount, *mounts = cluster.get_mount_paths()
         (other_mount / "cache.lock").touch()
-        barrier = multiprocessing.Barrier(LOCKING_MOUNT_COUNT + 1, timeout=200)
+        barrier = multiprocessing.Barrier(LOCKING_MOUNT_COUNT + 1)
         results = multiprocessing.Queue()
         for mount in mounts:
             multiprocessing.Process(target=use_lock, args=(mount / "cache.lock", barrier, results),
