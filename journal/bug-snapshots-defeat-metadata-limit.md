@@ -20,6 +20,13 @@ That covers the leader's own commands too: a reclaim skips the inode and is repe
 The first version left a way around it: a refused commit makes the mount report the loss, and that report set a flag in the inode, which copied it. No snapshot shows that flag, so the report now saves nothing.
 `RENAME_WHITEOUT` also passed the limit.
 
+An independent test of the fix, by a model, found two more faults:
+
+| Fault | Fix |
+|---|---|
+| A rename or link changes the inode after inserting its new name, which saves it for the roots above the target too. The estimate had only those of the old name, and `mv` took the state to 4.6 times the limit | `add_link` |
+| The leader always proposed the oldest 1,024 reclaims. If all were refused, no later deletion freed memory. I had accepted that as a delay, but it never ends | The leader continues after a refused batch |
+
 **Cost.** At the limit, deleting or renaming what a snapshot contains gives ENOSPC until a snapshot is deleted. Such a change cannot free memory, so no answer keeps both the snapshot and the limit.
 The estimate runs only if 64 MiB per snapshot could reach the limit. It then repeats the command's walk to the roots, which was not timed.
 
@@ -28,4 +35,4 @@ The estimate runs only if 64 MiB per snapshot could reach the limit. It then rep
 The same tests found that one truncation of 30,000 slices, with links in 3,000 directories, stopped every replica for 35 to 42 s. The observer of the slices listed the file's snapshots for each row.
 It now lists them once per command and file, which changes no result, so old logs replay as before.
 
-**Tests.** `SnapshotSizeLimitTest`, and the cases `snapshot_growth_aborts_replicas` and `snapshot_makes_truncation_stop_the_store`.
+**Tests.** `SnapshotSizeLimitTest`, and the cases `snapshot_growth_aborts_replicas`, `move_below_snapshots_aborts_replicas`, `waiting_reclaims_keep_store_at_limit` and `snapshot_makes_truncation_stop_the_store`.

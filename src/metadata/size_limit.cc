@@ -45,19 +45,24 @@ void add_mutation_changes(const proto::Mutation& mutation,
     case proto::Mutation::kCreate:
       return estimate.add_entry(InodeId{mutation.create().parent_id()},
                                 mutation.create().name());
-    case proto::Mutation::kLink:
-      estimate.add_inode(InodeId{mutation.link().inode_id()});
-      return estimate.add_entry(InodeId{mutation.link().parent_id()},
-                                mutation.link().name());
+    case proto::Mutation::kLink: {
+      const proto::Link& link = mutation.link();
+      estimate.add_inode(InodeId{link.inode_id()});
+      estimate.add_link(InodeId{link.inode_id()}, InodeId{link.parent_id()});
+      return estimate.add_entry(InodeId{link.parent_id()}, link.name());
+    }
     case proto::Mutation::kRemove:
       return estimate.add_entry(InodeId{mutation.remove().parent_id()},
                                 mutation.remove().name());
     case proto::Mutation::kRename: {
       const proto::Rename& rename = mutation.rename();
-      estimate.add_moved_entry(InodeId{rename.source_parent_id()},
-                               rename.source_name());
-      return estimate.add_moved_entry(InodeId{rename.target_parent_id()},
-                                      rename.target_name());
+      const InodeId source_id{rename.source_parent_id()};
+      const InodeId target_id{rename.target_parent_id()};
+      estimate.add_moved_entry(source_id, rename.source_name(), target_id);
+      if (!rename.exchange())
+        return estimate.add_entry(target_id, rename.target_name());
+      return estimate.add_moved_entry(target_id, rename.target_name(),
+                                      source_id);
     }
     case proto::Mutation::kSetAttributes: {
       const proto::SetAttributes& update = mutation.set_attributes();

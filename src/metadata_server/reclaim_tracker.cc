@@ -96,11 +96,21 @@ void ReclaimTracker::advance_time(TimePoint now) {
 
 std::vector<InodeId> ReclaimTracker::list_reclaimable(size_t max_count) const {
   std::vector<InodeId> inode_ids;
-  for (const auto& [unlink_time, inode_id] : reclaimable_inodes_) {
-    if (inode_ids.size() == max_count) break;
-    inode_ids.push_back(inode_id);
+  for (auto entry = last_skipped_
+                        ? reclaimable_inodes_.upper_bound(*last_skipped_)
+                        : reclaimable_inodes_.begin();
+       entry != reclaimable_inodes_.end() && inode_ids.size() < max_count;
+       ++entry) {
+    inode_ids.push_back(entry->second);
   }
   return inode_ids;
+}
+
+void ReclaimTracker::skip_inodes(std::span<const InodeId> inode_ids) {
+  for (const InodeId inode_id : inode_ids) {
+    if (const auto inode = inodes_.find(inode_id); inode != inodes_.end())
+      last_skipped_.emplace(inode->second.unlink_time, inode_id);
+  }
 }
 
 bool ReclaimTracker::has_pending_inode(TimePoint time) const {

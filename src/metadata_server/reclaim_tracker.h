@@ -57,6 +57,13 @@ class ReclaimTracker {
   void advance_time(TimePoint now);
   // Returns up to `max_count` inodes that no member has open.
   std::vector<InodeId> list_reclaimable(size_t max_count) const;
+  // Makes list_reclaimable() continue after these inodes, which it has returned
+  // and whose reclaim was refused.
+  void skip_inodes(std::span<const InodeId> inode_ids);
+  // Undoes that, and returns whether any inode was skipped.
+  bool restart_listing() {
+    return std::exchange(last_skipped_, {}).has_value();
+  }
   // Whether an inode that lost its last link at or before `time` can still be
   // reclaimed without a close by an application.
   bool has_pending_inode(TimePoint time) const;
@@ -118,6 +125,7 @@ class ReclaimTracker {
   TimedInodeSet pending_inodes_;
   // By unlink time.
   TimedInodeSet reclaimable_inodes_;
+  std::optional<TimedInodeSet::key_type> last_skipped_;
   std::map<Generation, Holder> holders_;
   // The holders with unsent inodes, in the order of their requests.
   std::deque<Generation> unsent_members_;

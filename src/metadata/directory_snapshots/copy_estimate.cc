@@ -39,9 +39,26 @@ const CoveringSnapshots& CopyEstimate::list_snapshots(InodeId inode_id) {
 }
 
 void CopyEstimate::add_inode(InodeId inode_id) {
+  add_inode_versions(inode_id, list_snapshots(inode_id));
+}
+
+void CopyEstimate::add_link(InodeId inode_id, InodeId parent_id) {
+  if (is_after_all_snapshots(state_, inode_id)) return;
+  CoveringSnapshots snapshots;
+  std::ranges::copy_if(
+      list_enclosing_snapshots(state_, parent_id),
+      std::back_inserter(snapshots), [&](const CoveringSnapshot& item) {
+        return inode_id <= state_.directory_snapshots.get_row(item.snapshot_id)
+                               .last_inode_id;
+      });
+  add_inode_versions(inode_id, snapshots);
+}
+
+void CopyEstimate::add_inode_versions(InodeId inode_id,
+                                      const CoveringSnapshots& snapshots) {
   if (state_.inodes.find_row(inode_id) == nullptr) return;
-  const uint64_t count = count_missing_versions(
-      state_.saved_inodes, list_snapshots(inode_id), inode_id, 0);
+  const uint64_t count =
+      count_missing_versions(state_.saved_inodes, snapshots, inode_id, 0);
   if (count == 0) return;
   size_ += count * (kVersionSize<decltype(State::saved_inodes),
                                  decltype(State::saved_inode_details)> +
@@ -59,11 +76,14 @@ void CopyEstimate::add_entry(InodeId parent_id, std::string_view name) {
   add_inode(slot.get_value().inode_id);
 }
 
-void CopyEstimate::add_moved_entry(InodeId parent_id, std::string_view name) {
+void CopyEstimate::add_moved_entry(InodeId parent_id, std::string_view name,
+                                   InodeId new_parent_id) {
   add_entry(parent_id, name);
-  // Even a directory that is later than the snapshots records their roots.
   const Result<EntrySlot> slot = find_entry(state_, parent_id, name);
-  if (slot.has_error() || !S_ISDIR(slot.get_value().file_type)) return;
+  if (slot.has_error()) return;
+  add_link(slot.get_value().inode_id, new_parent_id);
+  // Even a directory that is later than the snapshots records their roots.
+  if (!S_ISDIR(slot.get_value().file_type)) return;
   size_ += list_enclosing_snapshots(state_, parent_id).size() *
            kVersionSize<decltype(State::former_roots)>;
 }

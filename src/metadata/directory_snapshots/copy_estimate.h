@@ -22,8 +22,11 @@ class CopyEstimate {
   void add_inode(InodeId inode_id);
   // A change of the entry, of its directory, and of the inode that it names.
   void add_entry(InodeId parent_id, std::string_view name);
-  // The same for an entry whose inode gets another name.
-  void add_moved_entry(InodeId parent_id, std::string_view name);
+  // The same for an entry whose inode gets a name in `new_parent_id`.
+  void add_moved_entry(InodeId parent_id, std::string_view name,
+                       InodeId new_parent_id);
+  // A change of the inode that follows its new link in `parent_id`.
+  void add_link(InodeId inode_id, InodeId parent_id);
   // The erasure of the slices in [start, end), and `new_count` insertions.
   void add_slices(InodeId inode_id, uint64_t start, uint64_t end,
                   size_t new_count = 0);
@@ -35,6 +38,7 @@ class CopyEstimate {
 
  private:
   const CoveringSnapshots& list_snapshots(InodeId inode_id);
+  void add_inode_versions(InodeId inode_id, const CoveringSnapshots& snapshots);
 
   const State& state_;
   uint64_t size_ = 0;

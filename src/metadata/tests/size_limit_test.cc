@@ -146,6 +146,20 @@ TEST_F(SnapshotSizeLimitTest, LimitsRenames) {
   });
 }
 
+TEST_F(SnapshotSizeLimitTest, LimitsMovesIntoOtherRoots) {
+  for (const uint64_t inode_id : file_ids) change_mode(inode_id);
+  uint64_t target_id = kRoot;
+  for (int depth = 0; depth < 2 * kRootCount; ++depth) {
+    target_id = create_directory(target_id, "other");
+    snapshot_ids.push_back(create_snapshot(target_id, "daily"));
+  }
+  target_id = create_directory(target_id, "later");
+  expect_refusal_until_snapshots_are_deleted([&](int index) {
+    const std::string name = std::to_string(index);
+    return rename_entry(directory_id, name, target_id, name);
+  });
+}
+
 TEST_F(SnapshotSizeLimitTest, LimitsTheSlicesOfTruncations) {
   for (const uint64_t inode_id : file_ids) change_mode(inode_id);
   expect_refusal_until_snapshots_are_deleted([&](int index) {

@@ -7,37 +7,19 @@ limit. Extended attributes only shorten the run. Promises ML1 and P1.
 """
 
 import os
-import signal
-import time
 
 from case_calls import try_call
-from case_setup import ARENAFS, IS_CONTROL, KIB, MIB, assert_correct, run_and_exit, start_cluster
+from case_setup import IS_CONTROL, KIB, assert_correct, run_and_exit, start_cluster
+from case_small_replicas import list_dead_replicas, restart_with_memory_limit
 
-# The metadata limit is an eighth of it.
-MEMORY_LIMIT = 768 * MIB
 # 72 MiB of extended attributes, which is below the 84 MiB from which snapshots are refused.
 FILE_COUNT = 384
 ATTRIBUTES_PER_FILE = 3
 
 
-def start_replicas(cluster, names):
-    for name in names:
-        with open(cluster.directory / "log" / f"{name}.log", "a") as log:
-            process = cluster.start_child(
-                "prlimit", f"--data={MEMORY_LIMIT}", ARENAFS, "metadata-server", "--config",
-                cluster.config_path, "--name", name, cwd=cluster.directory, stdout=log, stderr=log)
-        (cluster.directory / "run" / f"{name}.pid").write_text(f"{process.pid}\n")
-
-
-def list_dead_replicas(cluster):
-    return [name for name in cluster.get_names("metadata-") if not cluster.is_running(name)]
-
-
 def run_case():
     with start_cluster(mounts=1, size="256M", paths=2) as cluster:
-        cluster.kill(*cluster.get_names("metadata-"), signal_number=signal.SIGTERM)
-        start_replicas(cluster, cluster.get_names("metadata-"))
-        cluster.wait_until_writable(0)
+        restart_with_memory_limit(cluster)
         mount_path = cluster.get_mount_path(0)
         directory = mount_path.joinpath(*"abcdefghij")
         directory.mkdir(parents=True)
@@ -56,17 +38,6 @@ def run_case():
                 break
         dead_names = list_dead_replicas(cluster)
         print(f"dead replicas: {dead_names}")
-        if dead_names:
-            start_replicas(cluster, dead_names)
-            time.sleep(20)
-            print(f"dead replicas 20 s after their restart: {list_dead_replicas(cluster)}")
-            # Without the logs of the aborts, the exit code is 1 instead of PROCESS_CRASHED.
-            for name in cluster.get_names("metadata-"):
-                print(name, *(line for line in cluster.read_log(name).splitlines()
-                              if "what():" in line or "the metadata has size" in line), sep="\n  ")
-                if cluster.is_running(name):
-                    cluster.kill(name)
-                (cluster.directory / "log" / f"{name}.log").write_text("")
         assert_correct(not dead_names)
 
 
