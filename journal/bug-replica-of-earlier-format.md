@@ -20,6 +20,9 @@ A replica of a format that was never used learns the difference when it applies 
 
 A store that was formatted again without its LUNs has no witnesses and has never served, so a restore may still overwrite it.
 
+An independent test of the fix, by a model, found a way through a replica with an empty directory, which has no id. It voted for the old one, and its responses then told the intact replica that a restore had ended its epoch.
+Responses now carry the id too, and one without an id cannot announce a later epoch. That replica must be emptied again, and the status says so.
+
 **Cost.** 10 bytes per request, and one read of the log at a start without a snapshot. The refused replica stays out until an operator empties its directory, because it cannot know which history is the wanted one.
 
-**Tests.** The cases `replica_of_earlier_format_loses_files` and `replica_of_earlier_format_stops_store`. Without the fix, the second got no read through in 400 s.
+**Tests.** The cases `replica_of_earlier_format_loses_files`, `replica_of_earlier_format_stops_store` and `earlier_format_reaches_store_through_empty_replica`. Without the fix, the second got no read through in 400 s.

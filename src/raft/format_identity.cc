@@ -47,4 +47,10 @@ Result<void> FormatIdentity::check_request(const CoreState& state,
       sender_name, state.name);
 }
 
+bool FormatIdentity::is_response_usable(const wire::Request& request,
+                                        const wire::Response& response) {
+  return request.format_id() == 0 || response.format_id() != 0 ||
+         get_store_epoch(response.term()) <= get_store_epoch(request.term());
+}
+
 }  // namespace arenafs::raft

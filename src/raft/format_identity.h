@@ -25,6 +25,11 @@ class FormatIdentity {
                              const std::string& sender_name,
                              const wire::Request& request);
 
+  // False for a response that announces a restore from a replica without an id.
+  // That one can have taken the term from a replica of another format.
+  static bool is_response_usable(const wire::Request& request,
+                                 const wire::Response& response);
+
  private:
   const Application& application_;
   uint64_t id_ = 0;

@@ -286,6 +286,7 @@ class Replica::Implementation {
       co_await write_completed_.wait(deadline);
       core.refresh_response(request, response);
     }
+    response.set_format_id(context.format.get_id());
     response.set_state_size_limit(context.options.state_size_limit);
     response.set_time_ns(context.runtime.get_time().time_since_epoch().count());
     co_return std::move(reply);

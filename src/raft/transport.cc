@@ -110,6 +110,13 @@ Task<Result<wire::Response>> Transport::call_peer(const PeerRequest& request) {
   CO_ASSIGN_OR_RETURN(Reply<wire::Response> reply,
                       co_await channel.call<wire::Response>(ServiceId::kRaft,
                                                             message, deadline));
+  if (!FormatIdentity::is_response_usable(message, reply.message)) {
+    co_return make_error(ErrorCode::kNotPermitted,
+                         "{} has no state, and has a term of a later store "
+                         "epoch: unless a restore has run, restart it with an "
+                         "empty directory",
+                         request.get_member().name());
+  }
   co_return std::move(reply.message);
 }
 
