@@ -32,6 +32,18 @@ The failed run itself cannot be examined further. Neither test reported a wrong 
 The guess was that the daemon had stopped reading requests until the array returned. On a tenth of a CPU the call took 8.7 s and returned during the outage, and on a fifth 7 ms.
 The kernel has one queue, so `stat` waits while the daemon copies the 500 writes before it to the [spool](bug-writers-block-metadata.md).
 
+## A later run on nine CPUs
+
+It shared the machine with builds and other clusters, at load averages of 200 to 1,800. Five of 1,765 tests in `shared` failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `fstat_precedes_size_of_buffered_write` | A [bug of the mount](bug-mapping-below-fstat-size.md) | Fixed |
+| `new_replica_keeps_old_peer_address` | `replica replace` gives a new replica 3 s to answer, and the test did not wait for its start | It and five similar cases wait |
+| `cluster_up_of_ordinary_user` | Its user's ports met those that another test had reserved | A network namespace |
+| `test_installed_programs_work` | `cpack` took over 150 s | No timeout |
+| `test_mass_expiry_delays_fences_of_late_mounts` | The proxy passed nothing for 96 s instead of 10, so the mounts were rightly fenced. All four got their answers within 4 ms, which points to a stall of the test's own process. That is not proven | None |
+
 ## The fix
 
 | Option | Verdict |
@@ -42,6 +54,7 @@ The kernel has one queue, so `stat` waits while the daemon copies the 500 writes
 | **Progress is a write to a replica's log** | Chosen: `tests/progress.py` |
 
 A command, a program, a case and a `wait_until` without a timeout of its own now fail once their timeout passes without a commit, or after six timeouts in all.
-Explicit timeouts, which include every promised deadline, are unchanged. The cost is that a hang beside other commits takes six times as long to fail.
+A `wait_until` with its own timeout, and every promised deadline, is unchanged. The cost is that a hang beside other commits takes six times as long to fail, and that a stall which ends within that time passes.
 
-`writers_block_metadata` keeps the array away, and the writers from failing, until a `stat` has returned within the old limit of 3 s. Allowing only two calls was not enough: on a tenth of a CPU, later writes delayed the second too.
+`writers_block_metadata` keeps the array away, and the writers from failing, until the `stat` has returned. It fails once the call has waited for 3 s in which the daemon read no write.
+A second reader rejected the first replacement, which repeated the call until one was prompt: that accepted an error, a cached answer and a stall of up to 147 s. The other changes kept their verdicts.

@@ -285,6 +285,14 @@ class Cluster:
         (self.directory / "run" / f"{name}.pid").write_text(f"{process.pid}\n")
         return process
 
+    def start_server(self, name: str) -> None:
+        """As start_process(), but returns once the server listens, which `replica add` requires."""
+        log_path = self.directory / "log" / f"{name}.log"
+        offset = log_path.stat().st_size if log_path.exists() else 0
+        self.start_process(name)
+        wait_until(lambda: f"{name} started".encode() in log_path.read_bytes()[offset:],
+                   f"{name} started")
+
     def start_bench(self, workload: str, *arguments: Argument,
                     mount_paths: list[Path] | None = None) -> Bench:
         """Starts `arenafs-bench WORKLOAD` on `mount_paths`, by default on every mount."""

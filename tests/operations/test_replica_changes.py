@@ -26,9 +26,7 @@ def start_new_replicas(cluster, indexes, unlisted_names=()):
             pop_server(config["metadata_servers"], name)
         config["metadata_servers"] += [make_replica_entry(cluster, index) for index in indexes]
     for index in indexes:
-        cluster.start_process(f"metadata-{index}")
-    wait_until(lambda: all(f"metadata-{index} started" in cluster.read_log(f"metadata-{index}")
-                           for index in indexes), "the new replicas started")
+        cluster.start_server(f"metadata-{index}")
 
 
 def test_transfer_leadership(cluster, start_load):
@@ -154,8 +152,7 @@ def test_grow_a_single_replica_and_restart_the_cluster(start_cluster):
                    message="metadata-2 at")
     assert list_replicas(cluster) == {"metadata-0": "leader"}
 
-    cluster.start_process("metadata-2")
-    wait_until(lambda: cluster.read_log("metadata-2").count("started") == 2, "it restarted")
+    cluster.start_server("metadata-2")
     cluster.run_command("replica", "add", "metadata-1", "metadata-2")
     cluster.stop()
     cluster.start()

@@ -13,16 +13,17 @@ from system_calls import requires_root
 pytestmark = requires_root
 
 
-def run_program(*arguments, **options):
+def run_program(*arguments, timeout=TIMEOUT_SECONDS, **options):
     result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True,
-                            timeout=TIMEOUT_SECONDS, **options)
+                            timeout=timeout, **options)
     assert result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
     return result.stdout
 
 
 def build_package(generator, pattern, directory):
+    # Compression takes as long as the CPUs need, and does not run the product.
     run_program("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-G", generator,
-                "-B", directory, cwd=directory)
+                "-B", directory, cwd=directory, timeout=None)
     [path] = directory.glob(pattern)
     return path
 

@@ -8,7 +8,7 @@ import signal
 import subprocess
 
 import harness
-from case_faults import enter_mount_namespace
+from case_exports import enter_private_namespaces
 from case_setup import assert_correct, create_cluster, run_and_exit
 
 USER_ID = 54321
@@ -44,7 +44,9 @@ def has_wrong_owner(is_interrupted: bool) -> bool:
 
 
 def run_case() -> None:
-    enter_mount_namespace()
+    # Each user has its own cursor of ports, so this one's could meet those of other tests.
+    enter_private_namespaces()
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
     assert_correct(not has_wrong_owner(is_interrupted=False))
     assert_correct(not has_wrong_owner(is_interrupted=True))
 

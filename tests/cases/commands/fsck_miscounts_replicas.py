@@ -18,7 +18,7 @@ def run_case():
                 make_replica_entry(cluster, index) for index in range(1, 5)
             ]
         for name in names:
-            cluster.start_process(name)
+            cluster.start_server(name)
         cluster.run_command("replica", "add", *names)
         cluster.run_command("transfer-leadership", "metadata-0")
         is_wrong = False

@@ -14,7 +14,7 @@ def run_case() -> None:
     with start_cluster(mounts=1, size="256M", metadata_servers=1) as cluster:
         with edit_config(cluster) as config:
             config["metadata_servers"] = [make_replica_entry(cluster, 1)]
-        cluster.start_process("metadata-1")
+        cluster.start_server("metadata-1")
         with cluster.pause_processes(*([] if IS_CONTROL else ["block-1"])):
             run_and_print(cluster, "replica", "replace", "metadata-0", "metadata-1", check=True)
             if IS_CONTROL:

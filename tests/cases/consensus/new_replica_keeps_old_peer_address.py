@@ -21,7 +21,7 @@ def replace_replica(cluster, old_name, new_name, host_number):
             "address": choose_address(cluster, host_number),
             "directory": f"replica-{host_number}",
         })
-    cluster.start_process(new_name)
+    cluster.start_server(new_name)
     cluster.run_command("replica", "replace", old_name, new_name)
     os.kill(old_pid, signal.SIGTERM)
     cluster.run_command("wait-healthy")

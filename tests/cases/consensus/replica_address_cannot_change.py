@@ -13,7 +13,7 @@ def run_case():
         entry = administration.make_replica_entry(cluster, 3 if IS_CONTROL else 0)
         with administration.edit_config(cluster) as config:
             config["metadata_servers"][0] = entry
-        cluster.start_process(entry["name"])
+        cluster.start_server(entry["name"])
         if (
             run_and_print(cluster, "replica", "replace", "metadata-0", entry["name"]).returncode
             != 0

@@ -29,7 +29,7 @@ def run_case() -> None:
             replica = config["metadata_servers"][2] = make_replica_entry(cluster, 3)
             if not IS_CONTROL:
                 replica["address"] = former_server["address"]
-        cluster.start_process("metadata-3")
+        cluster.start_server("metadata-3")
         cluster.run_command("replica", "replace", "metadata-2", "metadata-3")
         cluster.run_command("wait-healthy")
 

@@ -5,8 +5,11 @@ docs/promises.md says that metadata works on a mount that reaches the store but 
 
 import contextlib
 import os
+import re
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 from case_setup import assert_correct, run_and_exit, start_cluster
 from harness import TIMEOUT_SECONDS
@@ -22,26 +25,27 @@ def write_file(descriptor):
             file.write(DATA)
 
 
-def is_stat_prompt(path):
-    """The kernel has one queue, so the first calls can wait while the daemon copies 500 MiB."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while (start_time := time.monotonic()) < deadline:
-        caller = threading.Thread(target=os.stat, args=(path,))
-        caller.start()
-        caller.join(deadline - start_time)
-        duration = time.monotonic() - start_time
-        print(f"stat of the root during the outage: {duration:.3f} s")
-        if duration <= 3 and not caller.is_alive():
-            return True
-    return False
+def count_read_bytes(pid):
+    return int(re.search(r"rchar: (\d+)", Path(f"/proc/{pid}/io").read_text())[1])
+
+
+def is_answered_behind_writes(call, daemon_pid):
+    """The kernel has one queue, so the call may wait only while the daemon reads the writes."""
+    while True:
+        byte_count = count_read_bytes(daemon_pid)
+        if wait([call], 3).done:
+            return call.exception() is None
+        if count_read_bytes(daemon_pid) < byte_count + len(DATA):
+            return False
 
 
 def run_case():
-    with start_cluster(mounts=2, size="3G") as cluster:
+    with start_cluster(mounts=2, size="3G") as cluster, ThreadPoolExecutor() as pool:
         # No writer may make room by failing.
         cluster.set_timers(operation_timeout=f"{2 * TIMEOUT_SECONDS:.0f}s")
         array = cluster.insert_proxies([0]).array
         a = cluster.get_mount_path(0)
+        (cluster.get_mount_path(1) / "remote").touch()
         threads = [
             threading.Thread(
                 target=write_file, args=(os.open(f"{a}/{index}", os.O_WRONLY | os.O_CREAT),)
@@ -52,7 +56,9 @@ def run_case():
         for thread in threads:
             thread.start()
         time.sleep(3)
-        is_prompt = is_stat_prompt(a)
+        # No cache of this mount has that name.
+        is_prompt = is_answered_behind_writes(pool.submit(os.stat, a / "remote"),
+                                              cluster.get_pid("mount-0"))
         are_writers_waiting = all(thread.is_alive() for thread in threads)
         array.set_policy(FORWARD)
         for thread in threads:
