@@ -7,6 +7,7 @@
 | After `setuid`, a process read a file behind a directory with mode 0700, and saw root's later names | The wrappers dropped only the block caches | One function drops all state, for every change of credentials, also through `syscall` |
 | Lead: a cancelled `open` kept its state for ever | No destructor runs in a library without exceptions | A cleanup handler, which glibc also runs for `longjmp` |
 | From the review of that lead: a child of `fork` kept the tables of other threads' calls | Their states stayed locked | A state names its thread, and the child releases the others |
+| After the first fix, a second tester's child of `clone` or `_Fork` kept everything across `setuid` | Without the handlers of `fork`, it was taken for a child of `vfork` | A page with `MADV_WIPEONFORK` shows that it has its own memory |
 | A masked directory's names were readable in the table | Only the library checked for submounts | The daemon reads the caller's `mountinfo` at each attachment |
 | Lead: SELinux's `sandbox_t` counted as unconfined | The test was a prefix of the label, which is the SELinux user | The daemon compares the type |
 | `access(R_OK \| X_OK)` combined two entries of an ACL | The table has the bits separately | The kernel gets that call |
@@ -31,6 +32,6 @@ A process attaches again after `seteuid` or `setfsuid`. None of these was measur
 
 ## Tests
 
-`tests/cases/preload`: `setuid_keeps_root_table_and_directories`, `preload_table_shows_masked_directory`, `access_combines_acl_groups` and `cache_mappings_stall_daemon`.
+`tests/cases/preload`: `setuid_keeps_root_table_and_directories`, `clone_child_keeps_root_table`, `preload_table_shows_masked_directory`, `access_combines_acl_groups` and `cache_mappings_stall_daemon`.
 In `tests/posix/test_preload.py`: `test_credential_change_leaves_no_descriptor_or_mapping`, `test_daemon_does_not_map_the_mailbox` and `test_calls_are_right_in_handlers_and_children`.
 `TableAccessTest` and `BlockStoreTest`. The label was not tested on a machine with SELinux.

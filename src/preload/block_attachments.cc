@@ -49,25 +49,14 @@ struct AttachmentTable {
 constinit std::atomic<AttachmentTable*> attachment_table;
 constinit std::atomic<bool> are_caches_disabled;
 
-void* map_memory(void* address, size_t size, int protection, int flags,
-                 int descriptor = -1) {
-  const int64_t result =
-      syscall(SYS_mmap, address, size, protection, flags, descriptor, off_t{0});
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  return result == -1 ? nullptr : reinterpret_cast<void*>(result);
-}
-
 AttachmentTable* get_attachment_table() {
   AttachmentTable* table = attachment_table.load(std::memory_order_acquire);
   if (table != nullptr) return table;
-  auto* const created = static_cast<AttachmentTable*>(
-      map_memory(nullptr, sizeof(*table), PROT_READ | PROT_WRITE,
-                 MAP_PRIVATE | MAP_ANONYMOUS));
-  if (created == nullptr) return nullptr;
-  if (syscall(SYS_madvise, created, sizeof(*table), MADV_WIPEONFORK) == 0 &&
-      attachment_table.compare_exchange_strong(table, created)) {
+  auto* const created =
+      static_cast<AttachmentTable*>(map_unforked_memory(sizeof(*table)));
+  if (created == nullptr ||
+      attachment_table.compare_exchange_strong(table, created))
     return created;
-  }
   syscall(SYS_munmap, created, sizeof(*table));
   return table;
 }

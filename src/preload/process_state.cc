@@ -30,6 +30,9 @@ __attribute__((
     tls_model("initial-exec"))) constinit thread_local size_t last_state_index;
 // Zero while the library serves no calls.
 constinit std::atomic<pid_t> owner_process_id;
+// The kernel clears it in a child with its own memory, even without the
+// handlers of fork(2). Not null while the library serves calls.
+constinit std::atomic<bool>* is_memory_owned = nullptr;
 
 // Identifies the calling thread.
 const void* get_thread_key() { return &last_state_index; }
@@ -59,22 +62,24 @@ void unlock_state(ProcessState& state) {
            try_lock(state));
 }
 
-void handle_fork() {
-  if (owner_process_id == 0) return;
+// In a child with its own memory, where the other threads do not exist.
+void adopt_states() {
   owner_process_id = syscall(SYS_getpid);
-  // The other threads do not exist here.
   for (ProcessState& state :
        std::span(process_states).first(used_state_count)) {
     if (state.owner != get_thread_key()) state.owner = nullptr;
   }
-  reset_process_state();
 }
 
 __attribute__((constructor)) void initialize_library() {
-  if (&kArenafsRefusesPreload == nullptr &&
-      pthread_atfork(nullptr, nullptr, handle_fork) == 0) {
-    owner_process_id = syscall(SYS_getpid);
-  }
+  if (&kArenafsRefusesPreload != nullptr) return;
+  void* const page = map_unforked_memory(sizeof(*is_memory_owned));
+  if (page == nullptr ||
+      pthread_atfork(nullptr, nullptr, reset_process_state) != 0)
+    return;
+  is_memory_owned = static_cast<std::atomic<bool>*>(page);
+  *is_memory_owned = true;
+  owner_process_id = syscall(SYS_getpid);
 }
 
 }  // namespace
@@ -155,6 +160,8 @@ bool is_private_descriptor(int number) {
 }
 
 void reset_process_state() {
+  if (owner_process_id == 0) return;
+  if (!is_memory_owned->exchange(true)) adopt_states();
   detach_all_block_caches();
   if (get_verified_process_id() == 0) return;
   for (ProcessState& state :

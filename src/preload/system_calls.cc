@@ -108,6 +108,24 @@ size_t measure_string(const char* text, size_t max_length) {
   return SIZE_MAX;
 }
 
+void* map_memory(void* address, size_t size, int protection, int flags,
+                 int descriptor) {
+  const int64_t result =
+      syscall(SYS_mmap, address, size, protection, flags, descriptor, off_t{0});
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return result == -1 ? nullptr : reinterpret_cast<void*>(result);
+}
+
+void* map_unforked_memory(size_t size) {
+  void* const address = map_memory(nullptr, size, PROT_READ | PROT_WRITE,
+                                   MAP_PRIVATE | MAP_ANONYMOUS);
+  if (address == nullptr ||
+      syscall(SYS_madvise, address, size, MADV_WIPEONFORK) == 0)
+    return address;
+  syscall(SYS_munmap, address, size);
+  return nullptr;
+}
+
 bool read_cached_status(int directory, const char* path, struct statx& status) {
   return syscall(SYS_statx, directory, path,
                  AT_EMPTY_PATH | AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT,

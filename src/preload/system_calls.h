@@ -21,6 +21,13 @@ bool is_writable_memory(void* address, size_t size);
 // Returns SIZE_MAX if `text` is unreadable or longer than `max_length`.
 size_t measure_string(const char* text, size_t max_length);
 
+// As mmap(2), but returns null on failure.
+void* map_memory(void* address, size_t size, int protection, int flags,
+                 int descriptor = -1);
+// Returns null, or private memory that the kernel zeroes in each copy of the
+// process.
+void* map_unforked_memory(size_t size);
+
 // Sends no FUSE request for a mount point or an empty `path`.
 bool read_cached_status(int directory, const char* path, struct statx& status);
 
