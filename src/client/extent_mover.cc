@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
+#include <iterator>
 
 #include "client/components.h"
 #include "client/write/extent_upload.h"
@@ -21,6 +23,20 @@ constexpr int kMaxReservationAttemptCount = 16;
 bool is_damage(const Error& error) {
   return error.code == ErrorCode::kChecksumMismatch ||
          error.code == ErrorCode::kIoError;
+}
+
+// Extends the last of `damages` if the range continues it.
+void append_damage(uint64_t offset, uint64_t length, const Error& error,
+                   std::vector<proto::Damage>& damages) {
+  const proto::DamageKind kind = error.code == ErrorCode::kIoError
+                                     ? proto::READ_ERROR
+                                     : proto::CHECKSUM_MISMATCH;
+  if (damages.empty() || damages.back().kind() != kind ||
+      damages.back().extent_offset() + damages.back().length() != offset) {
+    damages.emplace_back().set_extent_offset(offset);
+    damages.back().set_kind(kind);
+  }
+  damages.back().set_length(damages.back().length() + length);
 }
 
 class ExtentMover {
@@ -55,8 +71,11 @@ class ExtentMover {
   }
 
  private:
-  // The verified data of an extent, in parts of kTransferSize.
-  using Parts = std::vector<BufferList>;
+  struct ExtentData {
+    // In parts of kTransferSize. Verified, except for the zeros of `damages`.
+    std::vector<BufferList> parts;
+    std::vector<proto::Damage> damages;
+  };
 
   Operation begin_operation() const {
     Operation operation = components_.membership.begin_background_operation();
@@ -87,10 +106,7 @@ class ExtentMover {
   }
 
   Task<Result<void>> move_extent(const proto::Extent& source) {
-    Result<Parts> parts = co_await read_extent(source);
-    if (parts.has_error() && is_damage(parts.get_error()))
-      co_return co_await report_damage(source, parts.get_error());
-    if (parts.has_error()) co_return parts.get_error();
+    CO_ASSIGN_OR_RETURN(ExtentData data, co_await read_extent(source));
     const Operation operation = begin_operation();
     const uint64_t footprint = get_footprint(source.data_length());
     CO_ASSIGN_OR_RETURN(std::optional<Allocator::Reservation> reservation,
@@ -104,46 +120,86 @@ class ExtentMover {
     const auto upload = std::make_shared<ExtentUpload>(
         components_.runtime, components_.array, operation,
         std::move(*reservation), WriteAttempt{kWriteTimeout}, settled);
-    for (BufferList& part : parts.get_value()) {
-      const bool is_last = &part == &parts.get_value().back();
+    for (BufferList& part : data.parts) {
+      const bool is_last = &part == &data.parts.back();
       co_await upload->append(std::move(part), is_last);
     }
     while (!upload->get_outcome()) co_await settled->wait();
     if (upload->get_outcome()->has_error()) co_return *upload->get_outcome();
-    CO_RETURN_IF_ERROR(co_await read_extent(upload->get_extent()));
+    CO_ASSIGN_OR_RETURN(const ExtentData copy,
+                        co_await read_extent(upload->get_extent()));
+    if (!copy.damages.empty()) {
+      co_return make_error(ErrorCode::kIoError,
+                           "its copy at address={:#x} is unreadable",
+                           upload->get_extent().address());
+    }
 
     proto::Mutation mutation;
     *mutation.mutable_move_extent()->mutable_source() = source;
     *mutation.mutable_move_extent()->mutable_target() = upload->get_extent();
+    mutation.mutable_move_extent()->mutable_damages()->Add(data.damages.begin(),
+                                                           data.damages.end());
     for (bool is_partial = true; is_partial;) {
-      CO_ASSIGN_OR_RETURN(const proto::MutationResult result,
-                          co_await components_.metadata.run_mutation(
-                              begin_operation(), mutation));
-      is_partial = result.is_partial();
+      const Result<proto::MutationResult> result =
+          co_await components_.metadata.run_mutation(begin_operation(),
+                                                     mutation);
+      if (result.has_error(ErrorCode::kChecksumMismatch))
+        co_return co_await report_damages(source, data.damages);
+      if (result.has_error()) co_return result.get_error();
+      is_partial = result.get_value().is_partial();
     }
     summary_.moved_bytes += footprint;
     co_return {};
   }
 
-  Task<Result<Parts>> read_extent(const proto::Extent& extent) {
-    Parts parts;
+  // Fails only for an error that is not damage.
+  Task<Result<ExtentData>> read_extent(const proto::Extent& extent) {
+    ExtentData data;
     for (uint64_t offset = 0; offset < extent.data_length();
          offset += kTransferSize) {
-      const uint64_t length =
-          std::min<uint64_t>(kTransferSize, extent.data_length() - offset);
-      for (int attempt_count = 1;; ++attempt_count) {
-        Result<BufferList> part = co_await components_.extents.read(
-            begin_operation(), extent, offset, length, CachePolicy::kChunks);
-        if (!part.has_error()) {
-          parts.push_back(std::move(part.get_value()));
-          break;
-        }
-        if (attempt_count == kMaxReadAttemptCount ||
-            !is_damage(part.get_error()))
-          co_return part.get_error();
+      const uint64_t end =
+          std::min<uint64_t>(offset + kTransferSize, extent.data_length());
+      Result<BufferList> part =
+          co_await read_range(extent, offset, end, /*max_attempt_count=*/1);
+      if (part.has_error() && is_damage(part.get_error()))
+        part = co_await read_each_block(extent, offset, end, data.damages);
+      if (part.has_error()) co_return part.get_error();
+      data.parts.push_back(std::move(part.get_value()));
+    }
+    co_return std::move(data);
+  }
+
+  // Returns zeros for each unreadable block, and appends it to `damages`.
+  Task<Result<BufferList>> read_each_block(
+      const proto::Extent& extent, uint64_t start, uint64_t end,
+      std::vector<proto::Damage>& damages) {
+    BufferList buffers;
+    for (uint64_t offset = start; offset < end; offset += kChecksumBlockSize) {
+      const uint64_t length = std::min(kChecksumBlockSize, end - offset);
+      const Result<BufferList> block = co_await read_range(
+          extent, offset, offset + length, kMaxReadAttemptCount);
+      if (!block.has_error()) {
+        std::ranges::copy(block.get_value(), std::back_inserter(buffers));
+        continue;
+      }
+      if (!is_damage(block.get_error())) co_return block.get_error();
+      buffers.push_back(Buffer::allocate_zeroed(length));
+      append_damage(offset, length, block.get_error(), damages);
+    }
+    co_return std::move(buffers);
+  }
+
+  Task<Result<BufferList>> read_range(const proto::Extent& extent,
+                                      uint64_t start, uint64_t end,
+                                      int max_attempt_count) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      Result<BufferList> data = co_await components_.extents.read(
+          begin_operation(), extent, start, end - start, CachePolicy::kNone);
+      if (!data.has_error() || attempt_count == max_attempt_count ||
+          !is_damage(data.get_error())) {
+        co_return std::move(data);
       }
     }
-    co_return std::move(parts);
   }
 
   // Returns nothing if the grants have only shorter ranges.
@@ -160,14 +216,18 @@ class ExtentMover {
     co_return std::optional<Allocator::Reservation>();
   }
 
-  Task<Result<void>> report_damage(const proto::Extent& extent, Error error) {
-    proto::Mutation mutation;
-    proto::ReportDamage& report = *mutation.mutable_report_damage();
-    *report.mutable_extent() = extent;
-    report.set_length(extent.data_length());
-    report.set_is_read_error(error.code == ErrorCode::kIoError);
-    CO_RETURN_IF_ERROR(co_await components_.metadata.run_mutation(
-        begin_operation(), mutation));
+  Task<Result<void>> report_damages(const proto::Extent& extent,
+                                    const std::vector<proto::Damage>& damages) {
+    for (const proto::Damage& damage : damages) {
+      proto::Mutation mutation;
+      proto::ReportDamage& report = *mutation.mutable_report_damage();
+      *report.mutable_extent() = extent;
+      report.set_extent_offset(damage.extent_offset());
+      report.set_length(damage.length());
+      report.set_is_read_error(damage.kind() == proto::READ_ERROR);
+      CO_RETURN_IF_ERROR(co_await components_.metadata.run_mutation(
+          begin_operation(), mutation));
+    }
     ++summary_.damaged_count;
     co_return {};
   }

@@ -10,7 +10,7 @@ namespace arenafs {
 
 struct MoveSummary {
   uint64_t moved_bytes = 0;
-  // Extents that cannot be read. Each gets a finding.
+  // Extents with unreadable blocks that somebody needs. Each gets findings.
   uint64_t damaged_count = 0;
   // Extents that no free range of the other LUNs can take.
   uint64_t unplaced_count = 0;

@@ -4,12 +4,13 @@
 
 #include <algorithm>
 #include <iterator>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "metadata/commit_steps.h"
-#include "metadata/directory_snapshots/catalog.h"
-#include "metadata/extent_map.h"
+#include "metadata/extent_users.h"
+#include "metadata/space.h"
 #include "protocol/extent_format.h"
 #include "protocol/limits.h"
 
@@ -26,14 +27,6 @@ constexpr uint64_t kMaxBytesPerSlice = 64 * kKiB;
 constexpr uint64_t kMinPlanLimit = 128 * kKiB;
 // Below this fraction of the capacity, no rewrite may reduce the free space.
 constexpr uint64_t kReserveDivisor = 20;
-
-// A backup refers to the blocks of such a file, so a rewrite would let them be
-// reused, and a restore would damage a file that nobody has changed.
-bool is_unchanged_since_backup(const State& state, InodeId inode_id) {
-  const InodeRow* inode = state.inodes.find_row(inode_id);
-  return inode != nullptr &&
-         inode->data_version < state.globals.event_summary.last_backup_index;
-}
 
 // Version 0.1.0 recorded only the time of a backup. Only a plan may use this:
 // the logs of 0.1.0 and 0.2.0 hold compactions of such files, which applied.
@@ -57,21 +50,14 @@ bool is_shared(const State& state, const FileSlice& slice) {
              std::prev(owners.end())->first.slice.inode_id;
 }
 
-// Returns the newest snapshot that can contain the file, or zero.
-SnapshotId find_covering_snapshot(const State& state, InodeId inode_id) {
-  SnapshotId newest_id{};
-  for (const CoveringSnapshot& snapshot :
-       list_covering_snapshots(state, inode_id)) {
-    newest_id = std::max(newest_id, snapshot.snapshot_id);
-  }
-  return newest_id;
-}
-
-// Whether the snapshot would keep the extent, so that a rewrite frees nothing.
+// Replaces is_needed_by_snapshot() in commands with a rules_version below 6. It
+// is false for a moved extent.
 bool precedes_snapshot(const State& state, uint64_t address,
-                       SnapshotId snapshot_id) {
-  const ExtentRow* extent = state.extents.find_row(address);
-  return extent != nullptr && extent->commit_index < to_integer(snapshot_id);
+                       const CoveringSnapshots& snapshots) {
+  const uint64_t commit_index = state.extents.get_row(address).commit_index;
+  return std::ranges::any_of(snapshots, [&](const CoveringSnapshot& snapshot) {
+    return commit_index < to_integer(snapshot.snapshot_id);
+  });
 }
 
 // Returns the number of leading `slices` that form a run of adjacent short
@@ -91,19 +77,22 @@ std::pair<size_t, size_t> measure_run(std::span<const FileSlice> slices) {
   return {count, worthwhile_count};
 }
 
-bool is_mapped(const State& state, InodeId inode_id,
-               const proto::Slice& expected) {
+// Returns the slice of the file that contains `expected`, if any.
+std::optional<FileSlice> find_mapped_slice(const State& state, InodeId inode_id,
+                                           const proto::Slice& expected) {
   const uint64_t start = expected.file_offset();
   const uint64_t end = start + expected.length();
   const std::vector<FileSlice> slices =
       list_visible_slices(state, inode_id, start, end, /*max_count=*/1);
-  if (slices.empty()) return false;
+  if (slices.empty()) return std::nullopt;
   const FileSlice actual = slices.front().clip_to(start, end);
-  return actual.row.length == expected.length() &&
-         actual.row.extent_address == expected.extent().address() &&
-         actual.row.extent_offset == expected.extent_offset() &&
-         state.extents.get_row(actual.row.extent_address).nonce ==
-             expected.extent().nonce();
+  const bool is_mapped =
+      actual.row.length == expected.length() &&
+      actual.row.extent_address == expected.extent().address() &&
+      actual.row.extent_offset == expected.extent_offset() &&
+      state.extents.get_row(actual.row.extent_address).nonce ==
+          expected.extent().nonce();
+  return is_mapped ? std::optional(slices.front()) : std::nullopt;
 }
 
 // Returns those of `slices` that are in a worthwhile run or a mostly unused
@@ -162,8 +151,8 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
                      proto::ExtentMap& plan) {
   plan.set_start_offset(offset);
   plan.set_end_offset(kMaxFileSize);
-  const uint64_t capacity = state.globals.capacity_bytes;
-  const uint64_t free_bytes = capacity - state.globals.used_bytes;
+  const UsableSpace space = compute_usable_space(state);
+  const uint64_t free_bytes = space.get_spare_bytes();
   const uint64_t limit = std::min(kMaxExtentDataLength, free_bytes / 2);
   if (limit < kMinPlanLimit || is_unchanged_since_backup(state, inode_id) ||
       is_older_than_unindexed_backup(state, inode_id) ||
@@ -176,11 +165,10 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
   if (slices.size() == kMaxExaminedSliceCount) {
     plan.set_end_offset(slices.back().get_end());
   }
-  const SnapshotId snapshot_id = find_covering_snapshot(state, inode_id);
+  const CoveringSnapshots snapshots = list_covering_snapshots(state, inode_id);
   std::erase_if(slices, [&](const FileSlice& slice) {
-    if (precedes_snapshot(state, slice.row.extent_address, snapshot_id))
-      return true;
-    return slice.row.length > limit || is_shared(state, slice);
+    return slice.row.length > limit || is_shared(state, slice) ||
+           is_needed_by_snapshot(state, snapshots, inode_id, slice);
   });
   slices = select_slices(state, slices);
   uint64_t length = 0;
@@ -192,7 +180,7 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
     }
     length += slices[index].row.length;
   }
-  if (free_bytes - length < capacity / kReserveDivisor) {
+  if (free_bytes - length < space.capacity_bytes / kReserveDivisor) {
     keep_vacated_extents(state, slices);
   }
   for (const FileSlice& slice : slices) {
@@ -200,9 +188,10 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
   }
 }
 
-Result<proto::Commit> resolve_compaction(const State& state,
+Result<proto::Commit> resolve_compaction(const Context& context,
                                          const proto::Commit& request,
                                          proto::MutationResult& result) {
+  const State& state = context.state;
   if (request.slices_size() > kMaxCommitSliceCount ||
       request.slices_size() != request.replaced_slices_size() ||
       request.minimum_size() != 0 || request.has_modification_time() ||
@@ -214,7 +203,12 @@ Result<proto::Commit> resolve_compaction(const State& state,
   const InodeId inode_id{request.inode_id()};
   const bool is_movable = !is_unchanged_since_backup(state, inode_id) &&
                           get_partial_commit_length(state, inode_id) == 0;
-  const SnapshotId snapshot_id = find_covering_snapshot(state, inode_id);
+  const CoveringSnapshots snapshots = list_covering_snapshots(state, inode_id);
+  const auto is_in_snapshot = [&](const FileSlice& slice) {
+    return context.rules_version >= 6
+               ? is_needed_by_snapshot(state, snapshots, inode_id, slice)
+               : precedes_snapshot(state, slice.row.extent_address, snapshots);
+  };
   proto::Commit commit;
   commit.set_inode_id(request.inode_id());
   for (int index = 0; index < request.slices_size(); ++index) {
@@ -227,9 +221,9 @@ Result<proto::Commit> resolve_compaction(const State& state,
                         "slice file_offset={} length={} replaces no slice",
                         slice.file_offset(), slice.length());
     }
-    if (is_movable &&
-        !precedes_snapshot(state, replaced.extent().address(), snapshot_id) &&
-        is_mapped(state, inode_id, replaced)) {
+    const std::optional<FileSlice> mapped =
+        find_mapped_slice(state, inode_id, replaced);
+    if (is_movable && mapped && !is_in_snapshot(*mapped)) {
       append_slice(slice, commit);
     } else {
       result.add_skipped_slice_indexes(index);

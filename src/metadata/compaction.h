@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "metadata/state.h"
+#include "metadata/context.h"
 #include "protocol/mutation.pb.h"
 
 namespace arenafs::metadata {
@@ -18,7 +18,7 @@ void plan_compaction(const State& state, InodeId inode_id, uint64_t offset,
 // Returns the commit that applies the compaction `request` to the slices that
 // the file still maps, and adds the indexes of the others to `result`.
 // kInvalidArgument if `request` changes more than where bytes are stored.
-Result<proto::Commit> resolve_compaction(const State& state,
+Result<proto::Commit> resolve_compaction(const Context& context,
                                          const proto::Commit& request,
                                          proto::MutationResult& result);
 

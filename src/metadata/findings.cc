@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "metadata/directories.h"
-#include "metadata/directory_snapshots/view.h"
+#include "metadata/extent_users.h"
 #include "metadata/inodes.h"
 
 namespace arenafs::metadata {
@@ -70,66 +70,7 @@ uint64_t count_findings_up_to(const State& state, uint64_t max_count) {
   return count;
 }
 
-// A snapshot reads the live slices of a file in the trash until their purge.
-std::optional<std::string> find_retained_slice_path(const State& state,
-                                                    const SliceKey& slice) {
-  for (const auto& [root, snapshot_id] :
-       state.former_roots.get_range({slice.inode_id, InodeId{}},
-                                    {slice.inode_id, InodeId{kMaxUint64}})) {
-    const SavedKey key{root.root_id, slice.inode_id, slice.file_offset,
-                       snapshot_id};
-    if (state.saved_slices.find_row(key) != nullptr) continue;
-    if (auto path = find_saved_slice_path(state, key)) return path;
-  }
-  return std::nullopt;
-}
-
-bool is_slice_reachable(const State& state, const SliceKey& slice) {
-  return state.retained_inodes.find_row(slice.inode_id) == nullptr
-             ? !state.indexes.unlinked_inode_ids.contains(slice.inode_id)
-             : find_retained_slice_path(state, slice).has_value();
-}
-
 }  // namespace
-
-bool visit_extent_slices(const State& state, uint64_t address,
-                         const SavedKey& first_slice, SliceVisitor visit) {
-  constexpr InodeId kMaxInodeId{kMaxUint64};
-  if (first_slice.snapshot_id == SnapshotId{}) {
-    for (const auto& [owner, empty] : state.extent_owners.get_range(
-             {address, {first_slice.inode_id, first_slice.position}},
-             {address, {kMaxInodeId, kMaxUint64}})) {
-      const auto& [inode_id, file_offset] = owner.slice;
-      if (is_slice_reachable(state, owner.slice) &&
-          !visit({.inode_id = inode_id, .position = file_offset},
-                 state.slices.get_row(owner.slice))) {
-        return false;
-      }
-    }
-  }
-  const SavedExtentOwner first_owner{address, first_slice};
-  const SavedExtentOwner last_owner{address, {kMaxInodeId}};
-  if (last_owner < first_owner) return true;
-  const auto owners =
-      state.saved_extent_owners.get_range(first_owner, last_owner);
-  return std::all_of(owners.begin(), owners.end(), [&](const auto& row) {
-    const SavedKey& key = row.first.slice;
-    return !find_saved_slice_path(state, key) ||
-           visit(key, state.saved_slices.get_row(key));
-  });
-}
-
-std::string describe_slice_path(const State& state, const SavedKey& slice) {
-  std::optional<std::string> path;
-  if (slice.snapshot_id != SnapshotId{}) {
-    path = find_saved_slice_path(state, slice);
-  } else if (state.retained_inodes.find_row(slice.inode_id) != nullptr) {
-    path = find_retained_slice_path(state, {slice.inode_id, slice.position});
-  } else {
-    path = find_path(state, slice.inode_id);
-  }
-  return path.value_or(fmt::format("(inode {})", slice.inode_id));
-}
 
 const ExtentRow* find_referenced_extent(const State& state,
                                         const proto::Extent& extent) {

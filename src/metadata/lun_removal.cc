@@ -1,12 +1,14 @@
 #include "metadata/lun_removal.h"
 
 #include <absl/container/btree_set.h>
+#include <fmt/ranges.h>
 
 #include <vector>
 
+#include "metadata/backup_arenas.h"
 #include "metadata/commit_steps.h"
 #include "metadata/directory_snapshots/saved_rows.h"
-#include "metadata/extent_map.h"
+#include "metadata/extent_users.h"
 #include "metadata/inodes.h"
 #include "metadata/members.h"
 #include "metadata/operations/operations.h"
@@ -22,6 +24,7 @@ using LunIds = absl::btree_set<LunId>;
 constexpr int kExtentsPerPage = 256;
 // Bounds the work of one command, and the keys in its retry record.
 constexpr size_t kMaxMovedSliceCount = 512;
+constexpr int kMaxDamageCount = kMaxExtentDataLength / kChecksumBlockSize;
 // A drain must leave this fraction of the remaining capacity free.
 constexpr uint64_t kReserveDivisor = 20;
 
@@ -29,21 +32,39 @@ uint64_t get_last_address(LunId lun_id) {
   return make_address(lun_id, get_lun_offset(kMaxUint64));
 }
 
-Result<void> check_room(const State& state, const LunIds& lun_ids) {
-  uint64_t capacity = 0;
-  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
-    if (!lun.is_draining && !lun_ids.contains(lun_id))
-      capacity += lun.arena_size * lun.arena_count;
-  }
-  if (capacity == 0) {
+// The data of `lun_ids` must fit on the other LUNs that can take it now.
+Result<void> check_room(const Context& context, const LunIds& lun_ids,
+                        const proto::RemoveLuns& request) {
+  const State& state = context.state;
+  const LunSet removed_luns = make_lun_set(lun_ids);
+  const UsableSpace remaining = compute_usable_space(state, removed_luns);
+  if (remaining.capacity_bytes == 0) {
     return make_error(ErrorCode::kNoSpace, "the volume would have no LUN left");
   }
-  const uint64_t used = state.globals.used_bytes;
-  if (used <= capacity - capacity / kReserveDivisor) return {};
-  return make_error(ErrorCode::kNoSpace,
-                    "the other LUNs have no room: the files, snapshots and "
-                    "trash take {} bytes, over 95% of their {} bytes",
-                    used, capacity);
+  const auto has_room = [&](const UsableSpace& space) {
+    const uint64_t moved_bytes =
+        state.globals.used_bytes - remaining.used_bytes;
+    const uint64_t withheld_bytes =
+        context.rules_version >= 6 ? space.withheld_bytes : 0;
+    return space.capacity_bytes > 0 &&
+           space.used_bytes + withheld_bytes + moved_bytes <=
+               space.capacity_bytes - space.capacity_bytes / kReserveDivisor;
+  };
+  if (!has_room(remaining)) {
+    return make_error(ErrorCode::kNoSpace,
+                      "the other LUNs have no room: the files, snapshots and "
+                      "trash take {} bytes, over 95% of their {} bytes",
+                      state.globals.used_bytes,
+                      remaining.capacity_bytes - remaining.withheld_bytes);
+  }
+  const LunSet unreachable_luns = make_lun_set(request.unreachable_lun_ids());
+  if (unreachable_luns.none() ||
+      has_room(compute_usable_space(state, removed_luns | unreachable_luns))) {
+    return {};
+  }
+  return make_error(ErrorCode::kWouldBlock,
+                    "LUN {} take no writes now, and the others have no room",
+                    fmt::join(request.unreachable_lun_ids(), ", "));
 }
 
 Result<void> check_empty(const State& state, LunId lun_id) {
@@ -73,6 +94,7 @@ void erase_lun(Context& context, LunId lun_id) {
     close_grant(context, address);
   }
   reuse_quarantined_arenas(context, lun_id, std::nullopt);
+  release_backup_arenas(context, lun_id);
   absl::erase_if(
       state.indexes.grantable_arenas,
       [&](const GrantableArena& arena) { return arena.lun_id == lun_id; });
@@ -120,9 +142,57 @@ uint64_t count_snapshot_bytes(const State& state, uint64_t address) {
              : 0;
 }
 
+// The slices that one command moves.
+struct MovedSlices {
+  std::vector<ExtentOwner> live_owners;
+  std::vector<SavedExtentOwner> saved_owners;
+};
+
+MovedSlices select_moved_slices(const State& state, uint64_t source) {
+  MovedSlices slices;
+  slices.live_owners =
+      list_first_keys(get_extent_owners(state, source), kMaxMovedSliceCount);
+  slices.saved_owners =
+      list_first_keys(get_saved_extent_owners(state, source),
+                      kMaxMovedSliceCount - slices.live_owners.size());
+  return slices;
+}
+
+// The copy has valid checksums for the zeros that replace damaged blocks, so no
+// read may ever return them.
+Result<void> check_damage_unneeded(const State& state,
+                                   const MovedSlices& slices,
+                                   const proto::MoveExtent& request) {
+  if (request.damages().empty()) return {};
+  const auto needs_damage = [&](const SavedKey& key, const SliceRow& slice) {
+    const auto overlaps_slice = [&](const proto::Damage& damage) {
+      return damage.extent_offset() < slice.extent_offset + slice.length &&
+             slice.extent_offset <
+                 uint64_t{damage.extent_offset()} + damage.length();
+    };
+    return std::ranges::any_of(request.damages(), overlaps_slice) &&
+           is_slice_needed(state, key);
+  };
+  const auto has_live_damage = [&](const ExtentOwner& owner) {
+    return needs_damage(make_live_key(owner.slice),
+                        state.slices.get_row(owner.slice));
+  };
+  const auto has_saved_damage = [&](const SavedExtentOwner& owner) {
+    return needs_damage(owner.slice, state.saved_slices.get_row(owner.slice));
+  };
+  if (std::ranges::none_of(slices.live_owners, has_live_damage) &&
+      std::ranges::none_of(slices.saved_owners, has_saved_damage)) {
+    return {};
+  }
+  return make_error(ErrorCode::kChecksumMismatch,
+                    "a file needs damaged bytes of the extent at address={:#x}",
+                    request.source().address());
+}
+
 // Both extents must have a reference besides those of the slices.
 void move_slices(Context& context, uint64_t source, uint64_t target,
-                 const std::vector<ExtentOwner>& live_owners) {
+                 const MovedSlices& slices) {
+  const auto& [live_owners, saved_owners] = slices;
   State& state = context.state;
   const ObserverSuspension suspension(state);
   const auto count_both = [&] {
@@ -137,11 +207,13 @@ void move_slices(Context& context, uint64_t source, uint64_t target,
     live_length += slice.length;
     state.extent_owners.erase_row(owner);
     state.extent_owners.put_row({target, owner.slice}, {});
-    edit_inode(context, owner.slice.inode_id).data_version = context.log_index;
+    // A new version would let compaction free the file's other extents.
+    const bool keeps_version =
+        context.rules_version >= 6 &&
+        is_unchanged_since_backup(state, owner.slice.inode_id);
+    InodeRow& inode = edit_inode(context, owner.slice.inode_id);
+    if (!keeps_version) inode.data_version = context.log_index;
   }
-  const std::vector<SavedExtentOwner> saved_owners =
-      list_first_keys(get_saved_extent_owners(state, source),
-                      kMaxMovedSliceCount - live_owners.size());
   for (const SavedExtentOwner& owner : saved_owners) {
     state.saved_slices.edit_row(owner.slice).extent_address = target;
     state.saved_extent_owners.erase_row(owner);
@@ -183,7 +255,7 @@ Result<void> apply_remove_luns(Context& context,
     return state.luns.get_row(lun_id).is_draining == should_drain;
   });
   if (should_drain && !lun_ids.empty())
-    RETURN_IF_ERROR(check_room(state, lun_ids));
+    RETURN_IF_ERROR(check_room(context, lun_ids, request));
   for (const LunId lun_id : lun_ids)
     state.luns.edit_row(lun_id).is_draining = should_drain;
   return {};
@@ -204,18 +276,19 @@ Result<proto::MutationResult> apply_move_extent(
                       get_lun_id(source));
   }
   if (target == source || target % kBlockSize != 0 ||
-      request.target().data_length() != request.source().data_length()) {
+      request.target().data_length() != request.source().data_length() ||
+      request.damages_size() > kMaxDamageCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "extent address={} data_length={} is not a copy", target,
                       request.target().data_length());
   }
-  const std::vector<ExtentOwner> owners =
-      list_first_keys(get_extent_owners(state, source), kMaxMovedSliceCount);
-  for (const ExtentOwner& owner : owners) {
+  const MovedSlices slices = select_moved_slices(state, source);
+  for (const ExtentOwner& owner : slices.live_owners) {
     if (get_partial_commit_length(state, owner.slice.inode_id) == 0) continue;
     return make_error(ErrorCode::kBusy, "a commit of inode_id={} is unfinished",
                       owner.slice.inode_id);
   }
+  RETURN_IF_ERROR(check_damage_unneeded(state, slices, request));
   if (is_stored_extent(state, request.target())) {
     ++state.extents.edit_row(target).reference_count;
   } else {
@@ -224,7 +297,9 @@ Result<proto::MutationResult> apply_move_extent(
     insert_extent(context, request.target());
   }
   ++state.extents.edit_row(source).reference_count;
-  move_slices(context, source, target, owners);
+  move_slices(context, source, target, slices);
+  if (context.rules_version >= 6 && is_extent_in_backup(state, source))
+    withhold_backup_arena(context, source);
   proto::MutationResult result;
   result.set_is_partial(has_extent_owner(state, source, 1));
   release_extent(context, source);

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <bitset>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -63,13 +62,11 @@ absl::flat_hash_map<LunId, Load> compute_lun_loads(const Context& context) {
 // Returns the best arena of each LUN that is not excluded.
 std::vector<GrantableArena> list_candidates(
     const Context& context, const proto::AcquireGrant& request) {
-  std::bitset<kMaxLunCount> is_excluded;
-  for (const uint32_t lun_id : request.excluded_lun_ids()) {
-    if (lun_id < kMaxLunCount) is_excluded.set(lun_id);
-  }
+  const UsableSpace space = compute_usable_space(
+      context.state, make_lun_set(request.excluded_lun_ids()));
   std::vector<GrantableArena> candidates;
   for (const auto& [lun_id, lun] : context.state.luns.get_rows()) {
-    if (is_excluded[to_integer(lun_id)] || lun.is_draining) continue;
+    if (!space.has_lun(lun_id)) continue;
     if (const auto arena = find_best_arena(context, lun_id)) {
       candidates.push_back(*arena);
     }
@@ -90,6 +87,7 @@ std::optional<GrantableArena> choose_arena(const Context& context,
   const absl::flat_hash_map<LunId, Load> lun_loads = compute_lun_loads(context);
   absl::flat_hash_map<std::string_view, Load> server_loads;
   for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    if (lun.is_draining && context.rules_version >= 6) continue;
     server_loads[lun.server_name] += lun_loads.at(lun_id);
   }
   const auto compute_rank = [&](const GrantableArena& arena) {

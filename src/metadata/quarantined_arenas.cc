@@ -65,11 +65,13 @@ void reuse_quarantined_arenas(Context& context, LunId lun_id,
   absl::erase_if(state.undrainable_arena_addresses, is_in_lun);
 }
 
-uint64_t count_quarantined_bytes(const State& state) {
+uint64_t count_quarantined_bytes(const State& state, const LunSet& luns) {
   uint64_t byte_count = 0;
   for (const uint64_t address : state.indexes.quarantined_arena_addresses) {
-    if (state.grants.find_row(address) == nullptr) {
-      byte_count += state.arenas.get_row(address).free_bytes;
+    const ArenaRow& arena = state.arenas.get_row(address);
+    if (luns[to_integer(get_lun_id(address))] && arena.move_index == 0 &&
+        state.grants.find_row(address) == nullptr) {
+      byte_count += arena.free_bytes;
     }
   }
   return byte_count;

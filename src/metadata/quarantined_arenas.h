@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "metadata/context.h"
+#include "metadata/space.h"
 
 namespace arenafs::metadata {
 
@@ -26,7 +26,8 @@ bool has_quarantined_arena(const State& state, LunId lun_id,
 void reuse_quarantined_arenas(Context& context, LunId lun_id,
                               std::optional<uint64_t> incarnation);
 
-// Returns the free bytes of the withheld arenas that have no grant.
-uint64_t count_quarantined_bytes(const State& state);
+// Returns the free bytes of the withheld arenas of `luns` that have no grant,
+// and that Indexes::backup_arena_bytes omits.
+uint64_t count_quarantined_bytes(const State& state, const LunSet& luns);
 
 }  // namespace arenafs::metadata

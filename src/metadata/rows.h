@@ -298,6 +298,8 @@ struct EventSummaryRow {
   uint64_t failed_read_event_count = 0;
   // The log index of the latest checkpoint that a backup has opened.
   uint64_t last_backup_index = 0;
+  // Its value when a backup was last recorded as complete.
+  uint64_t completed_backup_index = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&EventSummaryRow::failed_close_count,
@@ -310,6 +312,9 @@ struct EventSummaryRow {
                       &EventSummaryRow::refused_write_event_count,
                       &EventSummaryRow::failed_read_event_count,
                       &EventSummaryRow::last_backup_index);
+  }
+  static constexpr auto get_version_9_fields() {
+    return std::tuple(&EventSummaryRow::completed_backup_index);
   }
 };
 
@@ -371,12 +376,18 @@ struct ArenaRow {
   // Unless zero, the arena gets no new grant, because the block server of this
   // incarnation may still write to it. kMaxUint64 stands for several.
   uint64_t undrained_incarnation = 0;
+  // Unless zero, the log index of the latest move that freed blocks of a
+  // backup here. See backup_arenas.h.
+  uint64_t move_index = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&ArenaRow::free_bytes, &ArenaRow::last_grant_epoch);
   }
   static constexpr auto get_version_4_fields() {
     return std::tuple(&ArenaRow::undrained_incarnation);
+  }
+  static constexpr auto get_version_9_fields() {
+    return std::tuple(&ArenaRow::move_index);
   }
 };
 

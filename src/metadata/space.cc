@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "metadata/backup_arenas.h"
 #include "metadata/lun_routes.h"
 #include "metadata/quarantined_arenas.h"
 #include "protocol/limits.h"
@@ -63,6 +64,16 @@ void keep_largest_ranges(std::vector<AddressRange>& ranges) {
                             std::tie(left.length, right.address);
                    });
   ranges.resize(kMaxGrantRangeCount);
+}
+
+// Adds `byte_count`, modulo 2^64, to the free bytes of an arena.
+void add_free_bytes(State& state, uint64_t arena_address, uint64_t byte_count) {
+  const LunId lun_id = get_lun_id(arena_address);
+  ArenaRow& arena = state.arenas.edit_row(arena_address);
+  arena.free_bytes += byte_count;
+  if (arena.move_index != 0)
+    add_backup_arena_bytes(state.indexes, lun_id, byte_count);
+  add_used_bytes(state, lun_id, -byte_count);
 }
 
 }  // namespace
@@ -220,20 +231,37 @@ void consume_range(Context& context, uint64_t address, uint64_t length) {
   }
   const uint64_t end = address + length;
   if (end < unused.get_end()) table.put_row(end, unused.get_end() - end);
-  state.arenas.edit_row(get_arena(state, address).address).free_bytes -= length;
-  add_used_bytes(state, get_lun_id(address), length);
+  add_free_bytes(state, get_arena(state, address).address, -length);
 }
 
 void free_range(Context& context, uint64_t address, uint64_t length) {
   State& state = context.state;
   const ArenaBounds arena = get_arena(state, address);
   insert_free_range(context, arena, {address, length});
-  uint64_t& free_bytes = state.arenas.edit_row(arena.address).free_bytes;
   state.indexes.grantable_arenas.erase(
-      {get_lun_id(address), free_bytes, arena.address});
-  free_bytes += length;
+      {get_lun_id(address), state.arenas.get_row(arena.address).free_bytes,
+       arena.address});
+  add_free_bytes(state, arena.address, length);
   index_grantable_arena(state, state.indexes, arena.address);
-  add_used_bytes(state, get_lun_id(address), -length);
+}
+
+UsableSpace compute_usable_space(const State& state,
+                                 const LunSet& excluded_luns) {
+  UsableSpace space{.used_bytes = state.globals.used_bytes};
+  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
+    if (lun.is_draining) space.draining_bytes += lun.used_bytes;
+    if (lun.is_draining || excluded_luns[to_integer(lun_id)]) {
+      space.used_bytes -= lun.used_bytes;
+    } else {
+      space.luns.set(to_integer(lun_id));
+      space.capacity_bytes += lun.arena_size * lun.arena_count;
+    }
+  }
+  space.withheld_bytes = count_quarantined_bytes(state, space.luns);
+  for (const auto& [lun_id, byte_count] : state.indexes.backup_arena_bytes) {
+    if (space.has_lun(lun_id)) space.withheld_bytes += byte_count;
+  }
+  return space;
 }
 
 proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
@@ -262,20 +290,17 @@ proto::Lun describe_lun(LunId lun_id, const LunRow& lun) {
 
 proto::Usage get_usage(const State& state) {
   proto::Usage usage;
-  // The data of a draining LUN will take the space of the others.
-  uint64_t capacity = state.globals.capacity_bytes;
-  for (const auto& [lun_id, lun] : state.luns.get_rows()) {
-    if (lun.is_draining) capacity -= lun.arena_size * lun.arena_count;
-  }
+  const UsableSpace space = compute_usable_space(state);
+  const uint64_t capacity = space.capacity_bytes;
   usage.set_capacity_bytes(capacity);
-  usage.set_withheld_bytes(count_quarantined_bytes(state));
+  usage.set_withheld_bytes(space.withheld_bytes);
   usage.set_trash_bytes(
       std::min(state.indexes.trash_bytes, state.globals.used_bytes));
   usage.set_trash_entry_count(state.trash_entries.get_rows().size());
-  usage.set_free_bytes(capacity -
-                       std::min(capacity, state.globals.used_bytes +
-                                              usage.withheld_bytes() -
-                                              usage.trash_bytes()));
+  const uint64_t required_bytes =
+      space.get_required_bytes() -
+      std::min(space.get_required_bytes(), usage.trash_bytes());
+  usage.set_free_bytes(capacity - std::min(capacity, required_bytes));
   usage.set_inode_count(state.inodes.get_rows().size() -
                         state.retained_inodes.get_rows().size());
   usage.set_snapshot_bytes(state.indexes.snapshot_bytes);

@@ -1,5 +1,6 @@
 #include "metadata/state.h"
 
+#include "metadata/backup_arenas.h"
 #include "metadata/directory_snapshots/saved_rows.h"
 #include "metadata/extent_map.h"
 #include "metadata/quota_links.h"
@@ -32,7 +33,7 @@ void index_grantable_arena(const State& state, Indexes& indexes,
                            uint64_t address) {
   const ArenaRow& arena = state.arenas.get_row(address);
   if (arena.free_bytes > 0 && arena.undrained_incarnation == 0 &&
-      state.grants.find_row(address) == nullptr) {
+      arena.move_index == 0 && state.grants.find_row(address) == nullptr) {
     indexes.grantable_arenas.insert(
         {get_lun_id(address), arena.free_bytes, address});
   }
@@ -43,6 +44,9 @@ void index_row(const State& state, Indexes& indexes, uint64_t address,
   index_grantable_arena(state, indexes, address);
   if (arena.undrained_incarnation != 0)
     indexes.quarantined_arena_addresses.insert(address);
+  if (arena.move_index == 0) return;
+  indexes.backup_arenas.emplace(arena.move_index, address);
+  add_backup_arena_bytes(indexes, get_lun_id(address), arena.free_bytes);
 }
 
 void index_row(const State& /*state*/, Indexes& indexes, Generation generation,

@@ -64,6 +64,9 @@ struct Indexes {
   // Arenas with a row, free bytes and no grant, that are not withheld.
   absl::btree_set<GrantableArena> grantable_arenas;
   absl::btree_set<uint64_t> quarantined_arena_addresses;
+  // ArenaRow::move_index and address, and the free bytes of those arenas.
+  absl::btree_set<std::pair<uint64_t, uint64_t>> backup_arenas;
+  absl::btree_map<LunId, uint64_t> backup_arena_bytes;
   // Holder and arena address.
   absl::btree_set<std::pair<Generation, uint64_t>> open_grants;
   absl::btree_set<uint64_t> revoked_arena_addresses;

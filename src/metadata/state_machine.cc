@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "metadata/backup_arenas.h"
 #include "metadata/inodes.h"
 #include "metadata/lun_removal.h"
 #include "metadata/members.h"
@@ -111,7 +112,7 @@ Result<proto::MetadataResponse> dispatch_command(
       }
       break;
     case proto::Command::kRecordBackup:
-      context.state.globals.event_summary.last_backup_time = context.time;
+      apply_record_backup(context);
       break;
     case proto::Command::kRecordLeaseDurations:
       context.state.globals.membership_lease_ns =
@@ -129,6 +130,7 @@ Result<proto::MetadataResponse> dispatch_command(
       ASSIGN_OR_RETURN(
           *response.mutable_directory_snapshot(),
           apply_directory_snapshot(context, command.directory_snapshot()));
+      release_backup_arenas(context);
       break;
     }
     case proto::Command::kTrash: {

@@ -6,7 +6,7 @@
 
 #include "base/counter.h"
 #include "metadata/directories.h"
-#include "metadata/extent_map.h"
+#include "metadata/extent_users.h"
 #include "metadata/findings.h"
 #include "metadata/tables/snapshot.h"
 #include "scrubber/checkpoint.h"
@@ -94,8 +94,6 @@ Task<Result<void>> verify_hole(ClusterAccess& access,
   CO_ASSIGN_OR_RETURN(const proto::ScrubResponse response,
                       co_await access.call_leader(request));
   if (response.batch().entries().empty()) co_return {};
-  // As for findings, a deleted file does not count. A restore revives those
-  // that awaited their reclaim, whose space can have been discarded since.
   metadata::visit_extent_slices(
       state, extent.address(), {},
       [&](const metadata::SavedKey& slice, const metadata::SliceRow&) {

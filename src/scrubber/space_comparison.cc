@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/backup_arenas.h"
 #include "metadata/extent_map.h"
 #include "metadata/space.h"
 #include "protocol/extent_format.h"
@@ -67,7 +68,10 @@ std::vector<ArenaOrphans> find_orphans(const metadata::State& state,
   std::vector<ArenaOrphans> arenas;
   for (const auto& [arena_address, row] : state.arenas.get_rows()) {
     const auto arena = metadata::find_arena(state, arena_address);
-    if (!arena || state.grants.find_row(arena_address) != nullptr) continue;
+    if (!arena || state.grants.find_row(arena_address) != nullptr ||
+        metadata::is_backup_arena(state, arena_address)) {
+      continue;
+    }
     ArenaOrphans orphans{.epoch = row.last_grant_epoch};
     RangeSet ranges = find_unreferenced_ranges(state, *arena);
     orphans.written_ranges = intersect_ranges(ranges, written_ranges);

@@ -64,6 +64,8 @@ def check_volume(cluster, expected, directory_names):
             file.write(b"new data")
         assert (cluster.get_mount_path(1) / directory_name / "locked").read_bytes() == b"new data"
     (cluster.get_mount_path(0) / "damaged").unlink()
+    # Only later images have a trash.
+    cluster.run_command("trash", "purge", "/damaged", check=False)
     assert cluster.run_pass() == []
     cluster.assert_clean_fsck()
 

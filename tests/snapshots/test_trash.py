@@ -72,7 +72,9 @@ def test_damage_in_the_trash_is_reported_while_a_snapshot_shows_it(cluster):
     files.flip_bit(files.extents[0].lun_index, files.extents[0].lun_offset)
     assert [finding["path"] for finding in cluster.run_pass()] == ["/shot/.snapshots/a/frame"]
     cluster.run_command("snapshot", "delete", "/shot", "a")
-    assert cluster.get_findings() == []
+    entry, = cluster.run_json_command("trash", "list", "/shot")["entries"]
+    assert [finding["path"] for finding in cluster.get_findings()] == [
+        f"(trash entry {entry['id']}) /shot/frame"]
     cluster.run_command("trash", "restore", "/shot/frame")
     assert [finding["path"] for finding in cluster.get_findings()] == ["/shot/frame"]
 

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <map>
 #include <memory>
 #include <thread>
 
@@ -10,6 +11,7 @@
 #include "cli/temporary_member.h"
 #include "cli/text_output.h"
 #include "client/extent_mover.h"
+#include "config/address_overrides.h"
 #include "scrubber/rate_limiter.h"
 
 namespace arenafs {
@@ -114,21 +116,71 @@ Result<void> check_all_movable(const MoveSummary& summary) {
                     summary.unplaced_count);
 }
 
+// Returns the LUNs that would have to take the data, and take no writes now.
+std::vector<uint32_t> list_unreachable_luns(MaintenanceClient& client,
+                                            const proto::Topology& topology,
+                                            const RemovalArguments& arguments) {
+  std::map<std::string, proto::BlockServerStatus> statuses;
+  std::vector<uint32_t> lun_ids;
+  AddressOverrides addresses(client.get_config().block_servers);
+  for (const proto::Lun& lun : topology.luns()) {
+    if (lun.is_draining() ||
+        std::ranges::count(arguments.lun_ids, lun.lun_id()) > 0) {
+      continue;
+    }
+    const auto [status, is_new] = statuses.try_emplace(lun.server_name());
+    addresses.forget_addresses(lun.server_name(), lun.former_addresses());
+    if (is_new) {
+      const Result<proto::BlockServerStatus> probed = client.probe_block_server(
+          lun.server_name(),
+          addresses.resolve_address(lun.server_name(), lun.server_address()));
+      if (!probed.has_error()) status->second = probed.get_value();
+    }
+    const auto is_writable = [&](const auto& health) {
+      return health.lun_id() == lun.lun_id() && health.problem().empty();
+    };
+    if (std::ranges::none_of(status->second.lun_healths(), is_writable))
+      lun_ids.push_back(lun.lun_id());
+  }
+  return lun_ids;
+}
+
+Result<void> start_drain(MaintenanceClient& client,
+                         const RemovalArguments& arguments) {
+  ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
+  const std::vector<uint32_t> lun_ids =
+      list_unreachable_luns(client, topology, arguments);
+  proto::MetadataRequest request;
+  *request.mutable_maintenance() =
+      make_removal_request(arguments, proto::RemoveLuns::DRAIN);
+  request.mutable_maintenance()
+      ->mutable_remove_luns()
+      ->mutable_unreachable_lun_ids()
+      ->Add(lun_ids.begin(), lun_ids.end());
+  RETURN_IF_ERROR(client.get_admin_client().call_leader(request));
+  return {};
+}
+
+Result<void> cancel_removal(MaintenanceClient& client,
+                            const RemovalArguments& arguments) {
+  RETURN_IF_ERROR(client.repeat_request(
+      make_removal_request(arguments, proto::RemoveLuns::CANCEL)));
+  fmt::print(
+      "LUN {} take new data again. Moved blocks to which a backup refers stay "
+      "withheld until the next backup, and while an earlier one has its "
+      "snapshot\n",
+      fmt::join(arguments.lun_ids, ", "));
+  return {};
+}
+
 // A writer can still commit to a LUN until it has released its grant, so the
 // passes repeat. `timeout` bounds the time without progress.
 Result<void> remove_luns(AdminClient& admin, const RemovalArguments& arguments,
                          Duration timeout) {
-  const auto send_step = [&](proto::RemoveLuns::Step step) {
-    return MaintenanceClient(admin, timeout)
-        .repeat_request(make_removal_request(arguments, step));
-  };
-  if (arguments.cancels) {
-    RETURN_IF_ERROR(send_step(proto::RemoveLuns::CANCEL));
-    fmt::print("LUN {} take new data again\n",
-               fmt::join(arguments.lun_ids, ", "));
-    return {};
-  }
-  RETURN_IF_ERROR(send_step(proto::RemoveLuns::DRAIN));
+  MaintenanceClient first_client(admin, timeout);
+  if (arguments.cancels) return cancel_removal(first_client, arguments);
+  RETURN_IF_ERROR(first_client.repeat_step(
+      [&] { return start_drain(first_client, arguments); }));
   proto::MetadataRequest finish;
   *finish.mutable_maintenance() =
       make_removal_request(arguments, proto::RemoveLuns::FINISH);

@@ -29,7 +29,8 @@ void print_report(const Json& report) {
              get_gibibytes("free_bytes"), get_gibibytes("capacity_bytes"));
   if (report.at("withheld_bytes") != 0) {
     fmt::print(
-        "Withheld:         {:.2f} GiB, see `arenafs lun move --reuse-space`\n",
+        "Withheld:         {:.2f} GiB, see `arenafs lun move --reuse-space`, "
+        "or take a backup after `lun remove --cancel`\n",
         get_gibibytes("withheld_bytes"));
   }
   if (report.at("trash_entry_count") != 0) {

@@ -17,6 +17,9 @@ constexpr uint64_t kFullQueueSize = 24 * kMiB;
 constexpr uint64_t kBusyQueueSize = 4 * kMiB;
 constexpr uint64_t kPrefetchThreshold = 64 * kMiB;
 constexpr Duration kPrefetchBackoff = 1s;
+// After this wait for space elsewhere, slow LUNs are used. It leaves the leader
+// the time to purge the trash.
+constexpr Duration kSlowLunDelay = 2s;
 
 struct FreeRange {
   uint64_t address = 0;
@@ -229,7 +232,10 @@ bool Allocator::should_prefetch() const {
 
 void Allocator::start_acquisition(bool is_prefetch) {
   if (std::exchange(is_acquiring_, true)) return;
-  if (!is_prefetch && !std::exchange(is_in_shortage_, true)) ++shortage_count_;
+  if (!is_prefetch && !std::exchange(is_in_shortage_, true)) {
+    ++shortage_count_;
+    shortage_start_time_ = runtime_.get_time();
+  }
   grant_idle_.notify_all();
   runtime_.spawn(
       acquire_grant(membership_.begin_background_operation(), is_prefetch));
@@ -258,7 +264,11 @@ Task<void> Allocator::acquire_grant(Operation operation, bool is_prefetch) {
     COUNT_EVENT("client.no_space");
     refused_shortage_count_ = shortage_count_;
   } else {
-    if (result.has_error(ErrorCode::kNoSpace)) array_.accept_slow_luns();
+    if (result.has_error(ErrorCode::kNoSpace) ||
+        (result.has_error(ErrorCode::kWouldBlock) &&
+         runtime_.get_time() - shortage_start_time_ >= kSlowLunDelay)) {
+      array_.accept_slow_luns();
+    }
     std::ignore = co_await membership_.wait_before_retry(operation);
   }
   is_acquiring_ = false;

@@ -121,6 +121,7 @@ class Allocator {
   TimePoint next_prefetch_time_ = TimePoint::min();
   uint64_t shortage_count_ = 0;
   bool is_in_shortage_ = false;
+  TimePoint shortage_start_time_;
   // The value of `shortage_count_` when the array was last found full.
   uint64_t refused_shortage_count_ = 0;
   Condition space_changed_{runtime_};

@@ -3,6 +3,7 @@
 
 #include "base/counter.h"
 #include "base/range_set.h"
+#include "metadata/backup_arenas.h"
 #include "metadata/extent_map.h"
 #include "metadata/lun_removal.h"
 #include "metadata/operations/operations.h"
@@ -143,6 +144,11 @@ MutationOutcome apply_claim_orphans(Context& context, const Request& request) {
   if (is_draining(state, arena.address)) {
     return make_error(ErrorCode::kFailedPrecondition, "LUN {} is being removed",
                       get_lun_id(arena.address));
+  }
+  if (is_backup_arena(state, arena.address)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a backup refers to the arena at address={:#x}",
+                      arena.address);
   }
   // An untouched arena has had no grant, and nothing references it.
   if (request.arena_epoch() == 0) touch_arenas(state, arena);

@@ -219,7 +219,7 @@ MutationOutcome apply_commit(Context& context, const proto::Commit& request) {
   }
   proto::MutationResult result;
   ASSIGN_OR_RETURN(const proto::Commit commit,
-                   resolve_compaction(context.state, request, result));
+                   resolve_compaction(context, request, result));
   RETURN_IF_ERROR(check_slices(*inode, commit));
   RETURN_IF_ERROR(change_file(context, inode, commit));
   result.MergeFrom(make_inode_result(context.state, inode_id));

@@ -3,23 +3,32 @@
 
 #include "metadata/operations/operations.h"
 #include "metadata/placement.h"
+#include "metadata/quarantined_arenas.h"
 #include "metadata/space.h"
 
 namespace arenafs::metadata {
 namespace {
 
-Error make_allocation_error(const State& state) {
-  const proto::Usage usage = get_usage(state);
-  if (usage.capacity_bytes() != 0 && usage.free_bytes() == 0 &&
-      usage.trash_entry_count() == 0 &&
+bool is_array_full(const Context& context, const UsableSpace& space) {
+  if (space.capacity_bytes == 0) return false;
+  if (context.rules_version >= 6) return space.get_unused_bytes() == 0;
+  return context.state.globals.used_bytes +
+             count_quarantined_bytes(context.state, LunSet().set()) >=
+         space.capacity_bytes;
+}
+
+Error make_allocation_error(const Context& context) {
+  const State& state = context.state;
+  const UsableSpace space = compute_usable_space(state);
+  if (is_array_full(context, space) && state.trash_entries.get_rows().empty() &&
       state.indexes.unlinked_inode_ids.empty() &&
       state.indexes.deleted_snapshot_ids.empty()) {
     return make_error(ErrorCode::kNoSpace, "all {} bytes are in use",
-                      usage.capacity_bytes());
+                      space.capacity_bytes);
   }
   return make_error(ErrorCode::kWouldBlock,
                     "no arena can be granted now: free_bytes={}",
-                    usage.free_bytes());
+                    get_usage(state).free_bytes());
 }
 
 }  // namespace
@@ -34,7 +43,7 @@ MutationOutcome apply_acquire_grant(Context& context,
                       context.sender, kMaxGrantsPerMember);
   }
   const std::optional<GrantableArena> arena = choose_arena(context, request);
-  if (!arena) return make_allocation_error(state);
+  if (!arena) return make_allocation_error(context);
 
   proto::MutationResult result;
   *result.mutable_grant() = open_grant(context, *arena);

@@ -56,6 +56,16 @@ Result<void> apply_begin_store_epoch(Context& context) {
       fence_member(context, generation, "metadata was restored from a backup");
     }
   }
+  // Nobody has these open now, and their space can have been reused since.
+  while (!state.indexes.unlinked_inode_ids.empty()) {
+    proto::Reclaim reclaim;
+    reclaim.add_inode_ids(
+        to_integer(*state.indexes.unlinked_inode_ids.begin()));
+    Effects effects;
+    Context step{state, effects, context.log_index, context.time,
+                 context.rules_version};
+    RETURN_IF_ERROR(apply_reclaim(step, reclaim));
+  }
   // The pass finds the files whose space was reused after the backup.
   proto::ControlScrub control;
   control.set_start_pass(true);

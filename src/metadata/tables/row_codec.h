@@ -13,7 +13,7 @@
 
 namespace arenafs::metadata {
 
-// A row's get_fields() are followed by those that versions 4 to 8 of the
+// A row's get_fields() are followed by those that versions 4 to 9 of the
 // snapshot have added. A row of an earlier version leaves them at their
 // defaults.
 template <typename Row>
@@ -52,6 +52,15 @@ constexpr auto get_version_8_fields() {
   }
 }
 
+template <typename Row>
+constexpr auto get_version_9_fields() {
+  if constexpr (requires { Row::get_version_9_fields(); }) {
+    return Row::get_version_9_fields();
+  } else {
+    return std::tuple();
+  }
+}
+
 class RowEncoder {
  public:
   explicit RowEncoder(proto::StateChunk& chunk) : chunk_(chunk) {}
@@ -69,10 +78,10 @@ class RowEncoder {
     } else {
       std::apply(
           [&](auto... fields) { (encode_value(value.*fields), ...); },
-          std::tuple_cat(Value::get_fields(), get_version_4_fields<Value>(),
-                         get_version_5_fields<Value>(),
-                         get_version_7_fields<Value>(),
-                         get_version_8_fields<Value>()));
+          std::tuple_cat(
+              Value::get_fields(), get_version_4_fields<Value>(),
+              get_version_5_fields<Value>(), get_version_7_fields<Value>(),
+              get_version_8_fields<Value>(), get_version_9_fields<Value>()));
     }
   }
 
@@ -119,7 +128,9 @@ class RowDecoder {
              (chunk_.version() < 7 ||
               std::apply(decode_fields, get_version_7_fields<Value>())) &&
              (chunk_.version() < 8 ||
-              std::apply(decode_fields, get_version_8_fields<Value>()));
+              std::apply(decode_fields, get_version_8_fields<Value>())) &&
+             (chunk_.version() < 9 ||
+              std::apply(decode_fields, get_version_9_fields<Value>()));
     }
   }
 

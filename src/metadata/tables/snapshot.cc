@@ -13,7 +13,7 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 8;
+constexpr uint32_t kSnapshotVersion = 9;
 constexpr uint32_t kMinSnapshotVersion = 3;
 // Earlier versions have only these first tables of for_each_table().
 constexpr size_t kVersion4TableCount = 24;

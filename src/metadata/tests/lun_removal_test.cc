@@ -103,6 +103,38 @@ TEST_F(LunRemovalTest, KeepsOneLunAndCanBeCancelled) {
   EXPECT_EQ(run_step("DRAIN", 1), kSuccess);
 }
 
+TEST_F(LunRemovalTest, NeedsTheRoomOfReachableLuns) {
+  const auto drain_lun = [&] {
+    return run_command("remove_luns {lun_ids: 0 unreachable_lun_ids: 1}");
+  };
+  EXPECT_EQ(drain_lun(), ErrorCode::kWouldBlock);
+  ASSERT_EQ(register_lun(2, 2, /*uuid=*/2), kSuccess);
+  EXPECT_EQ(drain_lun(), kSuccess);
+}
+
+TEST_F(LunRemovalTest, WithholdsMovedBlocksUntilTheirBackupsAreSuperseded) {
+  const auto create_backup = [&] {
+    run_command("open_checkpoint {is_backup: true}");
+    run_command("record_backup {}");
+  };
+  const auto get_withheld_bytes = [&] {
+    return machine.get_status().usage().withheld_bytes();
+  };
+  write_file(create_inode(1, "file"), 0, kLength);
+  const uint64_t snapshot_id = create_snapshot(1, "metadata-0.backup");
+  create_backup();
+  ASSERT_EQ(run_step("DRAIN"), kSuccess);
+  ASSERT_EQ(apply_mutation(make_move(acquire_grant().arena_address())),
+            kSuccess);
+  EXPECT_EQ(get_withheld_bytes(), 0);
+  ASSERT_EQ(run_step("CANCEL"), kSuccess);
+  EXPECT_EQ(get_withheld_bytes(), kArenaSize);
+  create_backup();
+  EXPECT_EQ(get_withheld_bytes(), kArenaSize);
+  delete_snapshot(snapshot_id);
+  EXPECT_EQ(get_withheld_bytes(), 0);
+}
+
 TEST_F(LunRemovalTest, ConfirmsFenceThatOnlyTheRemovedLunDelayed) {
   ASSERT_EQ(run_step("DRAIN"), kSuccess);
   ASSERT_EQ(fence_member(first_member), kSuccess);

@@ -207,7 +207,10 @@ TEST_F(ScrubStateTest, CompactionSkipsFileThatIsUnchangedSinceBackup) {
     *request.add_slices() = make_slice(0, kLength, free_address);
     *request.add_replaced_slices() = slices[0];
     proto::MutationResult result;
-    EXPECT_FALSE(resolve_compaction(get_state(), request, result).has_error());
+    const Context context{.state = get_state(),
+                          .effects = effects,
+                          .rules_version = kRulesVersion};
+    EXPECT_FALSE(resolve_compaction(context, request, result).has_error());
     return result.skipped_slice_indexes_size();
   };
   ASSERT_EQ(run_command("open_checkpoint {}"), kSuccess);

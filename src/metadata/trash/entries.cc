@@ -1,6 +1,7 @@
 #include "metadata/trash/entries.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -136,6 +137,22 @@ std::optional<uint64_t> find_child_expiry(const State& state,
   if (entry == index.begin() || std::get<InodeId>(*--entry) != directory_id)
     return std::nullopt;
   return std::get<uint64_t>(*entry);
+}
+
+std::string find_trash_path(const State& state, TrashId id) {
+  std::vector<std::string_view> names;
+  InodeId parent_id{};
+  // The ids increase towards the root, which bounds the loop in any state.
+  for (std::optional<TrashId> next = id; next;
+       next = find_trash_entry(state, parent_id, *next)) {
+    const TrashRow& row = state.trash_entries.get_row(*next);
+    names.push_back(row.name);
+    parent_id = row.parent_id;
+  }
+  return fmt::format(
+      "{}/{}",
+      parent_id == kRootInodeId ? "" : find_path(state, parent_id).value_or(""),
+      fmt::join(names.rbegin(), names.rend(), "/"));
 }
 
 void erase_trash_entry(State& state, TrashId id) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "metadata/directories.h"
 #include "protocol/trash.pb.h"
@@ -30,6 +31,9 @@ std::optional<TrashId> find_trash_entry(const State& state, InodeId inode_id,
 // Returns the latest expiry among the entries that have this parent, if any.
 std::optional<uint64_t> find_child_expiry(const State& state,
                                           InodeId directory_id);
+// Returns the path that the entry had, with the present names of its
+// directories.
+std::string find_trash_path(const State& state, TrashId id);
 void erase_trash_entry(State& state, TrashId id);
 
 // Adds an inode without links to `State::retained_inodes`. Returns the number

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "metadata/directory_snapshots/catalog.h"
 #include "metadata/directory_snapshots/saved_rows.h"
-#include "metadata/extent_map.h"
+#include "metadata/extent_users.h"
 #include "metadata/state.h"
 #include "protocol/extent_format.h"
 
@@ -21,9 +20,16 @@ bool SharedTrashScan::advance_scan(const State& state, size_t max_row_count) {
       continue;
     if (file_offset_ == 0)
       totals_.trash_bytes -= static_cast<int64_t>(row.exclusive_bytes);
+    const CoveringSnapshots snapshots =
+        list_covering_snapshots(state, inode_id);
     for (const auto& [key, slice] : state.slices.get_range(
              {inode_id, file_offset_}, {inode_id, kMaxUint64})) {
       row_count += add_extent(state, slice.extent_address, key.file_offset);
+      for (const CoveringSnapshot& snapshot : snapshots) {
+        if (is_slice_unchanged(state, snapshot, key))
+          totals_.replaced_bytes[snapshot.snapshot_id] += slice.length;
+      }
+      row_count += snapshots.size();
       file_offset_ = key.file_offset + 1;
       if (row_count >= max_row_count) return false;
     }
@@ -80,6 +86,15 @@ void SharedTrashScan::correct_usage(proto::Usage& usage) const {
   usage.set_snapshot_bytes(
       usage.snapshot_bytes() +
       std::min(result_.snapshot_bytes, used_bytes - trash_bytes));
+}
+
+void SharedTrashScan::correct_snapshots(
+    proto::DirectorySnapshotResponse& list) const {
+  for (proto::DirectorySnapshot& snapshot : *list.mutable_snapshots()) {
+    const auto bytes = result_.replaced_bytes.find(SnapshotId{snapshot.id()});
+    if (bytes != result_.replaced_bytes.end())
+      snapshot.set_replaced_bytes(snapshot.replaced_bytes() + bytes->second);
+  }
 }
 
 }  // namespace arenafs::metadata

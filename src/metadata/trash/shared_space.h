@@ -3,11 +3,15 @@
 // in the background. The result is not replicated.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
 #include <cstdint>
 
 #include "base/identifiers.h"
+#include "metadata/directory_snapshots/rows.h"
 #include "protocol/admin.pb.h"
+#include "protocol/directory_snapshot.pb.h"
 
 namespace arenafs::metadata {
 
@@ -22,6 +26,8 @@ class SharedTrashScan {
 
   // Adds the result of the latest complete scan to that of get_usage().
   void correct_usage(proto::Usage& usage) const;
+  // The same for the `replaced_bytes` of list_snapshots().
+  void correct_snapshots(proto::DirectorySnapshotResponse& list) const;
 
  private:
   struct Totals {
@@ -29,6 +35,8 @@ class SharedTrashScan {
     int64_t trash_bytes = 0;
     // What only snapshots and the trash hold together.
     uint64_t snapshot_bytes = 0;
+    // The slices that a purge would save for each snapshot.
+    absl::flat_hash_map<SnapshotId, uint64_t> replaced_bytes;
   };
 
   // Returns the number of examined rows.

@@ -45,16 +45,19 @@ bool GrantScheduler::has_older_shortage(Generation generation) const {
 }
 
 Task<bool> GrantScheduler::wait_until_full(Generation generation,
+                                           metadata::LunSet excluded_luns,
                                            uint64_t log_index,
                                            TimePoint deadline) {
   COUNT_EVENT("metadata_server.space_shortage");
-  const TimePoint start_time = continue_shortage(generation, deadline);
+  const Shortage shortage = continue_shortage(generation, log_index, deadline);
   while (!is_abandoned_ && free_space_index_ <= log_index) {
-    if (is_full(start_time)) {
+    if (is_full(shortage)) {
       end_shortage(generation);
       co_return true;
     }
     const TimePoint now = scheduler_.get_time();
+    if (now - shortage.start_time >= kAvoidanceDelay)
+      add_avoidance(excluded_luns);
     if (now >= deadline) break;
     recall_grants();
     co_await changed_.wait(std::min(deadline, now + kCheckInterval));
@@ -67,13 +70,13 @@ void GrantScheduler::abandon_waits() {
   changed_.notify_all();
 }
 
-TimePoint GrantScheduler::continue_shortage(Generation generation,
-                                            TimePoint deadline) {
+GrantScheduler::Shortage GrantScheduler::continue_shortage(
+    Generation generation, uint64_t log_index, TimePoint deadline) {
   const TimePoint now = scheduler_.get_time();
   Shortage& shortage = shortages_[generation];
-  if (shortage.expiry <= now) shortage.start_time = now;
+  if (shortage.expiry <= now) shortage = {now, log_index};
   shortage.expiry = deadline + kRetryTimeout;
-  return shortage.start_time;
+  return shortage;
 }
 
 bool GrantScheduler::has_shortage(Generation generation) const {
@@ -96,36 +99,73 @@ bool GrantScheduler::is_waiting_for_reclaim(Generation generation) const {
   return has_shortage(generation) && has_no_free_bytes();
 }
 
-void GrantScheduler::record_host_space(
-    LunId lun_id, std::optional<uint64_t> available_bytes) {
-  if (available_bytes) {
-    host_available_bytes_[lun_id] = *available_bytes;
+void GrantScheduler::record_host_space(const proto::WatchLun& watch) {
+  const LunId lun_id{watch.lun_id()};
+  if (watch.has_host_available_bytes()) {
+    host_reports_[lun_id] = {watch.incarnation(), watch.host_available_bytes(),
+                             scheduler_.get_time() + kHostReportTimeout};
   } else {
-    host_available_bytes_.erase(lun_id);
+    host_reports_.erase(lun_id);
   }
 }
 
 bool GrantScheduler::is_host_short(uint64_t free_bytes) const {
-  return std::ranges::any_of(host_available_bytes_, [&](const auto& entry) {
-    return entry.second < free_bytes;
+  if (host_reports_.empty()) return false;
+  const metadata::State& state = *state_.get_state();
+  const metadata::UsableSpace space = metadata::compute_usable_space(state);
+  return std::ranges::any_of(host_reports_, [&](const auto& entry) {
+    const auto& [lun_id, report] = entry;
+    return space.has_lun(lun_id) &&
+           state.luns.get_row(lun_id).incarnation == report.incarnation &&
+           scheduler_.get_time() < report.expiry &&
+           report.available_bytes < free_bytes;
   });
 }
 
-bool GrantScheduler::has_no_free_bytes() const {
-  proto::Query query;
-  query.mutable_get_usage();
-  const proto::Usage usage = state_.run_query(query).result.get_value().usage();
-  return usage.capacity_bytes() > 0 && usage.free_bytes() == 0 &&
-         usage.trash_entry_count() == 0;
+void GrantScheduler::add_avoidance(const metadata::LunSet& luns) {
+  if (luns.none()) return;
+  std::erase_if(avoidances_, [&](const Avoidance& avoidance) {
+    return avoidance.luns == luns;
+  });
+  avoidances_.push_back({luns, scheduler_.get_time() + kAvoidanceTimeout});
 }
 
-// Inodes that were unlinked during the shortage do not count: a stream of
-// deletions that free nothing would otherwise postpone the answer forever.
-bool GrantScheduler::is_full(TimePoint shortage_start_time) const {
-  return has_no_free_bytes() &&
-         state_.get_state()->indexes.deleted_snapshot_ids.empty() &&
-         scheduler_.get_time() - shortage_start_time >= kCloseReportDelay &&
-         !reclaim_.has_pending_inode(shortage_start_time);
+void GrantScheduler::renew_avoidances(const metadata::LunSet& excluded_luns) {
+  const TimePoint now = scheduler_.get_time();
+  std::erase_if(avoidances_, [now](const Avoidance& avoidance) {
+    return avoidance.expiry <= now;
+  });
+  for (Avoidance& avoidance : avoidances_) {
+    if ((avoidance.luns & excluded_luns) == avoidance.luns)
+      avoidance.expiry = now + kAvoidanceTimeout;
+  }
+}
+
+std::vector<metadata::LunSet> GrantScheduler::list_avoided_luns() const {
+  std::vector<metadata::LunSet> sets;
+  for (const Avoidance& avoidance : avoidances_) {
+    if (scheduler_.get_time() < avoidance.expiry)
+      sets.push_back(avoidance.luns);
+  }
+  return sets;
+}
+
+bool GrantScheduler::has_no_free_bytes() const {
+  const metadata::UsableSpace space =
+      metadata::compute_usable_space(*state_.get_state());
+  return space.capacity_bytes > 0 && space.get_unused_bytes() == 0;
+}
+
+// The inodes and trash entries of deletions during the shortage do not count: a
+// stream of deletions that free nothing would postpone the answer forever.
+bool GrantScheduler::is_full(const Shortage& shortage) const {
+  const metadata::State& state = *state_.get_state();
+  const auto& entries = state.trash_entries.get_rows();
+  return has_no_free_bytes() && state.indexes.deleted_snapshot_ids.empty() &&
+         (entries.empty() ||
+          to_integer(entries.begin()->first) > shortage.start_index) &&
+         scheduler_.get_time() - shortage.start_time >= kCloseReportDelay &&
+         !reclaim_.has_pending_inode(shortage.start_time);
 }
 
 void GrantScheduler::recall_grants() {

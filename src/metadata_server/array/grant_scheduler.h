@@ -2,6 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <vector>
+
+#include "metadata/space.h"
 #include "metadata/state_machine.h"
 #include "metadata_server/coherence/session_table.h"
 #include "metadata_server/reclaim_tracker.h"
@@ -22,6 +25,14 @@ class GrantScheduler {
   static constexpr Duration kRetryTimeout = 1s;
   // Paces a member that reaches no LUN.
   static constexpr Duration kCutOffRetryInterval = 200ms;
+  // A writer waits this long before the LUNs that it avoids stop counting as
+  // room for the trash.
+  static constexpr Duration kAvoidanceDelay = 1s;
+  // They count again this long after the last request that avoids them. It
+  // covers a mount's attempts to return to a slow server.
+  static constexpr Duration kAvoidanceTimeout = 30s;
+  // Exceeds the interval between the watches of a LUN.
+  static constexpr Duration kHostReportTimeout = 5s;
 
   // The references must outlive the arbiter.
   GrantScheduler(Scheduler& scheduler, const metadata::StateMachine& state,
@@ -41,13 +52,19 @@ class GrantScheduler {
   // of space for longer, so that no member loses every race for freed space.
   Task<void> wait_for_turn(Generation generation);
 
-  // Records WatchLun.host_available_bytes.
-  void record_host_space(LunId lun_id, std::optional<uint64_t> available_bytes);
-  // Whether the nearly full file system under a LUN could not take the array's
-  // `free_bytes`.
+  // Records `host_available_bytes` of a valid watch.
+  void record_host_space(const proto::WatchLun& watch);
+  // Whether the nearly full file system under a usable LUN could not take the
+  // array's `free_bytes`.
   bool is_host_short(uint64_t free_bytes) const;
 
-  // Also false while the trash has an entry to purge.
+  // Must receive the excluded LUNs of each AcquireGrant.
+  void renew_avoidances(const metadata::LunSet& excluded_luns);
+  // Returns each set of LUNs without which a writer has waited for space, and
+  // that writers still avoid.
+  std::vector<metadata::LunSet> list_avoided_luns() const;
+
+  // Whether no usable LUN has an unused byte. The trash may hold some.
   bool has_no_free_bytes() const;
   bool has_shortage(Generation generation) const;
   // Returns the duration of the oldest current shortage, or zero.
@@ -56,9 +73,10 @@ class GrantScheduler {
   bool is_waiting_for_reclaim(Generation generation) const;
 
   // Follows the refusal at `log_index`. Returns true once every byte is in use
-  // and no reclaim is pending. Returns false if a new attempt may succeed, or
-  // at `deadline`.
-  Task<bool> wait_until_full(Generation generation, uint64_t log_index,
+  // and no reclaim or purge is pending. Returns false if a new attempt may
+  // succeed, or at `deadline`.
+  Task<bool> wait_until_full(Generation generation,
+                             metadata::LunSet excluded_luns, uint64_t log_index,
                              TimePoint deadline);
   // Asks a live member to release all its grants.
   void recall_member_grants(Generation generation);
@@ -68,13 +86,27 @@ class GrantScheduler {
  private:
   struct Shortage {
     TimePoint start_time;
+    // The log index of its first refusal.
+    uint64_t start_index = 0;
     TimePoint expiry = TimePoint::min();
   };
 
-  // Returns the time at which the member's shortage started.
-  TimePoint continue_shortage(Generation generation, TimePoint deadline);
+  struct HostReport {
+    uint64_t incarnation = 0;
+    uint64_t available_bytes = 0;
+    TimePoint expiry;
+  };
+
+  struct Avoidance {
+    metadata::LunSet luns;
+    TimePoint expiry;
+  };
+
+  Shortage continue_shortage(Generation generation, uint64_t log_index,
+                             TimePoint deadline);
   bool has_older_shortage(Generation generation) const;
-  bool is_full(TimePoint shortage_start_time) const;
+  bool is_full(const Shortage& shortage) const;
+  void add_avoidance(const metadata::LunSet& luns);
   void recall_grants();
 
   Scheduler& scheduler_;
@@ -83,7 +115,8 @@ class GrantScheduler {
   const ReclaimTracker& reclaim_;
   Condition changed_;
   absl::flat_hash_map<Generation, Shortage> shortages_;
-  absl::flat_hash_map<LunId, uint64_t> host_available_bytes_;
+  absl::flat_hash_map<LunId, HostReport> host_reports_;
+  std::vector<Avoidance> avoidances_;
   uint64_t free_space_index_ = 0;
   TimePoint next_recall_time_ = TimePoint::min();
   // The applied index at the previous recall.

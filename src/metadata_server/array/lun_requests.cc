@@ -142,10 +142,7 @@ Task<Response> serve_watch_lun(LeaderTerm& term, const Principal& principal,
   const LunId lun_id{request.lun_id()};
   std::optional<proto::LunChanges> changes;
   if (!check_watch(term, principal, request).has_error()) {
-    term.space.record_host_space(
-        lun_id, request.has_host_available_bytes()
-                    ? std::optional(request.host_available_bytes())
-                    : std::nullopt);
+    term.space.record_host_space(request);
     changes = get_recent_changes(term, request);
   }
   if (changes.has_value() && changes->ByteSizeLong() == 0) {

@@ -1,4 +1,3 @@
-#include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
 #include "base/counter.h"
@@ -130,29 +129,21 @@ metadata::QueryOutcome run_query(LeaderTerm& term,
   return outcome;
 }
 
-bool excludes_all_luns(const LeaderTerm& term,
-                       const proto::AcquireGrant& request) {
-  const auto& excluded_ids = request.excluded_lun_ids();
-  if (excluded_ids.empty()) return false;
-  const absl::flat_hash_set<uint32_t> lun_ids(excluded_ids.begin(),
-                                              excluded_ids.end());
-  for (const auto& [lun_id, lun] : term.state.get_state()->luns.get_rows()) {
-    if (!lun_ids.contains(to_integer(lun_id))) return false;
-  }
-  return true;
-}
-
 // Delays a kWouldBlock until a new attempt is worthwhile, or replaces it with
 // kNoSpace. The state machine has recorded the refusal of the sequence, so
 // neither answer can contradict a retry.
 Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
-                                 bool is_cut_off, AppliedCommand& applied,
-                                 TimePoint deadline) {
+                                 metadata::LunSet excluded_luns,
+                                 AppliedCommand& applied, TimePoint deadline) {
   if (!applied.result.has_error(ErrorCode::kWouldBlock)) {
     term.space.end_shortage(generation);
     co_return;
   }
-  if (applied.is_retry) co_return;
+  if (applied.is_retry || !term.is_active()) co_return;
+  const bool is_cut_off =
+      excluded_luns.any() &&
+      metadata::compute_usable_space(*term.state.get_state(), excluded_luns)
+          .luns.none();
   // No recall helps it, and other members must not wait for its turn.
   if (is_cut_off && !term.space.has_no_free_bytes()) {
     term.space.end_shortage(generation);
@@ -160,7 +151,7 @@ Task<void> resolve_grant_refusal(LeaderTerm& term, Generation generation,
     co_return;
   }
   const bool is_full = co_await term.space.wait_until_full(
-      generation, applied.log_index, deadline);
+      generation, excluded_luns, applied.log_index, deadline);
   if (is_full) {
     COUNT_EVENT("metadata_server.array_full");
     applied.result = make_error(
@@ -255,20 +246,25 @@ Task<Response> serve_mutation(LeaderTerm& term, proto::Mutation& request) {
   CO_ASSIGN_OR_RETURN(const AdmissionControl::Ticket ticket,
                       term.admission.admit_request(generation));
   const TimePoint deadline = term.runtime.get_time() + kMaxServerWait;
-  if (request.has_acquire_grant())
+  // execute_mutation() consumes `request`.
+  std::vector<uint32_t> excluded_lun_ids;
+  if (request.has_acquire_grant()) {
+    const auto& lun_ids = request.acquire_grant().excluded_lun_ids();
+    excluded_lun_ids.assign(lun_ids.begin(), lun_ids.end());
+    term.space.renew_avoidances(metadata::make_lun_set(lun_ids));
     co_await term.space.wait_for_turn(generation);
+  }
   const bool needs_space =
       request.has_acquire_grant() && !request.acquire_grant().is_prefetch();
-  const bool is_cut_off = needs_space && term.is_active() &&
-                          excludes_all_luns(term, request.acquire_grant());
   co_await wait_for_earlier_writes(term, request);
   std::vector<InodeId> entering_ids = list_entering_inodes(term, request);
   CO_ASSIGN_OR_RETURN(
       AppliedCommand applied,
       co_await execute_mutation(term, ticket, request, deadline));
   if (needs_space) {
-    co_await resolve_grant_refusal(term, generation, is_cut_off, applied,
-                                   deadline);
+    co_await resolve_grant_refusal(term, generation,
+                                   metadata::make_lun_set(excluded_lun_ids),
+                                   applied, deadline);
   }
   if (!entering_ids.empty() && !applied.result.has_error())
     co_await renew_allowances(term, std::move(entering_ids));

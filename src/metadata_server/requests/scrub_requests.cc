@@ -161,9 +161,33 @@ Task<Result<proto::ScrubResponse>> run_scrub_command(LeaderTerm& term,
   co_return std::move(response);
 }
 
+// The state cannot tell a deleted file that is open, whose damage counts, from
+// one that is about to be reclaimed.
+Task<Result<void>> wait_for_pending_reclaims(LeaderTerm& term,
+                                             const Request& request) {
+  constexpr Duration kTimeout = 1s;
+  constexpr Duration kPollInterval = 20ms;
+  const bool counts_findings = request.has_get_status() ||
+                               request.has_list_findings() ||
+                               request.has_open_checkpoint();
+  if (!request.has_find_extent() &&
+      (!counts_findings ||
+       term.state.get_state()->findings.get_rows().empty())) {
+    co_return {};
+  }
+  const TimePoint start_time = term.runtime.get_time();
+  while (term.reclaim.has_pending_inode(start_time) &&
+         term.runtime.get_time() < start_time + kTimeout) {
+    co_await term.runtime.sleep_for(kPollInterval);
+    if (!term.is_active()) co_return make_not_leader_error();
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Response> serve_scrub_request(LeaderTerm& term, const Request& request) {
+  CO_RETURN_IF_ERROR(co_await wait_for_pending_reclaims(term, request));
   proto::MetadataResponse response;
   if (request.has_control() || request.has_open_checkpoint()) {
     CO_ASSIGN_OR_RETURN(*response.mutable_scrub(),

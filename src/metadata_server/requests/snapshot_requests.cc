@@ -24,6 +24,7 @@ Task<Response> serve_directory_snapshot(
   } else {
     *response.mutable_directory_snapshot() =
         metadata::list_snapshots(state, request.list());
+    term.shared_trash.correct_snapshots(*response.mutable_directory_snapshot());
   }
   co_return std::move(response);
 }

@@ -13,7 +13,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 from case_storage_loss import wait_for_preferred_owners
 
-OPEN_BUG = "G10"
 FILE_COUNT = 40
 DATA = os.urandom(4 * MIB)
 # Keeps operation_timeout at 60 s, and fills the fast server in the fourth avoidance period.

@@ -12,7 +12,6 @@ from itertools import count
 
 from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "G10"
 SERVER_RATE = 20 * MIB
 WRITER_COUNT = 12
 MOUNT_COUNT = 4
