@@ -210,10 +210,8 @@ Result<RestoreSummary> clone_snapshot(AdminClient& client,
                    directory.find_snapshot(name));
   ASSIGN_OR_RETURN(const std::string selected_path, normalize_subpath(subpath));
   const fs::path target = (fs::path(target_path) / "").parent_path();
-  ASSIGN_OR_RETURN(
-      const proto::InodeInfo parent,
-      inspect_path(
-          client, target.has_parent_path() ? target.parent_path() / "" : "./"));
+  ASSIGN_OR_RETURN(const proto::InodeInfo parent,
+                   inspect_parent(client, target));
   proto::Rename rename;
   rename.set_source_parent_id(parent.attributes().inode_id());
   rename.set_source_name(

@@ -22,14 +22,9 @@ Result<proto::TrashResponse> send_trash_request(AdminClient& client,
 Result<std::string> resolve_deleted_path(AdminClient& client,
                                          std::filesystem::path path) {
   std::string suffix;
-  while (true) {
-    const Result<proto::InodeInfo> info =
-        inspect_path(client, path.string() + (suffix.empty() ? "" : "/"));
-    if (!info.has_error()) {
-      const std::string& prefix = info.get_value().path();
-      return prefix == "/" && !suffix.empty() ? suffix : prefix + suffix;
-    }
-    if (!path.has_filename()) path = path.parent_path();
+  Result<proto::InodeInfo> info = inspect_path(client, path);
+  if (!path.has_filename()) path = path.parent_path();
+  for (; info.has_error(); path = path.parent_path()) {
     const bool is_absent = info.has_error(ErrorCode::kNotFound) ||
                            info.has_error(ErrorCode::kNotDirectory);
     if (!is_absent || !path.has_filename() || path.filename() == "." ||
@@ -37,8 +32,10 @@ Result<std::string> resolve_deleted_path(AdminClient& client,
       return info.get_error();
     }
     suffix.insert(0, "/" + path.filename().string());
-    path = path.has_parent_path() ? path.parent_path() : ".";
+    info = inspect_parent(client, path);
   }
+  const std::string& prefix = info.get_value().path();
+  return prefix == "/" && !suffix.empty() ? suffix : prefix + suffix;
 }
 
 }  // namespace

@@ -216,6 +216,16 @@ Result<proto::InodeInfo> inspect_path(AdminClient& client,
                     format_json(path));
 }
 
+Result<proto::InodeInfo> inspect_parent(AdminClient& client,
+                                        const fs::path& path) {
+  if (path.has_parent_path())
+    return inspect_path(client, path.parent_path() / "");
+  ASSIGN_OR_RETURN(const std::optional<std::string> volume_path,
+                   LocalPathResolver(client).resolve_path(path));
+  return volume_path ? inspect_path(client, "./")
+                     : fetch_inode_info(client, "/", 0);
+}
+
 Result<proto::InodeInfo> fetch_inode_info(AdminClient& client,
                                           const std::string& volume_path,
                                           uint64_t offset) {

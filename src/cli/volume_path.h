@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 #include "cli/admin_client.h"
@@ -17,6 +18,11 @@ Result<proto::InodeInfo> inspect_any_path(AdminClient& client,
 // live inode in a later request.
 Result<proto::InodeInfo> inspect_path(AdminClient& client,
                                       const std::string& path);
+
+// As inspect_path(), for the directory that has the last name of `path`, which
+// need not exist. `path` has no final slash.
+Result<proto::InodeInfo> inspect_parent(AdminClient& client,
+                                        const std::filesystem::path& path);
 
 // Sends one request for `volume_path`, which starts at the root.
 Result<proto::InodeInfo> fetch_inode_info(AdminClient& client,

@@ -31,10 +31,8 @@ Result<tree_sync::Destination> find_sync_destination(AdminClient& client,
     return tree_sync::Destination{get_id(existing.get_value())};
   if (!existing.has_error(ErrorCode::kNotFound)) return existing.get_error();
   const auto target = (std::filesystem::path(path) / "").parent_path();
-  ASSIGN_OR_RETURN(
-      const proto::InodeInfo parent,
-      inspect_path(
-          client, target.has_parent_path() ? target.parent_path() / "" : "./"));
+  ASSIGN_OR_RETURN(const proto::InodeInfo parent,
+                   inspect_parent(client, target));
   return tree_sync::Destination{get_id(parent), target.filename()};
 }
 
