@@ -25,6 +25,16 @@ members' fences stayed unconfirmed, and the failback moved LUNs to a server that
 - **Move at one mount's report, or at a majority's.** One bad cable would idle a server for good. A majority of 120 mounts takes seconds to touch one server. The threshold is a tenth of the active mounts.
 - **Clear the sync error as soon as a sync succeeds.** A sync without dirty pages succeeds on a path that fails every write, so the LUN would never move. The owner waits 4 s first.
 
+## What the first fix broke
+
+Found by an independent test, by a model.
+
+| Effect | Wrong assumption | Fix |
+|---|---|---|
+| A sector that took 13 s to fail moved its LUN for ever, because the scrubber repeated the read on each new owner | Any call without progress shows a failed path | Only writes, syncs and the test read count |
+| A latency of 2 s on every path caused 28 moves a minute | A standby whose current test read is young is fast | The owner's read must take four times as long as the standby's slowest recent one |
+| One mount's bad link excluded the last path with storage | An unreachable path is as useless as a failed one | It ranks last |
+
 ## Result
 
 The slowest frame in the simulation, with 120 mounts, four servers, 50 frames/s and a fault of 6 s. No call failed.

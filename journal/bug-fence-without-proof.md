@@ -22,10 +22,11 @@ Found by an independent test of the assumptions about outside interfaces, by a m
 
 ## What the first fix broke
 
-An independent test by a model found two consequences of a fence that can now fail for good.
+An independent test by a model found three consequences of a fence that can now fail for good.
 
 - The repeated fence switched the host off as soon as an administrator had started it. A server that has found a host off now leaves it alone.
 - The leader ordered only the fence of the oldest writer, so no later one of that LUN was fenced. Attested writers now come last.
+- A server that was stopped after the replicas could release its LUNs only on the LUNs, and stayed an unfenced writer. That record now names its identity, which then needs no fence.
 
 The same writer would also have kept the arenas of every later move, because a quarantine ended only with the LUN's last unfenced writer. From rules version 6, an arena that only one writer can write waits only for that one.
 
@@ -38,5 +39,5 @@ The same writer would also have kept the arenas of every later move, because a q
 ## Tests
 
 `fences/scsi_fence_ignores_transport_error`, `fences/agent_fence_accepts_suspended_machine`, `fences/agent_cuts_power_of_booting_host`, `fences/attested_host_blocks_later_fences`,
-`WriterHoldsOnlyTheArenasThatItCanWrite`, `lun_fence_test`, `tests/lun_fence` and
+`fences/clean_stop_on_network_storage_blocks_fences`, `WriterHoldsOnlyTheArenasThatItCanWrite`, `lun_fence_test`, `tests/lun_fence` and
 `test_one_power_off_fences_the_luns_of_every_new_owner`. The scripted agent of `test_agent_fence.py` always reported "off", which is the bug's trigger. It now has a state.

@@ -4,10 +4,11 @@
 
 namespace arenafs::block {
 
-CallTracker::Call::Call(CallTracker& tracker, LunId lun_id)
+CallTracker::Call::Call(CallTracker& tracker, LunId lun_id, bool is_write)
     : tracker_(&tracker) {
   const TimePoint now = tracker.scheduler_.get_time();
-  position_ = tracker.calls_.insert(tracker.calls_.end(), {lun_id, now, now});
+  position_ =
+      tracker.calls_.insert(tracker.calls_.end(), {lun_id, now, now, is_write});
 }
 
 CallTracker::Call::~Call() {
@@ -37,6 +38,14 @@ Duration CallTracker::get_probe_idle_duration(LunId lun_id) const {
   return probe == probes_.end()
              ? Duration()
              : scheduler_.get_time() - probe->second.progress_time;
+}
+
+Duration CallTracker::get_write_idle_duration(LunId lun_id) const {
+  for (const CallTimes& call : calls_) {
+    if (call.lun_id == lun_id && call.is_write)
+      return scheduler_.get_time() - call.progress_time;
+  }
+  return {};
 }
 
 std::optional<CallTracker::CallTimes> CallTracker::find_oldest_call(

@@ -18,12 +18,14 @@ class CallTracker {
     LunId lun_id;
     TimePoint start_time;
     TimePoint progress_time;
+    // Also true for a sync.
+    bool is_write = false;
   };
 
   // One disk call, which completes on destruction.
   class Call {
    public:
-    Call(CallTracker& tracker, LunId lun_id);
+    Call(CallTracker& tracker, LunId lun_id, bool is_write = false);
     Call(Call&& other) noexcept
         : tracker_(std::exchange(other.tracker_, nullptr)),
           position_(other.position_) {}
@@ -41,6 +43,8 @@ class CallTracker {
 
   // No other running call of `lun_id` has an earlier `progress_time`.
   std::optional<CallTimes> find_oldest_call(LunId lun_id) const;
+  // Returns the longest time that a running write of `lun_id` has not advanced.
+  Duration get_write_idle_duration(LunId lun_id) const;
   bool has_call_before(TimePoint time) const {
     return !calls_.empty() && calls_.front().start_time < time;
   }

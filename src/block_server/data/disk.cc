@@ -150,7 +150,9 @@ Task<Result<Disk::Permit>> Disk::acquire_permit(TrafficClass traffic_class,
   const DiskRequest request{traffic_class, size, member_name};
   ConcurrencyLimit::Permit permit = co_await permits_.acquire(request);
   if (--queued_count_ > 0) queue_progress_time_ = runtime_.get_time();
-  Permit tracked{std::move(permit), CallTracker::Call(calls_, config_.id)};
+  Permit tracked{std::move(permit),
+                 CallTracker::Call(calls_, config_.id,
+                                   traffic_class == TrafficClass::kWrite)};
   co_return std::move(tracked);
 }
 
@@ -309,7 +311,7 @@ Task<void> Disk::clear_write_errors() {
 
 Task<void> Disk::sync_file() {
   const uint64_t covered_count = completed_write_count_;
-  running_sync_.emplace(calls_, config_.id);
+  running_sync_.emplace(calls_, config_.id, /*is_write=*/true);
   syncing_ranges_ = std::exchange(dirty_ranges_, {});
   const uint64_t covered_size = std::exchange(dirty_size_, 0);
   const TimePoint start_time = runtime_.get_time();

@@ -42,6 +42,10 @@ class Disk {
   Duration get_probe_idle_duration() const {
     return calls_.get_probe_idle_duration(config_.id);
   }
+  // The same for writes and syncs. A slow read can be one bad sector.
+  Duration get_write_idle_duration() const {
+    return calls_.get_write_idle_duration(config_.id);
+  }
   bool has_sync_error() const { return sync_error_.has_value(); }
   // Whether a sync has failed, or the storage has failed the last write.
   bool has_write_error() const { return sync_error_ || has_last_write_failed_; }

@@ -84,7 +84,11 @@ void LunPath::apply_route(const proto::LunRoute& route) {
 
 Task<void> LunPath::fence_writer(proto::UnfencedWriter writer) {
   Result<void> result;
-  if (writer.path().identity() != description_.identity()) {
+  const bool has_drained =
+      writer.path().identity() == description_.identity() ||
+      (!released_identity_.empty() &&
+       writer.path().identity() == released_identity_);
+  if (!has_drained) {
     spdlog::warn("LUN {}: fencing {} with incarnation={}", lun_id_,
                  writer.path().server_name(), writer.incarnation());
     result = co_await fence_->fence_writer(writer.path().identity());

@@ -32,6 +32,11 @@ class LunPath {
   }
   LunFence& get_fence() { return *fence_; }
 
+  // That writer has recorded its drain on the LUN, so it needs no fence.
+  void set_released_identity(const std::string& identity) {
+    released_identity_ = identity;
+  }
+
   void apply_route(const proto::LunRoute& route);
   // Returns after the next route, or after a second.
   Task<void> wait_for_route();
@@ -58,6 +63,7 @@ class LunPath {
   const LunId lun_id_;
   const std::unique_ptr<LunFence> fence_;
   proto::LunPath description_;
+  std::string released_identity_;
   proto::Lun route_;
   Condition route_received_;
   std::set<uint64_t> undrained_;

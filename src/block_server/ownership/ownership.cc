@@ -52,6 +52,7 @@ void Ownership::compare_record(const proto::LunOwner& owner) {
   const Succession succession = get_succession(owner.host(), get_host());
   has_other_host_ = succession == Succession::kOtherHost;
   is_released_ = owner.is_released();
+  if (is_released_) released_identity_ = owner.released_identity();
   // The store accepts any host after a release, but can need the watermark on
   // this LUN to commit that.
   const bool is_predecessor =
@@ -87,9 +88,7 @@ Task<void> Ownership::read_record() {
 }
 
 bool Ownership::is_storage_readable() const {
-  constexpr Duration kMaxReadAge = 10s;
-  return abandonment_reason_.empty() && !has_read_error_ &&
-         runtime_.get_time() - read_time_ < kMaxReadAge;
+  return abandonment_reason_.empty() && !has_read_error_;
 }
 
 bool Ownership::has_unchecked_pause() const {
@@ -162,10 +161,11 @@ Task<void> Ownership::confirm(TimePoint start_time) {
   std::ignore = co_await write_record();
 }
 
-Task<Result<void>> Ownership::record_release() {
+Task<Result<void>> Ownership::record_release(std::string identity) {
   if (is_owned_elsewhere_ || has_unchecked_pause() || needs_confirmation())
     co_return {};
   own_record_.set_is_released(true);
+  own_record_.set_released_identity(std::move(identity));
   co_return co_await write_record();
 }
 

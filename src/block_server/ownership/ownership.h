@@ -28,7 +28,7 @@ class Ownership {
     has_fence_ = true;
     is_owned_elsewhere_ = !is_preferred;
   }
-  // Whether a recent read of the record has reached the storage.
+  // Whether the last read of the record has reached the storage.
   bool is_storage_readable() const;
   // Reads the record again twice a second.
   Task<void> run_monitor();
@@ -73,7 +73,12 @@ class Ownership {
   // range that an earlier owner can write.
   void skip_takeover_delay() { skips_takeover_delay_ = true; }
   // Call it after abandon(), once the LUN is drained and flushed.
-  Task<Result<void>> record_release();
+  // `identity` is that of the LUN's fence method, or empty.
+  Task<Result<void>> record_release(std::string identity);
+  // Returns the identity of the last release that the record has stated.
+  const std::string& get_released_identity() const {
+    return released_identity_;
+  }
   // Ends the ownership for good. check_held() then fails with `reason`.
   void abandon(std::string reason) { abandonment_reason_ = std::move(reason); }
   const std::string& get_abandonment_reason() const {
@@ -99,6 +104,7 @@ class Ownership {
   bool is_owned_elsewhere_ = false;
   bool has_other_host_ = false;
   bool is_released_ = false;
+  std::string released_identity_;
   bool excludes_other_boots_ = false;
   // The LUN may have had an owner that the lock does not exclude.
   bool needs_takeover_delay_ = false;

@@ -48,7 +48,8 @@ std::string_view StoreFollower::find_storage_problem() const {
   if (!reserved_area_.get_ownership().is_storage_readable())
     return "cannot read the storage";
   if (disk_.has_write_error()) return "cannot write the storage";
-  if (disk_.get_idle_duration() >= kMaxCallIdleDuration)
+  if (std::max(disk_.get_write_idle_duration(),
+               disk_.get_probe_idle_duration()) >= kMaxCallIdleDuration)
     return "has a stalled disk call";
   return "";
 }
@@ -220,7 +221,9 @@ Task<Result<void>> StoreFollower::release_lun(TimePoint deadline) {
   if (!was_open) co_return {};
   CO_RETURN_IF_ERROR(co_await drain_lun(deadline));
   // Without the record, a successor only waits for its registration.
-  std::ignore = co_await reserved_area_.get_ownership().record_release();
+  const std::string identity = path_ ? path_->get_description().identity() : "";
+  std::ignore =
+      co_await reserved_area_.get_ownership().record_release(identity);
   co_return co_await send_release(incarnation_, deadline);
 }
 
@@ -492,6 +495,7 @@ Task<Result<void>> StoreFollower::watch_changes() {
 Task<void> StoreFollower::run_owner_checker() {
   Ownership& ownership = reserved_area_.get_ownership();
   while (true) {
+    if (path_) path_->set_released_identity(ownership.get_released_identity());
     co_await ownership.wait_for_read();
     if (is_open_ && ownership.is_owned_elsewhere())
       co_await close_lun_for_owner();

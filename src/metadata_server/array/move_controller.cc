@@ -6,6 +6,16 @@
 #include "protocol/lun_paths.h"
 
 namespace arenafs::metadata_server {
+namespace {
+
+// An owner is stalled, and the array not merely slow, if its test read takes
+// this many times as long as the slowest recent one of its standby.
+constexpr int kStallRatio = 4;
+constexpr Duration kMaxPeakIdleDuration = 10s;
+// The peak loses one second in this many.
+constexpr int kPeakDecayRatio = 10;
+
+}  // namespace
 
 void MoveController::record_heartbeat(const proto::Lun& lun,
                                       const std::string& server_name,
@@ -18,8 +28,13 @@ void MoveController::record_heartbeat(const proto::Lun& lun,
                                       PathTimes{.usable_time = start_time_})
                          .first->second;
   const Duration idle_duration = 1ms * path.storage_idle_ms();
-  const bool can_own = path.is_usable() && idle_duration < kMoveTimeout / 2 &&
-                       !reachability_.is_unreachable(server_name, now);
+  const bool can_own = path.is_usable() && idle_duration < kMoveTimeout / 2;
+  times.idle_duration = idle_duration;
+  times.peak_idle_duration = std::clamp<Duration>(
+      times.peak_idle_duration - (now - times.heartbeat_time) / kPeakDecayRatio,
+      std::min(idle_duration, kMaxPeakIdleDuration), kMaxPeakIdleDuration);
+  if (reachability_.is_unreachable(server_name, now))
+    times.unreachable_time = now;
   if (!can_own || times.identity != path.identity() ||
       now - times.usable_time >= kMoveTimeout) {
     times.usable_since.reset();
@@ -99,10 +114,18 @@ bool MoveController::has_owner_failed(const proto::Lun& lun,
     return has_elapsed(times.usable_time, kMoveTimeout, now);
   // A fault of the whole array reaches and leaves the paths at different times.
   if (!is_usable_for(lun, standby, kMinAdvantage, now)) return false;
-  return reachability_.is_unreachable(owner.server_name(), now) ||
-         (has_elapsed(times.usable_time, kStorageTimeout, now) &&
-          get_times(lun, standby).usable_time >=
-              times.usable_time + kMinAdvantage);
+  if (reachability_.is_unreachable(owner.server_name(), now) &&
+      !reachability_.is_unreachable(standby.server_name(), now)) {
+    return true;
+  }
+  const PathTimes standby_times = get_times(lun, standby);
+  const Duration timeout =
+      times.idle_duration < kMinAdvantage
+          ? kStorageTimeout
+          : std::max(kStorageTimeout,
+                     kStallRatio * standby_times.peak_idle_duration);
+  return has_elapsed(times.usable_time, timeout, now) &&
+         standby_times.usable_time >= times.usable_time + kMinAdvantage;
 }
 
 bool MoveController::has_elapsed(TimePoint start_time, Duration duration,
@@ -138,7 +161,8 @@ const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
     return now < links_.get_slow_expiry(path.server_name());
   };
   const auto compute_rank = [&](const proto::LunPath& path) {
-    return std::tuple(is_slow(path), !path.is_preferred(),
+    return std::tuple(reachability_.is_unreachable(path.server_name(), now),
+                      is_slow(path), !path.is_preferred(),
                       lun_counts[path.server_name()]);
   };
   const proto::LunPath* best = nullptr;
@@ -147,12 +171,14 @@ const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
     if (best == nullptr || compute_rank(path) < compute_rank(*best))
       best = &path;
   }
-  if (best == nullptr || is_slow(*owner) ||
-      has_owner_failed(lun, *owner, *best, now))
-    return best;
-  const bool is_failback_due = best->is_preferred() &&
-                               !is_failback_delayed(best->server_name(), now) &&
-                               is_usable_for(lun, *best, failback_delay_, now);
+  if (best == nullptr || has_owner_failed(lun, *owner, *best, now)) return best;
+  // A server that some mounts do not reach replaces only a failed one.
+  if (reachability_.is_unreachable(best->server_name(), now)) best = nullptr;
+  if (best == nullptr || is_slow(*owner)) return best;
+  const bool is_failback_due =
+      best->is_preferred() && !is_failback_delayed(best->server_name(), now) &&
+      get_times(lun, *best).unreachable_time + failback_delay_ <= now &&
+      is_usable_for(lun, *best, failback_delay_, now);
   return is_failback_due ? best : nullptr;
 }
 
@@ -198,7 +224,8 @@ bool MoveController::can_end_responsive_writer(
     return other.server_name() == writer.server_name() &&
            std::ranges::none_of(other.paths(), [&](const proto::LunPath& path) {
              return path.server_name() != writer.server_name() &&
-                    is_usable(other, path, now);
+                    is_usable(other, path, now) &&
+                    !reachability_.is_unreachable(path.server_name(), now);
            });
   };
   return std::ranges::none_of(luns, needs_writer);

@@ -84,8 +84,13 @@ class MoveController {
     TimePoint heartbeat_time;
     // When the path is last known to have reached the storage.
     TimePoint usable_time;
-    // Since when it has done so without an interruption, and mounts reach it.
+    // Since when it has done so without an interruption.
     std::optional<TimePoint> usable_since;
+    // When the mounts last did not reach the server.
+    TimePoint unreachable_time = TimePoint::min();
+    // The last `storage_idle_ms`, and a decaying maximum of the recent ones.
+    Duration idle_duration{};
+    Duration peak_idle_duration{};
   };
   using LunCounts = std::map<std::string, int>;
 
