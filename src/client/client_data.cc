@@ -174,9 +174,9 @@ bool Client::has_write_error(const FileHandle* handle) {
 }
 
 void Client::record_dropped_pages(FileHandle* handle, uint64_t offset,
-                                  const Error& error) {
+                                  uint64_t length, const Error& error) {
   handle->inode->writer->record_dropped_pages(
-      error, offset,
+      error, offset, length,
       std::max(handle->write_version, handle->reader.get_max_write_version()));
   if (!std::exchange(handle->is_failed_close_reported, true)) {
     components_->failures.report_failure(handle->inode->id, error);

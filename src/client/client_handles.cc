@@ -173,7 +173,8 @@ Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing,
     components_->failures.report_failure(handle->inode->id, result.get_error());
   }
   // Another member can rename the file as soon as this call has returned.
-  if (result.has_error() && !result.has_error(ErrorCode::kSuspended) &&
+  if ((result.has_error() || handle->has_written) &&
+      !result.has_error(ErrorCode::kSuspended) &&
       !result.has_error(ErrorCode::kTimeout)) {
     co_await components_->failures.wait_for_loss_reports(
         handle->inode->id,

@@ -71,6 +71,8 @@ struct FileHandle {
   // The LossState at the lock owner's first lock, or at its last unlock.
   LossCursor lock_cursor{};
   bool has_written = false;
+  // An fsync after a write has returned a loss that preceded the open.
+  bool has_returned_earlier_loss = false;
   // The first failure of a write.
   std::optional<Error> write_error;
   bool was_synced = false;

@@ -185,7 +185,7 @@ class PageWriter {
                                     FileHandle* handle, uint64_t offset,
                                     Buffer data);
   void record_failure(const std::shared_ptr<File>& file, FileHandle* handle,
-                      uint64_t offset, const Error& error);
+                      uint64_t offset, uint64_t length, const Error& error);
   void record_lost_read(InodeId inode_id, uint64_t offset);
   Task<void> wait_for_page_writes(InodeId inode_id);
   Task<void> drop_refused_pages(std::shared_ptr<File> file);

@@ -16,7 +16,8 @@ void save_handle(const FileHandle& handle, State::Handle& message) {
   // `reader` has only readahead.
   const auto& [inode, reader, is_writable, generation, open_cursor,
                report_cursor, write_version, lock_cursor, has_written,
-               write_error, was_synced, is_failed_close_reported] = handle;
+               has_returned_earlier_loss, write_error, was_synced,
+               is_failed_close_reported] = handle;
   message.set_handle_id(ClientTransfer::get_handle_id(&handle));
   message.set_inode_id(to_integer(inode->id));
   message.set_is_writable(is_writable);
@@ -26,6 +27,7 @@ void save_handle(const FileHandle& handle, State::Handle& message) {
   message.set_write_version(write_version);
   message.set_lock_cursor(to_integer(lock_cursor));
   message.set_has_written(has_written);
+  message.set_has_returned_earlier_loss(has_returned_earlier_loss);
   if (write_error) save_error(*write_error, message.mutable_write_error());
   message.set_was_synced(was_synced);
   message.set_is_failed_close_reported(is_failed_close_reported);
@@ -46,6 +48,7 @@ FileHandle* load_handle(ClientComponents& client,
   handle->write_version = message.write_version();
   handle->lock_cursor = LossCursor{message.lock_cursor()};
   handle->has_written = message.has_written();
+  handle->has_returned_earlier_loss = message.has_returned_earlier_loss();
   if (message.has_write_error())
     handle->write_error = load_error(message.write_error());
   handle->was_synced = message.was_synced();
@@ -290,14 +293,19 @@ void ClientTransfer::load_writer(const State::Writer& message,
 void ClientTransfer::save_losses(State& state) {
   const auto save_loss = [&](InodeId inode_id, const WriteLoss& loss) {
     // `loss_id` only orders the calls in progress.
-    const auto& [cause, first_offset, write_version, is_reported, lease_epoch,
-                 loss_id] = loss;
+    const auto& [cause, first_offset, missing_ranges, write_version,
+                 is_reported, is_written_again, lease_epoch, loss_id] = loss;
     State::Loss& message = *state.add_losses();
     message.set_inode_id(to_integer(inode_id));
     save_error(cause, message.mutable_cause());
     message.set_first_offset(first_offset);
     message.set_write_version(write_version);
     message.set_is_reported(is_reported);
+    message.set_is_written_again(is_written_again);
+    message.set_is_rewritten(missing_ranges->empty());
+    message.mutable_missing_ranges()->insert(
+        missing_ranges->get_ranges().begin(),
+        missing_ranges->get_ranges().end());
     message.set_lease_epoch(to_integer(lease_epoch));
   };
   visit_items(client_.losses.losses_, save_loss);
@@ -308,10 +316,18 @@ void ClientTransfer::save_losses(State& state) {
 void ClientTransfer::load_losses(const State& state) {
   LostWriteTable& table = client_.losses;
   for (const State::Loss& loss : state.losses()) {
-    table.insert_loss(InodeId{loss.inode_id()},
-                      {load_error(loss.cause()), loss.first_offset(),
-                       loss.write_version(), loss.is_reported(),
-                       LeaseEpoch{loss.lease_epoch()}, ++table.last_loss_id_});
+    auto ranges = std::make_shared<RangeSet>();
+    if (!loss.is_rewritten() && loss.missing_ranges().empty()) {
+      ranges->insert(loss.first_offset(), 1);
+    }
+    for (const auto& [start, end] : loss.missing_ranges()) {
+      ranges->insert(start, end - start);
+    }
+    table.insert_loss(
+        InodeId{loss.inode_id()},
+        {load_error(loss.cause()), loss.first_offset(), std::move(ranges),
+         loss.write_version(), loss.is_reported(), loss.is_written_again(),
+         LeaseEpoch{loss.lease_epoch()}, ++table.last_loss_id_});
   }
   if (state.has_last_loss_cause())
     table.last_cause_ = load_error(state.last_loss_cause());

@@ -116,6 +116,8 @@ FileWriter::FileWriter(WriterContext& context, InodeId inode_id,
 void FileWriter::adopt_lease(const proto::MutationResult& result) {
   CHECK(!lease_);
   write_version_ = result.lease_epoch();
+  context_.losses.record_lease(inode_id_, LeaseEpoch{result.lease_epoch()},
+                               result.attributes().write_version());
   lease_ = std::make_shared<Lease>(context_, result, changed_);
   context_.runtime.spawn(run_uploads(owner_.lock(), lease_));
   context_.runtime.spawn(run_commits(owner_.lock(), lease_));
@@ -282,6 +284,10 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
     if (mutation.has_set_attributes() &&
         !loss_state_.has_loss_since(settled_cursor)) {
       context_.losses.erase_loss(inode_id_);
+    } else if (mutation.has_copy_range()) {
+      context_.losses.record_write(
+          inode_id_, mutation.copy_range().target_offset(),
+          result.get_value().copied_length(), /*is_append=*/false);
     }
   }
   if (result.has_error(ErrorCode::kStaleWriteLease)) {
@@ -349,6 +355,8 @@ void FileWriter::fail(const Error& error) {
     context_.losses.record_loss(
         inode_id_, {.cause = error,
                     .first_offset = lease_->log.get_first_file_offset(),
+                    .missing_ranges = std::make_shared<RangeSet>(
+                        lease_->log.get_file_ranges()),
                     .write_version = write_version_,
                     .lease_epoch = lease_->epoch});
   }
@@ -365,12 +373,15 @@ void FileWriter::fail(const Error& error) {
   end_lease();
 }
 
-void FileWriter::record_dropped_pages(const Error& error, uint64_t first_offset,
-                                      uint64_t seen_version) {
+void FileWriter::record_dropped_pages(const Error& error, uint64_t offset,
+                                      uint64_t length, uint64_t seen_version) {
   loss_state_.record_dropped_pages();
+  auto ranges = std::make_shared<RangeSet>();
+  ranges->insert(offset, length);
   context_.losses.record_loss(
       inode_id_, {.cause = error,
-                  .first_offset = first_offset,
+                  .first_offset = offset,
+                  .missing_ranges = std::move(ranges),
                   .write_version = std::max(write_version_, seen_version)});
 }
 
@@ -614,6 +625,9 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
     if (lease->failure) co_return *lease->failure;
     lease->log.append(file_offset, data.size());
   }
+  context_.losses.record_write(
+      inode_id_, file_offset, data.size(),
+      !offset || (options.has_append_flag && file_offset == lease->size));
   record_write(file_offset + data.size(), context_.runtime.get_wall_time_ns(),
                options.clear_privileges);
   set_next_part(options.has_next_part);
@@ -739,6 +753,7 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     lease->progress_time = context_.runtime.get_time();
     lease->log.trim(end);
     lease->uploader.pop_extents(end);
+    if (release) context_.losses.record_release(inode_id_, lease->epoch);
     release ? end_lease() : changed_->notify_all();
   }
   report_close_if_due();

@@ -90,10 +90,10 @@ class FileWriter {
   void set_file_open(bool is_open);
   // Drops the lease and the uncommitted data.
   void fail(const Error& error);
-  // Records that the file lacks stores at or above `first_offset`. It had at
+  // Records that the file lacks stores to `length` bytes at `offset`. It had at
   // most `seen_version` when they were made, unless this writer changed it.
-  void record_dropped_pages(const Error& error, uint64_t first_offset,
-                            uint64_t seen_version);
+  void record_dropped_pages(const Error& error, uint64_t offset,
+                            uint64_t length, uint64_t seen_version);
 
   const LossState& get_loss_state() const { return loss_state_; }
   // Returns the memory that only request_commit() or more writes would free.

@@ -15,17 +15,90 @@ bool has_handle_before_loss(const ClientComponents& client, InodeId inode_id,
   return inode && std::ranges::any_of(inode->writable_handles, precedes_loss);
 }
 
+// Whether the file reads as zeros somewhere in `ranges`, for lack of data.
+Task<Result<bool>> has_hole_in_ranges(ClientComponents& client,
+                                      Operation operation, InodeId inode_id,
+                                      RangeSet ranges, uint64_t file_size) {
+  FileReader reader(client.reader_context, inode_id);
+  uint64_t hole_offset = 0;
+  for (const auto& [start, end] : ranges.get_ranges()) {
+    if (hole_offset <= start) {
+      const Result<uint64_t> result =
+          co_await reader.seek(operation, start, /*is_hole=*/true);
+      if (result.has_error(ErrorCode::kPastEndOfFile)) break;
+      if (result.has_error()) co_return result.get_error();
+      hole_offset = result.get_value();
+    }
+    if (hole_offset < std::min(end, file_size)) co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<bool>> is_file_repaired(ClientComponents& client,
+                                    Operation operation, InodeId inode_id) {
+  CO_ASSIGN_OR_RETURN(
+      const SharedQueryResult result,
+      co_await client.session.read(operation, make_inode_query(inode_id)));
+  const proto::Attributes& attributes = result->attributes();
+  // After the query, because this member can have written during it.
+  const std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
+  if (!loss || loss->missing_ranges->empty()) co_return true;
+  if (!loss->is_written_again &&
+      attributes.write_version() <= loss->write_version) {
+    co_return false;
+  }
+  // A writer that got the error decides what the file needs.
+  if (loss->is_reported) co_return true;
+  CO_ASSIGN_OR_RETURN(
+      const bool has_hole,
+      co_await has_hole_in_ranges(client, operation, inode_id,
+                                  *loss->missing_ranges, attributes.size()));
+  co_return !has_hole;
+}
+
+// Returns the file's loss, or erases it if the file has been repaired.
 Task<Result<std::optional<WriteLoss>>> read_loss(ClientComponents& client,
                                                  Operation operation,
                                                  InodeId inode_id) {
   std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
   // Other programs' writes do not repair the file for a writer that can still
   // rely on the dropped data.
-  if (loss && !loss->is_reported &&
-      has_handle_before_loss(client, inode_id, &FileHandle::open_cursor)) {
+  if (!loss ||
+      (!loss->is_reported &&
+       has_handle_before_loss(client, inode_id, &FileHandle::open_cursor))) {
     co_return std::move(loss);
   }
-  co_return co_await client.losses.revalidate_loss(operation, inode_id);
+  CO_ASSIGN_OR_RETURN(const bool is_repaired,
+                      co_await is_file_repaired(client, operation, inode_id));
+  // The result does not cover a loss that was recorded during the queries.
+  const uint64_t checked_id = loss->loss_id;
+  loss = client.losses.find_loss(inode_id);
+  if (is_repaired && loss && loss->loss_id == checked_id) {
+    client.losses.erase_loss(inode_id);
+    loss.reset();
+  }
+  co_return std::move(loss);
+}
+
+// Completes an fsync through a handle that has written. It fails once for an
+// earlier loss that nobody was told of, unless the file has been repaired.
+Task<Result<void>> check_written_file(ClientComponents& client,
+                                      Operation operation, FileHandle& handle) {
+  const InodeId inode_id = handle.inode->id;
+  const std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
+  // The mount reports the pages that were dropped while the handle was open.
+  if (!loss || loss->is_reported || handle.has_returned_earlier_loss ||
+      handle.inode->get_loss_state().has_loss_since(handle.open_cursor)) {
+    co_return {};
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_repaired,
+                      co_await is_file_repaired(client, operation, inode_id));
+  if (is_repaired) co_return {};
+  handle.has_returned_earlier_loss = true;
+  if (!has_handle_before_loss(client, inode_id, &FileHandle::open_cursor)) {
+    client.losses.mark_reported(inode_id);
+  }
+  co_return loss->cause;
 }
 
 }  // namespace
@@ -51,10 +124,11 @@ bool record_returned_error(ClientComponents& client, const FileHandle& handle,
 }
 
 Task<Result<void>> check_synced_file(ClientComponents& client,
-                                     Operation operation,
-                                     const FileHandle& handle) {
+                                     Operation operation, FileHandle& handle) {
   CO_RETURN_IF_ERROR(check_handle_intact(handle));
-  if (handle.has_written) co_return {};
+  if (handle.has_written) {
+    co_return co_await check_written_file(client, operation, handle);
+  }
   const InodeId inode_id = handle.inode->id;
   CO_ASSIGN_OR_RETURN(const std::optional<WriteLoss> loss,
                       co_await read_loss(client, operation, inode_id));

@@ -19,8 +19,7 @@ bool record_returned_error(ClientComponents& client, const FileHandle& handle,
 
 // Completes an fsync(2) through `handle`, after the commit.
 Task<Result<void>> check_synced_file(ClientComponents& client,
-                                     Operation operation,
-                                     const FileHandle& handle);
+                                     Operation operation, FileHandle& handle);
 
 // Commits the pending writes of a file that is about to get a new name. Fails
 // if its writer does not know of a loss. Otherwise returns the cause of a known

@@ -3,9 +3,14 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "protocol/limits.h"
 
 namespace arenafs {
 namespace {
+
+// At this count, a write inside a missing range leaves the range whole.
+constexpr size_t kMaxSplitRangeCount = 16384;
+constexpr uint64_t kRangeHeapSize = 32;
 
 proto::ReportDataLoss make_report(InodeId inode_id, const WriteLoss& loss) {
   proto::ReportDataLoss report;
@@ -17,11 +22,23 @@ proto::ReportDataLoss make_report(InodeId inode_id, const WriteLoss& loss) {
   return report;
 }
 
+// Whether only a write to each missing range repairs the file.
+bool requires_rewrite(const WriteLoss& loss) {
+  return !loss.is_reported && !loss.is_written_again;
+}
+
 }  // namespace
 
 void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss) {
   COUNT_EVENT("client.writes_lost");
   if (const WriteLoss* earlier = losses_.find(inode_id)) {
+    if (requires_rewrite(*earlier) &&
+        earlier->write_version >= loss.write_version) {
+      for (const auto& [start, end] : loss.missing_ranges->get_ranges()) {
+        earlier->missing_ranges->insert(start, end - start);
+      }
+      loss.missing_ranges = earlier->missing_ranges;
+    }
     loss.first_offset = std::min(loss.first_offset, earlier->first_offset);
     loss.write_version = std::max(loss.write_version, earlier->write_version);
   }
@@ -37,26 +54,42 @@ void LostWriteTable::mark_reported(InodeId inode_id) {
   }
 }
 
+void LostWriteTable::record_lease(InodeId inode_id, LeaseEpoch epoch,
+                                  uint64_t write_version) {
+  std::optional<WriteLoss> loss = find_loss(inode_id);
+  if (!loss || loss->is_reported) return;
+  loss->is_written_again |= write_version > loss->write_version;
+  loss->write_version = to_integer(epoch);
+  insert_loss(inode_id, std::move(*loss));
+}
+
+void LostWriteTable::record_write(InodeId inode_id, uint64_t offset,
+                                  uint64_t length, bool is_append) {
+  std::optional<WriteLoss> loss = find_loss(inode_id);
+  if (!loss) return;
+  RangeSet& ranges = *loss->missing_ranges;
+  if (ranges.get_ranges().size() >= kMaxSplitRangeCount && offset > 0 &&
+      ranges.contains(offset - 1, length + 2)) {
+    return;
+  }
+  // An append continues the file from its end, without the dropped tail.
+  ranges.erase(offset, is_append ? kMaxFileSize - offset : length);
+  loss->is_written_again |= is_append;
+  insert_loss(inode_id, std::move(*loss));
+}
+
+void LostWriteTable::record_release(InodeId inode_id, LeaseEpoch epoch) {
+  const WriteLoss* loss = losses_.find(inode_id);
+  if (loss != nullptr && loss->write_version == to_integer(epoch) &&
+      requires_rewrite(*loss) && !loss->missing_ranges->empty()) {
+    failures_.report_data_loss(make_report(inode_id, *loss));
+  }
+}
+
 std::optional<WriteLoss> LostWriteTable::find_loss(InodeId inode_id) {
   const WriteLoss* loss = losses_.find(inode_id);
   if (loss == nullptr) return std::nullopt;
   return *loss;
-}
-
-Task<Result<std::optional<WriteLoss>>> LostWriteTable::revalidate_loss(
-    Operation operation, InodeId inode_id) {
-  const std::optional<WriteLoss> initial_loss = find_loss(inode_id);
-  if (!initial_loss) co_return initial_loss;
-  CO_ASSIGN_OR_RETURN(
-      const SharedQueryResult result,
-      co_await session_.read(operation, make_inode_query(inode_id)));
-  // The result does not cover a loss that was recorded during the query.
-  const WriteLoss* loss = losses_.find(inode_id);
-  if (loss != nullptr && loss->loss_id == initial_loss->loss_id &&
-      result->attributes().write_version() > loss->write_version) {
-    erase_loss(inode_id);
-  }
-  co_return find_loss(inode_id);
 }
 
 void LostWriteTable::store_loss(InodeId inode_id, WriteLoss loss) {
@@ -65,7 +98,9 @@ void LostWriteTable::store_loss(InodeId inode_id, WriteLoss loss) {
 }
 
 void LostWriteTable::insert_loss(InodeId inode_id, WriteLoss loss) {
-  const uint64_t heap_size = loss.cause.message.size();
+  const uint64_t heap_size =
+      loss.cause.message.size() +
+      loss.missing_ranges->get_ranges().size() * kRangeHeapSize;
   losses_.insert(inode_id, std::move(loss), heap_size);
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <utility>
 
 #include "base/lru_cache.h"
-#include "client/session/session.h"
+#include "base/range_set.h"
 #include "client/write/failure_reporter.h"
 
 namespace arenafs {
@@ -15,11 +16,18 @@ struct WriteLoss {
   Error cause;
   // The file holds every accepted write below this offset.
   uint64_t first_offset = 0;
-  // A higher Attributes.write_version means that the file was written again.
+  // The dropped ranges that this member has not written again. Not null. The
+  // copies of an entry share it.
+  std::shared_ptr<RangeSet> missing_ranges;
+  // A higher Attributes.write_version means that the file has had a write that
+  // `missing_ranges` does not account for.
   uint64_t write_version = 0;
   // A call other than close(2), whose result is often discarded, has returned
   // `cause`.
   bool is_reported = false;
+  // The file has had an append, or a write of another member. Either can have
+  // replaced `missing_ranges`.
+  bool is_written_again = false;
   // Of the write lease that ended with the loss, or zero.
   LeaseEpoch lease_epoch{};
   // Assigned by the table. Increases with each loss.
@@ -33,8 +41,8 @@ struct WriteLoss {
 class LostWriteTable {
  public:
   // Above `capacity` bytes, the least recently used entries are evicted.
-  LostWriteTable(Session& session, FailureReporter& failures, uint64_t capacity)
-      : session_(session), failures_(failures), losses_(capacity) {}
+  LostWriteTable(FailureReporter& failures, uint64_t capacity)
+      : failures_(failures), losses_(capacity) {}
 
   bool empty() const { return losses_.get_total_size() == 0; }
   void record_loss(InodeId inode_id, WriteLoss loss);
@@ -43,12 +51,17 @@ class LostWriteTable {
     return std::exchange(last_cause_, std::nullopt);
   }
   void mark_reported(InodeId inode_id);
+  // This member has acquired the lease `epoch` of a file at `write_version`.
+  void record_lease(InodeId inode_id, LeaseEpoch epoch, uint64_t write_version);
+  // This member has accepted a write. If it is dropped too, that is a new loss.
+  void record_write(InodeId inode_id, uint64_t offset, uint64_t length,
+                    bool is_append);
+  // Each commit clears the store's mark, so the release of the lease `epoch`
+  // restores that of an unreported loss that is still missing.
+  void record_release(InodeId inode_id, LeaseEpoch epoch);
   void erase_loss(InodeId inode_id) { losses_.erase(inode_id); }
-  // Sends no request, so the file may have been written again.
+  // Sends no request, so the file may have been repaired.
   std::optional<WriteLoss> find_loss(InodeId inode_id);
-  // The same, but first erases the entry if the file has been written again.
-  Task<Result<std::optional<WriteLoss>>> revalidate_loss(Operation operation,
-                                                         InodeId inode_id);
 
  private:
   friend class ClientTransfer;
@@ -56,7 +69,6 @@ class LostWriteTable {
   void store_loss(InodeId inode_id, WriteLoss loss);
   void insert_loss(InodeId inode_id, WriteLoss loss);
 
-  Session& session_;
   FailureReporter& failures_;
   LruCache<InodeId, WriteLoss> losses_;
   uint64_t last_loss_id_ = 0;

@@ -29,6 +29,14 @@ uint64_t WriteLog::get_first_file_offset() const {
   return std::ranges::min(segments_, {}, &Segment::file_offset).file_offset;
 }
 
+RangeSet WriteLog::get_file_ranges() const {
+  RangeSet ranges;
+  for (const Segment& segment : segments_) {
+    ranges.insert(segment.file_offset, segment.length);
+  }
+  return ranges;
+}
+
 BufferList WriteLog::prepare_append(uint64_t length) {
   is_append_prepared_ = true;
   while (capacity_end_ < end_ + length) {

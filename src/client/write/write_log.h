@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/range_set.h"
 #include "client/write/memory_budget.h"
 #include "protocol/mutation.pb.h"
 
@@ -32,6 +33,7 @@ class WriteLog {
 
   // Returns the lowest file offset of the writes. Requires !empty().
   uint64_t get_first_file_offset() const;
+  RangeSet get_file_ranges() const;
 
   // Returns storage for the next `length` bytes. Fill it, then call append().
   BufferList prepare_append(uint64_t length);

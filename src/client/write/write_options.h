@@ -12,6 +12,8 @@ namespace arenafs {
 struct WriteOptions {
   // See SetAttributes.clear_privileges. Takes effect together with the data.
   bool clear_privileges = false;
+  // The descriptor has O_APPEND.
+  bool has_append_flag = false;
   // The next write continues this one. A release of the write lease waits for
   // the last part, for at most a third of the membership lease.
   bool has_next_part = false;
