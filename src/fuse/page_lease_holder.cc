@@ -55,13 +55,17 @@ void PageLeaseHolder::recall_lease(InodeId inode_id) {
   entry->second->changed.notify_all();
 }
 
-PageScope PageLeaseHolder::register_read(InodeId inode_id, pid_t thread_id) {
+void PageLeaseHolder::start_lapse_watch() {
   if (!std::exchange(is_lapse_watch_running_, true)) {
     last_live_time_ = runtime_.get_time();
     live_period_.reset();
-    check_for_lapse();
     runtime_.spawn(run_lapse_watch());
   }
+  check_for_lapse();
+}
+
+PageScope PageLeaseHolder::register_read(InodeId inode_id, pid_t thread_id) {
+  start_lapse_watch();
   const auto position = reads_.emplace(thread_id, inode_id);
   return PageScope(this, [this, position](void*) { reads_.erase(position); });
 }
@@ -170,9 +174,12 @@ Task<Result<bool>> PageLeaseHolder::try_page_lease(
 }
 
 Task<void> PageLeaseHolder::run_lease(FilePointer file) {
-  file->generation = client_.get_generation();
   Result<void> acquired;
   while (true) {
+    // Any later lapse or fence recalls the lease, even between two polls.
+    start_lapse_watch();
+    file->is_recalled |= !live_period_;
+    file->generation = client_.get_generation();
     acquired = co_await client_.get_page_leases().acquire_lease(
         file->id, file->is_exclusive, file->waiting_write_count > 0);
     if (!acquired.has_error(ErrorCode::kWouldBlock)) break;
@@ -196,8 +203,8 @@ Task<void> PageLeaseHolder::run_lease(FilePointer file) {
 void PageLeaseHolder::adopt_lease(FilePointer file) {
   file->generation = client_.get_generation();
   file->state = State::kHeld;
-  // Starts the lapse watch. The previous daemon's lease was live.
-  register_read(file->id, /*thread_id=*/0);
+  // The previous daemon's lease was live.
+  start_lapse_watch();
   file->is_recalled = file->has_expired_pages = !live_period_;
   runtime_.spawn(hold_lease(file));
 }

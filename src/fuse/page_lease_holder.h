@@ -75,6 +75,8 @@ class PageLeaseHolder {
   // waiting for a READ.
   Task<bool> wait_for_applied_setattr(FilePointer file, Duration timeout);
   Task<void> release_lease(FilePointer file);
+  // Also checks for a lapse if it is running.
+  void start_lapse_watch();
   Task<void> run_lapse_watch();
 
   SystemRuntime& runtime_;
