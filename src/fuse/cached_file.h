@@ -100,6 +100,8 @@ struct CachedFile {
   uint64_t applied_setattr_count = 0;
   // The threads that wait for the inode's lock to show that.
   uint64_t lock_pass_count = 0;
+  // The last one that has started.
+  std::atomic<pid_t> lock_passer_id = 0;
   // `setattr_count` after the last one without the exclusive lease.
   uint64_t unleased_setattr_count = 0;
 

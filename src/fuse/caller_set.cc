@@ -4,9 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <list>
-#include <sstream>
 
 #include "fuse/timeout_tracker.h"
 
@@ -15,10 +13,6 @@ namespace {
 
 constexpr Duration kSampleInterval = 500us;
 constexpr size_t kMinPruningSize = 16;
-
-// Each step has one of these in the names of its kernel functions.
-constexpr std::array kStepFunctions{"fuse_", "filemap_", "splice", "truncate",
-                                    "_inode_pages"};
 
 struct PendingThread {
   pid_t thread_id = 0;
@@ -30,20 +24,16 @@ struct PendingThread {
 // A thread of low priority can wait for a CPU for any time. Its stack then
 // shows where it was preempted, and is empty while it runs. Needs
 // CAP_SYS_ADMIN.
-bool is_preempted_outside_steps(pid_t thread_id) {
-  std::stringstream stream;
-  stream << std::ifstream(fmt::format("/proc/{0}/task/{0}/stack", thread_id))
-                .rdbuf();
-  const std::string stack = stream.str();
-  return is_stack_outside_lookup_reply(stack) &&
-         std::ranges::none_of(kStepFunctions, [&](const char* function) {
-           return absl::StrContains(stack, function);
-         });
+bool is_outside_steps(pid_t thread_id,
+                      const CallerSet::StepFilter& is_in_step) {
+  const std::string stack = read_thread_file(thread_id, "stack");
+  return is_stack_complete(stack) && !is_in_step(thread_id, stack);
 }
 
 // Returns nothing while the thread can be in a step, and needs a CPU. Can
 // block.
-std::optional<CallerSet::Outcome> sample_progress(PendingThread& thread) {
+std::optional<CallerSet::Outcome> sample_progress(
+    PendingThread& thread, const CallerSet::StepFilter& is_in_step) {
   using Outcome = CallerSet::Outcome;
   std::optional<ThreadSample> sample = sample_thread(thread.thread_id);
   // The thread can have woken between the reads of its state and its stack.
@@ -55,16 +45,24 @@ std::optional<CallerSet::Outcome> sample_progress(PendingThread& thread) {
   }
   if (sample->user_tick_count > *thread.initial_tick_count)
     return Outcome::kPassed;
-  if (!sample->is_runnable)
-    return sample->is_dropping_pages ? Outcome::kBlocked : Outcome::kPassed;
+  if (!sample->is_runnable) {
+    return sample->is_dropping_pages &&
+                   !is_outside_steps(thread.thread_id, is_in_step)
+               ? Outcome::kBlocked
+               : Outcome::kPassed;
+  }
   if (thread.system_progress.add_sample(*sample) ||
-      is_preempted_outside_steps(thread.thread_id)) {
+      is_outside_steps(thread.thread_id, is_in_step)) {
     return Outcome::kPassed;
   }
   return std::nullopt;
 }
 
 }  // namespace
+
+bool CallerSet::is_in_fuse_call(pid_t /*thread_id*/, const std::string& stack) {
+  return absl::StrContains(stack, "fuse_");
+}
 
 void CallerSet::add_thread(pid_t thread_id) {
   if (thread_ids_.size() >= pruning_size_) {
@@ -84,13 +82,14 @@ Task<void> CallerSet::wait_for_progress(std::function<bool()> is_cancelled) {
 }
 
 Task<CallerSet::Outcome> CallerSet::wait_for_runnable_threads(
-    std::function<bool()> is_cancelled) {
+    std::function<bool()> is_cancelled, StepFilter is_in_step) {
   std::list<PendingThread> threads;
   for (const pid_t thread_id : thread_ids_) threads.push_back({thread_id});
   bool is_blocked = false;
   const auto sample_threads = [&] {
     threads.remove_if([&](PendingThread& thread) {
-      const std::optional<Outcome> outcome = sample_progress(thread);
+      const std::optional<Outcome> outcome =
+          sample_progress(thread, is_in_step);
       is_blocked |= outcome == Outcome::kBlocked;
       return outcome.has_value();
     });

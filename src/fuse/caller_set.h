@@ -21,6 +21,11 @@ class CallerSet {
     kCancelled
   };
 
+  // Whether the thread with this kernel stack can be in a step. Can block.
+  using StepFilter = std::function<bool(pid_t, const std::string&)>;
+  // For the steps that follow the reply to a change.
+  static bool is_in_fuse_call(pid_t thread_id, const std::string& stack);
+
   explicit CallerSet(SystemRuntime& runtime) : runtime_(runtime) {}
 
   // Ignores zero, the ID in a writeback request.
@@ -34,7 +39,9 @@ class CallerSet {
   Task<void> wait_for_progress(std::function<bool()> is_cancelled);
   // The same, but waits only for threads that need a CPU, so it cannot
   // deadlock.
-  Task<Outcome> wait_for_runnable_threads(std::function<bool()> is_cancelled);
+  Task<Outcome> wait_for_runnable_threads(
+      std::function<bool()> is_cancelled,
+      StepFilter is_in_step = is_in_fuse_call);
 
  private:
   SystemRuntime& runtime_;

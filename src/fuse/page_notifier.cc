@@ -1,5 +1,6 @@
 #include "fuse/page_notifier.h"
 
+#include <absl/strings/match.h>
 #include <linux/fuse.h>
 #include <sys/uio.h>
 #include <sys/xattr.h>
@@ -9,6 +10,7 @@
 
 #include "base/counter.h"
 #include "fuse/page_retrieval.h"
+#include "fuse/timeout_tracker.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -20,6 +22,8 @@ constexpr Duration kMaxRetryInterval = 100ms;
 constexpr Duration kSizeUpdateInterval = 5ms;
 // See drop_last_page(). The value affects only the cost.
 constexpr Duration kRetrievalDelay = 20ms;
+// The samples usually end a wait within this time, and cost no thread.
+constexpr Duration kLockPassDelay = 5ms;
 
 // fuse_notify_store() raises the size to the end of a nonempty range, locks the
 // page, and only then copies the data. The null buffer makes that copy fail, so
@@ -132,7 +136,18 @@ Task<void> PageNotifier::wait_for_readers(CachedFile& file) {
   const std::function<bool()> is_stopped = [this] {
     return barrier_.is_stopped();
   };
-  co_await file.readers.wait_for_runnable_threads(is_stopped);
+  // A stack does not show the file, and tail calls can hide its file system.
+  const CallerSet::StepFilter is_reading = [&](pid_t thread_id,
+                                               const std::string& stack) {
+    if (!absl::StrContains(stack, "splice") &&
+        !(buffers_io_ && absl::StrContains(stack, "filemap_"))) {
+      return false;
+    }
+    // io_uring needs no descriptor.
+    return absl::StrContains(stack, " io_") ||
+           !list_descriptors(barrier_.get_mount(), file.id, thread_id).empty();
+  };
+  co_await file.readers.wait_for_runnable_threads(is_stopped, is_reading);
 }
 
 // Each write ends with fuse_write_update_attr(), in the caller's thread.
@@ -200,6 +215,7 @@ void PageNotifier::start_size_update(const FilePointer& file, uint64_t size,
 Task<void> PageNotifier::pass_inode_lock(FilePointer file) {
   const auto remove_invalid_attribute = [this, file] {
     run_on_isolated_thread([&] {
+      file->lock_passer_id = gettid();
       const std::string path =
           fmt::format("/proc/thread-self/fd/{}", open_inode(*file));
       removexattr(path.c_str(), kInvalidAttributeName);
@@ -214,6 +230,41 @@ Task<void> PageNotifier::pass_inode_lock(FilePointer file) {
             std::max(file->applied_setattr_count, count);
         file->changed.notify_all();
       }));
+}
+
+Task<CallerSet::Outcome> PageNotifier::wait_for_lock_holders(
+    FilePointer file, ThreadWaiter wait_for_threads,
+    std::function<bool()> is_cancelled) {
+  using Outcome = CallerSet::Outcome;
+  // An earlier pass can precede those threads.
+  bool is_started = false;
+  const auto has_passed_lock = [&] {
+    if (file->lock_pass_count > 0) return false;
+    if (std::exchange(is_started, true)) return !barrier_.is_stopped();
+    runtime_.spawn(pass_inode_lock(file));
+    return false;
+  };
+  const TimePoint pass_time = runtime_.get_time() + kLockPassDelay;
+  const std::function<bool()> must_end = [&] {
+    return is_cancelled() ||
+           (runtime_.get_time() >= pass_time && has_passed_lock());
+  };
+  const Outcome outcome = co_await wait_for_threads(must_end);
+  if (outcome == Outcome::kPassed) co_return outcome;
+  while (!has_passed_lock()) {
+    if (is_cancelled()) co_return Outcome::kCancelled;
+    co_await file->changed.wait(runtime_.get_time() + kBlockedThreadInterval);
+    std::string stack;
+    const auto read_stack = [&] {
+      stack = read_thread_file(file->lock_passer_id, "stack");
+    };
+    co_await runtime_.run_blocking(read_stack);
+    if (absl::StrContains(stack, "down_write") &&
+        absl::StrContains(stack, "removexattr")) {
+      co_return Outcome::kBlocked;
+    }
+  }
+  co_return Outcome::kPassed;
 }
 
 int PageNotifier::open_inode(const CachedFile& file) const {

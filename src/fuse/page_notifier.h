@@ -22,6 +22,8 @@ class PageNotifier {
         barrier_(barrier),
         replies_(replies) {}
 
+  // Whether read(2) uses pages.
+  void set_buffers_io(bool buffers_io) { buffers_io_ = buffers_io; }
   Task<void> wait_until_idle();
 
   // These write the dirty pages that overlap the range to the client, and then
@@ -46,6 +48,14 @@ class PageNotifier {
   // Takes and releases the inode's lock, which shows that the kernel has
   // applied the reply to each earlier SETATTR.
   Task<void> pass_inode_lock(FilePointer file);
+  // Runs `wait_for_threads`, for threads that have the inode's lock throughout
+  // their step. A stack does not show the file, so a pass of that lock also
+  // gives kPassed.
+  using ThreadWaiter =
+      std::function<Task<CallerSet::Outcome>(std::function<bool()>)>;
+  Task<CallerSet::Outcome> wait_for_lock_holders(
+      FilePointer file, ThreadWaiter wait_for_threads,
+      std::function<bool()> is_cancelled);
 
  private:
   friend class StateTransfer;
@@ -61,6 +71,7 @@ class PageNotifier {
   const ReplyWriter& replies_;
   Semaphore thread_permits_{runtime_, 16};
   Semaphore probe_permits_{runtime_, 8};
+  bool buffers_io_ = false;
   uint64_t notification_count_ = 0;
   Condition notification_ended_{runtime_};
 };

@@ -95,12 +95,12 @@ void StateTransfer::save_pages(FileState& state) const {
                  total_read_count, load_count, loaded_end, loaded_ranges,
                  readers, zero_offset, change_count, data_change_count,
                  attribute_change_count, buffered_write_count, setattr_count,
-                 applied_setattr_count, lock_pass_count, unleased_setattr_count,
-                 kernel_size, caller_id, is_unreachable, writers, written_end,
-                 unanswered_write_count, size_update_count, total_update_count,
-                 next_update_time, size_updater_ids, unleased_raise_count,
-                 unleased_lowering_size, total_unleased_update_count,
-                 early_refresh, changed] = *file;
+                 applied_setattr_count, lock_pass_count, lock_passer_id,
+                 unleased_setattr_count, kernel_size, caller_id, is_unreachable,
+                 writers, written_end, unanswered_write_count,
+                 size_update_count, total_update_count, next_update_time,
+                 size_updater_ids, unleased_raise_count, unleased_lowering_size,
+                 total_unleased_update_count, early_refresh, changed] = *file;
     FileState::CachedFile& message = *state.add_cached_files();
     message.set_inode_id(to_integer(id));
     message.set_has_lease(lease_state == CachedFile::LeaseState::kHeld);
