@@ -12,6 +12,7 @@
 #include "fuse/takeover/successor.h"
 #include "fuse/takeover/supervisor.h"
 #include "fuse/transport/connection_watchdog.h"
+#include "fuse/transport/dead_mount.h"
 #include "fuse/transport/kernel_session.h"
 #include "fuse/transport/request_reader.h"
 #include "fuse/unlinked_nodes.h"
@@ -24,18 +25,11 @@ namespace {
 
 constexpr Duration kStoreRetryDelay = 20ms;
 constexpr Duration kClosePollInterval = 1ms;
+constexpr Duration kUnmountPollInterval = 100ms;
 
 // Returns the absolute path of the directory `mount_point`.
-Result<std::string> resolve_mount_point(const MountOptions& options) {
-  const std::string& mount_point = options.mount_point;
+Result<std::string> resolve_mount_point(const std::string& mount_point) {
   std::error_code error;
-  if (options.restarts && fuse::is_dead_mount(mount_point)) {
-    // The kernel resolves the path without a request, unlike canonical().
-    const Descriptor root(open(mount_point.c_str(), O_PATH | O_CLOEXEC));
-    const std::filesystem::path path = std::filesystem::read_symlink(
-        fmt::format("/proc/self/fd/{}", root.get()), error);
-    if (!error) return path.string();
-  }
   const std::filesystem::path path =
       std::filesystem::canonical(mount_point, error);
   if (!error && std::filesystem::is_directory(path, error))
@@ -70,10 +64,14 @@ class Mount {
   Result<void> take_mount(const proto::TakeoverOffer& offer) {
     ASSIGN_OR_RETURN(session_,
                      fuse::take_mount(offer, file_system_, unlinked_nodes_));
-    // The loaded tasks use the session as soon as they run.
-    fuse::attach_session(file_system_, session_, offer.mount_point());
     start_watchdog(session_);
     return {};
+  }
+
+  void set_dead_mount(std::optional<fuse::MountLocation> dead_mount) {
+    dead_mount_ = std::move(dead_mount);
+    if (dead_mount_)
+      std::ranges::copy(fuse::list_replaced_flags(), back_inserter(flags_));
   }
 
   Result<void> serve_metrics(const Config& config, const Principal& principal) {
@@ -85,7 +83,7 @@ class Mount {
   Task<Result<void>> run(std::string mount_point, Duration join_timeout) {
     if (!session_) {
       CO_RETURN_IF_ERROR(
-          co_await client_.wait_until_live(runtime_.get_time() + join_timeout));
+          co_await wait_for_join(runtime_.get_time() + join_timeout));
     }
     client_.set_kill_detector([](CallerId caller_id) {
       return fuse::is_thread_killed(static_cast<pid_t>(caller_id));
@@ -108,13 +106,28 @@ class Mount {
   }
 
  private:
+  // Ends early at an unmount, because a later join would fence the next mount
+  // of this name.
+  Task<Result<void>> wait_for_join(TimePoint deadline) {
+    while (true) {
+      if (dead_mount_ && !fuse::is_dead_mount(*dead_mount_))
+        co_return fuse::make_unmounted_error(*dead_mount_);
+      const TimePoint poll_time = runtime_.get_time() + kUnmountPollInterval;
+      const Result<void> joined =
+          co_await client_.wait_until_live(std::min(poll_time, deadline));
+      if (!joined.has_error() || runtime_.get_time() < poll_time)
+        co_return joined;
+    }
+  }
+
   Task<Result<void>> serve_requests(const std::string& mount_point) {
     Result<fuse::KernelSession> mounted = fuse::KernelSession();
     const auto mount = [&] {
-      // Until now, a dead mount has kept programs out of the directory below.
-      fuse::detach_dead_mount(mount_point);
-      mounted = fuse::mount_session(file_system_, source_, mount_point, flags_);
-      if (!mounted.has_error()) start_watchdog(mounted.get_value());
+      mounted = fuse::mount_session(file_system_, source_, mount_point, flags_,
+                                    dead_mount_);
+      if (mounted.has_error()) return;
+      fuse::report_device(mounted.get_value().get_deleter().location->device);
+      start_watchdog(mounted.get_value());
     };
     if (!session_) {
       co_await runtime_.run_blocking(mount);
@@ -135,6 +148,7 @@ class Mount {
     co_await write_back_mappings();
     co_await file_system_.drain_requests();
     file_system_.replies.stop();
+    if (SystemRuntime::has_stop_signal()) fuse::report_device(fuse::kNoDevice);
     co_return served;
   }
 
@@ -250,8 +264,10 @@ class Mount {
   fuse::TakeoverServer takeovers_;
   std::unique_ptr<Monitor> monitor_;
   const std::string source_;
-  const std::vector<std::string> flags_;
+  std::vector<std::string> flags_;
   const Duration operation_timeout_;
+  // The mount that this one replaces.
+  std::optional<fuse::MountLocation> dead_mount_;
   // Set when the mount starts to stop.
   TimePoint stop_deadline_ = kNoDeadline;
 };
@@ -277,9 +293,15 @@ Result<void> run_mount(const Config& config, const Credentials& credentials,
   // Checked first, because a join fences the previous member of the same name.
   RETURN_IF_ERROR(check_mount_privileges());
   if (fuse::is_successor()) return run_successor(config, credentials, options);
-  ASSIGN_OR_RETURN(std::string mount_point, resolve_mount_point(options));
+  const std::optional<fuse::MountLocation> dead_mount =
+      options.restarts ? fuse::find_replaced_mount(options.mount_point)
+                       : std::nullopt;
+  ASSIGN_OR_RETURN(
+      std::string mount_point,
+      dead_mount ? dead_mount->path : resolve_mount_point(options.mount_point));
   SystemRuntime runtime;
   Mount mount(runtime, config, credentials, options.flags);
+  mount.set_dead_mount(dead_mount);
   RETURN_IF_ERROR(mount.serve_metrics(config, credentials.principal));
   return runtime.run(mount.run(std::move(mount_point), options.join_timeout));
 }

@@ -74,9 +74,13 @@ bool MountLocation::contains_inode(const struct statx& status) const {
   return get_device(status) == device;
 }
 
+bool MountLocation::is_at_path() const {
+  return contains_inode(read_cached_status(AT_FDCWD, path.c_str()));
+}
+
 bool MountLocation::is_reachable() const {
   return contains_inode(read_cached_status(AT_FDCWD, clone_path.c_str())) ||
-         contains_inode(read_cached_status(AT_FDCWD, path.c_str()));
+         is_at_path();
 }
 
 MountLocation locate_mount(std::string path) {

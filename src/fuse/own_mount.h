@@ -16,6 +16,8 @@ namespace arenafs::fuse {
 
 struct MountLocation {
   bool contains_inode(const struct statx& status) const;
+  // Whether `path` leads to it. Sends no FUSE request.
+  bool is_at_path() const;
   // False after a lazy unmount. Sends no FUSE request.
   bool is_reachable() const;
 

@@ -60,10 +60,9 @@ def has_unread_message(successor_id: int) -> bool:
         return fcntl.ioctl(stream, termios.FIONREAD, bytes(4)) != bytes(4)
 
 
-def pause_successor_before_token(cluster: Cluster, daemon_id: int) -> int:
-    """Starts a takeover, and returns its successor when that and `daemon_id` are paused.
-
-    The state has been sent by then, so the successor takes the mount as soon as it resumes.
+def start_delayed_takeover(cluster: Cluster) -> tuple[subprocess.Popen[str], int]:
+    """Returns the command and the successor. The takeover cannot pass step 2 before the caller
+    resumes the block servers.
     """
     job = FileAgent(cluster)
     descriptor = job.run_call("open", cluster.get_mount_path(0), os.O_TMPFILE | os.O_WRONLY)
@@ -71,12 +70,53 @@ def pause_successor_before_token(cluster: Cluster, daemon_id: int) -> int:
     cluster.pause(*cluster.get_names("block-"))
     job.run_call("write_data", descriptor, "text", 1)
     known_count = len(list_successor_ids(cluster))
-    start_takeover(cluster)
+    command = start_takeover(cluster)
     [successor_id] = wait_until(lambda: list_successor_ids(cluster)[known_count:], "a successor")
+    return command, successor_id
+
+
+def wait_until_ready(cluster: Cluster, successor_id: int) -> None:
     wait_until(lambda: "FUSE protocol" in cluster.read_log("mount-0").rpartition("passing")[2]
                and "poll" in Path(f"/proc/{successor_id}/wchan").read_text(), "it is ready")
+
+
+def pause_at_state(cluster: Cluster, daemon_id: int, successor_id: int) -> None:
+    """Continues a delayed takeover until the state is sent, and pauses both daemons."""
     pause_process(successor_id)
     cluster.resume(*cluster.get_names("block-"))
     wait_until(lambda: has_unread_message(successor_id), "the state is sent")
     pause_process(daemon_id)
+
+
+def pause_successor_before_token(cluster: Cluster, daemon_id: int) -> int:
+    """Starts a takeover, and returns its successor when that and `daemon_id` are paused.
+
+    The state has been sent by then, so the successor takes the mount as soon as it resumes.
+    """
+    _, successor_id = start_delayed_takeover(cluster)
+    wait_until_ready(cluster, successor_id)
+    pause_at_state(cluster, daemon_id, successor_id)
     return successor_id
+
+
+def start_daemon(cluster: Cluster, *arguments: str) -> subprocess.Popen[str]:
+    """Mounts A, which must be stopped. Returns the first process."""
+    with open(cluster.directory / "log/mount-0.log", "a") as log:
+        process = cluster.start_child(ARENAFS, "mount", *arguments, "--exclusive", "--name",
+                                      "mount-0", "--config", cluster.config_path,
+                                      cluster.get_mount_path(0), stderr=log)
+    wait_until(lambda: is_served(cluster.get_mount_path(0)), "A is mounted")
+    return process
+
+
+def stop_first_mount(cluster: Cluster) -> None:
+    """Also creates the file that is_served() reads."""
+    (cluster.get_mount_path(1) / "frame").write_text("text")
+    cluster.kill("mount-0", signal_number=signal.SIGTERM)
+
+
+def is_served(mount_path: Path) -> bool:
+    try:
+        return (mount_path / "frame").read_text() == "text"
+    except OSError:
+        return False

@@ -4,6 +4,7 @@
 
 #include "base/version.h"
 #include "fuse/init_flags.h"
+#include "fuse/mount_points.h"
 #include "fuse/takeover/message_stream.h"
 #include "fuse/takeover/supervisor.h"
 #include "fuse/takeover/takeover_socket.h"
@@ -44,6 +45,14 @@ Result<void> send_success() {
   proto::TakeoverReply reply;
   reply.set_version(get_program_version());
   return send_message(kPredecessorSocket, reply, /*timeout=*/0s);
+}
+
+Result<void> take_token() {
+  if (SystemRuntime::has_stop_signal())
+    return make_error(ErrorCode::kInterrupted, "it has received a stop signal");
+  if (eventfd_t value = 0; eventfd_read(kTokenDescriptor, &value) != 0)
+    return make_error(ErrorCode::kTimeout, "the old daemon has continued");
+  return {};
 }
 
 }  // namespace
@@ -101,10 +110,15 @@ Result<KernelSession> take_mount(const proto::TakeoverOffer& offer,
   RETURN_IF_ERROR(
       receive_message(kPredecessorSocket, state, kPredecessorTimeout));
   StateTransfer(file_system, unlinked_nodes).load_state(state);
-  if (SystemRuntime::has_stop_signal())
-    return make_error(ErrorCode::kInterrupted, "it has received a stop signal");
-  if (eventfd_t value = 0; eventfd_read(kTokenDescriptor, &value) != 0)
-    return make_error(ErrorCode::kTimeout, "the old daemon has continued");
+  // Version 0.6.0 sends no device.
+  const std::optional<MountLocation> location =
+      find_mount(offer.device() != 0 ? offer.device()
+                                     : locate_mount(offer.mount_point()).device,
+                 offer.mount_point());
+  if (!location)
+    return make_error(ErrorCode::kNotFound, "no path leads to the mount");
+  // The loaded tasks use the session as soon as they run.
+  RETURN_IF_ERROR(attach_session(file_system, session, *location, take_token));
 
   has_taken_mount = true;
   const Descriptor socket(kPredecessorSocket);

@@ -1,12 +1,12 @@
 #include "fuse/takeover/supervisor.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
-#include <sys/mount.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
-#include <sys/statfs.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -16,7 +16,9 @@
 #include <thread>
 
 #include "base/units.h"
+#include "fuse/mount_points.h"
 #include "fuse/transport/connection_watchdog.h"
+#include "fuse/transport/dead_mount.h"
 #include "system/descriptor.h"
 #include "system/system_runtime.h"
 
@@ -27,6 +29,11 @@ namespace {
 constexpr const char* kSupervisorVariable = "ARENAFS_SUPERVISOR_PID";
 // In a former daemon that becomes the supervisor, the ID of its successor.
 constexpr const char* kDaemonVariable = "ARENAFS_DAEMON_PID";
+// In a daemon whose supervisor restarts it, "DEVICE:PATH" of the dead mount, or
+// an empty string.
+constexpr const char* kDeadMountVariable = "ARENAFS_DEAD_MOUNT";
+// There too, the result of read_mount_flags() for the last daemon's mount.
+constexpr const char* kFlagsVariable = "ARENAFS_DEAD_MOUNT_FLAGS";
 constexpr int kFirstInheritedDescriptor = 3;
 constexpr Duration kMinRestartDelay = 100ms;
 constexpr Duration kMaxRestartDelay = 5s;
@@ -67,12 +74,16 @@ struct Command {
   std::vector<std::string> variables;
 };
 
-// A daemon sends SIGRTMIN with the ID of its successor.
+// A daemon sends these with the ID of its successor, and with its device.
+int get_successor_signal() { return SIGRTMIN; }
+int get_device_signal() { return SIGRTMIN + 1; }
+
 sigset_t prepare_supervision() {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGCHLD, SIGRTMIN})
+  for (const int number :
+       {SIGTERM, SIGINT, SIGCHLD, get_successor_signal(), get_device_signal()})
     sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
@@ -101,7 +112,11 @@ class Supervisor {
     timespec time{timeout / 1s, (timeout % 1s).count()};
     for (siginfo_t info; sigtimedwait(&signals_, &info, &time) > 0; time = {}) {
       if (info.si_signo == SIGCHLD) continue;
-      if (info.si_signo != SIGRTMIN) {
+      if (info.si_signo == get_device_signal()) {
+        device_ = static_cast<uint32_t>(info.si_value.sival_int);
+        continue;
+      }
+      if (info.si_signo != get_successor_signal()) {
         is_stopping_ = true;
       } else if (info.si_pid == daemon_id) {
         daemon_id = info.si_value.sival_int;
@@ -111,15 +126,30 @@ class Supervisor {
     return daemon_id;
   }
 
+  // Ends early only at a stop signal.
+  void wait_for_stop(Duration timeout) {
+    using Clock = std::chrono::steady_clock;
+    const Clock::time_point deadline = Clock::now() + timeout;
+    for (; !is_stopping_ && timeout > 0s; timeout = deadline - Clock::now())
+      handle_signals(/*daemon_id=*/0, timeout);
+  }
+
   bool is_stopping() const { return is_stopping_; }
+  // Returns the last result of report_device() since the previous call.
+  std::optional<dev_t> take_device() { return std::exchange(device_, {}); }
 
  private:
   const sigset_t signals_ = prepare_supervision();
   bool is_stopping_ = false;
+  std::optional<dev_t> device_;
 };
 
 // Returns the wait status.
-int run_daemon(Supervisor& supervisor, const std::string& executable_path) {
+int run_daemon(Supervisor& supervisor, const std::string& executable_path,
+               const std::optional<MountLocation>& dead) {
+  setenv(kDeadMountVariable,
+         dead ? fmt::format("{}:{}", dead->device, dead->path).c_str() : "",
+         /*replace=*/1);
   const Result<pid_t> daemon_id = spawn_daemon(executable_path);
   if (!daemon_id.has_error())
     return supervisor.wait_for_daemon(daemon_id.get_value());
@@ -139,26 +169,65 @@ int convert_to_exit_code(int status) {
   return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
-int run_daemons(const std::string& mount_point) {
+// Unlike get_executable_path(), it follows a later change of a symbolic link.
+std::string get_start_path() {
+  const char* launcher = std::getenv("ARENAFS_LAUNCHER");
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const char* started = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  const std::string path =
+      std::filesystem::absolute(launcher != nullptr ? launcher : started);
+  // These name a descriptor or a process.
+  return path.starts_with("/proc/") || path.starts_with("/dev/fd/")
+             ? get_executable_path()
+             : path;
+}
+
+// `device` is empty if the daemon has ended before it could report one.
+// Leaves only the lowest of a stack of dead mounts, which so stays bounded.
+std::optional<MountLocation> locate_dead_mount(std::optional<dev_t> device,
+                                               const std::string& path) {
+  std::optional<MountLocation> dead =
+      device ? find_mount(*device, path) : find_dead_mount(path);
+  if (device && dead)
+    setenv(kFlagsVariable, read_mount_flags(*dead).c_str(), /*replace=*/1);
+  while (dead && is_dead_mount(*dead)) {
+    const std::optional<dev_t> covered = find_covered_device(dead->device);
+    if (covered) detach_dead_mount(*dead);
+    if (!covered || dead->is_at_path()) return dead;
+    dead->device = *covered;
+  }
+  return std::nullopt;
+}
+
+int run_daemons(std::string mount_point) {
+  // The caller's locks, pipes and files must not last as long as the mount.
+  close_range(kFirstInheritedDescriptor, ~0U, /*flags=*/0);
   Supervisor supervisor;
-  // An upgrade replaces the file, after which /proc no longer has its path.
-  const std::string executable_path = get_executable_path();
+  const std::string executable_path = get_start_path();
+  std::optional<MountLocation> dead = locate_dead_mount({}, mount_point);
   for (Duration delay = kMinRestartDelay;;
        delay = std::min(2 * delay, kMaxRestartDelay)) {
     const auto start_time = std::chrono::steady_clock::now();
     const int code =
-        convert_to_exit_code(run_daemon(supervisor, executable_path));
+        convert_to_exit_code(run_daemon(supervisor, executable_path, dead));
     if (std::chrono::steady_clock::now() - start_time > kMaxRestartDelay)
       delay = kMinRestartDelay;
-    if (code == 0 || !is_dead_mount(mount_point)) return code;
+    const std::optional<MountLocation> replaced = std::exchange(
+        dead, locate_dead_mount(supervisor.take_device(), mount_point));
+    if (!dead) {
+      // Before Linux 6.5, it has stayed below the mount that has ended.
+      if (replaced) detach_dead_mount(*replaced);
+      return code;
+    }
+    mount_point = dead->path;
     if (!supervisor.is_stopping()) {
       spdlog::error("the daemon has ended with exit_code={}; mounting {} again",
                     code, mount_point);
-      supervisor.handle_signals(/*daemon_id=*/0, delay);
+      supervisor.wait_for_stop(delay);
     }
-    if (supervisor.is_stopping()) detach_dead_mount(mount_point);
+    if (supervisor.is_stopping()) detach_dead_mount(*dead);
     // An unmount ends the restarts.
-    if (!is_dead_mount(mount_point)) return code;
+    if (!is_dead_mount(*dead)) return code;
   }
 }
 
@@ -243,19 +312,36 @@ void exit_to_successor(pid_t successor_id, const std::string& executable_path) {
            Command::list_pointers(command.arguments).data(),
            Command::list_pointers(command.variables).data());
   } else if (wait_for_adoption(supervisor_id)) {
-    sigqueue(supervisor_id, SIGRTMIN, {.sival_int = successor_id});
+    sigqueue(supervisor_id, get_successor_signal(),
+             {.sival_int = successor_id});
   }
   _exit(EXIT_SUCCESS);
 }
 
-bool is_dead_mount(const std::string& mount_point) {
-  struct statfs status {};
-  return statfs(mount_point.c_str(), &status) != 0 &&
-         (errno == ENOTCONN || errno == ECONNABORTED);
+std::optional<MountLocation> find_replaced_mount(
+    const std::string& mount_point) {
+  // A supervisor of version 0.6.0 names none.
+  const char* text = std::getenv(kDeadMountVariable);
+  if (text == nullptr) return find_dead_mount(mount_point);
+  const std::pair<std::string, std::string> fields =
+      absl::StrSplit(text, absl::MaxSplits(':', 1));
+  MountLocation dead{.path = fields.second};
+  if (!absl::SimpleAtoi(fields.first, &dead.device)) return std::nullopt;
+  return dead;
 }
 
-void detach_dead_mount(const std::string& mount_point) {
-  if (is_dead_mount(mount_point)) umount2(mount_point.c_str(), MNT_DETACH);
+std::vector<std::string> list_replaced_flags() {
+  const char* text = std::getenv(kFlagsVariable);
+  return absl::StrSplit(text != nullptr ? text : "", ',', absl::SkipEmpty());
+}
+
+void report_device(dev_t device) {
+  const pid_t supervisor_id = read_process_variable(kSupervisorVariable);
+  if (std::getenv(kDeadMountVariable) != nullptr &&
+      getppid() == supervisor_id) {
+    sigqueue(supervisor_id, get_device_signal(),
+             {.sival_int = static_cast<int>(device)});
+  }
 }
 
 }  // namespace arenafs::fuse

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "fuse/own_mount.h"
 
 namespace arenafs::fuse {
 
@@ -30,8 +31,8 @@ Result<pid_t> spawn_daemon(const std::string& executable_path,
                            const std::vector<int>& descriptors = {});
 
 // Returns the exit code of the mount if this process is its supervisor, and
-// nothing in a daemon. With `restarts`, a daemon that fails and leaves a dead
-// mount at `mount_point` is replaced.
+// nothing in a daemon. With `restarts`, a daemon that leaves a dead mount
+// without a stop signal is replaced.
 std::optional<int> try_run_supervisor(const std::string& mount_point,
                                       bool restarts);
 
@@ -40,8 +41,15 @@ std::optional<int> try_run_supervisor(const std::string& mount_point,
 [[noreturn]] void exit_to_successor(pid_t successor_id,
                                     const std::string& executable_path);
 
-// Whether a FUSE mount without a daemon is at `mount_point`.
-bool is_dead_mount(const std::string& mount_point);
-void detach_dead_mount(const std::string& mount_point);
+// In a daemon with `restarts`, returns the dead mount that it must replace.
+// That can have been unmounted since.
+std::optional<MountLocation> find_replaced_mount(
+    const std::string& mount_point);
+// The options of that mount that override the arguments.
+std::vector<std::string> list_replaced_flags();
+
+inline constexpr dev_t kNoDevice = 0;
+// Tells the supervisor which mount needs a new daemon when this one ends.
+void report_device(dev_t device);
 
 }  // namespace arenafs::fuse

@@ -11,9 +11,11 @@
 #include "base/version.h"
 #include "client/session/session.h"
 #include "fuse/init_flags.h"
+#include "fuse/mount_points.h"
 #include "fuse/takeover/message_stream.h"
 #include "fuse/takeover/supervisor.h"
 #include "fuse/takeover/takeover_socket.h"
+#include "fuse/transport/kernel_session.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -110,9 +112,11 @@ Task<Result<void>> TakeoverServer::run_takeover(int socket) {
     co_return make_error(ErrorCode::kBusy,
                          "another takeover or a stop is in progress");
   }
-  if (!mount_.is_reachable()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the mount is no longer at {}", mount_.path);
+  if (!find_mount(mount_.device, mount_.path)) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the mount has left {}, and no other path leads to its root",
+        mount_.path);
   }
   const TimePoint deadline =
       runtime.get_time() + Duration(request.timeout_ns());
@@ -150,6 +154,7 @@ Task<Result<void>> TakeoverServer::check_successor(Successor& successor,
   offer.set_volume_id(volume_id_);
   offer.set_generation(to_integer(file_system_.client.get_generation()));
   offer.set_mount_point(mount_.path);
+  offer.set_device(mount_.device);
   offer.set_init_request(get_init_exchange().request);
   offer.set_init_reply(get_init_exchange().reply);
   const int socket = successor.socket.get();
@@ -242,6 +247,9 @@ Result<void> TakeoverServer::pass_mount(Successor& successor, int socket) {
         result.has_error() ? result.get_error()
                            : Error{ErrorCode::kIoError, "it has no token"});
   }
+  // The threads that have marker files open exit only once their FLUSH is
+  // answered, or the connection has ended with the successor.
+  release_connection(file_system_.device_descriptor);
   hooks_.release_resources();
   shutdown(successor.socket.get(), SHUT_RDWR);
   if (result.has_error()) {
