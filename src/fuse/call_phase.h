@@ -20,6 +20,12 @@ struct CallPhase {
   bool is_in_rename = false;
   // The LOOKUP concerns an entry that the kernel already has.
   bool is_in_revalidation = false;
+  // In an overlay, which has its mounter's capabilities whatever /proc shows.
+  bool is_in_overlay = false;
+  // The overlay is copying a lower file to its upper directory.
+  bool is_in_copy_up = false;
+  // The overlay is checking an entry that it has kept from an earlier call.
+  bool is_in_overlay_revalidation = false;
 };
 
 // Parses the text of /proc/PID/stack of a thread that waits for a reply.

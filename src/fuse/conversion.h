@@ -19,4 +19,9 @@ proto::Timestamp convert_to_timestamp(const timespec& time);
 proto::FileLock convert_to_file_lock(const struct flock& lock, uint64_t owner);
 struct flock convert_to_flock(const proto::FileLock& lock);
 
+// Whether `inode` marks a deleted name in an overlay.
+inline bool is_whiteout(const proto::Attributes& inode) {
+  return S_ISCHR(inode.mode()) && inode.device_number() == 0;
+}
+
 }  // namespace arenafs::fuse

@@ -22,6 +22,17 @@ std::vector<FileNames::Name> FileNames::list_names(InodeId inode_id,
   return names;
 }
 
+InodeId FileNames::find_last_inode(const Location& location) const {
+  std::pair<uint64_t, InodeId> last;
+  for (auto position = inode_ids_.lower_bound({location, InodeId{}});
+       position != inode_ids_.end() && position->first == location;
+       ++position) {
+    last = std::max(
+        last, {sequences_.at({position->second, location}), position->second});
+  }
+  return last.second;
+}
+
 void FileNames::remove_name(InodeId inode_id, const Name& name) {
   const auto position = sequences_.find({inode_id, name.location});
   if (position == sequences_.end() || position->second != name.sequence) return;

@@ -9,8 +9,8 @@
 
 namespace arenafs::fuse {
 
-// The names under which a rename in progress can have found each inode that is
-// not a directory. See rename_lookups.h.
+// Names of inodes that are not directories, such as those under which a rename
+// in progress can have found them. See rename_lookups.h.
 class FileNames {
  public:
   using Location = NodeTable::Location;
@@ -25,6 +25,8 @@ class FileNames {
   // Returns at most `max_count` names of the inode, without `excluded`.
   std::vector<Name> list_names(InodeId inode_id, const Location& excluded,
                                size_t max_count) const;
+  // Returns the inode for which `location` was last added, or zero.
+  InodeId find_last_inode(const Location& location) const;
 
   // Does nothing if the name was added again after list_names().
   void remove_name(InodeId inode_id, const Name& name);

@@ -3,6 +3,8 @@
 #include <absl/hash/hash.h>
 
 #include "fuse/caller_set.h"
+#include "fuse/conversion.h"
+#include "fuse/moved_directories.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -102,6 +104,32 @@ Task<void> verify_removal(Request request, fuse_ino_t node) {
   request.start_handler(complete_removal(std::move(removal)));
 }
 
+Task<std::optional<fuse_entry_param>> find_overlay_entry(
+    Request request, const NodeTable::Location& location,
+    const Result<proto::Attributes>& found) {
+  FileSystem& file_system = request.get_file_system();
+  const InodeId inode_id =
+      file_system.removal_tracker.overlay_names.find_last_inode(location);
+  const bool is_absent = found.has_error()
+                             ? found.has_error(ErrorCode::kNotFound) ||
+                                   found.has_error(ErrorCode::kStaleInode)
+                             : is_whiteout(found.get_value());
+  if (inode_id == InodeId{} || !is_absent) co_return std::nullopt;
+  const CallPhase phase = co_await read_call_phase(request);
+  if (!phase.is_in_overlay_revalidation) co_return std::nullopt;
+  const Result<proto::Attributes> current =
+      co_await file_system.client.get_attributes(inode_id);
+  if (current.has_error()) co_return std::nullopt;
+  const proto::Attributes& attributes = current.get_value();
+  co_await file_system.pages.prepare_reply(attributes,
+                                           request.get_context().pid);
+  const fuse_entry_param entry =
+      request.make_entry(location.first, location.second, attributes);
+  const Result<void> updated =
+      co_await request.update_entry(entry.ino, attributes);
+  co_return updated.has_error() ? std::nullopt : std::optional(entry);
+}
+
 LinkRemoval::LinkRemoval(FileSystem& file_system, fuse_ino_t node,
                          const RemovalTracker::Removal& removal)
     : file_system_(file_system),
@@ -120,6 +148,7 @@ LinkRemoval::LinkRemoval(const Request& request,
   const fuse_ino_t* node = tracker_.named_nodes.find(absl::HashOf(location));
   if (node == nullptr || *node == 0) return;
   node_ = *node;
+  location_ = location;
   // The caller holds the inode's lock, so the previous removal is counted.
   tracker_.removals[node_] = &removal_;
 }
@@ -147,6 +176,12 @@ Task<void> LinkRemoval::refresh_link_count() {
         co_await file_system_.client.get_attributes(inode_id);
     if (current.has_error() || current.get_value().link_count() == 0) co_return;
     tracker_.linked_nodes.insert(node_, true, /*heap_size=*/0);
+  }
+  if (location_ && file_system_.timeouts.can_sample()) {
+    const CallPhase phase =
+        co_await read_call_phase(file_system_.runtime, removal_.thread_id);
+    if (phase.is_in_overlay)
+      tracker_.overlay_names.add_name(get_inode_id(node_), *location_);
   }
   removal_.is_refreshing = true;
   // The mutation has taken effect, so it must not fail.

@@ -28,6 +28,14 @@ Task<void> discard_pending_replies(FileSystem& file_system, fuse_ino_t node);
 // during the removal of what seemed to be its last name.
 Task<void> verify_removal(Request request, fuse_ino_t node);
 
+// An overlay revalidates the first name by which it has reached a file for each
+// of the file's links, and gives ESTALE once that name is absent. For such a
+// LOOKUP, whose true result is `found`, returns the entry of the file that had
+// the name.
+Task<std::optional<fuse_entry_param>> find_overlay_entry(
+    Request request, const NodeTable::Location& location,
+    const Result<proto::Attributes>& found);
+
 // The removal or replacement of the name at `location`. Create it before the
 // mutation.
 class LinkRemoval {
@@ -53,6 +61,8 @@ class LinkRemoval {
   // Zero if the kernel has no file at `location`.
   fuse_ino_t node_ = 0;
   RemovalTracker::Removal removal_;
+  // Empty for a resumed removal.
+  std::optional<NodeTable::Location> location_;
 };
 
 }  // namespace arenafs::fuse

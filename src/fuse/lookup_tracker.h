@@ -61,7 +61,8 @@ class LookupTracker {
     return nullptr;
   }
 
-  // Call it when the thread creates the name that it has found absent.
+  // Call it when the thread creates the name that it has found absent, or
+  // renames it.
   void erase_lookup(pid_t thread_id, uint64_t parent_id,
                     const std::string& name) {
     if (const Lookup* lookup = find_lookup(thread_id, parent_id, name))

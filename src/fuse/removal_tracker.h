@@ -4,6 +4,7 @@
 
 #include "base/lru_cache.h"
 #include "base/units.h"
+#include "fuse/file_names.h"
 
 namespace arenafs::fuse {
 
@@ -25,6 +26,8 @@ struct RemovalTracker {
   LruCache<fuse_ino_t, Removal> unverified_removals{kMiB};
   // The removals that the kernel may not have counted yet.
   absl::flat_hash_map<fuse_ino_t, Removal*> removals;
+  // Those that an overlay has removed from files with other links.
+  FileNames overlay_names;
 };
 
 }  // namespace arenafs::fuse

@@ -1,11 +1,12 @@
 #include "fuse/sticky_check.h"
 
+#include "fuse/conversion.h"
+
 namespace arenafs::fuse {
 
 Task<Result<bool>> StickyCheck::is_caller_exempt() {
   const Caller caller = co_await request_.read_caller();
   if (caller.has_capability(CAP_FOWNER)) co_return true;
-  if (caller.namespace_capabilities == 0) co_return false;
   Client& client = request_.get_client();
   bool is_protected = false;
   for (const auto& [parent_node, name] : names_) {
@@ -17,10 +18,14 @@ Task<Result<bool>> StickyCheck::is_caller_exempt() {
     if (found.has_error(ErrorCode::kNotFound)) continue;
     CO_ASSIGN_OR_RETURN(const proto::Attributes inode, std::move(found));
     if (inode.uid() == caller.uid) continue;
-    if (!caller.has_capability(CAP_FOWNER, inode)) co_return false;
+    // An overlay replaces its whiteout with the user's ID and its mounter's
+    // capabilities, which only the kernel's check has seen.
+    if (!is_whiteout(inode) && !caller.has_capability(CAP_FOWNER, inode))
+      co_return false;
     is_protected = true;
   }
-  if (is_protected) co_return true;
+  if (is_protected || caller.namespace_capabilities == 0)
+    co_return is_protected;
   co_return make_error(ErrorCode::kStaleInode,
                        "the sticky bit or an owner has changed");
 }

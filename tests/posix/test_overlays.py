@@ -17,6 +17,23 @@ rm -r directory
 mkdir directory
 find . -type f | sort | xargs cat
 """
+# A whiteout replaces the first name of one file, and that of the other loses its directory.
+LINK_SCRIPT = """
+mount -t overlay overlay -o "lowerdir=$1,upperdir=$2/upper,workdir=$2/work" "$3"
+cd "$3"
+mkdir stage
+echo new >stage/first
+ln stage/first second
+ln library link
+cat link second
+rm -r library stage
+cat link second
+test ! -e library
+test ! -e stage/first
+rm link second
+chown 1:1 tool
+stat -c %a tool
+"""
 
 
 @requires_root
@@ -43,3 +60,17 @@ def test_overlay_with_upper_directory(paths, tmp_path):
     assert output.split() == ["kept", "changed", "moved"]
     for name in ("moved", "deleted"):
         assert stat.S_ISCHR(os.lstat(paths[1] / "upper" / name).st_mode)
+
+
+@requires_root
+def test_overlay_keeps_links_and_still_clears_privileges(paths, tmp_path):
+    lower, merged = tmp_path / "lower", tmp_path / "merged"
+    for directory in (lower, merged, paths[0] / "upper", paths[0] / "work"):
+        directory.mkdir(parents=True)
+    for name in ("library", "tool"):
+        (lower / name).write_text(f"{name}\n")
+    (lower / "tool").chmod(0o4755)
+    output = subprocess.check_output(
+        ["unshare", "--mount", "sh", "-ec", LINK_SCRIPT, "sh", lower, paths[0], merged], text=True)
+    assert output.split() == ["library", "new", "library", "new", "755"]
+    assert sorted(os.listdir(paths[1] / "upper")) == ["library", "tool"]

@@ -209,11 +209,41 @@ Task<bool> is_derived_mode(Request request, fuse_ino_t node,
   co_return current.has_error() || current.get_value().mode() != mode;
 }
 
+// chown(2) clears the privileges, even those that the kernel has not seen. An
+// overlay's copy-up sets both IDs of its copy last, and keeps them.
+Task<bool> is_clearing_chown(Request request,
+                             const proto::SetAttributes& update) {
+  if (!update.has_uid() || !update.has_gid() || update.has_mode())
+    co_return update.has_uid() || update.has_gid();
+  const CallPhase phase = co_await read_call_phase(request);
+  co_return !phase.is_in_copy_up;
+}
+
+// Every truncation removes kCapabilityName, but a copy-up sets the size of its
+// copy after the extended attributes.
+Task<Result<proto::Attributes>> resize_copy(Client& client,
+                                            proto::SetAttributes update) {
+  proto::SetExtendedAttribute capability;
+  capability.set_inode_id(update.inode_id());
+  capability.set_name(std::string(kCapabilityName));
+  const Result<std::string> value = co_await read_extended_attribute(
+      client, InodeId{update.inode_id()}, kCapabilityName);
+  if (value.has_error() && !value.has_error(ErrorCode::kNoAttribute))
+    co_return value.get_error();
+  Result<proto::Attributes> result =
+      co_await client.set_attributes(std::move(update), /*handle=*/nullptr);
+  if (result.has_error() || value.has_error()) co_return std::move(result);
+  capability.set_value(value.get_value());
+  CO_RETURN_IF_ERROR(co_await client.set_extended_attribute(capability));
+  co_return co_await client.get_attributes(InodeId{capability.inode_id()});
+}
+
 Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
                                              proto::SetAttributes update,
                                              FileHandle* file,
                                              bool must_keep_size) {
   const bool is_chown = update.has_uid() || update.has_gid();
+  const bool is_clearing = co_await is_clearing_chown(request, update);
   const bool is_derived = co_await is_derived_mode(request, node, update);
   if (update.has_size()) {
     CO_RETURN_IF_ERROR(
@@ -221,12 +251,17 @@ Task<Result<proto::Attributes>> apply_update(Request request, fuse_ino_t node,
   }
   if (is_derived) update.clear_mode();
   update.set_clear_privileges(
-      is_chown || is_derived ||
+      is_clearing || is_derived ||
       (update.has_size() && request.must_clear_privileges()));
   const bool has_time =
       update.has_access_time() || update.has_modification_time();
   if (!update.has_size() && (is_chown || update.has_mode() || has_time)) {
     co_return co_await apply_owner_update(request, node, std::move(update));
+  }
+  if (update.size() > 0 && file == nullptr && !must_keep_size) {
+    const CallPhase phase = co_await read_call_phase(request);
+    if (phase.is_in_copy_up)
+      co_return co_await resize_copy(request.get_client(), std::move(update));
   }
   Result<proto::Attributes> result =
       co_await request.get_client().set_attributes(std::move(update), file,

@@ -135,6 +135,12 @@ Task<Result<void>> look_up(Request request, fuse_ino_t parent,
                             .epoch = file_system.entry_cache.get_epoch()};
   const FoundEntry found = co_await find_entry(request, location);
   const Result<proto::Attributes>& result = found.attributes;
+  const std::optional<fuse_entry_param> overlay_entry =
+      co_await find_overlay_entry(request, location, result);
+  if (overlay_entry) {
+    co_await request.reply(fuse_reply_entry, &*overlay_entry);
+    co_return {};
+  }
   bool is_cacheable = found.retained_node == 0;
   // Node ID zero is an absent name.
   fuse_entry_param entry{};
@@ -384,6 +390,9 @@ Task<Result<void>> rename_entry(Request request, fuse_ino_t source_parent,
       target, source_name, {source_directory, target_directory}};
   CO_RETURN_IF_ERROR(co_await protect_mounts(
       request, looked_up, check.apply_mutation(rename, retry_rename)));
+  // An overlay's next request for these names needs no lookup.
+  for (const auto& [parent, name] : {source, target})
+    file_system.lookups.erase_lookup(request.get_context().pid, parent, name);
   if (!rename.exchange()) record_removal(file_system, target_directory);
   record_move(file_system, source_directory, target);
   if (moves_target) record_move(file_system, target_directory, source);

@@ -271,11 +271,16 @@ void StateTransfer::save_calls(NodeState& state) {
       }
     }
   }
-  for (const auto& [location, inode_id] : file_system_.file_names.inode_ids_) {
-    NodeState::FileName& message = *state.add_file_names();
-    message.set_inode_id(to_integer(inode_id));
-    save_location(location, message.mutable_location());
-  }
+  const auto save_names = [](const FileNames& names, auto& messages) {
+    for (const auto& [location, inode_id] : names.inode_ids_) {
+      NodeState::FileName& message = *messages.Add();
+      message.set_inode_id(to_integer(inode_id));
+      save_location(location, message.mutable_location());
+    }
+  };
+  save_names(file_system_.file_names, *state.mutable_file_names());
+  save_names(file_system_.removal_tracker.overlay_names,
+             *state.mutable_overlay_names());
   visit_items(file_system_.removal_tracker.unverified_removals,
               [&](fuse_ino_t node, const RemovalTracker::Removal& removal) {
                 NodeState::Call& message = *state.add_unverified_removals();
@@ -319,10 +324,13 @@ void StateTransfer::load_calls(const NodeState& state) {
                                   /*heap_size=*/0);
     }
   }
-  for (const NodeState::FileName& message : state.file_names()) {
-    file_system_.file_names.add_name(InodeId{message.inode_id()},
-                                     load_location(message.location()));
-  }
+  const auto load_names = [](const auto& messages, FileNames& names) {
+    for (const NodeState::FileName& message : messages)
+      names.add_name(InodeId{message.inode_id()},
+                     load_location(message.location()));
+  };
+  load_names(state.file_names(), file_system_.file_names);
+  load_names(state.overlay_names(), removals.overlay_names);
   for (const NodeState::Call& message : state.unverified_removals()) {
     removals.unverified_removals.insert(message.node(), {message.thread_id()},
                                         /*heap_size=*/0);

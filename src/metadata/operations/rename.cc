@@ -98,8 +98,14 @@ Result<void> transfer_charges(Context& context, const proto::Rename& request,
   // which no quota refuses. From rules_version 2 on, that takes no new room.
   const bool is_checked = context.rules_version >= 2 || request.exchange() ||
                           displaced.target_id == InodeId{};
+  Transfer whiteout;
+  if (context.rules_version >= 6 && request.has_whiteout_owner()) {
+    whiteout = plan_link(state, InodeId{}, {.link_count = 1, .mode = S_IFCHR},
+                         source.key.parent_id);
+  }
   if (is_checked) {
-    RETURN_IF_ERROR(check_transfers(context, {moved, displaced}, link_changes));
+    RETURN_IF_ERROR(
+        check_transfers(context, {moved, displaced, whiteout}, link_changes));
   } else {
     RETURN_IF_ERROR(
         check_transfers(context, {moved}, link_changes,
@@ -111,8 +117,7 @@ Result<void> transfer_charges(Context& context, const proto::Rename& request,
   return {};
 }
 
-// `slot` has just been erased. The inode can exceed an inode limit, because an
-// overlay needs it to delete a file.
+// `slot` has just been erased.
 void insert_whiteout(Context& context, const EntrySlot& slot,
                      const proto::Owner& owner) {
   State& state = context.state;

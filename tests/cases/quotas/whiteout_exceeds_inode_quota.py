@@ -11,7 +11,6 @@ import stat
 from c_library import LIBC
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "G14"
 AT_FDCWD, RENAME_WHITEOUT = -100, 4
 USER_ID = 1001
 INODE_LIMIT = 10
