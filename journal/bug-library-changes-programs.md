@@ -22,7 +22,16 @@
 
 ## Cost and limits
 
-Each process resolves all symbols, also those that it never calls. A probe now takes the lock of the address space. Neither was measured on a quiet machine.
+Each process resolves all symbols, also those that it never calls. A probe now takes the lock of the address space.
+CPU time of the program, for cache hits on one thread, in three alternating runs on a busy machine. "After" includes the other fixes of the library.
+
+| | Before | After |
+|---|--:|--:|
+| `stat`, us | 1.9 to 2.5 | 2.7 to 3.6 |
+| `pread` of 4 KiB, us | 0.8 | 1.1 to 1.7 |
+| `pread` of 1 MiB, us | 78 to 84 | 90 to 113 |
+| Start of `/bin/true`, ms | 0.99 to 1.07 | 1.13 to 1.16 |
+
 A call from a constructor that precedes the library's still uses `dlsym`. A path in protected heap or stack memory still gives SIGSEGV, because a probe would slow the calls on every other file system.
 
 ## Tests

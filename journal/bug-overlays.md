@@ -28,6 +28,8 @@ and only the newest gets the right answer. The others give ESTALE until the kern
 | Guess again when the kernel repeats the call | A repetition looks like a second call, and a wrong guess fails the file that works today |
 | Read the call's path | A symbolic link or a descriptor hides the name |
 
+The copy-up of an empty file still loses `security.capability`, because a check for that size would slow every `O_TRUNC`.
+
 ## Cost
 
 One read of the caller's stack for a `chown` of both IDs, a `truncate` by path to a positive size, and the removal of one of several links. It was not measured.
