@@ -9,21 +9,22 @@ It waited for the writer with one of 16 refresh permits. The leader treated each
 | Option | Verdict |
 |---|---|
 | Treat a file without a lease as never loaded | Each growth would reach the kernel in a GETATTR reply, whose thread truncates the last page. A `tail` through a mapping has locked just that page, and its READ would have to fail. Not built |
-| Never lower the size without the lease | `lseek(SEEK_END)` would return a wrong size. Not built |
 | Only stop the revocation | `stat` and unrelated opens would still hang |
-| Raise without the lease. Ask for it briefly before a lowering or a `chmod` | Chosen |
+| Raise without the lease. Ask for it for 0.3 s before a lowering or a `chmod`, and then do those without it | The first fix, and wrong. The thread that lowers the size waits for the page of a pending READ. Once the stalled writer has extended the file, that READ can only fail. I had expected the kernel's retries to hide that, but a tester got SIGBUS in 9 of 9 files |
+| Raise without the lease, and never lower without it | Chosen |
 
 **Fix.**
 - A refresh raises the size with `FUSE_NOTIFY_STORE`, which truncates nothing. Loads wait until the size is set.
-- A lowering, and an attribute change without a size, ask for the lease for 0.3 s. A healthy writer yields in that time, so the path without the lease runs only beside a stalled one.
-  On that path, a load of a larger file waits for the thread that can truncate its page.
+- Before a lowering, it asks for the lease for 0.3 s. Without it, the refresh gets the kernel's own size, so the mode and owner still arrive. `stat` returns the size in its discarded reply. Only `lseek(SEEK_END)` waits.
 - The next such request comes 6 s later at the earliest. A continuous one would reach the age at which a reader revokes.
+- A SETATTR without a size is answered with the kernel's own size, so its caller touches no page, and it needs no lease.
 - An exclusive request carries `spares_holders` unless a truncation, `fallocate` or copy waits for it. The leader then treats it like a shared one.
 - A lease without pages ends after 0.25 s, so that a pause of its mount delays no writer.
 - An `O_RDWR` open ends a pending shared request, for which it had waited.
 
-**Cost.** A refresh no longer recalls an appending mount. `ftruncate` on an `O_RDWR` descriptor without pages takes two more log entries if the previous one is over 0.25 s old.
+**Cost.** A refresh no longer recalls an appending mount, and `fchmod` saves the lease's two log entries. `ftruncate` on an `O_RDWR` descriptor without pages takes two more log entries if the previous one is over 0.25 s old.
 
-**What remains (N323).** A real page load still waits for a stalled writer, and revokes its lease after 50 s. Serving the committed bytes instead needs a recall at each commit, which [was rejected](page-leases.md).
+**What remains (N323).** A page load, or `lseek(SEEK_END)` after a remote truncation, still waits for a stalled writer, and revokes its lease after 50 s. Serving the committed bytes instead needs a recall at each commit, which [was rejected](page-leases.md).
 
 **Tests.** The cases `idle_descriptor_drops_remote_writes`, `idle_descriptors_block_unrelated_opens` and `metadata_calls_wait_for_remote_writer`.
+For the first fix: `chmod_beside_page_fault_gives_sigbus`, `size_poll_beside_page_fault_gives_sigbus`, `reopening_chmod_drops_remote_writes` and `stalled_resizes_beside_mapped_stores`.

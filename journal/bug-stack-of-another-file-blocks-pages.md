@@ -10,10 +10,10 @@ A former writer that waited in the truncation of a local file made reads give EI
 | Thread | Is outside its step if |
 |---|---|
 | A writer, or the caller of a SETATTR | Its stack has no FUSE function, or the daemon passes the inode's lock, which that thread holds throughout. The pass starts after 5 ms |
-| A reader | Its stack shows no splice and, if `read` bypasses the pages, nothing else counts. Or its process has no descriptor of the file |
+| A reader | Its stack shows no splice, nor a `filemap_` function if it has made a buffered read of the file. Or its process has no descriptor of the file |
 
 Requiring a FUSE function of readers would be wrong: `fuse_file_read_iter` can reach `filemap_read` through tail calls.
 
-**What remains (N95).** A reader that has the file open, and gets no CPU inside a splice of another file (before Linux 6.6, also a `read`), still delays an extension.
+**What remains (N95).** A reader that has the file open, and gets no CPU inside a splice of another file (before Linux 6.6, also a `read`, if it has read this file), still delays an extension.
 
 **Tests.** The cases `idle_priority_job_blocks_remote_writes`, `idle_priority_job_blocks_page_loads` and `read_gives_eintr_beside_local_truncation`.

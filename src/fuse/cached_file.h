@@ -30,7 +30,11 @@ struct CachedFile {
   };
 
   CachedFile(SystemRuntime& runtime, InodeId inode_id)
-      : id(inode_id), readers(runtime), writers(runtime), changed(runtime) {}
+      : id(inode_id),
+        readers(runtime),
+        buffered_readers(runtime),
+        writers(runtime),
+        changed(runtime) {}
 
   void forget_writers() {
     writers.clear();
@@ -40,16 +44,6 @@ struct CachedFile {
   // lease, and can wait for a READ that waits for that change.
   bool has_leased_size_update() const {
     return size_update_count > 0 && data_change_count == 0;
-  }
-
-  // Whether the thread of an earlier reply can still truncate the pages below
-  // `size`.
-  bool can_be_truncated(uint64_t size) const {
-    return (early_refresh && early_refresh->size < size) ||
-           unleased_lowering_size.value_or(size) < size;
-  }
-  bool has_unleased_setattr() const {
-    return applied_setattr_count < unleased_setattr_count;
   }
 
   const InodeId id;
@@ -84,9 +78,10 @@ struct CachedFile {
   uint64_t loaded_end = 0;
   // Includes each valid page that a READ has filled.
   RangeSet loaded_ranges;
-  // The threads that have loaded a page with zeros above `zero_offset`, or have
-  // begun a buffered read(2).
+  // The threads that have loaded a page with zeros above `zero_offset`, and
+  // those that have begun a buffered read(2).
   CallerSet readers;
+  CallerSet buffered_readers;
   uint64_t zero_offset = UINT64_MAX;
 
   // The local changes in progress. One of begin_change() moves from the first
@@ -95,6 +90,8 @@ struct CachedFile {
   uint64_t data_change_count = 0;
   uint64_t attribute_change_count = 0;
   uint64_t buffered_write_count = 0;
+  // The SETATTRs whose reply will have the kernel's own size.
+  uint64_t neutral_change_count = 0;
   // The SETATTRs so far, and those whose reply the kernel has applied.
   uint64_t setattr_count = 0;
   uint64_t applied_setattr_count = 0;
@@ -102,7 +99,7 @@ struct CachedFile {
   uint64_t lock_pass_count = 0;
   // The last one that has started.
   std::atomic<pid_t> lock_passer_id = 0;
-  // `setattr_count` after the last one without the exclusive lease.
+  // `setattr_count` after the last one that found no O_RDWR handle.
   uint64_t unleased_setattr_count = 0;
 
   // The kernel's size at the last probe, unless a change has followed it.
@@ -120,10 +117,9 @@ struct CachedFile {
   std::array<std::atomic<pid_t>, 16> size_updater_ids{};
   // The raises outside the lease that can still set the size. Loads wait.
   uint64_t unleased_raise_count = 0;
-  // While a thread lowers the size outside the lease, the lowest one that it
-  // can truncate the pages to.
-  std::optional<uint64_t> unleased_lowering_size;
-  uint64_t total_unleased_update_count = 0;
+  uint64_t total_unleased_raise_count = 0;
+  // The last refresh has left a size above the file's.
+  bool has_excessive_size = false;
 
   // A refresh of KernelInodes that has received a size before the first READ.
   // Its thread can still truncate the pages to that size.

@@ -36,16 +36,21 @@ Task<Result<proto::Attributes>> InodeOverwrite::run_mutation(
   uint64_t version = inodes.get_version(node_);
   CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await mutation);
   observe_other_changes(inodes, node_, attributes, fields);
+  std::optional<uint64_t> neutral_size =
+      co_await file_system_.pages.find_neutral_size(get_inode_id(node_));
   // Another request may have seen newer attributes.
   while (inodes.get_version(node_) != version) {
     COUNT_EVENT("fuse.overwrite_outdated");
     version = inodes.get_version(node_);
     Result<proto::Attributes> current =
         co_await file_system_.client.get_attributes(get_inode_id(node_));
+    neutral_size =
+        co_await file_system_.pages.find_neutral_size(get_inode_id(node_));
     // The mutation has taken effect, so it must not fail.
     if (current.has_error()) break;
     attributes = std::move(current.get_value());
   }
+  if (neutral_size) attributes.set_size(*neutral_size);
   inodes.begin_overwrite(node_, attributes, thread_id_);
   has_begun_ = true;
   co_return std::move(attributes);

@@ -9,9 +9,9 @@
 #include <cerrno>
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
 #include "fuse/node_table.h"
-#include "system/blocking_pool.h"
 
 namespace arenafs::fuse {
 namespace {
@@ -133,14 +133,16 @@ bool clear_descriptor_table() {
 }
 
 void run_on_isolated_thread(absl::FunctionRef<void()> function) {
-  BlockingPool pool;
-  pool.try_run([&] {
-    if (!clear_descriptor_table()) return;
-    function();
-    // The exit would close them after the join, and so could fail an unmount.
-    clear_descriptor_table();
-  });
-  pool.join_threads();
+  try {
+    std::thread([&] {
+      if (!clear_descriptor_table()) return;
+      function();
+      // The exit would close them after the join, and so could fail an unmount.
+      clear_descriptor_table();
+    }).join();
+  } catch (const std::system_error&) {
+    return;
+  }
 }
 
 // syscall() hides the descriptor from ThreadSanitizer, which assumes one table.

@@ -354,7 +354,10 @@ Task<bool> PageLeaseHolder::wait_for_applied_setattr(FilePointer file,
       const bool is_locked_by_write = co_await has_faulting_write(file);
       if (is_locked_by_write) co_return file->setattr_count == count;
     }
-    co_await file->changed.wait(runtime_.get_time() + kMinHoldTime);
+    // The passes of many files wait in one queue.
+    const TimePoint now = runtime_.get_time();
+    co_await file->changed.wait(
+        now + std::clamp(now - deadline, kMinHoldTime, kLeasePollInterval));
     co_await runtime_.yield();
   }
   co_return true;

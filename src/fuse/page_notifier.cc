@@ -24,6 +24,7 @@ constexpr Duration kSizeUpdateInterval = 5ms;
 constexpr Duration kRetrievalDelay = 20ms;
 // The samples usually end a wait within this time, and cost no thread.
 constexpr Duration kLockPassDelay = 5ms;
+constexpr Duration kStartPermitTime = 100ms;
 
 // fuse_notify_store() raises the size to the end of a nonempty range, locks the
 // page, and only then copies the data. The null buffer makes that copy fail, so
@@ -137,10 +138,11 @@ Task<void> PageNotifier::wait_for_readers(CachedFile& file) {
     return barrier_.is_stopped();
   };
   // A stack does not show the file, and tail calls can hide its file system.
+  bool is_buffered = false;
   const CallerSet::StepFilter is_reading = [&](pid_t thread_id,
                                                const std::string& stack) {
     if (!absl::StrContains(stack, "splice") &&
-        !(buffers_io_ && absl::StrContains(stack, "filemap_"))) {
+        !(is_buffered && absl::StrContains(stack, "filemap_"))) {
       return false;
     }
     // io_uring needs no descriptor.
@@ -148,6 +150,9 @@ Task<void> PageNotifier::wait_for_readers(CachedFile& file) {
            !list_descriptors(barrier_.get_mount(), file.id, thread_id).empty();
   };
   co_await file.readers.wait_for_runnable_threads(is_stopped, is_reading);
+  is_buffered = true;
+  co_await file.buffered_readers.wait_for_runnable_threads(is_stopped,
+                                                           is_reading);
 }
 
 // Each write ends with fuse_write_update_attr(), in the caller's thread.
@@ -184,7 +189,7 @@ Task<std::optional<uint64_t>> PageNotifier::probe_size(CachedFile& file) {
 
 // Unlike a GETATTR, FUSE_NOTIFY_STORE is never discarded and truncates no page.
 void PageNotifier::start_size_update(const FilePointer& file, uint64_t size,
-                                     bool is_raise, PageScope scope) {
+                                     bool is_raise) {
   if (is_raise && size == 0) return;
   COUNT_EVENT("fuse.size_updated");
   file->next_update_time = runtime_.get_time() + kSizeUpdateInterval;
@@ -205,11 +210,8 @@ void PageNotifier::start_size_update(const FilePointer& file, uint64_t size,
     });
   };
   inodes_.record_size(to_integer(file->id), size);
-  const PageScope update =
-      make_counting_scope(file, &CachedFile::size_update_count);
   runtime_.spawn(run_notification(
-      update_size,
-      PageScope(file.get(), [update, scope = std::move(scope)](void*) {})));
+      update_size, make_counting_scope(file, &CachedFile::size_update_count)));
 }
 
 Task<void> PageNotifier::pass_inode_lock(FilePointer file) {
@@ -292,20 +294,33 @@ Task<void> PageNotifier::run_notification(std::function<void()> function,
   if (const auto permit = thread_permits_.try_acquire()) {
     co_await runtime_.run_blocking(function);
   } else {
-    using Progress = WritebackBarrier::Progress;
-    while (!barrier_.is_stopped()) {
-      const auto progress = barrier_.start_thread([function](const auto& own) {
-        function();
-        *own = Progress::kClosed;
-      });
-      co_await barrier_.wait_for_progress(progress, Progress::kClosed);
-      if (*progress == Progress::kClosed) break;
-      co_await runtime_.sleep_for(kMaxRetryInterval);
-    }
+    co_await run_on_extra_thread(function);
   }
   scope.reset();
   --notification_count_;
   notification_ended_.notify_all();
+}
+
+// A fixed number of threads could all wait for pages whose READs need a later
+// notification.
+Task<void> PageNotifier::run_on_extra_thread(std::function<void()> function) {
+  using Progress = WritebackBarrier::Progress;
+  const auto run_function = [function](const auto& progress) {
+    function();
+    *progress = Progress::kClosed;
+  };
+  while (!barrier_.is_stopped()) {
+    WritebackBarrier::SharedProgress progress;
+    {
+      const Semaphore::Permit permit = co_await start_permits_.acquire();
+      progress = barrier_.start_thread(run_function);
+      co_await barrier_.wait_for_progress(
+          progress, Progress::kClosed, runtime_.get_time() + kStartPermitTime);
+    }
+    co_await barrier_.wait_for_progress(progress, Progress::kClosed);
+    if (*progress == Progress::kClosed) break;
+    co_await runtime_.sleep_for(kMaxRetryInterval);
+  }
 }
 
 }  // namespace arenafs::fuse

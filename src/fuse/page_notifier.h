@@ -22,8 +22,6 @@ class PageNotifier {
         barrier_(barrier),
         replies_(replies) {}
 
-  // Whether read(2) uses pages.
-  void set_buffers_io(bool buffers_io) { buffers_io_ = buffers_io; }
   Task<void> wait_until_idle();
 
   // These write the dirty pages that overlap the range to the client, and then
@@ -42,9 +40,7 @@ class PageNotifier {
 
   // Returns the kernel's size, or nothing if the inode is unreachable.
   Task<std::optional<uint64_t>> probe_size(CachedFile& file);
-  // `scope` ends with the update.
-  void start_size_update(const FilePointer& file, uint64_t size, bool is_raise,
-                         PageScope scope = {});
+  void start_size_update(const FilePointer& file, uint64_t size, bool is_raise);
   // Takes and releases the inode's lock, which shows that the kernel has
   // applied the reply to each earlier SETATTR.
   Task<void> pass_inode_lock(FilePointer file);
@@ -64,14 +60,17 @@ class PageNotifier {
   int open_inode(const CachedFile& file) const;
   // Runs `function`, and then ends `scope`.
   Task<void> run_notification(std::function<void()> function, PageScope scope);
+  Task<void> run_on_extra_thread(std::function<void()> function);
 
   SystemRuntime& runtime_;
   KernelInodes& inodes_;
   WritebackBarrier& barrier_;
   const ReplyWriter& replies_;
+  // For threads of the runtime.
   Semaphore thread_permits_{runtime_, 16};
+  // Each other thread has one until it ends or counts as blocked.
+  Semaphore start_permits_{runtime_, 16};
   Semaphore probe_permits_{runtime_, 8};
-  bool buffers_io_ = false;
   uint64_t notification_count_ = 0;
   Condition notification_ended_{runtime_};
 };

@@ -30,7 +30,7 @@ bool has_write_lease(pid_t thread_id, int descriptor) {
 
 Task<void> WritebackBarrier::stop() {
   session_ = nullptr;
-  while (thread_count_ > 0) co_await thread_polled_.wait();
+  while (thread_count_ > 0) co_await thread_count_changed_.wait();
 }
 
 void WritebackBarrier::end_write(InodeId inode_id) {
@@ -126,8 +126,10 @@ WritebackBarrier::SharedProgress WritebackBarrier::start_thread(
   *progress = Progress::kRunning;
   try {
     std::thread(std::move(function), progress).detach();
-    ++thread_count_;
-    runtime_.spawn(wait_for_thread(progress));
+    threads_.try_emplace(progress, runtime_);
+    poll_interval_ = kMinPollInterval;
+    thread_count_changed_.notify_all();
+    if (thread_count_++ == 0) runtime_.spawn(poll_threads());
   } catch (const std::system_error&) {
     *progress = Progress::kFailed;
   }
@@ -138,18 +140,26 @@ Task<void> WritebackBarrier::wait_for_progress(SharedProgress progress,
                                                Progress min_progress,
                                                TimePoint deadline) {
   while (*progress < min_progress && runtime_.get_time() < deadline) {
-    co_await thread_polled_.wait(deadline);
+    co_await threads_.at(progress).advanced.wait(deadline);
   }
 }
 
-Task<void> WritebackBarrier::wait_for_thread(SharedProgress progress) {
-  for (Duration interval = kMinPollInterval; *progress < Progress::kClosed;
-       interval = std::min(interval * 5 / 4, kMaxPollInterval)) {
-    co_await runtime_.sleep_for(interval);
-    thread_polled_.notify_all();
+Task<void> WritebackBarrier::poll_threads() {
+  while (thread_count_ > 0) {
+    const bool has_new_thread = co_await thread_count_changed_.wait(
+        runtime_.get_time() + poll_interval_);
+    if (!has_new_thread)
+      poll_interval_ = std::min(poll_interval_ * 5 / 4, kMaxPollInterval);
+    for (auto entry = threads_.begin(); entry != threads_.end();) {
+      const Progress progress = *entry->first;
+      Thread& thread = entry->second;
+      if (std::exchange(thread.last_progress, progress) != progress)
+        thread.advanced.notify_all();
+      entry = progress >= Progress::kClosed ? threads_.erase(entry) : ++entry;
+    }
+    thread_count_ = threads_.size();
   }
-  --thread_count_;
-  thread_polled_.notify_all();
+  thread_count_changed_.notify_all();
 }
 
 }  // namespace arenafs::fuse

@@ -73,7 +73,16 @@ class WritebackBarrier {
  private:
   friend class StateTransfer;
 
-  Task<void> wait_for_thread(SharedProgress progress);
+  struct Thread {
+    explicit Thread(Scheduler& scheduler) : advanced(scheduler) {}
+
+    Progress last_progress = Progress::kRunning;
+    Condition advanced;
+  };
+
+  // One task polls all threads, and wakes only the waiters of those that have
+  // advanced.
+  Task<void> poll_threads();
   Task<void> run_mount_writeback();
 
   SystemRuntime& runtime_;
@@ -86,8 +95,10 @@ class WritebackBarrier {
   // For each wait_for_page_copies(), whether a write has ended.
   std::multimap<InodeId, bool> copy_waits_;
   Condition write_ended_{runtime_};
+  std::map<SharedProgress, Thread> threads_;
   uint64_t thread_count_ = 0;
-  Condition thread_polled_{runtime_};
+  Duration poll_interval_{};
+  Condition thread_count_changed_{runtime_};
   bool is_mount_writeback_due_ = false;
   bool is_mount_writeback_running_ = false;
   const bool has_page_copies_ =

@@ -11,6 +11,7 @@
 #include "fuse/moved_directories.h"
 #include "fuse/operations/operations.h"
 #include "fuse/owner_check.h"
+#include "fuse/page_reads.h"
 #include "fuse/permission_check.h"
 #include "fuse/rename_lookups.h"
 #include "fuse/set_group_id.h"
@@ -125,14 +126,23 @@ Task<Result<void>> get_attributes(Request request, fuse_ino_t node,
         file_system.page_writer.check_lost_stores(inode_id, handle->file));
     file_system.pages.record_buffered_read(inode_id, thread_id);
   }
-  CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+  CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
                       co_await read_attributes(file_system, node, thread_id));
+  const uint64_t size =
+      co_await file_system.pages.refresh_size(attributes, thread_id);
+  attributes.set_size(size);
   co_await file_system.pages.prepare_reply(attributes, thread_id);
   const KernelInodes::Usage usage = handle != nullptr
                                         ? KernelInodes::Usage::kDescriptor
                                         : file_system.get_usage(inode_id);
   CO_RETURN_IF_ERROR(
       co_await request.update_kernel_inode(node, attributes, usage));
+  if (handle != nullptr) {
+    const std::function<bool()> is_killed =
+        std::bind_front(is_caller_killed, request);
+    CO_RETURN_IF_ERROR(
+        co_await file_system.pages.lower_size(inode_id, size, is_killed));
+  }
   const bool is_directory = S_ISDIR(attributes.mode());
   // The search for moved directories would query the updated one.
   bool is_settled = !file_system.owners.is_updater(thread_id);

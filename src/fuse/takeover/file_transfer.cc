@@ -93,14 +93,16 @@ void StateTransfer::save_pages(FileState& state) const {
                  waiter_count, waiting_write_count, next_try_time,
                  failure_count, last_failure, timeout_expiry, reads,
                  total_read_count, load_count, loaded_end, loaded_ranges,
-                 readers, zero_offset, change_count, data_change_count,
-                 attribute_change_count, buffered_write_count, setattr_count,
+                 readers, buffered_readers, zero_offset, change_count,
+                 data_change_count, attribute_change_count,
+                 buffered_write_count, neutral_change_count, setattr_count,
                  applied_setattr_count, lock_pass_count, lock_passer_id,
                  unleased_setattr_count, kernel_size, caller_id, is_unreachable,
                  writers, written_end, unanswered_write_count,
                  size_update_count, total_update_count, next_update_time,
-                 size_updater_ids, unleased_raise_count, unleased_lowering_size,
-                 total_unleased_update_count, early_refresh, changed] = *file;
+                 size_updater_ids, unleased_raise_count,
+                 total_unleased_raise_count, has_excessive_size, early_refresh,
+                 changed] = *file;
     FileState::CachedFile& message = *state.add_cached_files();
     message.set_inode_id(to_integer(id));
     message.set_has_lease(lease_state == CachedFile::LeaseState::kHeld);
@@ -110,8 +112,10 @@ void StateTransfer::save_pages(FileState& state) const {
     message.set_loaded_end(loaded_end);
     for (const auto& [start, end] : loaded_ranges.get_ranges())
       (*message.mutable_loaded_ranges())[start] = end;
-    message.mutable_reader_ids()->Add(readers.get_thread_ids().begin(),
-                                      readers.get_thread_ids().end());
+    for (const CallerSet* callers : {&readers, &buffered_readers}) {
+      message.mutable_reader_ids()->Add(callers->get_thread_ids().begin(),
+                                        callers->get_thread_ids().end());
+    }
     message.set_zero_offset(zero_offset);
     message.set_setattr_count(setattr_count);
     message.set_applied_setattr_count(applied_setattr_count);
@@ -141,7 +145,7 @@ void StateTransfer::load_pages(const FileState& state) {
     for (const auto& [start, end] : message.loaded_ranges())
       file->loaded_ranges.insert(start, end - start);
     for (const pid_t thread_id : message.reader_ids())
-      file->readers.add_thread(thread_id);
+      file->buffered_readers.add_thread(thread_id);
     file->zero_offset = message.zero_offset();
     file->setattr_count = message.setattr_count();
     file->applied_setattr_count = message.applied_setattr_count();

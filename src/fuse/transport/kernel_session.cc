@@ -64,7 +64,6 @@ void negotiate_capabilities(void* user_data, fuse_conn_info* connection) {
   auto& file_system = *static_cast<FileSystem*>(user_data);
   file_system.buffers_io =
       !negotiate_direct_io(*connection) && file_system.needs_shared_mmap;
-  file_system.pages.get_notifier().set_buffers_io(file_system.buffers_io);
   // Only this makes a GETATTR precede each buffered read, so that a paused or
   // fenced daemon serves none.
   if (file_system.buffers_io) connection->want |= FUSE_CAP_AUTO_INVAL_DATA;

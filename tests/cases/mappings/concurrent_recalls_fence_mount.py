@@ -6,20 +6,15 @@ Each recall starts threads that poll every 100 microseconds, and so take all CPU
 event loop.
 """
 
-import mmap
-import multiprocessing
 import os
-import signal
 import subprocess
 import time
 
+from case_mapped_files import FILES_PER_WORKER, WORKER_COUNT, keep_mapped_files
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "G20"
 IS_CPU_HEAVY = True
 
-WORKER_COUNT = 16
-FILES_PER_WORKER = 125
 READ_TIMEOUT_SECONDS = 90
 # Makes the result independent of the machine's size, and spares its other CPUs.
 CPU_COUNT = 8
@@ -58,33 +53,14 @@ int main(void) {
 """
 
 
-def store_to_files(directory, barrier):
-    os.mkdir(directory)
-    mappings = []
-    for index in range(FILES_PER_WORKER):
-        descriptor = os.open(f"{directory}/{index}", os.O_RDWR | os.O_CREAT)
-        os.ftruncate(descriptor, mmap.PAGESIZE)
-        mappings.append(mmap.mmap(descriptor, mmap.PAGESIZE))
-        mappings[-1][0] = 1
-    barrier.wait()
-    signal.pause()
-
-
 def run_case():
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CPU_COUNT])
-    with start_cluster(mounts=4, size="1G", paths=2) as cluster:
-        writing_mount, *mounts = cluster.get_mount_paths()
+    with start_cluster(mounts=4, size="1G", paths=2) as cluster, keep_mapped_files(cluster):
+        _, *mounts = cluster.get_mount_paths()
         executable = cluster.directory / "reader"
         subprocess.run(["gcc", "-pthread", f"-DFILE_COUNT={FILES_PER_WORKER}",
                         f"-DIS_SERIAL={int(IS_CONTROL)}", "-xc", "-", "-o", executable],
                        input=READER_SOURCE, text=True, check=True)
-        barrier = multiprocessing.Barrier(WORKER_COUNT + 1, timeout=300)
-        workers = [multiprocessing.Process(target=store_to_files, daemon=True,
-                                           args=(writing_mount / str(index), barrier))
-                   for index in range(WORKER_COUNT)]
-        for worker in workers:
-            worker.start()
-        barrier.wait()
 
         start_time = time.monotonic()
         readers = [cluster.start_child(executable, cwd=mounts[index % len(mounts)] / str(index))
@@ -95,10 +71,6 @@ def run_case():
         fence_count = cluster.get_status()["fence_count"]
         print(f"exit codes of the readers after {time.monotonic() - start_time:.1f} s: "
               f"{exit_codes}; fences: {fence_count}")
-        # A stalled daemon would delay the end of the case.
-        cluster.kill("mount-0")
-        for worker in workers:
-            worker.kill()
         assert_correct(set(exit_codes) == {0} and fence_count == 0)
 
 

@@ -1,8 +1,9 @@
 """Calls that load no page wait for another mount's stalled writer, or revoke its lease (R11, PG4).
 
 A has loaded a page of each file, and keeps its descriptor. B resizes the files, writes again, and
-loses the array. A's `stat`, `lseek`, `open`, `chmod` and `chown` must return the committed size,
-also beside page loads that wait. B must keep its accepted data. --control keeps the array.
+loses the array. A's `stat`, `open`, `chmod` and `chown` must not wait, also beside page loads that
+do. `lseek` may wait only after a truncation. Each size must be the committed one, and B must keep
+its accepted data. --control keeps the array.
 """
 
 import itertools
@@ -41,8 +42,13 @@ class SharedFile:
         os.ftruncate(self.writer, self.size)
         os.pwrite(self.writer, b"w", 0)
 
+    def seek_to_end(self):
+        return os.lseek(self.reader, 0, os.SEEK_END)
+
     def list_sizes(self):
-        sizes = [os.stat(self.path).st_size, os.lseek(self.reader, 0, os.SEEK_END)]
+        sizes = [os.stat(self.path).st_size]
+        if self.size > len(INITIAL_DATA):
+            sizes.append(self.seek_to_end())
         os.fchmod(self.reader, 0o640)
         os.chown(self.path, 1, 1)
         os.close(os.open(self.path, os.O_RDONLY))
@@ -63,14 +69,15 @@ def run_case():
         time.sleep(1)
         calls = [pool.submit(file.list_sizes) for file in files]
         pending_calls = wait(calls, CALL_TIMEOUT_SECONDS).not_done
+        seeks = [pool.submit(file.seek_to_end) for file in files]
         time.sleep(max(0, end_time - time.monotonic()))
         network.array.set_policy(FORWARD)
         outcomes = [try_call(os.close, file.writer) for file in files]
         print(f"pending_calls={[call in pending_calls for call in calls]} outcomes={outcomes}")
         assert_correct(not pending_calls and set(outcomes) == {"ok"})
         assert_correct(all(load.result() in (b"i", b"w") for load in loads))
-        for file, call in zip(files, calls):
-            assert_correct(call.result() == [file.size] * 3)
+        for file, call, seek in zip(files, calls, seeks):
+            assert_correct({*call.result(), seek.result()} == {file.size})
             expected = (b"w" + INITIAL_DATA[1:file.size]).ljust(file.size, b"\0")
             with mmap.mmap(file.reader, 0, prot=mmap.PROT_READ) as mapping:
                 assert_correct(mapping[:] == expected == read_file(file.remote_path))
