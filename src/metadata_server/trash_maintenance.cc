@@ -13,6 +13,8 @@ namespace arenafs::metadata_server {
 namespace {
 
 constexpr Duration kTrashCheckInterval = 25ms;
+// Recent deletions of shared data free less than the planner expects of them.
+constexpr Duration kReclaimWaitTimeout = 1s;
 constexpr size_t kScannedRowCount = 1024;
 
 bool is_memory_short(const LeaderTerm& term) {
@@ -35,7 +37,8 @@ proto::TrashCommand::Purge select_entries(const LeaderTerm& term,
       .purges_everything =
           is_memory_short(term) ||
           term.space.is_host_short(metadata::get_usage(state).free_bytes()),
-      .is_reclaim_pending =
+      .waits_for_reclaims =
+          term.space.get_longest_shortage() < kReclaimWaitTimeout &&
           term.reclaim.has_pending_inode(term.runtime.get_time()),
       .avoided_luns = term.space.list_avoided_luns()};
   for (const metadata::TrashId id : planner.select_entries(state, conditions)) {

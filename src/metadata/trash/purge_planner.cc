@@ -35,11 +35,11 @@ uint64_t estimate_freed_bytes(const State& state, InodeId inode_id,
   return byte_count;
 }
 
-// The purge of such an entry frees its data only later, and the next entries
-// would be purged meanwhile.
+// The purge of such an entry would free its data only later, and the next ones
+// would be purged meanwhile. So it stays, and counts as if it were purged.
 bool awaits_reclaim(const State& state, const TrashRow& row,
                     const PurgeConditions& conditions) {
-  return conditions.is_reclaim_pending &&
+  return conditions.waits_for_reclaims &&
          conditions.now_seconds - row.deletion_seconds <= kMaxReclaimSeconds &&
          state.indexes.unlinked_inode_ids.contains(row.inode_id) &&
          state.inodes.get_row(row.inode_id).mapped_bytes > 0;
@@ -58,13 +58,13 @@ void select_first_entries(const State& state, const PurgeConditions& conditions,
     const bool is_due = expiry_seconds < conditions.now_seconds ||
                         conditions.purges_everything || row.is_purging;
     if (ids.size() == kMaxPurgeCount || row_count > kMaxExaminedRowCount ||
-        (!is_due &&
-         (excess_bytes == 0 || awaits_reclaim(state, row, conditions)))) {
+        (!is_due && excess_bytes == 0)) {
       return;
     }
-    ids.push_back(id);
-    if (excess_bytes > 0 &&
-        state.retained_inodes.find_row(row.inode_id) != nullptr) {
+    const bool is_deferred = !is_due && awaits_reclaim(state, row, conditions);
+    if (!is_deferred) ids.push_back(id);
+    if (is_deferred || (excess_bytes > 0 && state.retained_inodes.find_row(
+                                                row.inode_id) != nullptr)) {
       excess_bytes -= std::min(
           excess_bytes,
           estimate_freed_bytes(state, row.inode_id, all_luns, row_count));

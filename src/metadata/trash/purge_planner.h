@@ -16,8 +16,8 @@ struct PurgeConditions {
   uint64_t now_seconds = 0;
   // The replicas' memory or the host of a sparse LUN is short.
   bool purges_everything = false;
-  // An unlinked inode is about to be reclaimed.
-  bool is_reclaim_pending = false;
+  // An unlinked inode is about to be reclaimed, and no writer has waited long.
+  bool waits_for_reclaims = false;
   // Sets of LUNs that waiting writers cannot or do not use.
   std::vector<LunSet> avoided_luns;
 };
