@@ -29,10 +29,12 @@ Found by independent tests of the client, by models. Findings, compaction and th
 
 An arena returns when a later backup has completed, and no earlier snapshot of the root has a name that ends in `.backup`.
 
-**Cost.** Rules version 6 and snapshot version 9. A cancel can withhold as much as the LUN has, until then. A finding outlasts `rm` until the purge, or without a trash until the reclaim.
+**Cost.** Rules version 6 and snapshot version 9. A cancel can withhold as much as the LUN has, until then. A finding outlasts `rm` until the purge.
+Only the leader can tell an open deleted file from one that awaits its reclaim, so while a finding exists, a scrub request waits up to 1 s for the pending reclaims.
 A mount that caches a later page of an unchanged file's map reads the old blocks until the LUN is gone, as it does for snapshots.
 The record of a backup carries no log index, so an arena returns too early if a backup from before the move completes while a later one is running, and that one fails.
 
-**Tests.** `extent_users_test.cc` runs the trash, snapshots, compaction, removals and backups together, on a model of the array that loses each granted block at once. The cases are
+**Tests.** `extent_users_test.cc` runs the trash, snapshots, compaction, removals and backups together, on a model of the array that loses each granted block at once.
+The simulation's `BackupChecker` does the same for backups under faults. The cases are
 `backup/cancelled_lun_removal_damages_backup`, `scrub/scrub_ignores_damage_in_trash`, `scrub/damage_in_open_deleted_file_is_not_reported`, `scrub/open_deleted_file_hides_snapshot_damage`,
 `luns/overwritten_damage_blocks_lun_removal`, `luns/lun_removal_condemns_intact_file` and `luns/lun_removal_duplicates_snapshot_data`.

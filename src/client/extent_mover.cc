@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kConcurrentMoveCount = 16;
 constexpr uint64_t kTransferSize = kMiB;
 constexpr Duration kWriteTimeout = 30s;
+constexpr Duration kMinTimeout = 1s;
 // The network can corrupt a reply too.
 constexpr int kMaxReadAttemptCount = 4;
 // Each attempt tries another grant.
@@ -41,10 +42,12 @@ void append_damage(uint64_t offset, uint64_t length, const Error& error,
 
 class ExtentMover {
  public:
-  ExtentMover(ClientComponents& components, LunId lun_id,
+  ExtentMover(ClientComponents& components, LunId lun_id, Duration timeout,
               std::function<Task<void>(uint64_t)> wait_for_turn,
               MoveSummary& summary)
       : components_(components),
+        timeout_(std::min(std::max(timeout, kMinTimeout),
+                          components.timers.operation_timeout)),
         wait_for_turn_(std::move(wait_for_turn)),
         summary_(summary),
         next_address_(make_address(lun_id, 0)) {}
@@ -79,8 +82,7 @@ class ExtentMover {
 
   Operation begin_operation() const {
     Operation operation = components_.membership.begin_background_operation();
-    operation.deadline =
-        components_.runtime.get_time() + components_.timers.operation_timeout;
+    operation.deadline = components_.runtime.get_time() + timeout_;
     return operation;
   }
 
@@ -233,6 +235,7 @@ class ExtentMover {
   }
 
   ClientComponents& components_;
+  const Duration timeout_;
   std::function<Task<void>(uint64_t)> wait_for_turn_;
   MoveSummary& summary_;
   uint64_t next_address_;
@@ -242,10 +245,10 @@ class ExtentMover {
 }  // namespace
 
 Task<Result<void>> move_lun_extents(
-    Client& client, LunId lun_id,
+    Client& client, LunId lun_id, Duration timeout,
     std::function<Task<void>(uint64_t)> wait_for_turn, MoveSummary& summary) {
-  ExtentMover mover(client.get_components(), lun_id, std::move(wait_for_turn),
-                    summary);
+  ExtentMover mover(client.get_components(), lun_id, timeout,
+                    std::move(wait_for_turn), summary);
   co_return co_await mover.run();
 }
 

@@ -19,9 +19,10 @@ struct MoveSummary {
 // Visits each extent once. It is verified when it is read, and its copy is read
 // back before the store refers to it. An extent whose move fails for a
 // transient reason stays, for a later call. `wait_for_turn` precedes each move,
-// and receives its size.
+// and receives its size. kTimeout if a step takes longer than `timeout` or
+// operation_timeout.
 Task<Result<void>> move_lun_extents(
-    Client& client, LunId lun_id,
+    Client& client, LunId lun_id, Duration timeout,
     std::function<Task<void>(uint64_t)> wait_for_turn, MoveSummary& summary);
 
 }  // namespace arenafs

@@ -222,8 +222,11 @@ void ArrayChecker::move_extent(Generation generation,
   const uint64_t source = move.source().address();
   const uint64_t target = move.target().address();
   const Buffer data = check_new_extent(generation, move.target());
-  if (!are_equal(data.get_span(),
-                 read_intended_contents(source, data.size()).get_span())) {
+  const Buffer expected = read_intended_contents(source, data.size());
+  // The checks of reads fail if a file needs these bytes.
+  for (const proto::Damage& damage : move.damages())
+    std::memset(expected.data() + damage.extent_offset(), 0, damage.length());
+  if (!are_equal(data.get_span(), expected.get_span())) {
     violations_.report("P4: the move from address={:#x} changed the data",
                        source);
   }

@@ -119,6 +119,8 @@ void LogChecker::apply_command(const proto::Command& command,
     for (const uint64_t inode_id : command.reclaim().inode_ids()) {
       reclaim_inode(InodeId{inode_id});
     }
+  } else if (command.open_checkpoint().is_backup()) {
+    backup_.open_backup(*reference_.get_state());
   } else if (command.has_trash()) {
     apply_trash_command(command.trash());
   }
@@ -190,6 +192,7 @@ void LogChecker::apply_mutation(const proto::Mutation& mutation,
   }
   const proto::MutationResult& value = result.get_value().mutation_result();
   check_scrub_report(mutation.scrub());
+  backup_.observe_mutation(*reference_.get_state(), mutation, value);
   if (value.has_grant()) {
     array_.open_grant(value.grant(), mutation.scrub().has_claim_orphans());
   } else if (mutation.has_release_grant()) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "metadata/state_machine.h"
+#include "tests/simulation/backup_checker.h"
 #include "tests/simulation/file_system_model.h"
 
 namespace arenafs {
@@ -64,6 +65,7 @@ class LogChecker {
   ViolationLog& violations_;
   FileSystemModel& model_;
   ArrayChecker& array_;
+  BackupChecker backup_{violations_};
   metadata::StateMachine reference_;
   CommandObserver on_command_;
   std::map<uint64_t, Entry> entries_;

@@ -154,7 +154,8 @@ TEST(RandomRunTest, NoSeedViolatesAPromiseWhileLunsAreRemoved) {
   }
   if (seeds.size() < kSeedCount) return;
   for (const char* name :
-       {"simulation.extent_moved", "simulation.run_with_removed_lun"}) {
+       {"simulation.extent_moved", "simulation.backup_extent_moved",
+        "simulation.run_with_removed_lun"}) {
     EXPECT_GT(get_counter(name), 0U) << "counter=" << name;
   }
 }

@@ -28,6 +28,7 @@ void RemovalDriver::schedule_operation() {
 }
 
 void RemovalDriver::start_operation() {
+  if (random_.get_bool(0.3)) send_backup_step(random_.get_bool());
   const std::vector<LunId> draining_ids = list_luns(/*is_draining=*/true);
   if (draining_ids.empty() || random_.get_bool(0.05)) {
     const std::vector<LunId> active_ids = list_luns(/*is_draining=*/false);
@@ -58,6 +59,16 @@ void RemovalDriver::send_step(proto::RemoveLuns::Step step, LunId lun_id) {
   cluster_.send_admin_request(std::move(request));
 }
 
+void RemovalDriver::send_backup_step(bool is_complete) {
+  proto::MetadataRequest request;
+  if (is_complete) {
+    request.mutable_record_backup();
+  } else {
+    request.mutable_scrub()->mutable_open_checkpoint()->set_is_backup(true);
+  }
+  cluster_.send_admin_request(std::move(request));
+}
+
 std::vector<LunId> RemovalDriver::list_luns(bool is_draining) const {
   std::vector<LunId> lun_ids;
   for (const auto& [lun_id, lun] :
@@ -71,7 +82,8 @@ Task<Result<void>> RemovalDriver::move_extents(Client& client, LunId lun_id) {
   const std::shared_ptr<bool> marker = move_marker_;
   MoveSummary summary;
   const auto skip_wait = [](uint64_t) -> Task<void> { co_return; };
-  co_return co_await move_lun_extents(client, lun_id, skip_wait, summary);
+  co_return co_await move_lun_extents(client, lun_id, Cluster::kProgressTimeout,
+                                      skip_wait, summary);
 }
 
 bool RemovalDriver::finish_run() {
@@ -84,7 +96,11 @@ bool RemovalDriver::finish_run() {
     const std::vector<LunId> lun_ids = list_luns(/*is_draining=*/true);
     for (const LunId lun_id : lun_ids)
       send_step(proto::RemoveLuns::CANCEL, lun_id);
-    return lun_ids.empty() && move_marker_.use_count() == 1;
+    const bool has_withheld_arena =
+        !get_reference_tables(cluster_).indexes.backup_arenas.empty();
+    if (has_withheld_arena) send_backup_step(random_.get_bool());
+    return lun_ids.empty() && !has_withheld_arena &&
+           move_marker_.use_count() == 1;
   });
 }
 

@@ -81,8 +81,10 @@ void print_progress(uint64_t moved_bytes, uint64_t total_bytes) {
 }
 
 Task<Result<void>> run_pass(const RemovalArguments& arguments,
-                            uint64_t total_bytes, MoveSummary& summary,
-                            Runtime& runtime, Client& member) {
+                            const proto::Topology& topology, Duration timeout,
+                            MoveSummary& summary, Runtime& runtime,
+                            Client& member) {
+  const uint64_t total_bytes = count_used_bytes(topology, arguments);
   scrubber::RateLimiter limiter(runtime);
   limiter.set_rate(arguments.bytes_per_second, /*is_paused=*/false);
   TimePoint report_time = runtime.get_time() + kProgressInterval;
@@ -93,9 +95,14 @@ Task<Result<void>> run_pass(const RemovalArguments& arguments,
     report_time = runtime.get_time() + kProgressInterval;
     print_progress(summary.moved_bytes, total_bytes);
   };
-  for (const uint32_t lun_id : arguments.lun_ids) {
-    CO_RETURN_IF_ERROR(co_await move_lun_extents(
-        member, LunId{lun_id}, std::ref(wait_for_turn), summary));
+  for (const proto::Lun& lun : topology.luns()) {
+    if (std::ranges::count(arguments.lun_ids, lun.lun_id()) == 0) continue;
+    const Result<void> moved = co_await move_lun_extents(
+        member, LunId{lun.lun_id()}, timeout, std::ref(wait_for_turn), summary);
+    if (!moved.has_error()) continue;
+    co_return make_error(
+        moved.get_error().code, "cannot move the data of LUN {} on {}: {}",
+        lun.lun_id(), lun.server_name(), moved.get_error().message);
   }
   co_return {};
 }
@@ -188,13 +195,18 @@ Result<void> remove_luns(AdminClient& admin, const RemovalArguments& arguments,
     MaintenanceClient client(admin, timeout);
     RETURN_IF_ERROR(client.repeat_step([&]() -> Result<void> {
       ASSIGN_OR_RETURN(const proto::Topology topology, client.get_topology());
-      if (const uint64_t used = count_used_bytes(topology, arguments)) {
+      if (count_used_bytes(topology, arguments) > 0) {
         MoveSummary summary;
-        RETURN_IF_ERROR(
-            run_as_member(admin, "mover",
-                          std::bind_front(run_pass, std::cref(arguments), used,
-                                          std::ref(summary))));
-        if (summary.moved_bytes > 0) return {};
+        Result<void> passed = run_as_member(
+            admin, "mover",
+            std::bind_front(run_pass, std::cref(arguments), std::cref(topology),
+                            timeout, std::ref(summary)));
+        // Progress restarts `timeout`.
+        if (summary.moved_bytes > 0 &&
+            (!passed.has_error() || passed.has_error(ErrorCode::kTimeout))) {
+          return {};
+        }
+        if (passed.has_error()) return passed;
         RETURN_IF_ERROR(check_all_movable(summary));
       }
       std::this_thread::sleep_for(kPassInterval);
