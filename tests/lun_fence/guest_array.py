@@ -83,7 +83,9 @@ def clear_reservation(device: Path) -> None:
     """Removes every key, as the restart of an array without persistence does."""
     key = 1
     with open(device, "r+b", buffering=0) as file:
-        assert fcntl.ioctl(file, IOC_PR_REGISTER, bytearray(struct.pack("QQII", 0, key, 0, 0))) == 0
+        registration = bytearray(struct.pack("QQII", 0, key, 0, 0))
+        # The first commands after a preemption or a reset report a unit attention.
+        assert any(fcntl.ioctl(file, IOC_PR_REGISTER, registration) == 0 for _ in range(4))
         assert fcntl.ioctl(file, IOC_PR_CLEAR, bytearray(struct.pack("QII", key, 0, 0))) == 0
 
 
