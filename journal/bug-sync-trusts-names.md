@@ -17,6 +17,9 @@ With one temporary name and only the conditions, two runs that retry would remov
 temporary files that it finds once, when it enters a directory, so it costs another run at most one copy. Holding each linked file open would also
 prevent the reuse of its number, but links outside the tree would hold descriptors until the end.
 
+**A wrong guess.** I took the inode as proof that a failed copy is incomplete. A test of this fix, by a model, showed a fenced run that joined again and removed
+55 of 3,000 verified files: their last mutation had applied. After a fence or a timeout, a run now reads the copy back, and removes it only if it is incomplete.
+
 **Cost.** One listing of each existing directory, and one mutation for each file that was read since the last run. A file that changes between two of its names gets two copies until the next run.
 
 **Tests.** `tests/cases/sync`, `tests/operations/test_sync_races.py`, and the last two of `test_sync.py`.

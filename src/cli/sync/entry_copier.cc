@@ -4,13 +4,11 @@
 #include <cstring>
 
 #include "client/session/session.h"
+#include "client/tree_restore.h"
 #include "fuse/conversion.h"
 
 namespace arenafs::tree_sync {
 namespace {
-
-// Delays the end of a run during an outage.
-constexpr Duration kRejoinTimeout = 10s;
 
 bool is_same_time(const timespec& time, const proto::Timestamp& timestamp) {
   return timestamp.seconds() == time.tv_sec &&
@@ -99,12 +97,40 @@ Task<Result<proto::Attributes>> EntryCopier::create_directory(
 
 Task<Result<InodeId>> EntryCopier::create_copy(const SourceEntry& source,
                                                Destination destination) {
+  const Generation generation = client_.get_generation();
   proto::Attributes copy;
   const Result<void> created = co_await create_entry(source, destination, copy);
-  if (!created.has_error()) co_return InodeId{copy.inode_id()};
-  if (copy.inode_id() != 0)
-    std::ignore = co_await remove_copy(destination, InodeId{copy.inode_id()});
+  const InodeId copy_id{copy.inode_id()};
+  if (!created.has_error()) co_return copy_id;
+  if (copy_id == InodeId{}) co_return created.get_error();
+  // The last mutation can have applied, and another run can rely on the copy.
+  if (is_membership_error(created.get_error()) ||
+      client_.get_generation() != generation) {
+    const Result<bool> is_complete = co_await resume_copy(source, copy_id);
+    if (is_complete.has_error()) co_return created.get_error();
+    if (is_complete.get_value()) co_return copy_id;
+  }
+  std::ignore = co_await remove_copy(destination, copy_id);
   co_return created.get_error();
+}
+
+Task<Result<void>> EntryCopier::wait_for_rejoin() {
+  // Delays the end of a run during an outage.
+  constexpr Duration kRejoinTimeout = 10s;
+  return client_.wait_until_live(runtime_.get_time() + kRejoinTimeout);
+}
+
+Task<Result<bool>> EntryCopier::resume_copy(const SourceEntry& source,
+                                            InodeId copy_id) {
+  CO_RETURN_IF_ERROR(co_await wait_for_rejoin());
+  CO_ASSIGN_OR_RETURN(const proto::Attributes copy,
+                      co_await client_.get_attributes(copy_id));
+  CO_ASSIGN_OR_RETURN(bool is_complete, co_await is_copy_current(source, copy));
+  if (is_complete && S_ISREG(copy.mode())) {
+    CO_ASSIGN_OR_RETURN(is_complete, co_await compare_data(source, copy_id));
+  }
+  if (is_complete) CO_RETURN_IF_ERROR(co_await update_attributes(source, copy));
+  co_return is_complete;
 }
 
 Task<Result<void>> EntryCopier::remove_copy(Destination destination,
@@ -117,8 +143,7 @@ Task<Result<void>> EntryCopier::remove_copy(Destination destination,
   Result<void> result = co_await client_.remove_entry(remove);
   if (result.has_error(ErrorCode::kFenced) ||
       result.has_error(ErrorCode::kSuspended)) {
-    CO_RETURN_IF_ERROR(
-        co_await client_.wait_until_live(runtime_.get_time() + kRejoinTimeout));
+    CO_RETURN_IF_ERROR(co_await wait_for_rejoin());
     result = co_await client_.remove_entry(remove);
   }
   if (result.has_error(ErrorCode::kNotFound) ||

@@ -38,7 +38,8 @@ class EntryCopier {
   Task<Result<proto::Attributes>> create_directory(const SourceEntry& source,
                                                    Destination destination);
   // Copies anything but a directory. A regular file has no permissions and the
-  // wrong modification time until it is complete. A failure removes the copy.
+  // wrong modification time until it is complete. A failure removes the copy,
+  // unless it can be complete.
   Task<Result<InodeId>> create_copy(const SourceEntry& source,
                                     Destination destination);
   // Removes the name unless it refers to another inode than `copy_id` by now.
@@ -68,6 +69,10 @@ class EntryCopier {
   // kInterrupted after a stop signal.
   Task<Result<SourceChunk>> read_chunk(const SourceEntry& file,
                                        SourceReader& reader);
+  Task<Result<void>> wait_for_rejoin();
+  // After a fence or a timeout: if the copy has all of its data and the
+  // source's time, completes its attributes and returns true.
+  Task<Result<bool>> resume_copy(const SourceEntry& source, InodeId copy_id);
   // Sets `copy` as soon as it exists.
   Task<Result<void>> create_entry(const SourceEntry& source,
                                   Destination destination,
