@@ -4,21 +4,11 @@
 #include <filesystem>
 #include <set>
 
+#include "cli/trash_tree.h"
 #include "cli/volume_path.h"
 
 namespace arenafs {
-namespace {
 
-Result<proto::TrashResponse> send_trash_request(AdminClient& client,
-                                                proto::TrashRequest request) {
-  proto::MetadataRequest envelope;
-  *envelope.mutable_trash() = std::move(request);
-  ASSIGN_OR_RETURN(proto::MetadataResponse response,
-                   client.call_leader(envelope));
-  return std::move(*response.mutable_trash());
-}
-
-// Resolves the longest prefix of `path` that exists, and appends the rest.
 Result<std::string> resolve_deleted_path(AdminClient& client,
                                          std::filesystem::path path) {
   std::string suffix;
@@ -38,8 +28,6 @@ Result<std::string> resolve_deleted_path(AdminClient& client,
   return prefix == "/" && !suffix.empty() ? suffix : prefix + suffix;
 }
 
-}  // namespace
-
 Result<TrashListing> fetch_trash(AdminClient& client, const std::string& path) {
   ASSIGN_OR_RETURN(std::string volume_path, resolve_deleted_path(client, path));
   return fetch_volume_trash(client, std::move(volume_path));
@@ -47,18 +35,24 @@ Result<TrashListing> fetch_trash(AdminClient& client, const std::string& path) {
 
 Result<TrashListing> fetch_volume_trash(AdminClient& client,
                                         std::string volume_path) {
+  ASSIGN_OR_RETURN(TrashTree tree, fetch_trash_tree(client, volume_path));
   TrashListing listing{.path = std::move(volume_path)};
-  proto::TrashRequest request;
-  request.mutable_list()->set_path(listing.path);
-  do {
-    ASSIGN_OR_RETURN(const proto::TrashResponse page,
-                     send_trash_request(client, request));
-    listing.entries.insert(listing.entries.end(), page.entries().begin(),
-                           page.entries().end());
-    listing.policies.assign(page.policies().begin(), page.policies().end());
-    request.mutable_list()->set_after_id(page.next_id());
-  } while (request.list().after_id() != 0);
+  for (size_t index = tree.top_index; index < tree.nodes.size(); ++index) {
+    TrashNode& node = tree.nodes[index];
+    for (proto::TrashEntry& entry : node.entries)
+      listing.entries.emplace_back(std::move(entry)).set_path(node.path);
+  }
+  std::ranges::sort(listing.entries, {}, &proto::TrashEntry::id);
   return listing;
+}
+
+Result<std::vector<proto::TrashPolicy>> fetch_trash_policies(
+    AdminClient& client, const std::string& volume_path) {
+  proto::TrashRequest request;
+  request.set_policy_path(volume_path);
+  ASSIGN_OR_RETURN(const proto::TrashResponse response,
+                   send_trash_request(client, std::move(request)));
+  return std::vector(response.policies().begin(), response.policies().end());
 }
 
 std::map<std::string, uint64_t> sum_trash_bytes(const TrashListing& listing) {

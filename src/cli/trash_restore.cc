@@ -3,63 +3,50 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
-#include <map>
 #include <optional>
+#include <set>
 
-#include "cli/volume_path.h"
+#include "cli/directory_privacy.h"
+#include "cli/text_output.h"
+#include "cli/trash_client.h"
+#include "protocol/file_path.h"
 
 namespace arenafs {
 namespace {
 
-bool is_directory(const proto::TrashEntry& entry) {
-  return S_ISDIR(entry.attributes().mode());
-}
+using Item = TrashSelection::Item;
 
-// Only a restore replaces a file without being a member.
-bool is_replaced_by_restore(const proto::TrashEntry& entry) {
-  return entry.cause() == proto::TrashEntry::REPLACED &&
-         entry.member_name().empty();
-}
-
-// Whether a user who could not search `deleted` may be able to search
-// `present`. The entries have no ACLs, so any extended attribute can stand for
-// one.
-bool admits_more_users(const proto::Attributes& present,
-                       const proto::Attributes& deleted) {
-  constexpr uint32_t kSearchBits = S_IXGRP | S_IXOTH;
-  if ((deleted.mode() & kSearchBits) == kSearchBits &&
-      !deleted.has_extended_attributes()) {
-    return false;
-  }
-  return present.uid() != deleted.uid() || present.gid() != deleted.gid() ||
-         (present.mode() & ~deleted.mode() & kSearchBits) != 0;
+bool is_name_conflict(const Result<void>& result) {
+  return result.has_error(ErrorCode::kAlreadyExists) ||
+         result.has_error(ErrorCode::kIsDirectory) ||
+         result.has_error(ErrorCode::kNotDirectory);
 }
 
 class TrashRestorer {
  public:
-  // `all_entries` is the whole trash, oldest first.
-  TrashRestorer(AdminClient& client, std::vector<proto::TrashEntry> all_entries,
-                TrashRestoreMode mode)
-      : client_(client), mode_(mode) {
-    for (proto::TrashEntry& entry : all_entries) {
-      if (!is_directory(entry)) continue;
-      const std::string path = entry.path();
-      deleted_directories_[path].push_back(std::move(entry));
+  TrashRestorer(AdminClient& client, TrashTree& tree,
+                const TrashSelection& selection, TrashRestoreMode mode)
+      : client_(client), tree_(tree), selection_(selection), mode_(mode) {
+    for (size_t index = 0; index < tree.nodes.size(); ++index) {
+      for (const proto::TrashEntry& entry : tree.nodes[index].entries) {
+        if (S_ISDIR(entry.attributes().mode()))
+          deleted_directories_[entry.attributes().inode_id()] = {index, &entry};
+      }
     }
   }
 
-  Result<TrashRestoreResult> restore_entries(
-      const std::vector<proto::TrashEntry>& entries) {
-    // A directory precedes its contents.
-    std::map<std::string, const proto::TrashEntry*> newest_entries;
-    for (const proto::TrashEntry& entry : entries)
-      newest_entries[entry.path()] = &entry;
+  Result<TrashRestoreResult> restore_items() {
     std::optional<Error> first_error;
     uint64_t failed_count = 0;
-    for (const auto& [path, entry] : newest_entries) {
-      if (!is_selected(*entry)) continue;
-      const Result<void> result = restore_path(*entry);
+    for (const Item& item : selection_.items) {
+      const std::string& path = tree_.nodes[item.node_index].path;
+      const Result<void> result = restore_item(item);
+      if (is_name_conflict(result) && selection_.is_one_entry) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "cannot restore {}: a name in that path now has "
+                          "another type, so rename it",
+                          format_json(path));
+      }
       if (is_name_conflict(result)) {
         result_.skipped_paths.push_back(path);
       } else if (result.has_error()) {
@@ -71,6 +58,8 @@ class TrashRestorer {
         if (is_transport_error(result.get_error())) break;
       }
     }
+    for (const size_t index : selection_.omitted_indexes)
+      result_.omitted_paths.push_back(tree_.nodes[index].path);
     if (!first_error) return std::move(result_);
     return make_error(first_error->code, "{} ({} failed, and {} were restored)",
                       first_error->message, failed_count,
@@ -78,101 +67,87 @@ class TrashRestorer {
   }
 
  private:
-  static bool is_name_conflict(const Result<void>& result) {
-    return result.has_error(ErrorCode::kAlreadyExists) ||
-           result.has_error(ErrorCode::kIsDirectory) ||
-           result.has_error(ErrorCode::kNotDirectory);
-  }
-
-  bool is_selected(const proto::TrashEntry& entry) const {
-    return is_replaced_by_restore(entry)
-               ? mode_ != TrashRestoreMode::kReplaceFiles
-               : mode_ != TrashRestoreMode::kUndoReplacements;
-  }
-
-  Result<void> restore_path(const proto::TrashEntry& entry) {
-    if (!entry.path().starts_with('/')) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "its path is longer than 4096 bytes");
+  Result<void> restore_item(const Item& item) {
+    const proto::TrashEntry& entry = *item.entry;
+    if (S_ISDIR(entry.attributes().mode())) {
+      deleted_directories_[entry.attributes().inode_id()] = item;
+      RETURN_IF_ERROR(provide_directory(entry.attributes().inode_id()));
+      return {};
     }
-    RETURN_IF_ERROR(check_ancestors(entry));
-    if (is_directory(entry)) {
-      RETURN_IF_ERROR(provide_directory(entry.path(), &entry));
-    } else {
-      RETURN_IF_ERROR(restore_entry(entry));
+    ASSIGN_OR_RETURN(const uint64_t parent_id,
+                     provide_directory(entry.parent_id()));
+    // A journal must not join another database than its own.
+    for (const std::string_view name : list_base_names(entry.name())) {
+      if (!skipped_names_.contains({entry.parent_id(), name})) continue;
+      result_.omitted_paths.push_back(tree_.nodes[item.node_index].path);
+      return {};
     }
+    const Result<uint64_t> restored = send_restore(item, parent_id);
+    if (restored.has_error(ErrorCode::kAlreadyExists) &&
+        entry.cause() == proto::TrashEntry::REMOVED &&
+        entry.parent_id() != parent_id) {
+      skipped_names_.emplace(entry.parent_id(), entry.name());
+    }
+    if (restored.has_error()) return restored.get_error();
     return {};
   }
 
-  // Refuses a directory that has taken the name of one that protected `entry`.
-  Result<void> check_ancestors(const proto::TrashEntry& entry) {
-    // From the root down, because each step can restore a directory.
-    const auto parent_path = std::filesystem::path(entry.path()).parent_path();
-    std::filesystem::path path;
-    for (const std::filesystem::path& name : parent_path) {
-      path /= name;
-      const auto versions = deleted_directories_.find(path);
-      if (versions == deleted_directories_.end()) continue;
-      // A directory is deleted after its contents.
-      const auto ancestor = std::ranges::upper_bound(
-          versions->second, entry.id(), {}, &proto::TrashEntry::id);
-      if (ancestor == versions->second.end()) continue;
-      const proto::Attributes& deleted = ancestor->attributes();
-      ASSIGN_OR_RETURN(const proto::Attributes present,
-                       provide_directory(path));
-      if (!admits_more_users(present, deleted)) continue;
-      return make_error(
-          ErrorCode::kAccessDenied,
-          "{} is another directory now, which can admit more users than the "
-          "deleted one: rename it, or give it uid={} gid={} mode={:04o}",
-          format_json(path.string()), deleted.uid(), deleted.gid(),
-          deleted.mode() & ALLPERMS);
-    }
-    return {};
-  }
-
-  // If the directory is absent, it restores `entry`, by default the newest one.
-  Result<proto::Attributes> provide_directory(
-      const std::string& path, const proto::TrashEntry* entry = nullptr) {
-    if (const auto known = directories_.find(path); known != directories_.end())
-      return known->second;
-    const Result<proto::InodeInfo> info = fetch_inode_info(client_, path, 0);
-    if (!info.has_error()) {
-      const proto::Attributes& attributes = info.get_value().attributes();
-      if (!S_ISDIR(attributes.mode()))
-        return make_error(ErrorCode::kNotDirectory, "it is not a directory");
-      return directories_[path] = attributes;
-    }
-    if (!info.has_error(ErrorCode::kNotFound)) return info.get_error();
-    if (entry == nullptr) {
-      if (!deleted_directories_.contains(path)) {
-        return make_error(ErrorCode::kNotFound, "{} is no longer in the trash",
-                          format_json(path));
+  // Returns the live directory that takes the entries of `directory_id`.
+  Result<uint64_t> provide_directory(uint64_t directory_id) {
+    // A tree can be too deep for recursion.
+    std::vector<const Item*> missing;
+    while (!live_ids_.contains(directory_id)) {
+      const auto deleted = deleted_directories_.find(directory_id);
+      if (deleted == deleted_directories_.end()) {
+        live_ids_.emplace(directory_id, directory_id);
+        break;
       }
-      entry = &deleted_directories_.at(path).back();
+      const proto::TrashEntry& entry = *deleted->second.entry;
+      missing.push_back(&deleted->second);
+      directory_id = entry.restored_inode_id() != 0 ? entry.restored_inode_id()
+                                                    : entry.parent_id();
     }
-    const Result<uint64_t> inode_id = restore_entry(*entry);
-    // The reply to an earlier attempt was lost, or someone else was faster.
-    if (inode_id.has_error(ErrorCode::kAlreadyExists))
-      return provide_directory(path, entry);
-    if (inode_id.has_error()) return inode_id.get_error();
-    proto::Attributes& attributes = directories_[path] = entry->attributes();
-    attributes.set_inode_id(inode_id.get_value());
-    return attributes;
+    Result<uint64_t> live_id = live_ids_.at(directory_id);
+    for (; !missing.empty(); missing.pop_back()) {
+      const Item& item = *missing.back();
+      if (!live_id.has_error() && item.entry->restored_inode_id() == 0)
+        live_id = restore_directory(item, live_id.get_value());
+      live_ids_.emplace(item.entry->attributes().inode_id(), live_id);
+    }
+    return live_id;
+  }
+
+  // Uses a directory that has taken the name, unless it protects less.
+  Result<uint64_t> restore_directory(const Item& item, uint64_t parent_id) {
+    TrashNode& node = tree_.nodes[item.node_index];
+    const proto::Attributes& deleted = item.entry->attributes();
+    if (!node.live_directory) {
+      Result<uint64_t> inode_id = send_restore(item, parent_id);
+      if (!inode_id.has_error())
+        node.live_directory.emplace(deleted).set_inode_id(inode_id.get_value());
+      if (!inode_id.has_error(ErrorCode::kAlreadyExists)) return inode_id;
+      ASSIGN_OR_RETURN(node.live_directory,
+                       fetch_subdirectory(client_, parent_id, node.name));
+      if (!node.live_directory) return inode_id;
+    }
+    RETURN_IF_ERROR(
+        check_directory_privacy(node.path, *node.live_directory, deleted));
+    return node.live_directory->inode_id();
   }
 
   // Returns the inode that has the name.
-  Result<uint64_t> restore_entry(const proto::TrashEntry& entry) {
-    const std::filesystem::path path = entry.path();
-    ASSIGN_OR_RETURN(const proto::Attributes parent,
-                     provide_directory(path.parent_path()));
+  Result<uint64_t> send_restore(const Item& item, uint64_t parent_id) {
     proto::TrashCommand command;
     proto::TrashCommand::Restore& restore = *command.mutable_restore();
-    restore.set_id(entry.id());
-    restore.set_inode_id(entry.attributes().inode_id());
-    restore.set_parent_id(parent.inode_id());
-    restore.set_name(path.filename());
-    restore.set_replaces_file(mode_ != TrashRestoreMode::kKeepFiles);
+    restore.set_id(item.entry->id());
+    restore.set_inode_id(item.entry->attributes().inode_id());
+    restore.set_parent_id(parent_id);
+    restore.set_name(item.entry->name());
+    // Whoever names one file expects it in place of the present version.
+    restore.set_replaces_file(mode_ != TrashRestoreMode::kKeepFiles ||
+                              selection_.is_one_entry);
+    restore.set_superseded_id(item.superseded_id);
+    restore.set_is_undo(mode_ == TrashRestoreMode::kUndoReplacements);
     ASSIGN_OR_RETURN(const proto::TrashResponse response,
                      run_trash_command(client_, command));
     ++result_.restored_count;
@@ -180,21 +155,26 @@ class TrashRestorer {
   }
 
   AdminClient& client_;
+  TrashTree& tree_;
+  const TrashSelection& selection_;
   TrashRestoreMode mode_;
-  // By path, oldest first.
-  std::map<std::string, std::vector<proto::TrashEntry>> deleted_directories_;
-  std::map<std::string, proto::Attributes> directories_;
+  // Both by the inode id that the entries have as their parent.
+  absl::flat_hash_map<uint64_t, Item> deleted_directories_;
+  absl::flat_hash_map<uint64_t, Result<uint64_t>> live_ids_;
+  // The files of removed directories whose names other files have taken.
+  std::set<std::pair<uint64_t, std::string_view>> skipped_names_;
   TrashRestoreResult result_;
 };
 
 }  // namespace
 
-Result<TrashRestoreResult> restore_trash_entries(
-    AdminClient& client, const std::vector<proto::TrashEntry>& entries,
-    TrashRestoreMode mode) {
-  ASSIGN_OR_RETURN(TrashListing trash, fetch_volume_trash(client, "/"));
-  return TrashRestorer(client, std::move(trash.entries), mode)
-      .restore_entries(entries);
+Result<TrashRestoreResult> restore_trash(AdminClient& client,
+                                         const std::string& volume_path,
+                                         const TrashRestoreOptions& options) {
+  ASSIGN_OR_RETURN(TrashTree tree, fetch_trash_tree(client, volume_path));
+  ASSIGN_OR_RETURN(const TrashSelection selection,
+                   select_trash_entries(tree, options));
+  return TrashRestorer(client, tree, selection, options.mode).restore_items();
 }
 
 }  // namespace arenafs

@@ -106,14 +106,33 @@ struct Totals {
   }
 };
 
+// The latest deletions in a directory. See trash/removals.h.
+struct RemovalRow {
+  // The log index at which a recursive removal began. Zero if the last deletion
+  // was part of none.
+  uint64_t first_id = 0;
+  // The highest among the removed inodes that were not temporary.
+  InodeId newest_inode_id{};
+
+  static constexpr auto get_fields() {
+    return std::tuple(&RemovalRow::first_id, &RemovalRow::newest_inode_id);
+  }
+};
+
 struct DirectoryRow {
   // Zero for the root.
   InodeId parent_id{};
   // Of the subtree, without the directory itself.
   Totals totals;
+  RemovalRow removal;
+  // Identifies the member and the thread of the last deletion.
+  uint64_t last_remover_id = 0;
 
   static constexpr auto get_fields() {
     return std::tuple(&DirectoryRow::parent_id, &DirectoryRow::totals);
+  }
+  static constexpr auto get_version_9_fields() {
+    return std::tuple(&DirectoryRow::removal, &DirectoryRow::last_remover_id);
   }
 };
 

@@ -7,6 +7,13 @@ namespace {
 
 uint64_t get_max_size(uint64_t limit) { return limit + limit / 8; }
 
+// Returns the part of the table's size that is due to the fields which its rows
+// have gained since they had `FormerRowSize`.
+template <size_t FormerRowSize, typename Key, typename Row>
+uint64_t compute_growth(const Table<Key, Row>& table) {
+  return table.get_rows().size() * (sizeof(Row) - FormerRowSize) * 3 / 2;
+}
+
 // Returns the state size from which `mutation` is refused.
 uint64_t get_refusal_size(const Context& context,
                           const proto::Mutation& mutation) {
@@ -128,6 +135,15 @@ uint64_t compute_state_size(const State& state) {
   return size;
 }
 
+uint64_t compute_state_size(const Context& context) {
+  const State& state = context.state;
+  const uint64_t size = compute_state_size(state);
+  if (context.rules_version >= 6) return size;
+  return size - compute_growth<24>(state.arenas) -
+         compute_growth<48>(state.directories) -
+         compute_growth<112>(state.trash_entries);
+}
+
 Result<void> check_state_size(const Context& context,
                               const proto::Mutation& mutation) {
   if (context.state_size_limit == 0) return {};
@@ -139,7 +155,7 @@ Result<void> check_state_size(const Context& context,
       }));
   const uint64_t refusal_size = get_refusal_size(context, mutation);
   if (refusal_size == kMaxUint64) return {};
-  const uint64_t size = compute_state_size(context.state);
+  const uint64_t size = compute_state_size(context);
   if (size < refusal_size) return {};
   COUNT_EVENT("metadata.growth_refused");
   return make_error(ErrorCode::kNoSpace,

@@ -13,6 +13,8 @@ namespace arenafs::metadata {
 
 // Estimates the memory of the tables. Equal states have equal sizes.
 uint64_t compute_state_size(const State& state);
+// The same, with the sizes that rows had under the rules of the command.
+uint64_t compute_state_size(const Context& context);
 
 // Returns kNoSpace if `mutation` can add rows and the state has reached the
 // command's limit. Commits and locks continue up to 9/8 of it, so that open

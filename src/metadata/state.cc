@@ -93,6 +93,9 @@ void index_row(const State& state, Indexes& indexes,
 void index_row(const State& /*state*/, Indexes& indexes, TrashId id,
                const TrashRow& row) {
   indexes.trash_inodes.emplace(row.inode_id, id);
+  indexes.trash_names.emplace(row.parent_id, hash_trash_name(row.name), id);
+  if (row.restored_inode_id != InodeId{})
+    indexes.restored_directories.emplace(row.restored_inode_id, id);
   indexes.trash_children.emplace(row.parent_id, row.expiry_seconds, id);
   indexes.trash_expiries.emplace(row.expiry_seconds, id);
 }

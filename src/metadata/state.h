@@ -89,6 +89,10 @@ struct Indexes {
   absl::btree_set<std::pair<InodeId, TrashId>> trash_inodes;
   absl::btree_set<std::tuple<InodeId, uint64_t, TrashId>> trash_children;
   absl::btree_set<std::pair<uint64_t, TrashId>> trash_expiries;
+  // By parent and hash_trash_name().
+  absl::btree_set<std::tuple<InodeId, uint64_t, TrashId>> trash_names;
+  // By TrashRow::restored_inode_id, unless that is zero.
+  absl::btree_map<InodeId, TrashId> restored_directories;
   // The sum of `retained_inodes`.
   uint64_t trash_bytes = 0;
 

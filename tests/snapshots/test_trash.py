@@ -128,8 +128,10 @@ def test_repeated_restore_keeps_what_it_has_replaced(cluster: Any) -> None:
     assert {path.name: path.read_bytes() for path in show.iterdir()} == old
     (show / "d").touch()
     (show / "d").unlink()
-    cluster.run_command("trash", "restore", show, "--undo")
-    assert {path.name: path.read_bytes() for path in show.iterdir()} == dict.fromkeys(old, b"new")
+    for _ in range(2):
+        cluster.run_command("trash", "restore", show, "--undo")
+        assert {path.name: path.read_bytes()
+                for path in show.iterdir()} == dict.fromkeys(old, b"new")
 
 
 @pytest.mark.parametrize("user_id, mode", [(ARTIST_ID, 0o700), (0, 0o755)])
@@ -152,13 +154,14 @@ def test_private_file_does_not_return_to_an_open_directory(cluster: Any, user_id
     assert private.stat().st_mode & 0o777 == 0o700
 
 
-def test_overlong_path_does_not_stop_a_restore(cluster: Any) -> None:
+def test_overlong_path_is_restored(cluster: Any) -> None:
     show = cluster.get_mount_path(0) / "show"
     subprocess.run(["mkdir", "-p", "show" + f"/{'x' * 200}" * 21], cwd=show.parent, check=True)
     (show / "scene").write_text("old")
+    expected = subprocess.check_output(["find", show, "-type", "d"])
     subprocess.run(["rm", "-r", show], check=True)
-    expect_failure("trash", "restore", show, "--config", cluster.config_path,
-                   message="longer than 4096 bytes (1 failed, and 22 were restored)")
+    assert cluster.run_json_command("trash", "restore", show)["restored_count"] == 23
+    assert subprocess.check_output(["find", show, "-type", "d"]) == expected
     assert (show / "scene").read_text() == "old"
 
 

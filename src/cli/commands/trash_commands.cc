@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/text_output.h"
+#include "cli/trash_client.h"
 #include "cli/trash_restore.h"
 #include "cli/volume_path.h"
 #include "protocol/directory_snapshot.h"
@@ -22,21 +23,28 @@ struct TrashArguments {
   bool inherits_policy = false;
   bool replaces_files = false;
   bool undoes_replacements = false;
+  bool includes_earlier_deletions = false;
 };
+
+// Returns a predicate for the entries that --since and --id select.
+auto make_entry_filter(AdminClient& client, const TrashArguments& arguments) {
+  const double now_seconds =
+      static_cast<double>(client.get_runtime().get_wall_time_ns()) / 1e9;
+  return [now_seconds, &arguments](const proto::TrashEntry& entry) {
+    // The time of an entry is rounded down to a second.
+    const double age_seconds =
+        now_seconds - static_cast<double>(entry.time().seconds() + 1);
+    return entry.id() == arguments.id.value_or(entry.id()) &&
+           age_seconds <= arguments.since_seconds.value_or(age_seconds);
+  };
+}
 
 // Returns the listing with only the entries that the arguments select.
 Result<TrashListing> select_trash(AdminClient& client,
                                   const TrashArguments& arguments) {
+  const auto filter = make_entry_filter(client, arguments);
   ASSIGN_OR_RETURN(TrashListing listing, fetch_trash(client, arguments.path));
-  const double now_seconds =
-      static_cast<double>(client.get_runtime().get_wall_time_ns()) / 1e9;
-  std::erase_if(listing.entries, [&](const proto::TrashEntry& entry) {
-    // The time of an entry is rounded down to a second.
-    const double age_seconds =
-        now_seconds - static_cast<double>(entry.time().seconds() + 1);
-    return entry.id() != arguments.id.value_or(entry.id()) ||
-           age_seconds > arguments.since_seconds.value_or(age_seconds);
-  });
+  std::erase_if(listing.entries, std::not_fn(filter));
   return listing;
 }
 
@@ -56,7 +64,10 @@ Json describe_trash_entry(const proto::TrashEntry& entry) {
   return json;
 }
 
-void print_trash(const TrashListing& listing, bool is_json) {
+Result<void> print_trash(AdminClient& client, const TrashListing& listing,
+                         bool is_json) {
+  ASSIGN_OR_RETURN(const std::vector<proto::TrashPolicy> applied_policies,
+                   fetch_trash_policies(client, listing.path));
   Json entries = Json::array();
   for (const proto::TrashEntry& entry : listing.entries) {
     if (entry.is_restored()) continue;
@@ -66,7 +77,7 @@ void print_trash(const TrashListing& listing, bool is_json) {
                 {"size", format_byte_count(entry.attributes().size())}});
   }
   Json policies = Json::array();
-  for (const proto::TrashPolicy& policy : listing.policies) {
+  for (const proto::TrashPolicy& policy : applied_policies) {
     Json& row = policies.emplace_back();
     set_path_field(row, "path", policy.path());
     row["keep_seconds"] = policy.keep_seconds();
@@ -77,8 +88,9 @@ void print_trash(const TrashListing& listing, bool is_json) {
                              : format_schedule_period(policy.keep_seconds())}});
   }
   if (is_json) {
-    return fmt::print(
-        "{}\n", format_json({{"entries", entries}, {"policies", policies}}));
+    fmt::print("{}\n",
+               format_json({{"entries", entries}, {"policies", policies}}));
+    return {};
   }
   if (!entries.empty()) {
     fmt::print("{}\n", format_table(entries,
@@ -89,6 +101,7 @@ void print_trash(const TrashListing& listing, bool is_json) {
   fmt::print("{}", policies.empty() ? "No policy keeps deletions there\n"
                                     : format_table(policies, {"path", "keep"},
                                                    /*first_numeric_index=*/1));
+  return {};
 }
 
 Result<void> run_trash_set(AdminClient& client,
@@ -108,61 +121,52 @@ Result<void> run_trash_set(AdminClient& client,
     policy.set_keep_seconds(
         static_cast<uint64_t>(std::ceil(*arguments.keep_seconds)));
   RETURN_IF_ERROR(run_trash_command(client, command));
-  ASSIGN_OR_RETURN(TrashListing listing,
-                   fetch_volume_trash(client, info.path()));
-  listing.entries.clear();
-  print_trash(listing, arguments.is_json);
-  return {};
+  return print_trash(client, {.path = info.path()}, arguments.is_json);
 }
 
 Result<void> run_trash_list(AdminClient& client,
                             const TrashArguments& arguments) {
   ASSIGN_OR_RETURN(const TrashListing listing, select_trash(client, arguments));
-  print_trash(listing, arguments.is_json);
-  return {};
+  return print_trash(client, listing, arguments.is_json);
+}
+
+void print_restore_result(const TrashRestoreResult& result, bool is_json) {
+  if (is_json) {
+    Json json = {{"restored_count", result.restored_count},
+                 {"skipped", Json::array()}};
+    for (const std::string& path : result.skipped_paths)
+      set_path_field(json["skipped"].emplace_back(), "path", path);
+    for (const std::string& path : result.omitted_paths)
+      set_path_field(json["omitted"].emplace_back(), "path", path);
+    return fmt::print("{}\n", format_json(json));
+  }
+  for (const std::string& path : result.skipped_paths)
+    fmt::print("Skipped {}: its name is in use\n", format_json(path));
+  if (!result.omitted_paths.empty()) {
+    fmt::print(
+        "Omitted {} temporary files and earlier deletions, which `arenafs "
+        "trash list` shows: restore one by its path, or the earlier deletions "
+        "with --all\n",
+        result.omitted_paths.size());
+  }
+  fmt::print("Restored {} entries\n", result.restored_count);
 }
 
 Result<void> run_trash_restore(AdminClient& client,
                                const TrashArguments& arguments) {
-  ASSIGN_OR_RETURN(TrashListing listing, select_trash(client, arguments));
-  std::erase_if(listing.entries, std::mem_fn(&proto::TrashEntry::is_restored));
-  if (listing.entries.empty()) {
-    return make_error(ErrorCode::kNotFound,
-                      "the trash has no selected entry at or below {}: see "
-                      "`arenafs trash list`",
-                      format_json(listing.path));
-  }
-  // Whoever names one file expects its earlier version in place of the present.
-  const proto::TrashEntry& newest = listing.entries.back();
-  const bool is_one_file =
-      arguments.id ||
-      (newest.path() == listing.path && !S_ISDIR(newest.attributes().mode()));
-  if (is_one_file) listing.entries = {newest};
   using enum TrashRestoreMode;
-  const TrashRestoreMode mode = arguments.undoes_replacements
-                                    ? kUndoReplacements
-                                : is_one_file              ? kSwapFiles
-                                : arguments.replaces_files ? kReplaceFiles
-                                                           : kKeepFiles;
+  const TrashRestoreOptions options{
+      .mode = arguments.undoes_replacements ? kUndoReplacements
+              : arguments.replaces_files    ? kReplaceFiles
+                                            : kKeepFiles,
+      .filter = make_entry_filter(client, arguments),
+      .names_one_entry = arguments.id.has_value(),
+      .includes_earlier_deletions = arguments.includes_earlier_deletions};
+  ASSIGN_OR_RETURN(const std::string volume_path,
+                   resolve_deleted_path(client, arguments.path));
   ASSIGN_OR_RETURN(const TrashRestoreResult result,
-                   restore_trash_entries(client, listing.entries, mode));
-  if (is_one_file && !result.skipped_paths.empty()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "cannot restore {}: a name in that path now has another "
-                      "type, so rename it",
-                      format_json(result.skipped_paths.front()));
-  }
-  if (arguments.is_json) {
-    Json skipped = Json::array();
-    for (const std::string& path : result.skipped_paths)
-      set_path_field(skipped.emplace_back(), "path", path);
-    fmt::print("{}\n", format_json({{"restored_count", result.restored_count},
-                                    {"skipped", skipped}}));
-    return {};
-  }
-  for (const std::string& path : result.skipped_paths)
-    fmt::print("Skipped {}: its name is in use\n", format_json(path));
-  fmt::print("Restored {} entries\n", result.restored_count);
+                   restore_trash(client, volume_path, options));
+  print_restore_result(result, arguments.is_json);
   return {};
 }
 
@@ -237,6 +241,9 @@ void add_trash_commands(CLI::App& app) {
       .add_flag("--undo", arguments->undoes_replacements,
                 "Restore only the files that a restore has replaced")
       ->excludes("--replace");
+  restore.add_flag(
+      "--all", arguments->includes_earlier_deletions,
+      "Also restore what was deleted before a directory's removal");
   add_selection(add_command("purge",
                             "Erase the deletions at or below PATH for good",
                             run_trash_purge));

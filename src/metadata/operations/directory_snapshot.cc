@@ -61,7 +61,7 @@ Result<void> check_capacity(const Context& context, InodeId root_id) {
         kMaxSnapshotsPerDirectory);
   }
   const uint64_t limit = context.state_size_limit;
-  const uint64_t size = compute_state_size(context.state);
+  const uint64_t size = compute_state_size(context);
   if (limit == 0 || size < limit - limit / 8) return {};
   return make_error(
       ErrorCode::kNoSpace,

@@ -6,6 +6,7 @@
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
 #include "metadata/trash/entries.h"
+#include "metadata/trash/removals.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -79,6 +80,7 @@ MutationOutcome apply_remove(Context& context, const proto::Remove& request) {
   RETURN_IF_ERROR(check_removed_directory(
       context.state, request.expected_directory_id(), slot.inode_id));
   record_deletion(context, slot, proto::TrashEntry::REMOVED, request.uid());
+  classify_removal(context, slot, request);
   const Transfer transfer = plan_move(context.state, slot, InodeId{});
   apply_link_changes(context.state,
                      plan_link_changes(context.state, {transfer}));

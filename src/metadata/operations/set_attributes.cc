@@ -10,6 +10,7 @@
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/trash/entries.h"
+#include "metadata/trash/removals.h"
 #include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 #include "protocol/file_mode.h"
@@ -91,6 +92,7 @@ MutationOutcome apply_set_attributes(Context& context,
         record_truncation(context, inode_id,
                           request.has_caller_uid() ? request.caller_uid()
                                                    : TrashRow::kUnknownUid);
+    if (trashed_id) classify_truncation(context);
   }
   InodeRow& inode = touch_permissions(context, inode_id);
   const auto old_ownership = get_ownership(inode);

@@ -6,6 +6,7 @@
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
 #include "metadata/trash/entries.h"
+#include "metadata/trash/removals.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -54,18 +55,25 @@ Result<InodeId> restore_directory(Context& context, TrashId id,
   insert_entry(context, slot, inode_id, S_IFDIR);
   apply_transfer(state, transfer);
   copy_extended_attributes(state, old_id, inode_id);
-  state.trash_entries.edit_row(id).is_restored = true;
+  TrashRow& row = state.trash_entries.edit_row(id);
+  row.is_restored = true;
+  if (context.rules_version >= 6) {
+    state.indexes.restored_directories.erase(row.restored_inode_id);
+    row.restored_inode_id = inode_id;
+    index_row(state, state.indexes, id, row);
+  }
   return inode_id;
 }
 
-Result<InodeId> restore_file(Context& context, TrashId id,
-                             const EntrySlot& slot, bool replaces_file) {
+Result<InodeId> restore_file(Context& context, const EntrySlot& slot,
+                             const TrashCommand::Restore& request) {
   State& state = context.state;
+  const TrashId id{request.id()};
   const TrashRow row = state.trash_entries.get_row(id);
   const InodeRow& inode = state.inodes.get_row(row.inode_id);
   context.effects.read_keys.push_back({row.inode_id});
   Transfer displaced;
-  if (slot.is_present() && replaces_file) {
+  if (slot.is_present() && request.replaces_file()) {
     RETURN_IF_ERROR(
         check_deletable(context, slot, /*expects_directory=*/false));
     displaced = plan_move(state, slot, InodeId{});
@@ -84,6 +92,9 @@ Result<InodeId> restore_file(Context& context, TrashId id,
   if (slot.is_present()) {
     record_deletion(context, slot, proto::TrashEntry::REPLACED, /*uid=*/0,
                     row.expiry_seconds - row.deletion_seconds);
+    const TrashId displaced_id{context.log_index};
+    if (request.is_undo() && state.trash_entries.find_row(displaced_id))
+      state.trash_entries.edit_row(displaced_id).is_undone = true;
     apply_transfer(state, displaced);
     unlink_entry(context, slot, /*is_replaced=*/true);
   }
@@ -98,7 +109,7 @@ Result<InodeId> restore_file(Context& context, TrashId id,
 
 Result<InodeId> restore_entry(Context& context,
                               const TrashCommand::Restore& request) {
-  const State& state = context.state;
+  State& state = context.state;
   const TrashId id{request.id()};
   const InodeId inode_id{request.inode_id()};
   ASSIGN_OR_RETURN(
@@ -106,14 +117,24 @@ Result<InodeId> restore_entry(Context& context,
       read_entry(context, InodeId{request.parent_id()}, request.name()));
   if (slot.is_present() && slot.inode_id == inode_id) return inode_id;
   const TrashRow* row = state.trash_entries.find_row(id);
-  if (row == nullptr || row->is_purging || row->inode_id != inode_id) {
+  if (row != nullptr && slot.is_present() &&
+      slot.inode_id == row->restored_inode_id) {
+    return slot.inode_id;
+  }
+  if (row == nullptr || row->is_purging || row->inode_id != inode_id ||
+      has_restored_directory(state, *row)) {
     return make_error(ErrorCode::kNotFound,
                       "the entry with id={} is no longer in the trash",
                       request.id());
   }
-  return S_ISDIR(state.inodes.get_row(inode_id).mode)
-             ? restore_directory(context, id, slot)
-             : restore_file(context, id, slot, request.replaces_file());
+  ASSIGN_OR_RETURN(const InodeId restored_id,
+                   S_ISDIR(state.inodes.get_row(inode_id).mode)
+                       ? restore_directory(context, id, slot)
+                       : restore_file(context, slot, request));
+  const TrashId superseded_id{request.superseded_id()};
+  if (state.trash_entries.find_row(superseded_id) != nullptr)
+    state.trash_entries.edit_row(superseded_id).is_superseded = true;
+  return restored_id;
 }
 
 // Returns the number of erased rows. The entry remains if they reach the limit.

@@ -41,6 +41,17 @@ TEST_F(SizeLimitTest, FullStateRefusesGrowthAndAllowsRemoval) {
   EXPECT_EQ(run_limited(1, create), kSuccess);
 }
 
+// A log of a released version must meet the limit at the same command.
+TEST_F(SizeLimitTest, EarlierRulesKeepTheirRowSizes) {
+  for (int index = 0; index < 10; ++index)
+    create_directory(kRoot, std::to_string(index));
+  const uint64_t former_size = get_size() - 11 * 24 * 3 / 2;
+  rules_version = 5;
+  const std::string create = "create {parent_id: 1 name: 'new' mode: 0100644}";
+  EXPECT_EQ(run_limited(former_size + 1, create), kSuccess);
+  EXPECT_EQ(run_limited(former_size, create), ErrorCode::kNoSpace);
+}
+
 TEST_F(SizeLimitTest, LoadedSnapshotHasTheSameSize) {
   const uint64_t inode_id = create_inode(kRoot, std::string(200, 'n'));
   for (const std::string value : {"a long first value", "short"}) {

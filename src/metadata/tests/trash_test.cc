@@ -29,15 +29,36 @@ class TrashTest : public DirectorySnapshotTest {
       reclaim_inode(
           to_integer(*get_state().indexes.unlinked_inode_ids.begin()));
   }
-  std::vector<proto::TrashEntry> list_entries(const std::string& path = "/") {
+  // Returns the entries below a directory, oldest first, with paths from there.
+  std::vector<proto::TrashEntry> list_entries(uint64_t directory_id = kRoot,
+                                              const std::string& path = "") {
+    std::vector<proto::TrashEntry> entries;
+    const auto add_directory = [&](const proto::Attributes& attributes,
+                                   const std::string& directory_path) {
+      std::ranges::copy(list_entries(attributes.inode_id(), directory_path),
+                        std::back_inserter(entries));
+    };
     proto::TrashRequest::List request;
-    request.set_path(path);
-    const proto::TrashResponse page = list_trash(get_state(), request);
-    return {page.entries().begin(), page.entries().end()};
+    request.add_directory_ids(directory_id);
+    for (proto::TrashResponse page; page.listed_count() == 0; ++page_count) {
+      *request.mutable_cursor() = page.cursor();
+      page = list_trash(get_state(), request);
+      for (const auto& directory : page.subdirectories())
+        add_directory(directory.attributes(), path + "/" + directory.name());
+      for (proto::TrashEntry& entry : *page.mutable_entries()) {
+        entry.set_path(
+            entry.restored_inode_id() != 0 ? path : path + "/" + entry.name());
+        entries.push_back(entry);
+        if (S_ISDIR(entry.attributes().mode()))
+          add_directory(entry.attributes(), entry.path());
+      }
+    }
+    std::ranges::sort(entries, {}, &proto::TrashEntry::id);
+    return entries;
   }
-  std::vector<std::string> list_paths(const std::string& path = "/") {
+  std::vector<std::string> list_paths() {
     std::vector<std::string> paths;
-    for (const proto::TrashEntry& entry : list_entries(path))
+    for (const proto::TrashEntry& entry : list_entries())
       paths.push_back(entry.path());
     return paths;
   }
@@ -54,6 +75,7 @@ class TrashTest : public DirectorySnapshotTest {
   }
   uint64_t get_allocated_bytes() { return get_state().globals.used_bytes; }
 
+  size_t page_count = 0;
   uint64_t shot_id = create_directory(kRoot, "shot");
   uint64_t frame_id = create_inode(shot_id, "frame");
 };
@@ -112,10 +134,55 @@ TEST_F(TrashTest, NearestPolicyAppliesAndParentOutlastsItsContents) {
   reclaim_inodes();
   const std::vector<proto::TrashEntry> entries = list_entries();
   ASSERT_THAT(list_paths(), ElementsAre("/shot/frame", "/shot"));
-  EXPECT_THAT(list_paths("/sho"), IsEmpty());
+  proto::TrashRequest::List request;
+  request.add_directory_ids(kRoot);
+  request.set_name("sho");
+  EXPECT_THAT(list_trash(get_state(), request).entries(), IsEmpty());
   EXPECT_EQ(entries[1].expiry().seconds(), entries[0].expiry().seconds());
   purge_entry(entries[1].id());
   EXPECT_THAT(list_paths(), ElementsAre("/shot/frame", "/shot"));
+}
+
+TEST_F(TrashTest, ListingIsPagedAndVisitsOnlyItsDirectory) {
+  constexpr size_t kCount = 5000;
+  const uint64_t other_id = create_directory(kRoot, "other");
+  for (size_t index = 0; index < kCount; ++index) {
+    const std::string name = std::to_string(index);
+    const uint64_t directory_id = create_directory(other_id, name);
+    create_inode(directory_id, "file");
+    ASSERT_EQ(remove_name(directory_id, "file"), kSuccess);
+    create_inode(other_id, "version");
+    ASSERT_EQ(remove_name(other_id, "version"), kSuccess);
+  }
+  ASSERT_EQ(remove_name(shot_id, "frame"), kSuccess);
+  EXPECT_EQ(list_entries(shot_id).size(), 1);
+  EXPECT_EQ(page_count, 1);
+  EXPECT_EQ(list_entries(other_id).size(), 2 * kCount);
+  EXPECT_GE(page_count, 1 + kCount + 2 * kCount / 2048);
+
+  proto::TrashRequest::List request;
+  request.add_directory_ids(other_id);
+  request.set_name("7");
+  const proto::TrashResponse page = list_trash(get_state(), request);
+  EXPECT_EQ(page.listed_count(), 1);
+  EXPECT_EQ(page.subdirectories_size(), 1);
+}
+
+TEST_F(TrashTest, EntriesFollowARestoredDirectoryWhileItExists) {
+  ASSERT_EQ(remove_name(shot_id, "frame"), kSuccess);
+  ASSERT_EQ(remove_name(kRoot, "shot", /*is_directory=*/true), kSuccess);
+  const proto::TrashEntry entry = list_entries().at(1);
+  ASSERT_EQ(restore_entry(entry, kRoot, "new"), kSuccess);
+  EXPECT_EQ(restore_entry(entry, kRoot, "new"), kSuccess);
+  EXPECT_EQ(restore_entry(entry, kRoot, "other"), kNotFound);
+  ASSERT_EQ(remove_name(kRoot, "new", /*is_directory=*/true), kSuccess);
+  EXPECT_THAT(list_paths(), ElementsAre("/new/frame", "/new", "/new"));
+  purge_entry(list_entries().at(2).id());
+  EXPECT_THAT(list_paths(), ElementsAre("/shot/frame", "/shot"));
+  ASSERT_EQ(restore_entry(entry, kRoot, "other"), kSuccess);
+  EXPECT_THAT(machine.check_invariants(), IsEmpty());
+  for (const proto::TrashEntry& last : list_entries()) purge_entry(last.id());
+  EXPECT_TRUE(build_indexes(get_state()) == get_state().indexes);
 }
 
 TEST_F(TrashTest, RestoreObeysQuota) {

@@ -10,6 +10,7 @@
 #include "metadata/extent_map.h"
 #include "metadata/file_flags.h"
 #include "metadata/inodes.h"
+#include "metadata/trash/removals.h"
 #include "protocol/extent_format.h"
 #include "protocol/file_mode.h"
 #include "protocol/limits.h"
@@ -146,6 +147,10 @@ std::string find_trash_path(const State& state, TrashId id) {
   for (std::optional<TrashId> next = id; next;
        next = find_trash_entry(state, parent_id, *next)) {
     const TrashRow& row = state.trash_entries.get_row(*next);
+    if (has_restored_directory(state, row)) {
+      parent_id = row.restored_inode_id;
+      continue;
+    }
     names.push_back(row.name);
     parent_id = row.parent_id;
   }
@@ -160,6 +165,9 @@ void erase_trash_entry(State& state, TrashId id) {
   state.indexes.trash_inodes.erase({row.inode_id, id});
   state.indexes.trash_children.erase({row.parent_id, row.expiry_seconds, id});
   state.indexes.trash_expiries.erase({row.expiry_seconds, id});
+  state.indexes.trash_names.erase(
+      {row.parent_id, hash_trash_name(row.name), id});
+  state.indexes.restored_directories.erase(row.restored_inode_id);
   state.trash_entries.erase_row(id);
 }
 

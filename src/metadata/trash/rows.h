@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/checksum.h"
 #include "metadata/rows.h"
 
 namespace arenafs::metadata {
@@ -27,6 +28,19 @@ struct TrashRow {
   bool is_restored = false;
   // The inode has lost some of its slices.
   bool is_purging = false;
+  // A program has ended its own lock file, journal or temporary file.
+  bool is_temporary = false;
+  // The parent was open on the remover's mount, as in a recursive removal.
+  bool is_recursive = false;
+  // Another version of the name was restored while this one was in the trash.
+  bool is_superseded = false;
+  // `restore --undo` has replaced it.
+  bool is_undone = false;
+  // Globals::last_inode_id at a removal, or zero.
+  InodeId last_inode_id{};
+  // These two are for a directory.
+  InodeId restored_inode_id{};
+  RemovalRow removal;
 
   static constexpr auto get_fields() {
     return std::tuple(&TrashRow::inode_id, &TrashRow::parent_id,
@@ -35,7 +49,18 @@ struct TrashRow {
                       &TrashRow::uid, &TrashRow::cause, &TrashRow::is_restored,
                       &TrashRow::is_purging);
   }
+  static constexpr auto get_version_9_fields() {
+    return std::tuple(&TrashRow::is_temporary, &TrashRow::is_recursive,
+                      &TrashRow::is_superseded, &TrashRow::is_undone,
+                      &TrashRow::last_inode_id, &TrashRow::restored_inode_id,
+                      &TrashRow::removal);
+  }
 };
+
+// For Indexes::trash_names.
+inline uint64_t hash_trash_name(std::string_view name) {
+  return compute_checksum(to_bytes(name));
+}
 
 // A reclaimed inode that has an entry.
 struct RetainedRow {

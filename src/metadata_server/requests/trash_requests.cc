@@ -12,8 +12,11 @@ Task<Response> serve_trash(LeaderTerm& term,
   }
   CO_RETURN_IF_ERROR(co_await term.wait_for_read_index());
   proto::MetadataResponse response;
+  const metadata::State& state = *term.state.get_state();
   *response.mutable_trash() =
-      metadata::list_trash(*term.state.get_state(), request.list());
+      request.has_list()
+          ? metadata::list_trash(state, request.list())
+          : metadata::list_trash_policies(state, request.policy_path());
   co_return std::move(response);
 }
 
