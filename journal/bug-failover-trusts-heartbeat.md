@@ -47,6 +47,12 @@ The slowest frame in the simulation, with 120 mounts, four servers, 50 frames/s 
 | No mount reaches the server | 1,741 ms |
 | Its replies to mounts are lost | 1,442 ms |
 
+On real processes, with 120 mounts, two servers on a disk, 24 small frames/s and other jobs on the machine, one run each had no failed call and a slowest frame of
+0.59 s (failed storage), 2.58 s (hung storage) and 2.18 s (no mount reaches the server).
+
+The recoveries of 13 and 20 s in [lun-failover.md](lun-failover.md) need no fault. With 4 mounts at 3 frames/s on a busy machine, `bench/failover.py` reported 19 to 21 s in three runs
+without one, and 20 to 22 s with a killed server. Frames of varying duration complete unevenly, so some window of 3 s always falls below 90%. The earlier rate of 30 frames/s was not repeated.
+
 ## Cost
 
 - One failed write moves a LUN until the failback.
@@ -55,4 +61,4 @@ The slowest frame in the simulation, with 120 mounts, four servers, 50 frames/s 
 
 ## Tests
 
-The cases of `tests/cases/failover`, `PathFaultTest`, `FailoverTest`, `UnreachableServerTest`, and the fault `fail_path` of the random runs with shared LUNs.
+The cases of `tests/cases/failover`, `test_failed_path_causes_no_error_and_returns`, `PathFaultTest`, `FailoverTest`, `UnreachableServerTest`, and the fault `fail_path` of the random runs with shared LUNs.
