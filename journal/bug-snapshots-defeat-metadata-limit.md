@@ -15,7 +15,7 @@ and links, once per enclosing root. The reclaim of a deleted file copies each sl
 | **Predict the copies, and refuse before any change** | Chosen |
 
 **Fix.** `CopyEstimate` counts the versions that a command would add, and their sizes. Under rules 6, a command that needs any is refused from the limit on, a commit from 9/8 of it, and each if it would pass 9/8.
-That covers the leader's own commands too: a reclaim skips the inode and is repeated each second, and the erasure of hidden slices and a purge wait.
+That covers the leader's own commands too: a reclaim skips the inode and is repeated each second, the erasure of hidden slices waits, and a purge leaves the inode to the reclaim.
 
 The first version left a way around it: a refused commit makes the mount report the loss, and that report set a flag in the inode, which copied it. No snapshot shows that flag, so the report now saves nothing.
 `RENAME_WHITEOUT` also passed the limit.

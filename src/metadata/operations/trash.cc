@@ -5,6 +5,7 @@
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/quotas.h"
+#include "metadata/size_limit.h"
 #include "metadata/trash/entries.h"
 #include "metadata/trash/removals.h"
 #include "protocol/limits.h"
@@ -127,6 +128,11 @@ Result<InodeId> restore_entry(Context& context,
                       "the entry with id={} is no longer in the trash",
                       request.id());
   }
+  RETURN_IF_ERROR(check_snapshot_copies(context, [&](CopyEstimate& estimate) {
+    estimate.add_entry(slot.key.parent_id, slot.name);
+    estimate.add_inode(inode_id);
+    estimate.add_link(inode_id, slot.key.parent_id);
+  }));
   ASSIGN_OR_RETURN(const InodeId restored_id,
                    S_ISDIR(state.inodes.get_row(inode_id).mode)
                        ? restore_directory(context, id, slot)
@@ -147,10 +153,16 @@ size_t purge_entry(Context& context, TrashId id, size_t max_row_count) {
                              !find_trash_entry(state, inode_id, id);
   size_t row_count = 1;
   if (is_last_entry && state.retained_inodes.find_row(inode_id) != nullptr) {
-    row_count += erase_inode_rows(context, inode_id, max_row_count);
-    if (state.inodes.find_row(inode_id) != nullptr) {
-      state.trash_entries.edit_row(id).is_purging = true;
-      return row_count;
+    if (check_erasure_copies(context, inode_id).has_error()) {
+      // The reclaim waits for room, and delays no other entry.
+      state.indexes.unlinked_inode_ids.insert(inode_id);
+      context.effects.unlinked_inodes.push_back({inode_id});
+    } else {
+      row_count += erase_inode_rows(context, inode_id, max_row_count);
+      if (state.inodes.find_row(inode_id) != nullptr) {
+        state.trash_entries.edit_row(id).is_purging = true;
+        return row_count;
+      }
     }
     release_retained_inode(state, inode_id);
   }

@@ -186,6 +186,24 @@ TEST_F(SnapshotSizeLimitTest, LimitsTheSlicesOfReclaims) {
       [&](int index) { return reclaim_inode(file_ids[index]); });
 }
 
+TEST_F(SnapshotSizeLimitTest, LimitsTheSlicesOfPurges) {
+  ASSERT_EQ(
+      run_command("trash {set_policy {directory_id: 1 keep_seconds: 99}}"),
+      kSuccess);
+  std::vector<uint64_t> trash_ids(kFileCount);
+  for (int index = 0; index < kFileCount; ++index) {
+    remove_name(directory_id, std::to_string(index));
+    trash_ids[index] = get_index();
+    reclaim_inode(file_ids[index]);
+  }
+  expect_refusal_until_snapshots_are_deleted([&](int index) {
+    EXPECT_EQ(run_command("trash {purge {ids: $}}", trash_ids[index]),
+              kSuccess);
+    return reclaim_inode(file_ids[index]);
+  });
+  EXPECT_TRUE(get_state().trash_entries.get_rows().empty());
+}
+
 TEST_F(SnapshotSizeLimitTest, LimitsCommitsAndTheReportsOfTheirLoss) {
   expect_refusal_until_snapshots_are_deleted([&](int index) {
     const ErrorCode code = write_extent(acquire_lease(file_ids[index]), 0, 100,
