@@ -19,6 +19,7 @@ prevent the reuse of its number, but links outside the tree would hold descripto
 
 **A wrong guess.** I took the inode as proof that a failed copy is incomplete. A test of this fix, by a model, showed a fenced run that joined again and removed
 55 of 3,000 verified files: their last mutation had applied. After a fence or a timeout, a run now reads the copy back, and removes it only if it is incomplete.
+The next test removed 38 of 450 copies that a user had edited meanwhile, so a copy with permissions and another time than the source's now stays.
 
 **Cost.** One listing of each existing directory, and one mutation for each file that was read since the last run. A file that changes between two of its names gets two copies until the next run.
 

@@ -125,12 +125,18 @@ Task<Result<bool>> EntryCopier::resume_copy(const SourceEntry& source,
   CO_RETURN_IF_ERROR(co_await wait_for_rejoin());
   CO_ASSIGN_OR_RETURN(const proto::Attributes copy,
                       co_await client_.get_attributes(copy_id));
-  CO_ASSIGN_OR_RETURN(bool is_complete, co_await is_copy_current(source, copy));
-  if (is_complete && S_ISREG(copy.mode())) {
-    CO_ASSIGN_OR_RETURN(is_complete, co_await compare_data(source, copy_id));
+  if (!S_ISREG(copy.mode())) {
+    CO_RETURN_IF_ERROR(co_await update_attributes(source, copy));
+    co_return true;
   }
-  if (is_complete) CO_RETURN_IF_ERROR(co_await update_attributes(source, copy));
-  co_return is_complete;
+  if (!is_same_time(source.status.st_mtim, copy.modification_time())) {
+    if ((copy.mode() & ALLPERMS) == 0) co_return false;
+    co_return make_error(ErrorCode::kBusy, "the copy is in use");
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_current,
+                      co_await is_copy_current(source, copy));
+  if (!is_current) co_return false;
+  co_return co_await compare_data(source, copy_id);
 }
 
 Task<Result<void>> EntryCopier::remove_copy(Destination destination,

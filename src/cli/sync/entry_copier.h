@@ -70,8 +70,8 @@ class EntryCopier {
   Task<Result<SourceChunk>> read_chunk(const SourceEntry& file,
                                        SourceReader& reader);
   Task<Result<void>> wait_for_rejoin();
-  // After a fence or a timeout: if the copy has all of its data and the
-  // source's time, completes its attributes and returns true.
+  // Returns whether the copy is complete after a fence or a timeout. Fails if
+  // that is unknown, or if somebody can have written to it since.
   Task<Result<bool>> resume_copy(const SourceEntry& source, InodeId copy_id);
   // Sets `copy` as soon as it exists.
   Task<Result<void>> create_entry(const SourceEntry& source,
