@@ -13,10 +13,13 @@
 | Tag the snapshot with the directory's path | Rejected without a build: machines share paths, and a restore can be on a new machine |
 | **Keep the evidence in the directory** | Chosen |
 
-**Fix.** The partial file is created before the snapshot, and every file is removed after its snapshot. The header of a backup lists the snapshots of its
-directory's earlier backups, so the file that brings a snapshot back also names it. Such a snapshot expires by its name, like a file.
+**Fix.** The partial file is created before the snapshot, and every file is removed after its snapshot. The header of a backup lists the snapshots that
+expire with it, so a later `--keep` knows them when a restore has brought them back.
 
-**Cost.** An optional field in the header, and one more read of each header in the directory. A snapshot that a restore has brought back stays until the next `--keep`.
+**A wrong guess.** The header first listed the snapshots of all earlier backups of its directory. A test of this fix, by a model, moved a backup to an archive: its snapshot
+counted as revived and was deleted, and its restore gave EIO for 8 of 20 files.
+
+**Cost.** An optional field in the header, and two more reads of each header in the directory. A snapshot that a restore has brought back stays until the next `--keep`.
 Backups of earlier versions have no list.
 
-**Tests.** `interrupted_backup_leaks_snapshot` and `restore_revives_snapshot_of_removed_backup` in `tests/cases/backup`, and `test_rotation_deletes_only_its_own_snapshots`.
+**Tests.** `interrupted_backup_leaks_snapshot`, `rotation_deletes_snapshot_of_archived_backup` and `restore_revives_snapshot_of_removed_backup` in `tests/cases/backup`, and `test_rotation_deletes_only_its_own_snapshots`.

@@ -55,19 +55,18 @@ bool is_generated_name(std::string_view name) {
                          nullptr);
 }
 
-Task<Result<std::set<std::string>>> list_snapshot_names(
+Task<Result<std::set<std::string>>> list_expired_snapshots(
     Storage& storage, std::filesystem::path directory, std::string volume_id) {
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> file_names,
                       co_await list_names(storage, directory));
   std::set<std::string> names;
   for (const std::string& name : file_names) {
     if (!is_generated_name(name)) continue;
-    names.insert(strip_partial_suffix(name));
     const std::string path = directory / name;
     const auto header = co_await read_own_header(storage, path, volume_id);
     if (!header) continue;
-    names.insert(header->earlier_snapshot_names().begin(),
-                 header->earlier_snapshot_names().end());
+    names.insert(header->expired_snapshot_names().begin(),
+                 header->expired_snapshot_names().end());
   }
   co_return std::move(names);
 }
@@ -81,8 +80,8 @@ Task<Result<ExpiredBackups>> find_expired_backups(
   std::set<std::string, std::greater<>> names(file_names.begin(),
                                               file_names.end());
   std::set<std::string> absent_names(
-      new_header.earlier_snapshot_names().begin(),
-      new_header.earlier_snapshot_names().end());
+      new_header.expired_snapshot_names().begin(),
+      new_header.expired_snapshot_names().end());
   for (const std::string& name : file_names)
     absent_names.erase(strip_partial_suffix(name));
   names.insert(absent_names.begin(), absent_names.end());

@@ -19,9 +19,8 @@ std::string generate_backup_name();
 // has it.
 bool is_generated_name(std::string_view name);
 
-// Returns the names that a snapshot has if it belongs to a backup of
-// `directory`: of a complete one, a partial one, or one that a header lists.
-Task<Result<std::set<std::string>>> list_snapshot_names(
+// Returns the expired_snapshot_names of the volume's backups in `directory`.
+Task<Result<std::set<std::string>>> list_expired_snapshots(
     Storage& storage, std::filesystem::path directory, std::string volume_id);
 
 struct ExpiredBackups {

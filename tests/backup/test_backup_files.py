@@ -149,7 +149,8 @@ def test_rotation_deletes_only_its_own_snapshots(cluster):
 
     weekly_path = create_backup("weekly")
     hourly_paths = [create_backup("hourly") for _ in range(2)]
-    os.unlink(hourly_paths[0])
+    os.rename(hourly_paths[1], cluster.directory / "archived")
+    hourly_paths.append(create_backup("hourly"))
     hourly_paths.append(create_backup("hourly"))
     snapshots = cluster.run_json_command("snapshot", "list")["snapshots"]
     assert {row["name"] for row in snapshots} == set(

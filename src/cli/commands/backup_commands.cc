@@ -82,9 +82,11 @@ Result<void> release_snapshots(AdminClient& client,
   return {};
 }
 
-// Returns a header with the snapshots of the other backups in `directory`.
+// Returns the header for `path`, with the snapshots that have expired or expire
+// with this backup.
 Result<proto::BackupHeader> start_header(AdminClient& client,
-                                         const fs::path& directory) {
+                                         const fs::path& path,
+                                         uint32_t keep_count) {
   ASSIGN_OR_RETURN(const SnapshotDirectory root,
                    fetch_snapshot_directory(client, kRootInodeId));
   proto::BackupHeader header;
@@ -93,29 +95,37 @@ Result<proto::BackupHeader> start_header(AdminClient& client,
     return header;
   }
   SystemRuntime& runtime = client.get_runtime();
+  header.set_volume_id(client.get_config().volume_id);
   ASSIGN_OR_RETURN(
-      const std::set<std::string> names,
-      runtime.run(backup::list_snapshot_names(runtime.get_storage(), directory,
-                                              client.get_config().volume_id)));
+      std::set<std::string> names,
+      runtime.run(backup::list_expired_snapshots(
+          runtime.get_storage(), path.parent_path(), header.volume_id())));
+  if (keep_count > 0) {
+    ASSIGN_OR_RETURN(const backup::ExpiredBackups expired,
+                     runtime.run(backup::find_expired_backups(
+                         runtime.get_storage(), path, header, keep_count)));
+    names.insert(expired.snapshot_names.begin(), expired.snapshot_names.end());
+  }
   for (const proto::DirectorySnapshot& snapshot : root.snapshots) {
     if (names.contains(snapshot.name()))
-      header.add_earlier_snapshot_names(snapshot.name());
+      header.add_expired_snapshot_names(snapshot.name());
   }
   return header;
 }
 
 // The snapshot never exists without a file of its name, by which a later --keep
 // finds it.
-Result<backup::CreatedBackup> write_backup_file(AdminClient& client,
-                                                const fs::path& path,
-                                                bool holds_snapshot) {
+Result<backup::CreatedBackup> write_backup_file(
+    AdminClient& client, const fs::path& path,
+    const BackupArguments& arguments) {
   SystemRuntime& runtime = client.get_runtime();
-  ASSIGN_OR_RETURN(proto::BackupHeader header,
-                   start_header(client, fs::absolute(path).parent_path()));
+  ASSIGN_OR_RETURN(
+      proto::BackupHeader header,
+      start_header(client, fs::absolute(path), arguments.keep_count));
   backup::BackupFileWriter writer(runtime.get_storage(), path);
   RETURN_IF_ERROR(runtime.run(writer.open_file(client.get_config().volume_id)));
   const auto create_contents = [&]() -> Result<backup::CreatedBackup> {
-    if (holds_snapshot) {
+    if (arguments.holds_snapshot) {
       RETURN_IF_ERROR(create_snapshot(
           client, {.inode_id = to_integer(kRootInodeId), .path = "/"},
           path.filename()));
@@ -124,7 +134,7 @@ Result<backup::CreatedBackup> write_backup_file(AdminClient& client,
   };
   Result<backup::CreatedBackup> created = create_contents();
   if (!created.has_error()) return created;
-  if (holds_snapshot &&
+  if (arguments.holds_snapshot &&
       release_snapshots(client, {path.filename()}).has_error()) {
     spdlog::warn(
         "the snapshot {} of the failed backup can remain, until --keep removes "
@@ -151,7 +161,7 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
   RETURN_IF_ERROR(client.call_leader(request));
 
   ASSIGN_OR_RETURN(const backup::CreatedBackup created,
-                   write_backup_file(client, path, arguments.holds_snapshot));
+                   write_backup_file(client, path, arguments));
   print_report(describe_backup(path, created.header, created.file_size),
                arguments.is_json);
   request.mutable_record_backup();
