@@ -12,8 +12,8 @@
 namespace arenafs::fuse {
 
 // Recognizes lock files and temporary files for the trash. A thread creates one
-// with O_EXCL, and removes it by the name that it knows. Whoever removes a tree
-// opens each directory first, to learn the names.
+// with O_EXCL or symlink(2), and removes it by the name that it knows. Whoever
+// removes a tree opens each directory first, to learn the names.
 //
 // An evicted record makes a file ordinary, never the reverse.
 class TemporaryFiles {

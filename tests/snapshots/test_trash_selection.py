@@ -99,7 +99,7 @@ def test_journal_of_a_crash_returns_only_to_its_database(cluster: Any, shot: Pat
     assert_restore_gives(cluster, shot, expected)
 
 
-@pytest.mark.parametrize("removal", ["rm -rf shot"])
+@pytest.mark.parametrize("removal", ["rm -rf shot", "rm shot/scene"])
 def test_git_repository_returns_without_its_lock_files(cluster: Any, shot: Path,
                                                        removal: str) -> None:
     commit = "git -c user.name=a -c user.email=a@example.com commit -qam"

@@ -232,6 +232,9 @@ Task<Result<void>> make_symlink(Request request, std::string target,
       co_await make_create(request, parent, name, S_IFLNK | ACCESSPERMS));
   create.clear_umask();
   create.set_symlink_target(std::move(target));
+  // Emacs locks a file with one.
+  request.get_file_system().temporary_files.record_exclusive_creation(
+      get_inode_id(parent), name, request.get_context().pid);
   co_return co_await create_node(request, parent, std::move(create));
 }
 
