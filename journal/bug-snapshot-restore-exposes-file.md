@@ -7,6 +7,9 @@
 **Fix.** `--only` makes the trash's check for each ancestor that is another inode. A full restore sets the permissions of an existing directory before it fills it.
 Giving the ancestor the snapshot's owner was rejected, because it would take a directory outside `SUBPATH` from its user.
 
-**Cost.** One more update of a directory whose permissions can differ.
+**A wrong guess.** I took a new owner and mode for enough. In a test of this fix, by a model, the other user's shell was already in a subdirectory, and read the files from there.
+Such a directory is now removed with everything below it, and created again. Nothing is restored below a directory that has failed.
 
-**Tests.** `tests/cases/snapshots/restore_exposes_private_file.py`, and `test_directory_is_private_before_its_files_return`.
+**Cost.** One more update of a directory whose permissions can differ. A directory that is created again loses its quota and policies.
+
+**Tests.** `restore_exposes_private_file` and `restore_fills_subdirectory_of_other_user` in `tests/cases/snapshots`, and `test_directory_is_private_before_its_files_return`.

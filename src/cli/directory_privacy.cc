@@ -5,11 +5,7 @@
 #include "cli/text_output.h"
 
 namespace arenafs {
-namespace {
 
-// Whether a user who could not search `deleted` may be able to search
-// `present`. Attributes have no ACLs, so any extended attribute can stand for
-// one.
 bool admits_more_users(const proto::Attributes& present,
                        const proto::Attributes& deleted) {
   constexpr uint32_t kSearchBits = S_IXGRP | S_IXOTH;
@@ -20,8 +16,6 @@ bool admits_more_users(const proto::Attributes& present,
   return present.uid() != deleted.uid() || present.gid() != deleted.gid() ||
          (present.mode() & ~deleted.mode() & kSearchBits) != 0;
 }
-
-}  // namespace
 
 Result<void> check_directory_privacy(const std::string& path,
                                      const proto::Attributes& present,

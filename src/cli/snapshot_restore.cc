@@ -116,11 +116,32 @@ std::vector<std::string> add_unchanged_parents(
   return paths;
 }
 
+// Returns the private directories among `paths` whose names another user can
+// have taken, and everything below them. A new owner or mode would revoke
+// nothing from a process that is already inside. `paths` is sorted.
+std::set<std::string> select_recreated_paths(
+    const metadata::PathChanges& changes,
+    const std::vector<std::string>& paths) {
+  proto::Attributes public_directory;
+  public_directory.set_uid(UINT32_MAX);
+  std::set<std::string> recreated;
+  for (const std::string& path : paths) {
+    const proto::Attributes& present = changes.at(path).old_attributes();
+    const proto::Attributes& restored = changes.at(path).new_attributes();
+    if (recreated.contains(fs::path(path).parent_path()) ||
+        (S_ISDIR(restored.mode()) &&
+         present.inode_id() != restored.inode_id() &&
+         admits_more_users(S_ISDIR(present.mode()) ? present : public_directory,
+                           restored))) {
+      recreated.insert(path);
+    }
+  }
+  return recreated;
+}
+
 Task<Result<void>> run_restore(const proto::DirectorySnapshot& snapshot,
-                               std::vector<std::string> paths,
+                               TreeRestoreRequest request,
                                SystemRuntime& runtime, Client& member) {
-  TreeRestoreRequest request{.target_id = InodeId{snapshot.root_id()},
-                             .paths = std::move(paths)};
   CO_ASSIGN_OR_RETURN(request.source_id,
                       co_await find_source(member, snapshot, ""));
   co_return co_await restore_with_progress(runtime, member, std::move(request));
@@ -188,11 +209,13 @@ Result<RestoreSummary> restore_snapshot(AdminClient& client,
     if (paths.has_error()) return paths.get_error();
     return RestoreSummary();
   }
+  const TreeRestoreRequest request{
+      .target_id = InodeId{snapshot.root_id()},
+      .paths = add_unchanged_parents(changes.get_value(), paths.get_value()),
+      .recreated_paths =
+          select_recreated_paths(changes.get_value(), paths.get_value())};
   const Result<void> result = run_as_member(
-      client, "restore",
-      std::bind_front(
-          run_restore, snapshot,
-          add_unchanged_parents(changes.get_value(), paths.get_value())));
+      client, "restore", std::bind_front(run_restore, snapshot, request));
   if (!result.has_error())
     return RestoreSummary{paths.get_value().size(), undo.name()};
   return make_error(result.get_error().code,

@@ -252,6 +252,12 @@ class TreeRestorer {
         break;
       }
       const std::string& path = paths[next_index_++];
+      // Whoever owns the directory that has the name must not get its files.
+      if (step == &TreeRestorer::create_path && !path.empty() &&
+          failed_paths_.contains(std::filesystem::path(path).parent_path())) {
+        failed_paths_.insert(path);
+        continue;
+      }
       const Result<Location> location = co_await locate_path(path);
       Result<void> result;
       if (location.has_error()) {
@@ -262,6 +268,7 @@ class TreeRestorer {
       if (step == &TreeRestorer::create_path && request_.report_progress)
         request_.report_progress(++finished_count_);
       if (!result.has_error()) continue;
+      if (step == &TreeRestorer::create_path) failed_paths_.insert(path);
       ++error_count_;
       is_aborted_ |= is_membership_error(result.get_error());
       if (!error_)
@@ -308,11 +315,12 @@ class TreeRestorer {
   }
 
   // Leaves what a rename can replace, and a directory that stays one.
-  Task<Result<void>> remove_path(const std::string& /*path*/,
+  Task<Result<void>> remove_path(const std::string& path,
                                  const Location& location) {
     const bool is_directory = S_ISDIR(location.target.mode());
     if (location.target.inode_id() == 0 ||
         (location.source.inode_id() != 0 &&
+         !request_.recreated_paths.contains(path) &&
          S_ISDIR(location.source.mode()) == is_directory))
       co_return {};
     co_return co_await remove_name(location.target_parent_id, location.name,
@@ -362,6 +370,11 @@ class TreeRestorer {
     const proto::Attributes& source = location.source;
     if (source.inode_id() == 0) co_return {};
     if (S_ISDIR(source.mode())) {
+      if (location.target.inode_id() != 0 &&
+          request_.recreated_paths.contains(path)) {
+        co_return make_error(ErrorCode::kAlreadyExists,
+                             "another directory has its name: rename that");
+      }
       // A visible directory appears with its permissions, because a repetition
       // cannot tell an unfinished one from a user's.
       if (!S_ISDIR(location.target.mode()) && request_.is_target_visible) {
@@ -445,6 +458,8 @@ class TreeRestorer {
   Client& client_;
   TreeRestoreRequest request_;
   std::vector<std::string> directory_paths_;
+  // Of create_path(), and the paths below them.
+  std::set<std::string> failed_paths_;
   // By source.
   std::multimap<uint64_t, std::string> further_link_paths_;
   // The files that a quota has refused, by their growth.

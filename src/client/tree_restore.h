@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct TreeRestoreRequest {
   // if the source lacks it, and else gets the source's version. The contents of
   // a directory change only if they are listed too.
   std::vector<std::string> paths;
+  // Those of `paths` that are removed first even if both are directories.
+  std::set<std::string> recreated_paths;
   // Others can see the target, so each file is renamed into place.
   bool is_target_visible = true;
   // Receives the number of finished paths.

@@ -176,8 +176,9 @@ def test_directory_is_private_before_its_files_return(cluster: Any) -> None:
     for index in range(500):
         (private / str(index)).touch()
     cluster.run_command("snapshot", "create", "/show", "old")
-    private.rename(private.parent.with_name("moved"))
-    private.mkdir(0o755)
+    for path in private.iterdir():
+        path.unlink()
+    private.chmod(0o755)
     process = cluster.start_child(ARENAFS, "snapshot", "restore", "/show", "old", "--config",
                                   cluster.config_path)
     while not os.listdir(private) and process.poll() is None:
