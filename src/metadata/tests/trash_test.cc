@@ -185,6 +185,15 @@ TEST_F(TrashTest, EntriesFollowARestoredDirectoryWhileItExists) {
   EXPECT_TRUE(build_indexes(get_state()) == get_state().indexes);
 }
 
+TEST_F(TrashTest, TruncationIsKeptUnderTheLinkWithTheLongestPolicy) {
+  set_policy(shot_id, 0);
+  ASSERT_EQ(link_inode(frame_id, create_directory(kRoot, "final"), "frame"),
+            kSuccess);
+  ASSERT_EQ(run_mutation("set_attributes {inode_id: $ size: 0}", frame_id),
+            kSuccess);
+  EXPECT_THAT(list_paths(), ElementsAre("/final/frame"));
+}
+
 TEST_F(TrashTest, RestoreObeysQuota) {
   ASSERT_EQ(remove_name(shot_id, "frame"), kSuccess);
   reclaim_inodes();

@@ -1,6 +1,7 @@
 #include "metadata/trash/entries.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
@@ -53,6 +54,29 @@ uint64_t estimate_exclusive_bytes(const State& state, InodeId inode_id,
   return byte_count;
 }
 
+struct KeptLink {
+  EntryKey link;
+  uint64_t keep_seconds = 0;
+};
+
+// A truncation does not say through which name it came. Returns the first link
+// under the longest policy. It visits each directory once.
+KeptLink find_longest_kept_link(const State& state, InodeId inode_id) {
+  KeptLink best;
+  absl::flat_hash_set<InodeId> visited_ids;
+  for (const auto& [key, empty] : get_links(state, inode_id)) {
+    for (InodeId directory_id = key.entry.parent_id;
+         directory_id != InodeId{} && visited_ids.insert(directory_id).second;
+         directory_id = state.directories.get_row(directory_id).parent_id) {
+      const uint64_t* seconds = state.trash_policies.find_row(directory_id);
+      if (seconds == nullptr) continue;
+      if (*seconds > best.keep_seconds) best = {key.entry, *seconds};
+      break;
+    }
+  }
+  return best;
+}
+
 }  // namespace
 
 uint64_t find_keep_seconds(const State& state, InodeId directory_id) {
@@ -91,9 +115,13 @@ std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
                                          uint32_t uid) {
   State& state = context.state;
   InodeRow original = state.inodes.get_row(inode_id);
-  const std::optional<EntryKey> link = find_first_link(state, inode_id);
-  if (original.size == 0 || !link) return std::nullopt;
-  const uint64_t keep_seconds = find_keep_seconds(state, link->parent_id);
+  const std::optional<EntryKey> first_link = find_first_link(state, inode_id);
+  if (original.size == 0 || !first_link) return std::nullopt;
+  const auto [link, keep_seconds] =
+      context.rules_version >= 6 && original.link_count > 1
+          ? find_longest_kept_link(state, inode_id)
+          : KeptLink{*first_link,
+                     find_keep_seconds(state, first_link->parent_id)};
   if (keep_seconds == 0) return std::nullopt;
   const std::vector<FileSlice> slices = list_visible_slices(
       state, inode_id, 0, original.size, kMaxTrashSliceCount + 1);
@@ -115,8 +143,8 @@ std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
   insert_trash_entry(
       context,
       {.inode_id = copy_id,
-       .parent_id = link->parent_id,
-       .name = std::string(state.entries.get_row(*link).name.get_text()),
+       .parent_id = link.parent_id,
+       .name = std::string(state.entries.get_row(link).name.get_text()),
        .expiry_seconds = context.time.seconds + keep_seconds,
        .uid = uid,
        .cause = proto::TrashEntry::TRUNCATED});
