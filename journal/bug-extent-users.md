@@ -17,7 +17,8 @@ Found by independent tests of the client, by models. Findings, compaction and th
   Only then does the mover report them.
 - A snapshot needs an extent if it has a saved slice of it, or no saved version of the live slice. That is exact. Keeping the source's commit index was the first idea,
   but a block server recognizes an outdated copy of its LUN by the extents with the highest ones.
-- A move keeps the data version of a file that is unchanged since the backup. Otherwise compaction would free the file's other extents.
+- A move raises a file's data version, which would let compaction free its other extents. The table `moved_files` keeps it unchanged for that purpose. The first version kept the data version instead.
+  Another independent test showed that an open file then read the drained LUN through its cached map, and gave EIO when that server died.
 - A restore reclaims the unlinked inodes of its backup, whose space can have been reused. Hiding their damage had been [the earlier fix](bug-fsck-reports-deleted-file.md).
 
 | Protection of moved blocks | Result |
@@ -31,10 +32,10 @@ An arena returns when a later backup has completed, and no earlier snapshot of t
 
 **Cost.** Rules version 6 and snapshot version 9. A cancel can withhold as much as the LUN has, until then. A finding outlasts `rm` until the purge.
 Only the leader can tell an open deleted file from one that awaits its reclaim, so while a finding exists, a scrub request waits up to 1 s for the pending reclaims.
-A mount that caches a later page of an unchanged file's map reads the old blocks until the LUN is gone, as it does for snapshots.
+A moved file that a backup has takes one more row until its next change.
 The record of a backup carries no log index, so an arena returns too early if a backup from before the move completes while a later one is running, and that one fails.
 
 **Tests.** `extent_users_test.cc` runs the trash, snapshots, compaction, removals and backups together, on a model of the array that loses each granted block at once.
 The simulation's `BackupChecker` does the same for backups under faults. The cases are
 `backup/cancelled_lun_removal_damages_backup`, `scrub/scrub_ignores_damage_in_trash`, `scrub/damage_in_open_deleted_file_is_not_reported`, `scrub/open_deleted_file_hides_snapshot_damage`,
-`luns/overwritten_damage_blocks_lun_removal`, `luns/lun_removal_condemns_intact_file` and `luns/lun_removal_duplicates_snapshot_data`.
+`luns/open_file_reads_old_lun_after_move`, `luns/overwritten_damage_blocks_lun_removal`, `luns/lun_removal_condemns_intact_file` and `luns/lun_removal_duplicates_snapshot_data`.

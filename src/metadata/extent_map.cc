@@ -157,6 +157,8 @@ FileEditor::FileEditor(Context& context, InodeId inode_id)
       inode_id_(inode_id),
       inode_(edit_inode(context, inode_id)) {
   inode_.data_version = context.log_index;
+  if (context.state.moved_files.find_row(inode_id) != nullptr)
+    context.state.moved_files.erase_row(inode_id);
 }
 
 FileEditor::~FileEditor() {

@@ -102,7 +102,8 @@ bool is_needed_by_snapshot(const State& state,
 bool is_unchanged_since_backup(const State& state, InodeId inode_id) {
   const InodeRow* inode = state.inodes.find_row(inode_id);
   return inode != nullptr &&
-         inode->data_version < state.globals.event_summary.last_backup_index;
+         (inode->data_version < state.globals.event_summary.last_backup_index ||
+          state.moved_files.find_row(inode_id) != nullptr);
 }
 
 bool is_extent_in_backup(const State& state, uint64_t address) {

@@ -207,12 +207,13 @@ void move_slices(Context& context, uint64_t source, uint64_t target,
     live_length += slice.length;
     state.extent_owners.erase_row(owner);
     state.extent_owners.put_row({target, owner.slice}, {});
-    // A new version would let compaction free the file's other extents.
-    const bool keeps_version =
-        context.rules_version >= 6 &&
-        is_unchanged_since_backup(state, owner.slice.inode_id);
-    InodeRow& inode = edit_inode(context, owner.slice.inode_id);
-    if (!keeps_version) inode.data_version = context.log_index;
+    // Mounts need the new version to drop their maps. It must not let
+    // compaction free the file's other extents.
+    const InodeId inode_id = owner.slice.inode_id;
+    if (context.rules_version >= 6 &&
+        is_unchanged_since_backup(state, inode_id))
+      state.moved_files.put_row(inode_id, {});
+    edit_inode(context, inode_id).data_version = context.log_index;
   }
   for (const SavedExtentOwner& owner : saved_owners) {
     state.saved_slices.edit_row(owner.slice).extent_address = target;

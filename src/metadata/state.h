@@ -135,6 +135,8 @@ struct State {
   RangeTable granted_ranges;
   // By uuid. Their block servers must not register them again.
   Table<uint64_t, LunId> removed_luns;
+  // The files whose data version only moves have raised since a backup.
+  Table<InodeId, EmptyRow> moved_files;
 
   Table<Generation, MemberRow> members;
   // Serialized proto::RetryRecord.
@@ -227,6 +229,8 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.retained_inodes);
   // Since version 8.
   visit(state.removed_luns);
+  // Since version 9.
+  visit(state.moved_files);
 }
 
 // Adds one row to the indexes. It reads only tables that precede the row's own

@@ -19,6 +19,7 @@ constexpr uint32_t kMinSnapshotVersion = 3;
 constexpr size_t kVersion4TableCount = 24;
 constexpr size_t kVersion6TableCount = 26;
 constexpr size_t kVersion7TableCount = 38;
+constexpr size_t kVersion8TableCount = 39;
 // A chunk ends with the row that reaches this size. The digest depends on it.
 constexpr size_t kChunkSize = 512 * kKiB;
 
@@ -188,6 +189,7 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
   // The globals and the checksum follow the tables.
   const size_t current_table_count = progress.loaders.size() - 2;
   size_t stored_table_count = current_table_count;
+  if (parsed.version() < 9) stored_table_count = kVersion8TableCount;
   if (parsed.version() < 8) stored_table_count = kVersion7TableCount;
   if (parsed.version() < 7) stored_table_count = kVersion6TableCount;
   if (parsed.version() < 5) stored_table_count = kVersion4TableCount;
