@@ -258,7 +258,9 @@ TEST_P(FailoverTest, OwnerWritesAgainAfterTheArrayHasLostItsRegistration) {
       scenario.cluster.get_fences().drop_registration(name, path);
   }
   EXPECT_FALSE(scenario.close_file(*scenario.clients[0], file).has_error());
-  EXPECT_GT(get_lun(LunId{0}).incarnation(), incarnation);
+  // The close needs only the first LUN that opens again.
+  EXPECT_TRUE(scenario.cluster.wait_until(
+      [&] { return get_lun(LunId{0}).incarnation() > incarnation; }, 3s));
   EXPECT_EQ(scenario.finish_run(), "");
 }
 
