@@ -28,6 +28,11 @@ keeps where its latest recursive removal began, so the selection does not change
 This is evidence, not proof. An omitted entry is counted and stays restorable, and `--all` gives the earlier selection without the temporary files.
 Not recognized: a temporary file without `O_EXCL` in a directory that still exists, one that another thread removes, and any from before a takeover.
 
+**Wrong guesses**, which a test of this fix by a model showed. A lock has a process id, so a commit by a second thread beside an open directory went unrecognized: the mount now
+remembers the process of each thread that locks. A write-ahead log joined a new database in a directory that had stayed. A job's scratch file during one `rm -rf` made
+90 of 100 frames count as earlier deletions: what the directory's own remover has removed now always returns. An earlier `find -delete` still returns with a later `rm -rf`,
+because it looks like an interrupted first attempt.
+
 ## Ids instead of paths
 
 The store lists the entries and subdirectories of given directories, from an index by parent and name, and the command builds the tree. A restored directory's entry
@@ -35,7 +40,7 @@ points to its new inode. A restore marks the version that would become the newes
 
 Larger rows raise the estimate by which the store refuses growth, so commands of earlier rules use the earlier sizes, or their logs could replay differently.
 
-**Cost.** Snapshot version 9: 32 bytes more per entry and 24 in its index, and 24 per directory. Up to 1.25 MiB per mount. A listing visits the live directories
+**Cost.** Snapshot version 9: 40 bytes more per entry and 24 in its index, and 24 per directory. Up to 1.5 MiB per mount. A listing visits the live directories
 below its path, so that of the root of a large volume with a small trash takes longer than before.
 
 **Tests.** The cases of `tests/cases/trash` with `restore`, `path` or `deep_tree` in their names, `tests/snapshots/test_trash_selection.py`, and `ListingIsPagedAndVisitsOnlyItsDirectory`.

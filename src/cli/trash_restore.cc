@@ -3,8 +3,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
-#include <set>
 
 #include "cli/directory_privacy.h"
 #include "cli/text_output.h"
@@ -78,16 +78,19 @@ class TrashRestorer {
                      provide_directory(entry.parent_id()));
     // A journal must not join another database than its own.
     for (const std::string_view name : list_base_names(entry.name())) {
-      if (!skipped_names_.contains({entry.parent_id(), name})) continue;
+      const auto base = skipped_files_.find({entry.parent_id(), name});
+      // An overwrite before the deletion has left the two files together.
+      if (base == skipped_files_.end() ||
+          (base->second->cause() != proto::TrashEntry::REMOVED &&
+           base->second->id() < entry.id())) {
+        continue;
+      }
       result_.omitted_paths.push_back(tree_.nodes[item.node_index].path);
       return {};
     }
     const Result<uint64_t> restored = send_restore(item, parent_id);
-    if (restored.has_error(ErrorCode::kAlreadyExists) &&
-        entry.cause() == proto::TrashEntry::REMOVED &&
-        entry.parent_id() != parent_id) {
-      skipped_names_.emplace(entry.parent_id(), entry.name());
-    }
+    if (restored.has_error(ErrorCode::kAlreadyExists))
+      skipped_files_[{entry.parent_id(), entry.name()}] = &entry;
     if (restored.has_error()) return restored.get_error();
     return {};
   }
@@ -161,8 +164,9 @@ class TrashRestorer {
   // Both by the inode id that the entries have as their parent.
   absl::flat_hash_map<uint64_t, Item> deleted_directories_;
   absl::flat_hash_map<uint64_t, Result<uint64_t>> live_ids_;
-  // The files of removed directories whose names other files have taken.
-  std::set<std::pair<uint64_t, std::string_view>> skipped_names_;
+  // Those whose names other files have taken, by parent and name.
+  std::map<std::pair<uint64_t, std::string_view>, const proto::TrashEntry*>
+      skipped_files_;
   TrashRestoreResult result_;
 };
 

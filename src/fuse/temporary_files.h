@@ -32,6 +32,17 @@ class TemporaryFiles {
     epochs_.erase(directory_id);
   }
 
+  // A lock has the id of its process, and a removal that of its thread.
+  void record_exclusive_lock(pid_t thread_id, pid_t process_id) {
+    process_ids_.insert(thread_id, process_id, /*heap_size=*/0);
+  }
+
+  // Returns the id that the locks of `thread_id` have, or else `thread_id`.
+  pid_t find_lock_holder(pid_t thread_id) {
+    const pid_t* process_id = process_ids_.find(thread_id);
+    return process_id == nullptr ? thread_id : *process_id;
+  }
+
   // Returns whether the name that `thread_id` removes is a temporary file.
   bool record_removal(InodeId parent_id, const std::string& name,
                       pid_t thread_id) {
@@ -57,6 +68,7 @@ class TemporaryFiles {
   // By directory. An epoch lasts from a creation until the next open.
   LruCache<InodeId, uint64_t> epochs_{256 * kKiB};
   LruCache<Key, Creation> creations_{kMiB};
+  LruCache<pid_t, pid_t> process_ids_{256 * kKiB};
   uint64_t last_epoch_ = 0;
 };
 

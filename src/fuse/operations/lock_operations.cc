@@ -95,6 +95,10 @@ Task<Result<void>> change_lock(Request request, const OpenHandle& handle,
     file_system.mapping_owner.record_lock(handle.inode_id, lock);
   }
   if (result.has_error() || is_unlock) co_return std::move(result);
+  if (lock.type() == proto::FileLock::EXCLUSIVE && !lock.is_flock()) {
+    file_system.temporary_files.record_exclusive_lock(
+        request.get_context().pid, static_cast<pid_t>(lock.pid()));
+  }
   co_return co_await file_system.pages.revalidate_size(
       handle.inode_id, request.get_context().pid);
 }

@@ -286,7 +286,7 @@ void describe_remover(Request request, proto::Remove& remove) {
   FileSystem& file_system = request.get_file_system();
   const InodeId parent_id{remove.parent_id()};
   const pid_t thread_id = request.get_context().pid;
-  remove.set_thread_id(thread_id);
+  remove.set_thread_id(file_system.temporary_files.find_lock_holder(thread_id));
   remove.set_is_parent_open(file_system.is_open(parent_id));
   remove.set_is_temporary(file_system.temporary_files.record_removal(
       parent_id, remove.name(), thread_id));

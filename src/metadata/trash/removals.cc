@@ -45,6 +45,7 @@ void classify_removal(Context& context, const EntrySlot& slot,
   row.is_recursive = request.is_parent_open();
   const uint64_t remover_id =
       to_integer(context.sender) << 32 | request.thread_id();
+  row.remover_id = remover_id;
   if (S_ISDIR(slot.file_type)) {
     const DirectoryRow& directory = state.directories.get_row(slot.inode_id);
     row.removal = directory.removal;
@@ -55,7 +56,6 @@ void classify_removal(Context& context, const EntrySlot& slot,
     }
   } else {
     const auto is_callers_lock = [&](const LockRow& lock) {
-      // Only a process's first thread has the id that its locks have.
       return lock.is_exclusive &&
              (!request.is_parent_open() || lock.pid == request.thread_id());
     };
@@ -85,7 +85,10 @@ void classify_truncation(Context& context) {
 bool precedes_removal(const State& state, TrashId id, const TrashRow& row) {
   const std::optional<TrashId> parent = find_trash_entry(state, row.parent_id);
   if (!parent) return false;
-  const RemovalRow& removal = state.trash_entries.get_row(*parent).removal;
+  const TrashRow& directory = state.trash_entries.get_row(*parent);
+  // Whatever a job has created and removed in the directory meanwhile.
+  if (row.is_recursive && row.remover_id == directory.remover_id) return false;
+  const RemovalRow& removal = directory.removal;
   return row.cause != proto::TrashEntry::REMOVED ||
          (!row.is_recursive && to_integer(id) < removal.first_id) ||
          (row.last_inode_id != InodeId{} &&

@@ -38,6 +38,8 @@ struct TrashRow {
   bool is_undone = false;
   // Globals::last_inode_id at a removal, or zero.
   InodeId last_inode_id{};
+  // As DirectoryRow::last_remover_id.
+  uint64_t remover_id = 0;
   // These two are for a directory.
   InodeId restored_inode_id{};
   RemovalRow removal;
@@ -52,8 +54,8 @@ struct TrashRow {
   static constexpr auto get_version_9_fields() {
     return std::tuple(&TrashRow::is_temporary, &TrashRow::is_recursive,
                       &TrashRow::is_superseded, &TrashRow::is_undone,
-                      &TrashRow::last_inode_id, &TrashRow::restored_inode_id,
-                      &TrashRow::removal);
+                      &TrashRow::last_inode_id, &TrashRow::remover_id,
+                      &TrashRow::restored_inode_id, &TrashRow::removal);
   }
 };
 
