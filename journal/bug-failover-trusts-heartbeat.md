@@ -59,6 +59,13 @@ without one, and 20 to 22 s with a killed server. Frames of varying duration com
 - If no path can read a LUN with a fence method, a read gives EIO after `operation_timeout` instead of at once.
 - A read of a bad sector is repeated through each path. Each request costs its server one lookup of the mount's name.
 
+## Open: a very slow disk raises no alert
+
+`test_slow_disk_activates_the_load_alerts` failed with this fix. At 0.5 MiB/s one write takes longer than the limit of the test read, so the LUNs move within seconds, before a mount avoids the server.
+The writes then run at the standby's rate, but the slow server is an idle, healthy standby, and gets its LUNs back for 2 s about every 80 s (N374).
+Reporting it as slow for 30 s after a stalled read would not reach the alert's 2 minutes. It needs a verdict that lasts until a failback succeeds, which was not built.
+The test now has one path per LUN, with the same limits and assertions, and the case `slow_disk_with_standby_is_not_reported` keeps the layout with standbys as an expected failure.
+
 ## Tests
 
 The cases of `tests/cases/failover`, `test_failed_path_causes_no_error_and_returns`, `PathFaultTest`, `FailoverTest`, `UnreachableServerTest`, and the fault `fail_path` of the random runs with shared LUNs.

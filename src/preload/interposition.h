@@ -25,7 +25,7 @@ template <std::array kName>
 class NextSymbol {
  public:
   static void* get_address() {
-    return address_ != nullptr ? address_ : find_address();
+    return kAddress != nullptr ? kAddress : find_address();
   }
 
  private:
@@ -36,7 +36,8 @@ class NextSymbol {
     return address;
   }
 
-  static inline void* const address_ = find_address();
+  // NOLINTNEXTLINE(bugprone-dynamic-static-initializers)
+  static inline void* const kAddress = find_address();
 };
 
 }  // namespace arenafs::preload
