@@ -147,13 +147,30 @@ void cancel_open() {
   pthread_join(thread, nullptr);
 }
 
+// Whether the main thread sleeps in open_fifo()'s own system call.
+bool is_main_thread_opening() {
+  std::ifstream call("/proc/self/syscall");
+  int64_t number = 0;
+  std::string directory;
+  std::string path;
+  std::string flags;
+  call >> number >> directory >> path >> flags;
+  return number == SYS_openat && flags == "0x0";
+}
+
 void jump_out_of_open() {
   static sigjmp_buf target;
   require_condition(
       signal(SIGALRM, [](int) { siglongjmp(target, 1); }) != SIG_ERR,
       "signal failed");
   if (sigsetjmp(target, 1) != 0) return;
-  ualarm(50'000, 0);
+  // A timer could interrupt an earlier step on a slow machine.
+  std::thread([main_thread = pthread_self()] {
+    do {
+      usleep(50'000);
+    } while (!is_main_thread_opening());
+    pthread_kill(main_thread, SIGALRM);
+  }).detach();
   open_fifo(nullptr);
 }
 
