@@ -23,6 +23,7 @@ Other faults of the supervisor, from the same test and a later one:
 | The SIGCHLD of a failed start ended the delay: 7,000 attempts per second | Only a stop signal ends it |
 | An aborted connection gave exit code 0, which ended the restarts | A dead mount decides, unless the daemon has reported its stop |
 | The replacement was writable after `mount -o remount,ro` | It gets `ro` and `noexec` from the mount table |
+| The replacement lacked a second volume that had been mounted inside the first, whose jobs then wrote to the first | No path reaches that mount, so it cannot be cloned. The start fails instead, and the dead mount stays |
 | It kept its caller's descriptors, and so the lock of `flock FILE mount ...` | It closes them |
 
 **Cost.** Before Linux 6.5, a restarted mount has two rows in the mount table, and the path gives `ENOTCONN` between its unmount and the daemon's exit.

@@ -16,13 +16,15 @@ It waited for the writer with one of 16 refresh permits. The leader treated each
 **Fix.**
 - A refresh raises the size with `FUSE_NOTIFY_STORE`, which truncates nothing. Loads wait until the size is set.
 - Before a lowering, it asks for the lease for 0.3 s. Without it, the refresh gets the kernel's own size, so the mode and owner still arrive. `stat` returns the size in its discarded reply. Only `lseek(SEEK_END)` waits.
-- The next such request comes 6 s later at the earliest. A continuous one would reach the age at which a reader revokes.
-- A SETATTR without a size is answered with the kernel's own size, so its caller touches no page, and it needs no lease.
+- The next such request comes 6 s later at the earliest, also after a close. A continuous one would reach the age at which a reader revokes.
+- A SETATTR without a size asks in the same way. Without the lease it is answered with the kernel's own size, so its caller touches no page.
+  Using that reply always exposed a race: a raise waited for one `chmod`, and the next one undid it. `append_after_remote_truncation_is_zeroed` hung in 3 of 5 runs, and a tester got SIGBUS (`chmod_undoes_remote_extension`).
+  I first blamed the recall's wait for the `chmod`; the threads' stacks showed the truncation. A raise now excludes such replies from before its wait, and both cases then passed on that path alone. It still runs only beside a stalled writer.
 - An exclusive request carries `spares_holders` unless a truncation, `fallocate` or copy waits for it. The leader then treats it like a shared one.
 - A lease without pages ends after 0.25 s, so that a pause of its mount delays no writer.
 - An `O_RDWR` open ends a pending shared request, for which it had waited.
 
-**Cost.** A refresh no longer recalls an appending mount, and `fchmod` saves the lease's two log entries. `ftruncate` on an `O_RDWR` descriptor without pages takes two more log entries if the previous one is over 0.25 s old.
+**Cost.** A refresh no longer recalls an appending mount. `ftruncate` on an `O_RDWR` descriptor without pages takes two more log entries if the previous one is over 0.25 s old.
 
 **What remains (N323).** A page load, or `lseek(SEEK_END)` after a remote truncation, still waits for a stalled writer, and revokes its lease after 50 s. Serving the committed bytes instead needs a recall at each commit, which [was rejected](page-leases.md).
 

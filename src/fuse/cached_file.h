@@ -62,8 +62,6 @@ struct CachedFile {
   uint64_t waiter_count = 0;
   // The changes of data that wait for it.
   uint64_t waiting_write_count = 0;
-  // Until then, try_page_lease() starts no acquisition.
-  TimePoint next_try_time = TimePoint::min();
   // Of the acquisitions.
   uint64_t failure_count = 0;
   Error last_failure{};

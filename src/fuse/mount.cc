@@ -8,6 +8,7 @@
 #include "client/session/session.h"
 #include "fuse/attachment_server.h"
 #include "fuse/killed_thread.h"
+#include "fuse/mount_points.h"
 #include "fuse/mount_privileges.h"
 #include "fuse/takeover/successor.h"
 #include "fuse/takeover/supervisor.h"
@@ -296,6 +297,13 @@ Result<void> run_mount(const Config& config, const Credentials& credentials,
   const std::optional<fuse::MountLocation> dead_mount =
       options.restarts ? fuse::find_replaced_mount(options.mount_point)
                        : std::nullopt;
+  if (const auto nested_path =
+          dead_mount ? fuse::find_nested_volume(*dead_mount) : std::nullopt) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a new mount would uncover the directory below {}; run "
+                      "umount --lazy {}, and mount both again",
+                      *nested_path, dead_mount->path);
+  }
   ASSIGN_OR_RETURN(
       std::string mount_point,
       dead_mount ? dead_mount->path : resolve_mount_point(options.mount_point));

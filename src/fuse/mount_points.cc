@@ -12,56 +12,92 @@
 namespace arenafs::fuse {
 namespace {
 
-struct RootMount {
+struct MountRow {
   int id = 0;
   int parent_id = 0;
+  // False for the bind mount of a subdirectory.
+  bool is_root = false;
   MountLocation location;
+  std::string type;
   std::string source;
   // Of the mount and of its file system.
   std::set<std::string> options;
 };
 
-// Omits the bind mounts of subdirectories.
-std::vector<RootMount> list_root_mounts() {
-  std::vector<RootMount> mounts;
+std::vector<MountRow> list_mounts() {
+  std::vector<MountRow> mounts;
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
     const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.size() < 10 || fields[3] != "/") continue;
-    RootMount& mount = mounts.emplace_back();
+    if (fields.size() < 10) continue;
+    MountRow& mount = mounts.emplace_back();
     mount.id = std::stoi(fields[0]);
     mount.parent_id = std::stoi(fields[1]);
+    mount.is_root = fields[3] == "/";
     mount.location.device =
         makedev(std::stoi(fields[2]),
                 std::stoi(fields[2].substr(fields[2].find(':') + 1)));
     absl::CUnescape(fields[4], &mount.location.path);
+    mount.type = fields[fields.size() - 3];
     mount.source = fields[fields.size() - 2];
     mount.options = absl::StrSplit(fields[5] + "," + fields.back(), ',');
   }
   return mounts;
 }
 
+// Whether the path of `mount` leads through a directory of `device`.
+bool is_below_device(const std::vector<MountRow>& mounts, const MountRow& mount,
+                     dev_t device) {
+  for (const MountRow* row = &mount; row->parent_id != row->id;) {
+    const auto parent =
+        std::ranges::find(mounts, row->parent_id, &MountRow::id);
+    if (parent == mounts.end()) break;
+    row = &*parent;
+    if (row->location.device == device &&
+        row->location.path != mount.location.path) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<MountLocation> find_mount(dev_t device,
                                         const std::string& preferred_path) {
-  std::optional<MountLocation> found;
-  for (const RootMount& mount : list_root_mounts()) {
-    const MountLocation& location = mount.location;
-    if (location.device == device && location.is_at_path() &&
-        (!found || location.path == preferred_path)) {
-      found = location;
+  const std::vector<MountRow> mounts = list_mounts();
+  for (const bool is_preferred : {true, false}) {
+    for (const MountRow& mount : mounts) {
+      const MountLocation& location = mount.location;
+      // The walk to a mount inside the volume would send requests.
+      if (location.device == device && mount.is_root &&
+          (location.path == preferred_path) == is_preferred &&
+          !is_below_device(mounts, mount, device) && location.is_at_path()) {
+        return location;
+      }
     }
   }
-  return found;
+  return std::nullopt;
+}
+
+std::optional<std::string> find_nested_volume(const MountLocation& mount) {
+  const std::vector<MountRow> mounts = list_mounts();
+  for (const MountRow& row : mounts) {
+    if (row.type.ends_with(".arenafs") && row.location.device != mount.device &&
+        row.location.path.starts_with(mount.path + "/") &&
+        is_below_device(mounts, row, mount.device)) {
+      return row.location.path;
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<dev_t> find_covered_device(dev_t device) {
-  const std::vector<RootMount> mounts = list_root_mounts();
-  for (const RootMount& mount : mounts) {
+  const std::vector<MountRow> mounts = list_mounts();
+  for (const MountRow& mount : mounts) {
     if (mount.location.device != device) continue;
     const auto parent =
-        std::ranges::find(mounts, mount.parent_id, &RootMount::id);
+        std::ranges::find(mounts, mount.parent_id, &MountRow::id);
     if (parent != mounts.end() && parent->source == mount.source &&
         parent->location.path == mount.location.path &&
         parent->location.device != device) {
@@ -72,7 +108,7 @@ std::optional<dev_t> find_covered_device(dev_t device) {
 }
 
 std::string read_mount_flags(const MountLocation& mount) {
-  for (const RootMount& row : list_root_mounts()) {
+  for (const MountRow& row : list_mounts()) {
     if (row.location.device != mount.device || row.location.path != mount.path)
       continue;
     return absl::StrCat(row.options.contains("ro") ? "ro" : "rw",

@@ -13,6 +13,9 @@ namespace arenafs::fuse {
 std::optional<MountLocation> find_mount(dev_t device,
                                         const std::string& preferred_path);
 
+// Returns the path of another mount of arenafs on a directory of `mount`.
+std::optional<std::string> find_nested_volume(const MountLocation& mount);
+
 // Returns the device of the mount of the same volume on whose root `device` is
 // mounted.
 std::optional<dev_t> find_covered_device(dev_t device);

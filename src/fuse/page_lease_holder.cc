@@ -162,9 +162,13 @@ Task<Result<bool>> PageLeaseHolder::try_page_lease(
   while (!is_usable()) {
     const TimePoint now = runtime_.get_time();
     if (file->state == State::kNone || file->state == State::kAcquiring) {
-      if (now < file->next_try_time) co_return false;
+      const auto entry = next_try_times_.find(file->id);
+      if (entry != next_try_times_.end() && now < entry->second)
+        co_return false;
       if (now >= deadline) {
-        file->next_try_time = now + kTryInterval;
+        std::erase_if(next_try_times_,
+                      [&](const auto& pair) { return pair.second <= now; });
+        next_try_times_[file->id] = now + kTryInterval;
         co_return false;
       }
     }

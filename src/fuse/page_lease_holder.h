@@ -88,6 +88,8 @@ class PageLeaseHolder {
   Hooks hooks_;
   // The thread and the inode of each unanswered READ.
   std::multiset<std::pair<pid_t, InodeId>> reads_;
+  // Until then, try_page_lease() starts no acquisition, even after a close.
+  std::map<InodeId, TimePoint> next_try_times_;
   // Empty while there is no lease. A pause of the daemon can hide a whole lapse
   // from check_for_lapse(), but changes the period's start time.
   std::optional<LivePeriod> live_period_;
