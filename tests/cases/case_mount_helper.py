@@ -1,11 +1,24 @@
 """Lets mount(8) find mount.arenafs, in the private mount namespace of a script."""
 
 import contextlib
+import os
 import shutil
 import subprocess
+from pathlib import Path
 
 from case_faults import enter_mount_namespace
 from case_setup import ARENAFS
+
+
+def find_daemon_id(mount_point):
+    for path in Path("/proc").glob("[0-9]*"):
+        try:
+            if (os.fsencode(mount_point) in (path / "cmdline").read_bytes().split(b"\0")
+                    and b"ARENAFS_SUPERVISOR_PID=" in (path / "environ").read_bytes()
+                    and (path / "comm").read_text() == "arenafs\n"):
+                return int(path.name)
+        except OSError:
+            continue
 
 
 @contextlib.contextmanager

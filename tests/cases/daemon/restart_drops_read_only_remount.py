@@ -11,20 +11,9 @@ import subprocess
 from pathlib import Path
 
 from case_calls import try_call
-from case_mount_helper import install_helper
+from case_mount_helper import find_daemon_id, install_helper
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 from harness import wait_until
-
-
-def find_daemon_id(mount_point):
-    for path in Path("/proc").glob("[0-9]*"):
-        try:
-            if (os.fsencode(mount_point) in (path / "cmdline").read_bytes().split(b"\0")
-                    and b"ARENAFS_SUPERVISOR_PID=" in (path / "environ").read_bytes()
-                    and (path / "comm").read_text() == "arenafs\n"):
-                return int(path.name)
-        except OSError:
-            continue
 
 
 def run_case():
