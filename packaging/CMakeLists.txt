@@ -35,7 +35,7 @@ install(FILES completion.sh DESTINATION share/bash-completion/completions RENAME
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/arenafs)
 install(DIRECTORY ../docs DESTINATION share/doc/arenafs)
 install(DIRECTORY alerts/ DESTINATION share/arenafs OPTIONAL FILES_MATCHING PATTERN *.rules.yml)
-install(FILES logrotate.conf exports/smb.conf exports/ganesha.conf DESTINATION share/arenafs)
+install(FILES logrotate.conf exports/smb.conf exports/arenafs.exports DESTINATION share/arenafs)
 install(FILES logrotate.conf DESTINATION ../etc/logrotate.d RENAME arenafs
         COMPONENT system_configuration EXCLUDE_FROM_ALL)
 foreach(role metadata-server block-server scrubber)

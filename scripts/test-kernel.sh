@@ -25,7 +25,7 @@ depmod --basedir "$work_directory" "$release" 2>/dev/null
 tools_directory=$work_directory/tools
 mkdir "$tools_directory"
 (cd "$tools_directory" &&
-  apt-get -qq -o APT::Sandbox::User="$(id -un)" download open-iscsi libopeniscsiusr libisns0 &&
+  apt-get -qq -o APT::Sandbox::User="$(id -un)" download open-iscsi libopeniscsiusr libisns0 nfs-kernel-server &&
   find . -name '*.deb' -exec dpkg-deb --extract {} . ';')
 
 cat >"$work_directory/run-tests" <<EOF
@@ -45,7 +45,7 @@ echo 'node.conn[0].timeo.noop_out_interval = 0' >/etc/iscsi/iscsid.conf
 mount /dev/vda /var/tmp && chmod 1777 /var/tmp
 busybox ip link set lo up
 export LD_LIBRARY_PATH=${tools_directory@Q}/usr/lib/x86_64-linux-gnu
-export PATH=/usr/sbin:/usr/bin:${tools_directory@Q}/sbin
+export PATH=/usr/sbin:/usr/bin:${tools_directory@Q}/sbin:${tools_directory@Q}/usr/sbin
 export PYTHONDONTWRITEBYTECODE=1 IS_KERNEL_GUEST=1
 $(export -p | grep ' ARENAFS_')
 cd ${PWD@Q} && uname -sr && python3 -m pytest -p no:cacheprovider --color=no ${*@Q}

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "client/session/snapshot_inodes.h"
 #include "fuse/conversion.h"
 #include "fuse/permissions.h"
 #include "fuse/short_offsets.h"
@@ -73,6 +74,8 @@ bool MountView::needs_kernel_status(const proto::Attributes& attributes) const {
 
 std::optional<std::string> MountView::convert_listing(
     uint64_t inode_id, const proto::QueryResult& result) const {
+  // The kernel gets ".." last, so its offsets have another meaning.
+  if (is_snapshot_inode(InodeId{inode_id})) return std::nullopt;
   std::string listing;
   append_entry(listing, ".", inode_id, S_IFDIR, kSelfCookie);
   append_entry(listing, "..", result.parent_id(), S_IFDIR, kParentCookie);

@@ -1,4 +1,4 @@
-"""The shipped configurations of Samba and NFS-Ganesha, each in a network namespace of its own."""
+"""The shipped configuration of Samba, in a network namespace of its own."""
 
 import os
 import re
@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from harness import REPOSITORY, wait_until
 
-# `long`, because the installation of these servers enables their services.
+# `long`, because the installation of the server enables its service.
 pytestmark = [pytest.mark.long, pytest.mark.skipif(os.geteuid() != 0, reason="needs root")]
 
 SAMBA_DIRECTORY_KEYS = ("private dir", "lock directory", "state directory", "cache directory",
@@ -64,24 +64,4 @@ def test_samba_shows_changes_and_previous_versions(cluster, shot, tmp_path):
     version = re.search(r"@GMT-\S+", run_smb("allinfo show/shot/frame"))[0]
     assert "first\n" in run_smb(f"get {version}/show/shot/frame -")
     run_smb(f"put {config_path} show/shot/uploaded")
-    assert (shot / "uploaded").read_text() == config_path.read_text()
-
-
-def test_ganesha_shows_changes_at_once(cluster, shot, tmp_path):
-    config_path = tmp_path / "ganesha.conf"
-    config_path.write_text(read_config("ganesha.conf", cluster)
-                           + f'NFSV4 {{ Graceless = true; RecoveryRoot = "{tmp_path}"; }}\n')
-    run_client = start_server(cluster, 2049, "ganesha.nfsd", "-F", "-f", config_path,
-                              "-p", tmp_path / "pid", "-L", tmp_path / "log")
-
-    def make_url(name=""):
-        return f"nfs://127.0.0.1/arenafs/show/shot/{name}?version=4"
-
-    for index in range(3):
-        assert f"frame{index}" not in run_client("nfs-ls", make_url())
-        (shot / f"frame{index}").write_text("new")
-        assert f"frame{index}" in run_client("nfs-ls", make_url())
-        (shot / "frame0").write_text("longer" * (index + 1))
-        assert run_client("nfs-cat", make_url("frame0")) == "longer" * (index + 1)
-    run_client("nfs-cp", config_path, make_url("uploaded"))
     assert (shot / "uploaded").read_text() == config_path.read_text()

@@ -1,5 +1,6 @@
 // The listing of directories. An offset is the cookie of the preceding entry,
 // or one of short_offsets.h.
+#include "client/session/snapshot_inodes.h"
 #include "fuse/operations/operations.h"
 
 namespace arenafs::fuse {
@@ -102,11 +103,18 @@ Task<Result<void>> read_directory(Request request, fuse_ino_t /*inode*/,
   if (cookie < kSelfCookie) {
     buffer.add_entry(".", to_integer(handle.inode_id), S_IFDIR, kSelfCookie);
   }
-  if (cookie < kParentCookie) {
+  // In a snapshot, ".." is the last entry: Samba's shadow_copy2 ends a listing
+  // at the first entry that has no previous version.
+  const bool is_parent_last = is_snapshot_inode(handle.inode_id);
+  if (is_parent_last && cookie == kParentCookie) {
+    co_await request.reply(fuse_reply_buf, buffer.data(), buffer.size());
+    co_return {};
+  }
+  const std::vector<proto::DirectoryEntry>& entries = listed->page.entries;
+  if (is_parent_last ? entries.empty() : cookie < kParentCookie) {
     buffer.add_entry("..", to_integer(listed->page.parent_id), S_IFDIR,
                      kParentCookie);
   }
-  const std::vector<proto::DirectoryEntry>& entries = listed->page.entries;
   for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
     if (entry->cookie() <= cookie) continue;
     uint64_t next_offset = entry->cookie();

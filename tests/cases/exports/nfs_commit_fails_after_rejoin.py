@@ -1,18 +1,15 @@
 """After one fence of the gateway's mount, NFS clients cannot write any file that they wrote and
 closed earlier (EX1, R5).
 
-With the shipped ganesha.conf, a COMMIT opens a writable descriptor that Ganesha keeps after the
-CLOSE, until half of its descriptor limit is in use. The fence fails that descriptor, and each later
-COMMIT uses it again, so every fsync and close on a client gives EIO. --control has no fence.
+The fence fails a descriptor that the server has kept for COMMIT. --control has no fence.
 """
 
 import time
 
-from case_exports import NfsClient, NfsError, enter_private_namespaces, start_ganesha
-from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
+from case_exports import NfsClient, NfsError, enter_private_namespaces
+from case_nfs_server import start_gateway
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 
-OPEN_BUG = "G11"
-# Longer than the interval of Ganesha's cleaner thread, which is 90 s.
 RECOVERY_TIMEOUT_SECONDS = 100
 RETRY_INTERVAL_SECONDS = 20
 
@@ -27,9 +24,8 @@ def try_write(client, path):
 
 def run_case():
     enter_private_namespaces()
-    with start_cluster(mounts=1, size="256M", paths=2) as cluster:
-        cluster.get_mount_path(0).chmod(0o777)
-        start_ganesha(cluster, cluster.get_mount_path(0))
+    with start_gateway() as gateway:
+        cluster = gateway.cluster
         NfsClient().write_file("scene", b"first version")
         if not IS_CONTROL:
             with cluster.pause_processes("mount-0"):

@@ -7,19 +7,12 @@ the same write verifier, and the file starts with zeros. The control has no seco
 """
 
 import os
-import struct
 
-from case_exports import (OP_COMMIT, OP_WRITE, SHARE_READ, SHARE_WRITE, NfsClient, NfsError,
-                          enter_private_namespaces, pack_bytes, pack_words, start_ganesha)
+from case_exports import (SHARE_READ, SHARE_WRITE, NfsClient, NfsError, enter_private_namespaces,
+                          start_ganesha)
 from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
 
 PART_SIZE = 64 * 1024
-
-
-def write_part(client, handle, state_id, offset, data):
-    """Returns the write verifier."""
-    return client.call(handle, pack_words(OP_WRITE) + state_id + struct.pack(">QI", offset, 0)
-                       + pack_bytes(data[offset:offset + PART_SIZE]))[8:16]
 
 
 def run_case():
@@ -30,7 +23,7 @@ def run_case():
         start_ganesha(cluster, cluster.get_mount_path(0))
         client = NfsClient()
         handle, state_id = client.open_file("scene", SHARE_WRITE)
-        verifiers = {write_part(client, handle, state_id, 0, data)}
+        verifiers = {client.write_unstable(handle, state_id, 0, data[:PART_SIZE])}
         with cluster.pause_processes("mount-0"):
             cluster.wait_for_confirmed_fences(["mount-0"])
         cluster.wait_until_writable(0)
@@ -38,8 +31,8 @@ def run_case():
             if not IS_CONTROL:
                 # Linux uses one open owner per user, so this upgrades the writer's state.
                 _, state_id = client.open_file("scene", SHARE_READ)
-            verifiers.add(write_part(client, handle, state_id, PART_SIZE, data))
-            verifiers.add(client.call(handle, pack_words(OP_COMMIT) + struct.pack(">QI", 0, 0))[:8])
+            verifiers.add(client.write_unstable(handle, state_id, PART_SIZE, data[PART_SIZE:]))
+            verifiers.add(client.commit_file(handle))
             client.close_file(handle, state_id)
         except NfsError as error:
             print(f"the client got {error}")

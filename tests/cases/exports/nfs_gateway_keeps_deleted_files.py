@@ -1,32 +1,29 @@
 """A file that an NFS client has written and closed keeps its quota and space after another node
 has deleted it (EX1, Q7, S18).
 
-With the shipped ganesha.conf, a COMMIT opens a descriptor that Ganesha keeps after the CLOSE, until
-half of its descriptor limit is in use. An empty directory then gives EDQUOT. --control writes the
-file through the gateway's mount instead of NFS.
+The server keeps a descriptor of it. --control writes the file through the gateway's mount instead.
 """
 
 import time
 
 from case_calls import try_call
-from case_exports import NfsClient, enter_private_namespaces, start_ganesha
-from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
+from case_exports import NfsClient, enter_private_namespaces
+from case_nfs_server import start_gateway
+from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit
 
-OPEN_BUG = "G11"
 DATA = bytes(8 * MIB)
-# Longer than the interval of Ganesha's cleaner thread, which is 90 s.
 RELEASE_TIMEOUT_SECONDS = 100
 RETRY_INTERVAL_SECONDS = 20
 
 
 def run_case():
     enter_private_namespaces()
-    with start_cluster(mounts=2, size="256M", paths=2) as cluster:
+    with start_gateway() as gateway:
+        cluster = gateway.cluster
         shot = cluster.get_mount_path(1) / "shot"
         shot.mkdir()
         shot.chmod(0o777)
         cluster.run_command("quota", "set", "/shot", "--bytes", "10MiB")
-        start_ganesha(cluster, cluster.get_mount_path(0))
         if IS_CONTROL:
             (cluster.get_mount_path(0) / "shot/plate").write_bytes(DATA)
         else:

@@ -1,18 +1,17 @@
-"""Through the shipped ganesha.conf, a user reads and overwrites files that a POSIX ACL denies to
-that user (D11, EX1).
+"""Through the NFS export, a user reads and overwrites files that a POSIX ACL denies to that user
+(D11, EX1).
 
-Ganesha checks the mode bits itself, and opens the file as root. It ignores a named entry, and takes
-the ACL's mask for the rights of the owning group. docs/exports.md names no such limit.
---control denies the same access by the mode bits.
+A server that checks only the mode bits ignores a named entry, and takes the ACL's mask for the
+rights of the owning group. --control denies the same access by the mode bits.
 """
 
 import os
 import subprocess
 
-from case_exports import NfsClient, NfsError, enter_private_namespaces, start_ganesha
-from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
+from case_exports import NfsClient, NfsError, enter_private_namespaces
+from case_nfs_server import start_gateway
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 
-OPEN_BUG = "G11"
 USER_ID = GROUP_ID = 1001
 OTHER_USER_ID = 1002
 # The mode and the ACL entry of files that belong to root and GROUP_ID.
@@ -30,10 +29,11 @@ def is_permitted(function, *arguments):
 
 def run_case():
     enter_private_namespaces()
-    with start_cluster(mounts=2, size="256M", paths=2) as cluster:
-        cluster.get_mount_path(0).chmod(0o777)
-        start_ganesha(cluster, cluster.get_mount_path(0))
+    with start_gateway() as gateway:
+        cluster = gateway.cluster
         client = NfsClient(USER_ID, GROUP_ID)
+        client.write_file("permitted", b"text")
+        assert client.read_file("permitted") == b"text"
         results = []
         for name, (mode, entry) in FILES.items():
             path = cluster.get_mount_path(1) / name

@@ -1,17 +1,14 @@
-"""After another node has moved a directory, LOOKUPP through the shipped ganesha.conf returns its
-old parent (EX1, P2).
+"""After another node has moved a directory, LOOKUPP returns its old parent (EX1, P2).
 
-Ganesha caches each directory's parent without a timeout. --control sends no LOOKUPP before the
-move.
+--control sends no LOOKUPP before the move.
 """
 
 import time
 
-from case_exports import (OP_GETFH, NfsClient, enter_private_namespaces, pack_words, start_ganesha,
-                          unpack_bytes)
-from case_setup import IS_CONTROL, assert_correct, run_and_exit, start_cluster
+from case_exports import OP_GETFH, NfsClient, enter_private_namespaces, pack_words, unpack_bytes
+from case_nfs_server import start_gateway
+from case_setup import IS_CONTROL, assert_correct, run_and_exit
 
-OPEN_BUG = "G11"
 OP_LOOKUPP = 16
 WAIT_SECONDS = 2
 
@@ -22,11 +19,11 @@ def look_up_parent(client, handle):
 
 def run_case():
     enter_private_namespaces()
-    with start_cluster(mounts=2, size="256M", paths=2) as cluster:
+    with start_gateway() as gateway:
+        cluster = gateway.cluster
         mount = cluster.get_mount_path(1)
         (mount / "draft/shot").mkdir(parents=True)
         (mount / "final").mkdir()
-        start_ganesha(cluster, cluster.get_mount_path(0))
         client = NfsClient()
         if not IS_CONTROL:
             assert look_up_parent(client, client.look_up("draft/shot")) == client.look_up("draft")
