@@ -48,7 +48,8 @@ OpenedFile add_handle(ClientComponents& client, Operation operation,
 }
 
 Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
-                                bool is_closing, CallerId caller_id) {
+                                bool is_closing, CallerId caller_id,
+                                bool is_writeback) {
   if (!handle.is_writable) {
     if (is_closing) co_return {};
     CO_ASSIGN_OR_RETURN(Operation operation, client.begin_operation(handle));
@@ -71,6 +72,7 @@ Task<Result<void>> flush_handle(ClientComponents& client, FileHandle& handle,
   process_metrics.file_flushes.record_duration(client.runtime.get_time() -
                                                start_time);
   if (result.has_error() || is_closing) co_return std::move(result);
+  if (is_writeback) co_return check_handle_intact(handle);
   co_return co_await check_synced_file(client, operation, handle);
 }
 
@@ -156,9 +158,9 @@ void Client::record_sync_error(FileHandle* handle, const Error& error) {
 }
 
 Task<Result<void>> Client::flush_file(FileHandle* handle, bool is_closing,
-                                      CallerId caller_id) {
-  Result<void> result =
-      co_await flush_handle(*components_, *handle, is_closing, caller_id);
+                                      CallerId caller_id, bool is_writeback) {
+  Result<void> result = co_await flush_handle(*components_, *handle, is_closing,
+                                              caller_id, is_writeback);
   // exit(2), execve(2) and dup2(2) discard the result of a close.
   if (result.has_error() && !is_closing) {
     record_sync_error(handle, result.get_error());

@@ -24,6 +24,9 @@ class FailureReporter {
   void report_failed_read(InodeId inode_id, const Error& cause);
   // The reports of one file are applied in order.
   void report_data_loss(const proto::ReportDataLoss& report);
+  bool has_loss_reports(InodeId inode_id) const {
+    return loss_reports_.contains(inode_id);
+  }
   // Waits until those of `inode_id` are applied, or until `deadline`.
   Task<void> wait_for_loss_reports(InodeId inode_id, TimePoint deadline);
   // kTimeout if a report is still unanswered at `deadline`.

@@ -290,6 +290,7 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
           result.get_value().copied_length(), /*is_append=*/false);
     }
   }
+  if (lease_) context_.losses.record_commit(inode_id_, lease_->epoch);
   if (result.has_error(ErrorCode::kStaleWriteLease)) {
     fail(result.get_error());
   } else if (result.has_error()) {
@@ -625,9 +626,13 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
     if (lease->failure) co_return *lease->failure;
     lease->log.append(file_offset, data.size());
   }
-  context_.losses.record_write(
-      inode_id_, file_offset, data.size(),
-      !offset || (options.has_append_flag && file_offset == lease->size));
+  // A writeback has whole pages, of which the program can have changed one
+  // byte.
+  if (!options.prepare_data) {
+    context_.losses.record_write(
+        inode_id_, file_offset, data.size(),
+        !offset || (options.has_append_flag && file_offset == lease->size));
+  }
   record_write(file_offset + data.size(), context_.runtime.get_wall_time_ns(),
                options.clear_privileges);
   set_next_part(options.has_next_part);
@@ -694,6 +699,12 @@ Task<void> FileWriter::run_uploads([[maybe_unused]] std::shared_ptr<void> owner,
 Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
                                    std::shared_ptr<Lease> lease) {
   while (lease_ == lease) {
+    // A mark of a loss must not follow the commit that repairs the file.
+    if (context_.failures.has_loss_reports(inode_id_)) {
+      co_await context_.failures.wait_for_loss_reports(
+          inode_id_, context_.runtime.get_time() + kStallPollInterval);
+      continue;
+    }
     if (context_.runtime.get_time() >= lease->seal_deadline) {
       request_commit(/*release=*/false);
     }
@@ -753,7 +764,7 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     lease->progress_time = context_.runtime.get_time();
     lease->log.trim(end);
     lease->uploader.pop_extents(end);
-    if (release) context_.losses.record_release(inode_id_, lease->epoch);
+    context_.losses.record_commit(inode_id_, lease->epoch);
     release ? end_lease() : changed_->notify_all();
   }
   report_close_if_due();

@@ -78,7 +78,7 @@ void LostWriteTable::record_write(InodeId inode_id, uint64_t offset,
   insert_loss(inode_id, std::move(*loss));
 }
 
-void LostWriteTable::record_release(InodeId inode_id, LeaseEpoch epoch) {
+void LostWriteTable::record_commit(InodeId inode_id, LeaseEpoch epoch) {
   const WriteLoss* loss = losses_.find(inode_id);
   if (loss != nullptr && loss->write_version == to_integer(epoch) &&
       requires_rewrite(*loss) && !loss->missing_ranges->empty()) {

@@ -56,9 +56,9 @@ class LostWriteTable {
   // This member has accepted a write. If it is dropped too, that is a new loss.
   void record_write(InodeId inode_id, uint64_t offset, uint64_t length,
                     bool is_append);
-  // Each commit clears the store's mark, so the release of the lease `epoch`
-  // restores that of an unreported loss that is still missing.
-  void record_release(InodeId inode_id, LeaseEpoch epoch);
+  // Each commit clears the store's mark, so this call after one with the lease
+  // `epoch` restores that of an unreported loss that is still missing.
+  void record_commit(InodeId inode_id, LeaseEpoch epoch);
   void erase_loss(InodeId inode_id) { losses_.erase(inode_id); }
   // Sends no request, so the file may have been repaired.
   std::optional<WriteLoss> find_loss(InodeId inode_id);
