@@ -65,6 +65,7 @@ without one, and 20 to 22 s with a killed server. Frames of varying duration com
 The writes then run at the standby's rate, but the slow server is an idle, healthy standby, and gets its LUNs back for 2 s about every 80 s (N374).
 Reporting it as slow for 30 s after a stalled read would not reach the alert's 2 minutes. It needs a verdict that lasts until a failback succeeds, which was not built.
 The test now has one path per LUN, with the same limits and assertions, and the case `slow_disk_with_standby_is_not_reported` keeps the layout with standbys as an expected failure.
+A second reader's verdict: the old test was right and had caught a regression, so this is no equal replacement. Restore its layout with the fix. The failover stays, because the EIO that it ends was worse.
 
 ## Tests
 

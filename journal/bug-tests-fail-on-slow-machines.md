@@ -57,4 +57,4 @@ A command, a program, a case and a `wait_until` without a timeout of its own now
 A `wait_until` with its own timeout, and every promised deadline, is unchanged. The cost is that a hang beside other commits takes six times as long to fail, and that a stall which ends within that time passes.
 
 `writers_block_metadata` keeps the array away, and the writers from failing, until the `stat` has returned. It fails once the call has waited for 3 s in which the daemon read no write.
-A second reader rejected the first replacement, which repeated the call until one was prompt: that accepted an error, a cached answer and a stall of up to 147 s. The other changes kept their verdicts.
+A second reader rejected the first replacement, which repeated the call until one was prompt: that accepted an error, a cached answer and a stall of up to 147 s. The other changes kept their verdicts, and a third reader accepted the present form.

@@ -47,8 +47,8 @@ def check_administration(prefix, cluster):
 
     run_command("sync", prefix / "share/arenafs", "/share", "--verify")
     run_command("lun", "remove", cluster.get_status()["luns"][0]["id"])
-    for name in ("smb.conf", "ganesha.conf"):
-        assert "/mnt/arenafs" in (cluster.get_mount_path(0) / "share" / name).read_text()
+    for name, text in {"smb.conf": "/mnt/arenafs", "arenafs.exports": "\n/arenafs "}.items():
+        assert text in (cluster.get_mount_path(0) / "share" / name).read_text()
     assert "root" in run_command("du", "--by", "user", "/share")
 
 
