@@ -24,4 +24,7 @@ So the unit exports a bind, which stays dead until the unit has restarted the se
 **Tests.** `tests/cases/exports/nfs_*`. They need a kernel with an NFS server, so CI skips them, except the two that use Ganesha as an ordinary program. They pass under
 `scripts/test-kernel.sh` with Linux 6.12, the tests' own NFSv4.1 client, and a shell loop that runs the unit's commands. systemd has only verified the unit.
 
+Two cases wait up to 90 s for the export, where their versions for Ganesha waited 15 s (`nfs_server_keeps_dead_mount`) and 10 s (`nfs_exports_directory_below_mount`).
+They now include a restart of the server and its grace period of 10 s, under emulation. The first also checks the write verifier, and the second that nothing is served before the mount.
+
 **Cost.** A gateway must change its server, and its clients must mount again. Each crash of the daemon costs one grace period.
