@@ -19,6 +19,12 @@ class Stream {
 
   // Reads at least one byte. The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(MutableByteSpan destination) = 0;
+  // As read_some(), for `expected_size` bytes that the peer is known to send.
+  // It may wait a few milliseconds for more of them, which saves wake-ups.
+  virtual Task<Result<size_t>> read_bulk(MutableByteSpan destination,
+                                         size_t /*expected_size*/) {
+    return read_some(destination);
+  }
   virtual Task<Result<void>> write_all(const BufferList& buffers) = 0;
   // As write_all(), but may send `payload` without a copy. If its bytes change
   // or are freed before the peer has read them, the peer can get other bytes.

@@ -276,6 +276,14 @@ uint64_t ArrayClient::get_window_size(LunId lun_id) const {
              : writes_.get_window_size(lun->second.server_name());
 }
 
+Duration ArrayClient::estimate_write_duration(LunId lun_id,
+                                              uint64_t unwritten_size) const {
+  const auto lun = luns_.find(lun_id);
+  return writes_.estimate_duration(
+      lun == luns_.end() ? std::string_view() : lun->second.server_name(),
+      unwritten_size);
+}
+
 bool ArrayClient::have_same_server(LunId lun_id, LunId other_id) const {
   const auto lun = luns_.find(lun_id);
   const auto other = luns_.find(other_id);

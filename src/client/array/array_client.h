@@ -70,6 +70,8 @@ class ArrayClient {
   const std::set<LunId>& get_suspended_luns() const { return suspended_luns_; }
   // Returns the bytes of writes that may be in flight to the LUN's server.
   uint64_t get_window_size(LunId lun_id) const;
+  // As WriteScheduler::estimate_duration(), for the LUN's server.
+  Duration estimate_write_duration(LunId lun_id, uint64_t unwritten_size) const;
   // Also true for one LUN that is still unknown.
   bool have_same_server(LunId lun_id, LunId other_id) const;
   std::vector<LunId> list_luns() const;

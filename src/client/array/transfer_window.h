@@ -32,6 +32,13 @@ class TransferWindow {
   uint64_t get_limit() const { return limit_; }
   TimePoint get_sample_time() const { return sample_time_; }
   bool is_idle() const { return transfers_.empty(); }
+  // Returns the time since the last transfer ended, or zero during one.
+  // Requires an earlier transfer.
+  Duration get_idle_duration() const {
+    return is_idle() ? scheduler_.get_time() - update_time_ : Duration();
+  }
+  // Whether a successful transfer contributes to estimate_rate().
+  bool has_completed_transfer() const { return completed_size_ > 0; }
 
   Position start_transfer(uint64_t size);
   enum class Outcome {

@@ -1,6 +1,7 @@
 #include "client/array/write_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace arenafs {
 namespace {
@@ -18,6 +19,10 @@ constexpr Duration kMinSlowLatency = 100ms;
 // Doubles each time that the server is found to be still slow.
 constexpr Duration kMinAvoidancePeriod = 15s;
 constexpr Duration kMaxAvoidancePeriod = 120s;
+// Before the first check, in bytes per second.
+constexpr double kDefaultRate = 256 * kMiB;
+// The time constant with which an idle server's estimate loses its weight.
+constexpr std::chrono::duration<double> kIdleDecayPeriod = 3s;
 
 }  // namespace
 
@@ -70,6 +75,24 @@ uint64_t WriteScheduler::get_window_size(const std::string& server_name) const {
                                 : queue->second->window.get_limit();
 }
 
+Duration WriteScheduler::estimate_duration(std::string_view server_name,
+                                           uint64_t unwritten_size) const {
+  double seconds_per_byte =
+      1 / (highest_rate_ > 0 ? highest_rate_ : kDefaultRate);
+  if (const auto queue = queues_.find(server_name); queue != queues_.end()) {
+    TransferWindow& window = queue->second->window;
+    if (const auto rate = window.estimate_rate(/*is_optimistic=*/true)) {
+      const double weight =
+          std::exp(-window.get_idle_duration() / kIdleDecayPeriod);
+      // Without a completed write, the rate is only an upper bound.
+      if (window.has_completed_transfer() || *rate * seconds_per_byte < 1)
+        seconds_per_byte = std::lerp(seconds_per_byte, 1 / *rate, weight);
+    }
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+      seconds_per_byte * static_cast<double>(unwritten_size)));
+}
+
 bool WriteScheduler::is_lun_fast(const std::string& server_name, LunId lun_id) {
   const auto& meters = get_queue(server_name).lun_meters;
   const auto meter = meters.find(lun_id);
@@ -111,24 +134,24 @@ Task<void> WriteScheduler::run_checks() {
   while (is_checking_) {
     co_await scheduler_.sleep_for(kCheckInterval);
     is_checking_ = false;
-    const double highest_rate = find_highest_rate();
+    highest_rate_ = find_highest_rate();
     for (const auto& [server_name, queue] : queues_) {
       if (queue->window.is_idle()) continue;
       is_checking_ = true;
-      check_queue(server_name, *queue, highest_rate);
+      check_queue(server_name, *queue);
     }
   }
 }
 
 void WriteScheduler::check_queue(const std::string& server_name,
-                                 ServerQueue& queue, double highest_rate) {
+                                 ServerQueue& queue) {
   const TimePoint now = scheduler_.get_time();
   const std::optional<double> rate =
       queue.window.estimate_rate(/*is_optimistic=*/true);
   if (!rate || now < queue.avoidance_expiry) return;
   const bool is_still_slow = now < queue.avoidance_expiry + kMinAvoidancePeriod;
   if ((is_still_slow ? kRetryRateRatio : kSlowRateRatio) * *rate >=
-          highest_rate ||
+          highest_rate_ ||
       queue.window.estimate_latency() < kMinSlowLatency ||
       now < acceptance_expiry_) {
     queue.slow_check_count = 0;

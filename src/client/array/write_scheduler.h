@@ -59,6 +59,11 @@ class WriteScheduler {
 
   // Returns the bytes that may be in flight to the server.
   uint64_t get_window_size(const std::string& server_name) const;
+  // Returns the time until the server has acknowledged `unwritten_size` bytes,
+  // which must include those in flight. An unknown server counts as the
+  // fastest, and the estimate of an idle one converges to that.
+  Duration estimate_duration(std::string_view server_name,
+                             uint64_t unwritten_size) const;
   // Whether the LUN is known to answer much sooner than another of its server.
   bool is_lun_fast(const std::string& server_name, LunId lun_id);
   // Finds no slow server for a while, because the others have no space.
@@ -85,12 +90,13 @@ class WriteScheduler {
   double find_highest_rate() const;
   void start_checks();
   Task<void> run_checks();
-  void check_queue(const std::string& server_name, ServerQueue& queue,
-                   double highest_rate);
+  void check_queue(const std::string& server_name, ServerQueue& queue);
 
   Scheduler& scheduler_;
   SlowServerHandler on_slow_;
-  std::map<std::string, std::shared_ptr<ServerQueue>> queues_;
+  std::map<std::string, std::shared_ptr<ServerQueue>, std::less<>> queues_;
+  // Of any server at the last check, in bytes per second. Zero if unknown.
+  double highest_rate_ = 0;
   bool is_checking_ = false;
   TimePoint acceptance_expiry_ = TimePoint::min();
 };

@@ -52,6 +52,22 @@ TEST_F(WriteSchedulerTest, ServerAtHalfTheRateIsNotSlow) {
   EXPECT_THAT(periods_, testing::IsEmpty());
 }
 
+TEST_F(WriteSchedulerTest, EstimateFollowsRateOfEachServer) {
+  const auto estimate_ms = [this](std::string_view server_name) {
+    return static_cast<double>(
+        writes_.estimate_duration(server_name, 10 * kMiB) / 1ms);
+  };
+  start_writer("fast", 0, 20ms);
+  start_writer("slow", 1, 60ms);
+  simulation_.advance_clock(3s);
+  EXPECT_NEAR(estimate_ms("fast"), 200, 20);
+  EXPECT_NEAR(estimate_ms("slow"), 600, 60);
+  EXPECT_NEAR(estimate_ms("unknown"), 200, 20);
+  is_stopping_ = true;
+  simulation_.advance_clock(8s);
+  EXPECT_NEAR(estimate_ms("slow"), 230, 30);
+}
+
 TEST_F(WriteSchedulerTest, AcceptedServerIsNotReported) {
   writes_.accept_slow_servers();
   start_writer("fast", 0, 20ms);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/counter.h"
+
 namespace arenafs {
 
 ExtentUpload::ExtentUpload(Runtime& runtime, ArrayClient& array,
@@ -58,6 +60,8 @@ Task<void> ExtentUpload::append(BufferList data, bool is_last) {
 }
 
 void ExtentUpload::cancel() {
+  if (sent_size_ > 0)
+    get_counter("client.abandoned_write_bytes") += std::exchange(sent_size_, 0);
   if (!outcome_)
     outcome_ = make_error(ErrorCode::kInterrupted, "the upload was cancelled");
 }
@@ -103,6 +107,7 @@ Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
     should_flush =
         is_sealed_ && pending_write_count_ == 1 && !slot.has_waited();
     request.set_should_flush(should_flush);
+    sent_size_ += size;
     CO_ASSIGN_OR_RETURN(incarnation, co_await array_.write_blocks(
                                          operation_, std::move(request),
                                          std::move(payload), attempt_));

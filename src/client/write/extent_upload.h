@@ -26,7 +26,8 @@ class ExtentUpload : public std::enable_shared_from_this<ExtentUpload> {
   // unless `is_last`. Calls must not overlap.
   Task<void> append(BufferList data, bool is_last);
 
-  // Drops the writes that have not been sent.
+  // Drops the writes that have not been sent, and counts the others as
+  // "client.abandoned_write_bytes". Also call it after a failure.
   void cancel();
 
   // Empty while in progress. Success means that the extent is durable (I3).
@@ -54,6 +55,7 @@ class ExtentUpload : public std::enable_shared_from_this<ExtentUpload> {
   bool is_sealed_ = false;
   uint64_t pending_write_count_ = 0;
   uint64_t pending_size_ = 0;
+  uint64_t sent_size_ = 0;
   // The oldest incarnation that acknowledged a write.
   uint64_t incarnation_ = UINT64_MAX;
   std::optional<Result<void>> outcome_;
