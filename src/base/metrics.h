@@ -65,12 +65,12 @@ class LatencyHistogram {
     return kFirstBound * (int64_t{1} << bucket_index);
   }
 
-  void record_duration(Duration duration) {
+  void record_duration(Duration duration, uint64_t count = 1) {
     const uint64_t nanoseconds = std::max<int64_t>(duration.count(), 1);
     const size_t index =
         std::bit_width((nanoseconds - 1) / kFirstBound.count());
-    buckets_[std::min(index, kBucketCount - 1)].add_amount(1);
-    total_nanoseconds_.add_amount(nanoseconds);
+    buckets_[std::min(index, kBucketCount - 1)].add_amount(count);
+    total_nanoseconds_.add_amount(nanoseconds * count);
   }
 
   // The counts are not cumulative.
@@ -84,6 +84,18 @@ class LatencyHistogram {
 
   std::array<MetricCounter, kBucketCount> buckets_;
   MetricCounter total_nanoseconds_;
+};
+
+// The leader's durations. docs/monitoring.md defines each.
+struct MutationStages {
+  LatencyHistogram batch;
+  LatencyHistogram majority;
+  LatencyHistogram all_voters;
+  LatencyHistogram raise;
+  LatencyHistogram heartbeat;
+  LatencyHistogram commit;
+  LatencyHistogram recall;
+  LatencyHistogram total;
 };
 
 // Reading the clock twice costs more than ten counters, so only operations that
@@ -111,6 +123,7 @@ struct ProcessMetrics {
   // Metadata servers. The kinds are those of proto::MetadataRequest.
   KindCounters metadata_requests;
   LatencyHistogram log_syncs;
+  MutationStages mutation_stages;
 
   // Where the process serves its metrics. Set before it serves any request.
   std::string address;

@@ -141,6 +141,20 @@ void add_store_metrics(MetricSet& metrics) {
   metrics.add_histogram("arenafs_raft_log_write_duration_seconds",
                         "Duration of a write of the log with its fdatasync.",
                         recorded.log_syncs);
+  const MutationStages& stages = recorded.mutation_stages;
+  for (const auto& [stage, histogram] :
+       {std::pair("batch", &stages.batch),
+        std::pair("majority", &stages.majority),
+        std::pair("all_voters", &stages.all_voters),
+        std::pair("raise", &stages.raise),
+        std::pair("heartbeat", &stages.heartbeat),
+        std::pair("commit", &stages.commit),
+        std::pair("recall", &stages.recall),
+        std::pair("total", &stages.total)}) {
+    metrics.add_histogram("arenafs_store_stage_duration_seconds",
+                          "Duration of the stages of mutations on the leader.",
+                          *histogram, {{"stage", stage}});
+  }
 }
 
 void add_resource_metrics(MetricSet& metrics) {

@@ -279,6 +279,12 @@ void SimulatedNetwork::send_data(const SocketPointer& receiver, Buffer data) {
 void SimulatedNetwork::send_segment(const SocketPointer& receiver,
                                     Segment segment) {
   segment.arrival_time = events_.get_time() + draw_latency();
+  for (const auto& [machine_name, latency] : extra_latencies_) {
+    if (machine_name == receiver->machine_name ||
+        machine_name == receiver->peer_machine_name) {
+      segment.arrival_time += latency;
+    }
+  }
   receiver->in_flight.push_back(std::move(segment));
   if (!receiver->is_delivery_pending) deliver_segments(receiver);
 }

@@ -43,6 +43,11 @@ class SimulatedNetwork {
   void limit_bandwidth(const std::string& machine_name,
                        uint64_t bytes_per_second);
 
+  // Adds `latency` to each segment that the machine sends or receives.
+  void set_extra_latency(const std::string& machine_name, Duration latency) {
+    extra_latencies_[machine_name] = latency;
+  }
+
   // Holds every segment from machine `source` to machine `target`. They arrive
   // after the link is unblocked, even if their sender has crashed.
   void block_link(const std::string& source, const std::string& target);
@@ -99,6 +104,7 @@ class SimulatedNetwork {
   EventQueue& events_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::map<std::string, Link> links_;
+  std::map<std::string, Duration> extra_latencies_;
   std::set<std::string> isolated_machines_;
   std::map<std::string, SocketListener*> listeners_;
   std::list<std::weak_ptr<Socket>> sockets_;

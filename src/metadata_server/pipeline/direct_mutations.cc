@@ -1,5 +1,6 @@
 #include "metadata_server/pipeline/direct_mutations.h"
 
+#include "base/metrics.h"
 #include "metadata_server/coherence/early_recall.h"
 #include "metadata_server/pipeline/request_arena.h"
 #include "metadata_server/quota_moves.h"
@@ -30,12 +31,19 @@ void send_response(LeaderTerm& term, ServerCall&& call, PendingUpdate&& update,
   }
 }
 
+void record_total_duration(LeaderTerm& term, TimePoint arrival_time) {
+  process_metrics.mutation_stages.total.record_duration(
+      term.runtime.get_time() - arrival_time);
+}
+
 Task<void> reply_after_barrier(std::shared_ptr<LeaderTerm> term,
                                ServerCall call,
                                [[maybe_unused]] AdmissionControl::Ticket ticket,
-                               PendingUpdate update, AppliedCommand applied) {
+                               PendingUpdate update, AppliedCommand applied,
+                               TimePoint arrival_time) {
   const Result<void> settled = co_await term->wait_for_barrier(applied.barrier);
   if (settled.has_error()) applied.result = settled.get_error();
+  record_total_duration(*term, arrival_time);
   send_response(*term, std::move(call), std::move(update), applied.result);
 }
 
@@ -67,12 +75,13 @@ std::optional<PreparedMutation> prepare_mutation(LeaderTerm& term,
 void DirectMutations::complete_call(AppliedCommand applied) {
   PendingCall& pending = calls_.front();
   if (is_settled(applied.barrier)) {
+    record_total_duration(term_, pending.arrival_time);
     send_response(term_, std::move(pending.call), std::move(pending.update),
                   applied.result);
   } else {
     term_.runtime.spawn(reply_after_barrier(
         term_.shared_from_this(), std::move(pending.call), pending.ticket,
-        std::move(pending.update), std::move(applied)));
+        std::move(pending.update), std::move(applied), pending.arrival_time));
   }
   calls_.pop_front();
 }
@@ -84,8 +93,8 @@ void DirectMutations::abandon_calls() {
   }
 }
 
-bool DirectMutations::try_propose(ServerCall& call,
-                                  PreparedMutation& mutation) {
+bool DirectMutations::try_propose(ServerCall& call, PreparedMutation& mutation,
+                                  TimePoint arrival_time) {
   if (!has_epoch_lease(term_) || !term_.is_active()) return false;
   Result<AdmissionControl::Ticket> ticket =
       term_.admission.admit_request(mutation.generation);
@@ -98,7 +107,7 @@ bool DirectMutations::try_propose(ServerCall& call,
   const Result<uint64_t> log_index =
       term_.proposer.propose_command(std::move(mutation.command));
   if (log_index.has_error()) return false;
-  calls_.push_back({log_index.get_value(), std::move(call),
+  calls_.push_back({log_index.get_value(), arrival_time, std::move(call),
                     std::move(ticket.get_value()), std::move(*permit),
                     std::move(mutation.update)});
   return true;

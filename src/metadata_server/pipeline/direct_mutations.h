@@ -33,7 +33,8 @@ class DirectMutations {
 
   // Moves from the arguments, or else returns false: the call then needs the
   // handler. No command may have been applied since prepare_mutation().
-  bool try_propose(ServerCall& call, PreparedMutation& mutation);
+  bool try_propose(ServerCall& call, PreparedMutation& mutation,
+                   TimePoint arrival_time);
 
   bool is_next(uint64_t log_index) const {
     return !calls_.empty() && calls_.front().log_index == log_index;
@@ -46,6 +47,7 @@ class DirectMutations {
  private:
   struct PendingCall {
     uint64_t log_index;
+    TimePoint arrival_time;
     ServerCall call;
     AdmissionControl::Ticket ticket;
     AdmissionControl::ProposalPermit permit;

@@ -1,6 +1,7 @@
 #include "metadata_server/pipeline/request_batcher.h"
 
 #include "base/counter.h"
+#include "base/metrics.h"
 #include "base/prefetch.h"
 #include "metadata_server/coherence/early_recall.h"
 #include "metadata_server/pipeline/request_arena.h"
@@ -123,8 +124,8 @@ struct RequestBatcher::Batch {
       if (step.mutation) prefetch_command(step.mutation->command);
     }
     for (ProposalStep& step : proposals) {
-      if (!step.mutation ||
-          !term->direct_mutations.try_propose(step.call, *step.mutation)) {
+      if (!step.mutation || !term->direct_mutations.try_propose(
+                                step.call, *step.mutation, start_time)) {
         std::move(step.call).run_handler();
       }
     }
@@ -133,6 +134,7 @@ struct RequestBatcher::Batch {
   }
 
   std::shared_ptr<LeaderTerm> term;
+  TimePoint start_time;
   std::vector<QueryStep> queries;
   std::vector<ProposalStep> proposals;
   std::vector<ReplyStep> replies;
@@ -167,6 +169,7 @@ RequestBatcher::Batch& RequestBatcher::get_open_batch() {
   if (open_batch_ == nullptr || open_batch_->get_size() == kMaxBatchSize) {
     auto batch = std::make_unique<Batch>();
     batch->term = term_.shared_from_this();
+    batch->start_time = term_.runtime.get_time();
     open_batch_ = batch.get();
     term_.runtime.spawn(run_batch(std::move(batch)));
   }
@@ -190,6 +193,8 @@ Task<void> RequestBatcher::run_batch(std::unique_ptr<Batch> batch) {
     close_batch();
     run_steps();
   }
+  process_metrics.mutation_stages.batch.record_duration(
+      term_.runtime.get_time() - batch->start_time, batch->get_size());
   batch->finish_steps();
 }
 

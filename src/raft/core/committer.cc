@@ -16,6 +16,16 @@ void Committer::advance_state() {
   commit_raised_entries();
   if (can_omit_raise(state_.get_configuration())) commit_unanimous_entries();
   request_raise();
+  const uint64_t last_index = state_.log.get_last().index;
+  majority_timer_.record_progress(
+      last_index, get_held_index(state_.get_majority()), state_.now);
+  all_voters_timer_.record_progress(
+      last_index, get_held_index(state_.voter_count), state_.now);
+  commit_timer_.record_progress(last_index, state_.commit_index, state_.now);
+}
+
+uint64_t Committer::get_held_index(size_t voter_count) const {
+  return followers_.get_quorum_value(voter_count, &Progress::match_index);
 }
 
 TimePoint Committer::get_next_deadline() const { return next_raise_time_; }
@@ -42,8 +52,7 @@ void Committer::commit_raised_entries() {
 }
 
 void Committer::commit_unanimous_entries() {
-  const uint64_t unanimous_index =
-      followers_.get_quorum_value(state_.voter_count, &Progress::match_index);
+  const uint64_t unanimous_index = get_held_index(state_.voter_count);
   if (unanimous_index <= state_.commit_index) return;
   COUNT_EVENT("raft.committed_without_watermark");
   commit_through(unanimous_index);
@@ -63,10 +72,8 @@ TimePoint Committer::schedule_raise(uint64_t majority_index) {
 
 void Committer::request_raise() {
   next_raise_time_ = kNoDeadline;
-  const uint64_t index =
-      std::max({state_.commit_index, raised_index_,
-                followers_.get_quorum_value(state_.get_majority(),
-                                            &Progress::match_index)});
+  const uint64_t index = std::max({state_.commit_index, raised_index_,
+                                   get_held_index(state_.get_majority())});
   if (index < first_index_) return;
   const TimePoint raise_time = std::max(retry_time_, schedule_raise(index));
   if (raise_start_time_) return;
@@ -87,6 +94,8 @@ void Committer::request_raise() {
 void Committer::complete_watermark_request(const WatermarkRequest& request,
                                            const WatermarkResponse& response) {
   const TimePoint start_time = *std::exchange(raise_start_time_, std::nullopt);
+  process_metrics.mutation_stages.raise.record_duration(state_.now -
+                                                        start_time);
   refresh_time_ = start_time + state_.timing.watermark_interval;
   if (response.quorum_value &&
       covers_watermark(*response.quorum_value, *request.raised_value)) {

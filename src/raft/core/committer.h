@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "raft/core/followers.h"
+#include "raft/core/stage_timer.h"
 
 namespace arenafs::raft {
 
@@ -40,6 +41,7 @@ class Committer {
     bool needs_every_voter = false;
   };
 
+  uint64_t get_held_index(size_t voter_count) const;
   void commit_through(uint64_t index);
   void commit_raised_entries();
   void commit_unanimous_entries();
@@ -66,6 +68,12 @@ class Committer {
   TimePoint retry_time_{};
   TimePoint refresh_time_{};
   TimePoint next_raise_time_ = kNoDeadline;
+  StageTimer majority_timer_{process_metrics.mutation_stages.majority,
+                             first_index_};
+  StageTimer all_voters_timer_{process_metrics.mutation_stages.all_voters,
+                               first_index_};
+  StageTimer commit_timer_{process_metrics.mutation_stages.commit,
+                           first_index_};
 };
 
 }  // namespace arenafs::raft

@@ -1,6 +1,7 @@
 #include "raft/core/followers.h"
 
 #include "base/counter.h"
+#include "base/metrics.h"
 
 namespace arenafs::raft {
 namespace {
@@ -111,6 +112,7 @@ void Followers::send_heartbeat(size_t member_index) {
     return;
   }
   peer.is_heartbeat_in_flight = true;
+  peer.heartbeat_send_time = state_.now;
   peer.sent_round = round_;
   wire::Heartbeat& heartbeat =
       *state_.add_request(member_index, round_).message.mutable_heartbeat();
@@ -157,6 +159,8 @@ void Followers::handle_response(const PeerRequest& request,
     peer.is_heartbeat_in_flight = false;
     peer.progress.is_reachable = response != nullptr;
     if (response != nullptr) {
+      process_metrics.mutation_stages.heartbeat.record_duration(
+          state_.now - peer.heartbeat_send_time);
       peer.progress.answered_round = request.sequence;
       peer.progress.contact_time = state_.now;
       peer.progress.is_disk_stalled = response->is_disk_stalled();

@@ -85,6 +85,7 @@ class Followers {
     Progress progress;
     uint64_t sent_round = 0;
     bool is_heartbeat_in_flight = false;
+    TimePoint heartbeat_send_time{};
     bool must_campaign = false;
     // The index that precedes the next append.
     uint64_t sent_index = 0;
