@@ -14,6 +14,10 @@ get_checksum() {
   cksum <<<"$1" | cut -d ' ' -f 1
 }
 
+print_new_log_lines() {
+  tail --bytes "+$((log_size + 1))" "$log_path" | tail --lines "$1" >&2
+}
+
 is_mounted() {
   # Reads the mount table, because stat would block on a paused mount.
   findmnt --nocanonicalize --types fuse.arenafs,fuseblk.arenafs --mountpoint "$mount_point" >/dev/null
@@ -95,10 +99,17 @@ fi
   "$mount_point" </dev/null >>"$log_path" 2>&1 8>&- &
 process_id=$!
 trap 'kill "$process_id"; exit 32' INT TERM
+poll_interval=0.05
+notice_time=$((SECONDS + 10))
 until is_mounted; do
   if ! kill -0 "$process_id" 2>/dev/null; then
-    tail --bytes "+$((log_size + 1))" "$log_path" | tail --lines 5 >&2
+    print_new_log_lines 5
     exit 32
   fi
-  sleep 0.05
+  if ((notice_time > 0 && SECONDS >= notice_time)); then
+    echo "mount.arenafs: waiting for the metadata servers, without a timeout; see $log_path" >&2
+    print_new_log_lines 1
+    poll_interval=0.5 notice_time=0
+  fi
+  sleep "$poll_interval"
 done

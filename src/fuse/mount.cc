@@ -81,11 +81,8 @@ class Mount {
     return {};
   }
 
-  Task<Result<void>> run(std::string mount_point, Duration join_timeout) {
-    if (!session_) {
-      CO_RETURN_IF_ERROR(
-          co_await wait_for_join(runtime_.get_time() + join_timeout));
-    }
+  Task<Result<void>> run(std::string mount_point) {
+    if (!session_) CO_RETURN_IF_ERROR(co_await wait_for_join());
     client_.set_kill_detector([](CallerId caller_id) {
       return fuse::is_thread_killed(static_cast<pid_t>(caller_id));
     });
@@ -107,15 +104,15 @@ class Mount {
   }
 
  private:
-  // Ends early at an unmount, because a later join would fence the next mount
-  // of this name.
-  Task<Result<void>> wait_for_join(TimePoint deadline) {
+  // Has no timeout, because the store can start any time after this machine.
+  // Fails if the store refuses the key, and at an unmount, because a later join
+  // would fence the next mount of this name.
+  Task<Result<void>> wait_for_join() {
     while (true) {
       if (dead_mount_ && !fuse::is_dead_mount(*dead_mount_))
         co_return fuse::make_unmounted_error(*dead_mount_);
       const TimePoint poll_time = runtime_.get_time() + kUnmountPollInterval;
-      const Result<void> joined =
-          co_await client_.wait_until_live(std::min(poll_time, deadline));
+      const Result<void> joined = co_await client_.wait_until_live(poll_time);
       if (!joined.has_error() || runtime_.get_time() < poll_time)
         co_return joined;
     }
@@ -284,7 +281,7 @@ Result<void> run_successor(const Config& config, const Credentials& credentials,
   const Result<void> served =
       mount.serve_metrics(config, credentials.principal);
   if (served.has_error()) spdlog::error("{}", served.get_error().message);
-  return runtime.run(mount.run(offer.mount_point(), options.join_timeout));
+  return runtime.run(mount.run(offer.mount_point()));
 }
 
 }  // namespace
@@ -311,7 +308,7 @@ Result<void> run_mount(const Config& config, const Credentials& credentials,
   Mount mount(runtime, config, credentials, options.flags);
   mount.set_dead_mount(dead_mount);
   RETURN_IF_ERROR(mount.serve_metrics(config, credentials.principal));
-  return runtime.run(mount.run(std::move(mount_point), options.join_timeout));
+  return runtime.run(mount.run(std::move(mount_point)));
 }
 
 }  // namespace arenafs

@@ -15,8 +15,6 @@ struct MountOptions {
   std::vector<std::string> flags;
   // Replaces a mount whose daemon has crashed.
   bool restarts = false;
-  // The longest wait for a membership lease before mounting.
-  Duration join_timeout = 30s;
 };
 
 // Joins the cluster as `credentials.principal`, then mounts the file system and
