@@ -19,7 +19,8 @@ pytest.register_assert_rewrite("farm_load", "fault_cluster", "fault_harness", "h
                                "history_run")
 
 from harness import Argument, Cluster  # noqa: E402
-from scheduling import pytest_xdist_make_scheduler, restrict_cpus  # noqa: E402, F401
+from scheduling import (pytest_keyboard_interrupt, pytest_sessionstart,  # noqa: E402, F401
+                        pytest_xdist_make_scheduler, restrict_cpus)
 
 
 def pytest_configure() -> None:

@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -267,10 +267,13 @@ class Cluster:
         return path
 
     def start_process(self, name: str, config_path: Path | None = None,
-                      environment: dict[str, str] | None = None) -> subprocess.Popen[str]:
+                      environment: dict[str, str] | None = None,
+                      launcher: Sequence[Argument] = ()) -> subprocess.Popen[str]:
         """Starts the dead process `name` by hand, with a pid file. Does not wait for it.
 
-        A following start() waits until it works, and stop() stops it.
+        A following start() waits until it works, and stop() stops it. `launcher` is a command that
+        executes its further arguments. As under `cluster up`, the process has its own session, and
+        therefore its own share of the CPUs.
         """
         kind, index = name.split("-")
         command = f"{kind}-server" if kind in ("metadata", "block") else kind
@@ -280,8 +283,9 @@ class Cluster:
             self._detach_mounts(self.get_mount_path(int(index)))
             arguments.append(self.get_mount_path(int(index)))
         with open(self.directory / "log" / f"{name}.log", "a") as log:
-            process = self.start_child(ARENAFS, *arguments, cwd=self.directory, stdout=log,
-                                       stderr=log, env=os.environ | (environment or {}))
+            process = self.start_child(*launcher, ARENAFS, *arguments, cwd=self.directory,
+                                       stdout=log, stderr=log, start_new_session=True,
+                                       env=os.environ | (environment or {}))
         (self.directory / "run" / f"{name}.pid").write_text(f"{process.pid}\n")
         return process
 

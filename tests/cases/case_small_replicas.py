@@ -2,7 +2,7 @@
 
 import signal
 
-from case_setup import ARENAFS, MIB
+from case_setup import MIB
 
 MEMORY_LIMIT = 768 * MIB
 
@@ -11,11 +11,7 @@ def restart_with_memory_limit(cluster):
     names = cluster.get_names("metadata-")
     cluster.kill(*names, signal_number=signal.SIGTERM)
     for name in names:
-        with open(cluster.directory / "log" / f"{name}.log", "a") as log:
-            process = cluster.start_child(
-                "prlimit", f"--data={MEMORY_LIMIT}", ARENAFS, "metadata-server", "--config",
-                cluster.config_path, "--name", name, cwd=cluster.directory, stdout=log, stderr=log)
-        (cluster.directory / "run" / f"{name}.pid").write_text(f"{process.pid}\n")
+        cluster.start_process(name, launcher=["prlimit", f"--data={MEMORY_LIMIT}"])
     cluster.wait_until_writable(0)
 
 

@@ -1,8 +1,11 @@
 """Tests of the harness itself."""
 
+import os
 import sys
 from collections.abc import Callable
 
+import concurrency_limit
+import pytest
 from harness import TIMEOUT_SECONDS, Cluster, get_process_state, get_thread_states, wait_until
 
 # posix_spawn keeps the main thread in state D until the child has opened the FIFO.
@@ -31,3 +34,29 @@ def test_pause_with_uninterruptible_main_thread(create_cluster: Callable[..., Cl
         cluster.resume("program")
         (cluster.directory / "fifo").write_bytes(b"")
     assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_worker_and_restarted_process_have_own_sessions(start_cluster: Callable[..., Cluster],
+                                                        worker_id: str) -> None:
+    cluster = start_cluster(mounts=0, metadata_servers=1, size="64M")
+    cluster.kill("block-0")
+    cluster.start_server("block-0")
+    for pid in map(cluster.get_pid, cluster.get_names()):
+        assert os.getsid(pid) == pid
+    assert worker_id == "master" or os.getsid(0) == os.getpid()
+
+
+def test_concurrency_limit_follows_spare_cpu_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    tick_counts = [0, 0]
+    monkeypatch.setattr(concurrency_limit, "read_tick_counts", lambda _: tuple(tick_counts))
+    limit = concurrency_limit.ConcurrencyLimit(range(32))
+
+    def add_sample(spare_percentage: int, running_count: int) -> int:
+        tick_counts[0] += spare_percentage
+        tick_counts[1] += 100
+        limit.update_value(running_count)
+        return limit.value
+
+    assert [add_sample(50, limit.value) for _ in range(3)] == [17, 18, 19]
+    assert add_sample(50, running_count=17) == 18, "an unused limit must not grow"
+    assert [add_sample(5, running_count=18) for _ in range(3)] == [17, 16, 16]

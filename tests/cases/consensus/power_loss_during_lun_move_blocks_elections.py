@@ -10,16 +10,18 @@ import time
 import harness
 from administration import choose_address, edit_config
 from case_setup import IS_CONTROL, BugReproduced, run_and_exit, run_and_print, start_cluster
+from progress import ProgressDeadline
 
 
-def wait_for_log_text(path, offset, text):
+def wait_for_log_text(path, offset, text, move):
     """Polls without sleeping, because the move takes a few milliseconds."""
-    deadline = time.monotonic() + 20
+    deadline = ProgressDeadline(harness.TIMEOUT_SECONDS)
     with open(path, "rb") as log:
         log.seek(offset)
         contents = b""
         while text not in contents:
-            assert time.monotonic() < deadline, f"{path} does not contain {text}"
+            assert not move.poll(), f"`lun move` has failed with exit code {move.returncode}"
+            assert deadline.get_remaining_seconds(), f"{path} does not contain {text}"
             contents += log.read()
 
 
@@ -42,7 +44,7 @@ def run_case():
             with edit_config(cluster) as config:
                 server = config["block_servers"][1]
                 server.update(name=new_name, address=new_address)
-            cluster.start_process(new_name)
+            cluster.start_server(new_name)
             arguments = [
                 "lun",
                 "move",
@@ -59,9 +61,8 @@ def run_case():
                 "--config",
                 cluster.config_path,
                 stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,
             )
-            wait_for_log_text(log_path, log_size, b" is open")
+            wait_for_log_text(log_path, log_size, b" is open", move)
             time.sleep(delay)
             # SIGSTOP halts the three replicas at the same moment, as a power loss does.
             for pid in pids:
@@ -71,7 +72,7 @@ def run_case():
 
             for name in replica_names:
                 cluster.start_process(name)
-            if not has_leader(cluster, timeout=25):
+            if not has_leader(cluster, timeout=harness.TIMEOUT_SECONDS):
                 print(
                     f"attempt {index}: all replicas and both current block servers run, with no"
                     " leader"

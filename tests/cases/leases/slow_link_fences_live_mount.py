@@ -50,6 +50,7 @@ def restart_behind_proxies(directory):
         ],
         stderr=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
+        start_new_session=True,
     )
     try:
         deadline = time.monotonic() + 20

@@ -3,7 +3,7 @@
 import os
 import signal
 
-from case_setup import ARENAFS, KIB, MIB
+from case_setup import KIB, MIB
 
 MEMORY_LIMIT = 768 * MIB
 VALUE = bytes(64 * KIB)
@@ -14,12 +14,7 @@ def restart_replicas(cluster, memory_limit: int, first_index: int = 0) -> None:
     names = cluster.get_names("metadata-")[first_index:]
     cluster.kill(*names, signal_number=signal.SIGTERM)
     for name in names:
-        with open(cluster.directory / "log" / f"{name}.log", "a") as log:
-            process = cluster.start_child(
-                "prlimit", f"--data={memory_limit}", ARENAFS, "metadata-server",
-                "--config", cluster.config_path, "--name", name, cwd=cluster.directory,
-                stdout=log, stderr=log)
-        (cluster.directory / "run" / f"{name}.pid").write_text(f"{process.pid}\n")
+        cluster.start_process(name, launcher=["prlimit", f"--data={memory_limit}"])
     cluster.wait_until_writable(0)
 
 
