@@ -20,7 +20,7 @@ class Stream {
   // Reads at least one byte. The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(MutableByteSpan destination) = 0;
   // As read_some(), for `expected_size` bytes that the peer is known to send.
-  // It may wait a few milliseconds for more of them, which saves wake-ups.
+  // It may wait briefly for more of them, which saves wake-ups.
   virtual Task<Result<size_t>> read_bulk(MutableByteSpan destination,
                                          size_t /*expected_size*/) {
     return read_some(destination);
@@ -40,6 +40,9 @@ class Stream {
     co_return make_error(ErrorCode::kUnavailable,
                          "the stream cannot send pinned bytes");
   }
+  // Returns how many of the written bytes the peer's machine has received, or
+  // zero if the stream cannot tell.
+  virtual uint64_t get_delivered_size() { return 0; }
   // Fails current and later calls. Written bytes can still reach the peer.
   virtual void close() = 0;
 };
