@@ -20,6 +20,7 @@ from typing import Any
 
 METADATA_PORT = 7400
 BLOCK_PORT = 7401
+METRICS_PORTS = {"metadata_server_port": 7410, "block_server_port": 7411, "mount_port": 7412}
 TIMEOUT_SECONDS = 150
 
 
@@ -37,21 +38,11 @@ def measure_milliseconds(function: Callable[[], object]) -> float:
     return 1000 * (time.monotonic() - start)
 
 
-def measure_traffic(interface: str, seconds: float) -> dict[str, float]:
-    """Returns the GB/s that `interface` receives and transmits."""
-    paths = {direction: Path(f"/sys/class/net/{interface}/statistics/{direction}_bytes")
-             for direction in ("rx", "tx")}
-    start_counts = {direction: int(path.read_text()) for direction, path in paths.items()}
-    time.sleep(seconds)
-    return {direction: round((int(path.read_text()) - start_counts[direction]) / seconds / 1e9, 3)
-            for direction, path in paths.items()}
-
-
 def format_block_server(index: int, arguments: argparse.Namespace) -> list[str]:
     """With `shared_lun_directory`, each LUN of block-0 has one of the next servers as standby."""
     server_count = len(arguments.block_hosts)
     lines = ["[[block_servers]]", f'name = "block-{index}"',
-             f'address = "{arguments.block_hosts[index]}:{BLOCK_PORT}"']
+             f'address = "{arguments.block_hosts[index]}:{BLOCK_PORT + arguments.port_offset}"']
     has_shared_path = arguments.shared_lun_directory is not None and index <= arguments.luns
     if has_shared_path:
         lines.append(f'fence_agent = {{ program = "{arguments.fence_agent}", '
@@ -97,10 +88,12 @@ class Machine:
                  f'arena_size = "{arguments.arena_size}"']
         for index, host in enumerate(arguments.metadata_hosts):
             lines += ["[[metadata_servers]]", f'name = "metadata-{index}"',
-                      f'address = "{host}:{METADATA_PORT}"',
+                      f'address = "{host}:{METADATA_PORT + arguments.port_offset}"',
                       f'directory = "{arguments.metadata_directory}"']
         for index in range(len(arguments.block_hosts)):
             lines += format_block_server(index, arguments)
+        lines += ["[monitoring]", *(f"{key} = {port + arguments.port_offset}"
+                                    for key, port in METRICS_PORTS.items())]
         for name in ("keys", "log", "mnt", "run"):
             (self.directory / name).mkdir(parents=True)
         self.config_path.write_text("\n".join(lines) + "\n")
@@ -201,9 +194,8 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--luns", type=int, default=4, help="per block server (default: %(default)s)")
     add_argument("--lun-size", required=True)
     add_argument("--arena-size", default="1GiB", help="default: %(default)s")
-    add_argument = add_command("traffic", help="prints an interface's GB/s").add_argument
-    add_argument("interface")
-    add_argument("seconds", type=float)
+    add_argument("--port-offset", type=int, default=0,
+                 help="added to every port, for a second volume on the same machines")
     for command, description in {
         "start": "starts processes, and waits for the mounts among them",
         "stop": "sends SIGTERM", "kill": "sends SIGKILL",
@@ -221,9 +213,6 @@ def main() -> None:
     machine = Machine(arguments.directory.resolve())
     if arguments.command == "configure":
         machine.write_config(arguments)
-        return
-    if arguments.command == "traffic":
-        print(json.dumps(measure_traffic(arguments.interface, arguments.seconds)))
         return
     names = arguments.names or machine.list_names()
     for name in names:
