@@ -38,7 +38,10 @@ def send_message(connection: socket.socket, message: Result) -> None:
 
 def receive_message(connection: socket.socket) -> Any:
     with connection.makefile("rb") as file:
-        return json.loads(gzip.decompress(file.read(int.from_bytes(file.read(8)))))
+        data = file.read(int.from_bytes(file.read(8)))
+    if not data:
+        raise ConnectionError("the connection ended before a message")
+    return json.loads(gzip.decompress(data))
 
 
 class Barrier:
@@ -58,13 +61,16 @@ class Barrier:
         arrivals = self.arrivals.setdefault(message["label"], {})
         arrivals[message["name"]] = (connection, message["result"])
 
-    def connect_to_coordinator(self) -> socket.socket:
+    def call_coordinator(self, message: Result, timeout: float) -> Any:
+        """The coordinator can start late, and that of an earlier run can still be listening."""
         deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
-            with suppress(OSError):
-                return socket.create_connection(self.address, 5)
+            with suppress(ConnectionError), socket.create_connection(
+                    self.address, timeout + 2 * CONNECT_TIMEOUT_SECONDS) as connection:
+                send_message(connection, message)
+                return receive_message(connection)
             time.sleep(0.2)
-        raise TimeoutError(f"no connection to the coordinator at address={self.address}")
+        raise TimeoutError(f"no reply from the coordinator at address={self.address}")
 
     def wait_for_all(self, label: str, result: Result, timeout: float) -> tuple[Result, Results]:
         """Returns the coordinator's `packages` with a common `start_time`, and all results.
@@ -73,10 +79,8 @@ class Barrier:
         the `timeout`.
         """
         if self.name != COORDINATOR_NAME:
-            with self.connect_to_coordinator() as connection:
-                connection.settimeout(timeout + 2 * CONNECT_TIMEOUT_SECONDS)
-                send_message(connection, {"label": label, "name": self.name, "result": result})
-                return receive_message(connection), {}
+            return self.call_coordinator(
+                {"label": label, "name": self.name, "result": result}, timeout), {}
         arrivals = self.arrivals.setdefault(label, {})
         deadline = time.monotonic() + timeout
         while len(arrivals) < self.machine_count - 1 and time.monotonic() < deadline:
