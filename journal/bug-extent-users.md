@@ -33,7 +33,7 @@ An arena returns when a later backup has completed, and no earlier snapshot of t
 **Cost.** Rules version 6 and snapshot version 9. A cancel can withhold as much as the LUN has, until then. A finding outlasts `rm` until the purge.
 Only the leader can tell an open deleted file from one that awaits its reclaim, so while a finding exists, a scrub request waits up to 1 s for the pending reclaims.
 A moved file that a backup has takes one more row until its next change.
-The record of a backup carries no log index, so an arena returns too early if a backup from before the move completes while a later one is running, and that one fails.
+The record of a backup at first carried no log index, which [returned an arena too early](bug-overlapping-backups.md).
 
 **Tests.** `extent_users_test.cc` runs the trash, snapshots, compaction, removals and backups together, on a model of the array that loses each granted block at once.
 The simulation's `BackupChecker` does the same for backups under faults. The cases are

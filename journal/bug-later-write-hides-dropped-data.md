@@ -25,7 +25,7 @@ handle was open (`open_writer_lets_damaged_file_replace_frame`). And a writeback
 and its flush, whose result no program may see, does not report the loss.
 
 **Limits.** The store's mark is absent for one round trip after each commit of a later handle. Another mount's write to another range still ends a loss whose range holds older data, or lies beyond the end of the file
-(`remote_write_hides_dropped_overwrite`). The store shows that the file was written, but not where, and a retry on another node must repair it.
+(`remote_write_hides_dropped_overwrite`). The store shows that the file was written, but not where, and a retry on another node must repair it. [A later fix](bug-remote-write-hides-dropped-data.md) has closed both.
 
 **Tests.** `later_write_hides_dropped_data` (12 kinds of write, each with 5 kinds of check), `nfs_commit_hides_dropped_writes` and `nfs_commit_hides_enospc`.
 

@@ -65,4 +65,4 @@ repeats the visit for each quota. A link in a full quota now also stops the file
 
 **That cost is open as N190.** Each crossed quota repeats the work. A rename of 19,200 such files into 100 nested quotas took 1.4 s and deposed the leader (`quotas/quota_rename_deposes_leader`).
 A prototype that counted in hash maps took 2.0 and 2.6 s, and was not kept (two concurrent runs each, on a busy machine). The result of the rename depends on the whole count, so a fix
-must apply one command in several steps, or maintain the counts for every directory. Neither was built.
+must apply one command in several steps, or maintain the counts for every directory. Neither was built. The rename [now has a budget](bug-unbounded-quota-rename.md).

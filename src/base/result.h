@@ -57,6 +57,7 @@ enum class ErrorCode : uint32_t {
   kTooManyOpenFiles = 62,
   kQuotaExceeded = 80,
   kReadOnly = 81,
+  kCrossDevice = 82,
 };
 
 struct Error {

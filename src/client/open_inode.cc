@@ -143,6 +143,8 @@ Task<void> OpenInodeTable::process_notice(proto::Notice notice,
       inode->validated_generation = context_.membership.get_generation();
     }
   }
+  if (notice.has_report_when_closed())
+    session_.report_answered(notice.sequence());
 }
 
 }  // namespace arenafs

@@ -77,6 +77,8 @@ int convert_to_errno(ErrorCode code) {
       return EDQUOT;
     case ErrorCode::kReadOnly:
       return EROFS;
+    case ErrorCode::kCrossDevice:
+      return EXDEV;
     default:
       return EIO;
   }

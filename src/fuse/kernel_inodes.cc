@@ -94,6 +94,14 @@ Task<Result<void>> KernelInodes::update_inode(
   co_return co_await wait_for_refresh(node, usage, caller_id);
 }
 
+bool KernelInodes::has_refreshed_size(fuse_ino_t node, uint64_t size) const {
+  const auto position = inodes_.find(node);
+  if (position == inodes_.end()) return true;
+  const Inode& inode = position->second;
+  return inode.size == size && !inode.extender_id &&
+         inode.refreshed_version >= inode.version;
+}
+
 void KernelInodes::expect_truncation(fuse_ino_t node,
                                      std::optional<pid_t> thread_id) {
   Inode& inode = inodes_[node];

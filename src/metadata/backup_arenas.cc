@@ -1,5 +1,6 @@
 #include "metadata/backup_arenas.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -38,11 +39,17 @@ bool is_backup_arena(const State& state, uint64_t arena_address) {
   return arena != nullptr && arena->move_index != 0;
 }
 
-void apply_record_backup(Context& context) {
+void apply_record_backup(Context& context, const proto::RecordBackup& request) {
   EventSummaryRow& summary = context.state.globals.event_summary;
   summary.last_backup_time = context.time;
   if (context.rules_version < 6) return;
-  summary.completed_backup_index = summary.last_backup_index;
+  // Backups can overlap, and end in any order.
+  summary.completed_backup_index =
+      request.log_index() == 0
+          ? summary.last_backup_index
+          : std::min(
+                summary.last_backup_index,
+                std::max(summary.completed_backup_index, request.log_index()));
   release_backup_arenas(context);
 }
 

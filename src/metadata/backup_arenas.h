@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "metadata/context.h"
+#include "protocol/scrub.pb.h"
 
 namespace arenafs::metadata {
 
@@ -14,7 +15,7 @@ void withhold_backup_arena(Context& context, uint64_t address);
 
 bool is_backup_arena(const State& state, uint64_t arena_address);
 
-void apply_record_backup(Context& context);
+void apply_record_backup(Context& context, const proto::RecordBackup& request);
 // Returns the arenas that no backup needs any more to use.
 void release_backup_arenas(Context& context);
 // Returns all arenas of a LUN that leaves the volume.

@@ -1,16 +1,35 @@
 // The mark of a file that lacks data which a member had accepted. It keeps
-// every member from publishing the file, until a write or a truncation clears
-// it. See "Dropped data" in docs/promises.md.
+// every member from publishing the file until that is repaired: by a
+// truncation, by an append, by writes to all dropped ranges, or by any write
+// after the writer was notified. See "Dropped data" in docs/promises.md.
+//
+// A report can arrive after other members' writes, so the store tracks the
+// writes to a file from the moment at which it takes a lease away.
 #pragma once
 
 #include "base/result.h"
 #include "metadata/context.h"
+#include "protocol/mutation.pb.h"
 
 namespace arenafs::metadata {
 
-// Follows a write or a truncation of the regular file `inode`. Clears the mark,
-// and sets the write version.
-void record_write(const Context& context, InodeId inode_id, InodeRow& inode);
+// Each follows its change of the regular file `inode`, sets the write version,
+// and clears the mark if the change repairs the file.
+void record_resize(Context& context, InodeId inode_id, InodeRow& inode);
+void record_commit(Context& context, const proto::Commit& commit,
+                   InodeRow& inode);
+void record_copy(Context& context, const proto::CopyRange& copy,
+                 uint64_t copied_length, InodeRow& inode);
+
+// Follows the end of a write lease or an exclusive page lease whose holder may
+// have uncommitted data.
+void track_later_writes(Context& context, InodeId inode_id);
+
+// Requires a regular file, and valid `report.dropped_ranges`.
+void record_data_loss(Context& context, const proto::ReportDataLoss& report);
+
+// Checks a row of State::data_losses.
+bool is_valid_loss_record(const std::string& row);
 
 // Fails with the cause of the loss, kNoSpace or else kStaleWriteLease, if the
 // inode must not get a new name. Once its writer is notified, that applies only

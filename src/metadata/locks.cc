@@ -1,5 +1,7 @@
 #include "metadata/locks.h"
 
+#include "protocol/page_lease.h"
+
 namespace arenafs::metadata {
 
 proto::FileLock describe_lock(const LockKey& key, const LockRow& row) {
@@ -66,6 +68,13 @@ std::vector<LockConflict> list_lock_conflicts(const State& state,
     next = rows.upper_bound(owner_key);
   }
   return conflicts;
+}
+
+bool has_page_lease(const State& state, Generation generation,
+                    InodeId inode_id) {
+  return state.locks.find_row({.inode_id = inode_id,
+                               .generation = generation,
+                               .first_offset = kPageLeaseOffset}) != nullptr;
 }
 
 size_t release_locks(Context& context, Generation generation,

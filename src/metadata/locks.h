@@ -33,6 +33,10 @@ std::vector<LockConflict> list_lock_conflicts(
     const State& state, Generation generation, const proto::FileLock& lock,
     size_t max_count, ConflictScope scope = ConflictScope::kOwner);
 
+// Whether the member holds the inode's exclusive page lease.
+bool has_page_lease(const State& state, Generation generation,
+                    InodeId inode_id);
+
 // Removes the locks of one member on one inode, and returns their number.
 size_t release_locks(Context& context, Generation generation, InodeId inode_id);
 

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/data_loss.h"
 #include "metadata/events.h"
 #include "metadata/locks.h"
 #include "metadata/lun_routes.h"
@@ -169,12 +170,16 @@ void remove_member(Context& context, Generation generation) {
 
 void release_member(Context& context, Generation generation) {
   State& state = context.state;
+  const bool can_report_loss = !state.members.get_row(generation).has_left;
   for (const InodeId inode_id :
        list_member_values(state.indexes.leased_inodes, generation)) {
     release_write_lease(context, inode_id);
+    if (can_report_loss) track_later_writes(context, inode_id);
   }
   for (const InodeId inode_id :
        list_member_values(state.indexes.locked_inodes, generation)) {
+    if (can_report_loss && has_page_lease(state, generation, inode_id))
+      track_later_writes(context, inode_id);
     release_locks(context, generation, inode_id);
   }
   state.members.edit_row(generation).is_released = true;

@@ -9,6 +9,7 @@
 #include "metadata/directories.h"
 #include "metadata/extended_attributes.h"
 #include "metadata/extent_map.h"
+#include "metadata/file_flags.h"
 #include "metadata/inodes.h"
 #include "metadata/locks.h"
 #include "metadata/lun_removal.h"
@@ -53,6 +54,8 @@ Result<proto::QueryResult> query_inode(const State& state,
   if (S_ISREG(inode->mode)) {
     result.mutable_attributes()->set_time_update_ns(
         find_time_update_ns(state, inode_id));
+    result.set_has_data_loss(request.with_data_loss() &&
+                             has_file_flag(*inode, FileFlag::kDataLoss));
     store_extent_map(
         state, inode_id, request.extent_map_offset(),
         request.has_extent_map_offset() ? kSlicesPerPage : kFirstSliceCount,

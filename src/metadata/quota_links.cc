@@ -7,6 +7,9 @@
 namespace arenafs::metadata {
 namespace {
 
+// What the update of one file in one quota costs, in visited rows.
+constexpr uint64_t kRowsPerQuotaLink = 4;
+
 // What a subtree has of one file, or a difference of that.
 struct LinkCounts {
   int64_t name_count = 0;
@@ -20,8 +23,8 @@ using LinkCountMap = absl::btree_map<InodeId, LinkCounts>;
 // Remembers which directories lie in a subtree. Accepts a cycle of parents.
 class SubtreeFilter {
  public:
-  SubtreeFilter(const State& state, InodeId root_id)
-      : state_(state), results_{{root_id, true}} {}
+  SubtreeFilter(const State& state, InodeId root_id, RowBudget& budget)
+      : state_(state), budget_(budget), results_{{root_id, true}} {}
 
   bool contains_directory(InodeId directory_id) {
     path_.clear();
@@ -30,6 +33,7 @@ class SubtreeFilter {
       const DirectoryRow* row = state_.directories.find_row(directory_id);
       if (row != nullptr) directory_id = row->parent_id;
     }
+    budget_.charge_rows(path_.size());
     if (!results_[directory_id]) return false;
     for (const InodeId path_id : path_) results_[path_id] = true;
     return true;
@@ -37,6 +41,7 @@ class SubtreeFilter {
 
  private:
   const State& state_;
+  RowBudget& budget_;
   absl::flat_hash_map<InodeId, bool> results_;
   std::vector<InodeId> path_;
 };
@@ -46,7 +51,8 @@ void count_name(LinkCounts& counts, InodeId parent_id, InodeId charged_id) {
   if (parent_id == charged_id) counts.charge_count = 1;
 }
 
-LinkCountMap count_by_subtree(const State& state, InodeId root_id) {
+LinkCountMap count_by_subtree(const State& state, InodeId root_id,
+                              RowBudget& budget) {
   LinkCountMap counts;
   absl::flat_hash_set<InodeId> visited_ids;
   for (std::vector<InodeId> stack{root_id}; !stack.empty();) {
@@ -55,6 +61,7 @@ LinkCountMap count_by_subtree(const State& state, InodeId root_id) {
     if (!visited_ids.insert(parent_id).second) continue;
     for (const auto& [key, entry] : get_key_range(
              state.entries.get_rows(), {parent_id}, {parent_id, kMaxUint64})) {
+      if (!budget.charge_rows(1)) return counts;
       if (S_ISDIR(entry.file_type)) {
         stack.push_back(entry.inode_id);
       } else if (const InodeId* charged_id =
@@ -66,12 +73,14 @@ LinkCountMap count_by_subtree(const State& state, InodeId root_id) {
   return counts;
 }
 
-LinkCountMap count_by_file(const State& state, InodeId root_id) {
+LinkCountMap count_by_file(const State& state, InodeId root_id,
+                           RowBudget& budget) {
   LinkCountMap counts;
-  SubtreeFilter subtree(state, root_id);
+  SubtreeFilter subtree(state, root_id, budget);
   for (const auto& [inode_id, charged_id] :
        state.charged_directories.get_rows()) {
     for (const auto& [link, row] : get_links(state, inode_id)) {
+      if (!budget.charge_rows(1)) return counts;
       if (subtree.contains_directory(link.entry.parent_id)) {
         count_name(counts[inode_id], link.entry.parent_id, charged_id);
       }
@@ -80,14 +89,16 @@ LinkCountMap count_by_file(const State& state, InodeId root_id) {
   return counts;
 }
 
-// Returns the files with several links that have a name below `root_id`.
-LinkCountMap count_links(const State& state, InodeId root_id) {
+// Returns the files with several links that have a name below `root_id`, or
+// only some if `budget` runs out.
+LinkCountMap count_links(const State& state, InodeId root_id,
+                         RowBudget& budget) {
   const DirectoryRow* root = state.directories.find_row(root_id);
   if (root == nullptr) return {};
   return root->totals.get_inode_count() <
                  state.charged_directories.get_rows().size()
-             ? count_by_subtree(state, root_id)
-             : count_by_file(state, root_id);
+             ? count_by_subtree(state, root_id, budget)
+             : count_by_file(state, root_id, budget);
 }
 
 // Maps each quota that a move enters to 1, and each that it leaves to -1.
@@ -109,6 +120,7 @@ absl::btree_map<InodeId, int> compare_quotas(const State& state,
 
 // `differences` is by quota.
 void add_differences(const State& state, const Transfer& transfer,
+                     RowBudget& budget,
                      absl::btree_map<InodeId, LinkCountMap>& differences) {
   const InodeId inode_id = transfer.inode_id;
   const bool is_directory = transfer.totals.directory_count > 0;
@@ -129,7 +141,10 @@ void add_differences(const State& state, const Transfer& transfer,
     return;
   }
   if (name_signs.empty()) return;
-  for (const auto& [file_id, counts] : count_links(state, inode_id)) {
+  const LinkCountMap files = count_links(state, inode_id, budget);
+  if (!budget.charge_rows(kRowsPerQuotaLink * files.size() * name_signs.size()))
+    return;
+  for (const auto& [file_id, counts] : files) {
     for (const auto& [quota_id, sign] : name_signs) {
       LinkCounts& difference = differences[quota_id][file_id];
       difference.name_count += sign * counts.name_count;
@@ -155,16 +170,24 @@ void add_uncharged_totals(Indexes& indexes, InodeId quota_id,
 
 LinkChanges plan_link_changes(const State& state,
                               std::initializer_list<Transfer> transfers) {
+  RowBudget budget;
+  return plan_link_changes(state, transfers, budget);
+}
+
+LinkChanges plan_link_changes(const State& state,
+                              std::initializer_list<Transfer> transfers,
+                              RowBudget& budget) {
   LinkChanges changes;
   if (state.quotas.get_rows().empty()) return changes;
   absl::btree_map<InodeId, LinkCountMap> differences;
   for (const Transfer& transfer : transfers) {
-    add_differences(state, transfer, differences);
+    add_differences(state, transfer, budget, differences);
   }
   const auto& counts = state.indexes.extra_link_counts;
   for (const auto& [quota_id, files] : differences) {
-    SubtreeFilter quota(state, quota_id);
+    SubtreeFilter quota(state, quota_id, budget);
     for (const auto& [inode_id, difference] : files) {
+      if (budget.is_exhausted()) return {};
       const auto found = counts.find({inode_id, quota_id});
       const uint64_t old_count = found == counts.end() ? 0 : found->second;
       const uint64_t new_count =
@@ -199,7 +222,8 @@ void apply_link_changes(State& state, const LinkChanges& changes) {
 }
 
 void index_quota_links(const State& state, Indexes& indexes, InodeId quota_id) {
-  for (const auto& [inode_id, counts] : count_links(state, quota_id)) {
+  RowBudget budget;
+  for (const auto& [inode_id, counts] : count_links(state, quota_id, budget)) {
     if (counts.name_count == counts.charge_count) continue;
     indexes.extra_link_counts[{inode_id, quota_id}] =
         counts.name_count - counts.charge_count;

@@ -9,8 +9,13 @@
 #include <vector>
 
 #include "metadata/directory_totals.h"
+#include "metadata/row_budget.h"
 
 namespace arenafs::metadata {
+
+// The budget of a directory's rename. See
+// journal/bug-unbounded-quota-rename.md.
+inline constexpr uint64_t kMaxRenameRowCount = uint64_t{1} << 20;
 
 // The effect of a change of names on Indexes::extra_link_counts and
 // Indexes::uncharged_totals.
@@ -26,6 +31,10 @@ struct LinkChanges {
 // whichever are fewer.
 LinkChanges plan_link_changes(const State& state,
                               std::initializer_list<Transfer> transfers);
+// The result is incomplete if that exhausts `budget`.
+LinkChanges plan_link_changes(const State& state,
+                              std::initializer_list<Transfer> transfers,
+                              RowBudget& budget);
 void apply_link_changes(State& state, const LinkChanges& changes);
 
 // Call them when the directory gets a quota, and when it loses it. The first

@@ -162,6 +162,29 @@ std::optional<uint64_t> find_remaining_bytes(
       [&](InodeId quota_id, const Totals&) { return held_bytes[quota_id]; });
 }
 
+void select_competing_files(const State& state, InodeId inode_id,
+                            absl::btree_set<InodeId>& unlinked_ids) {
+  absl::btree_set<InodeId> quota_ids;
+  visit_covering_quotas(
+      state, inode_id, kRulesVersion,
+      [&](InodeId quota_id, const Totals&, const QuotaRow& quota) {
+        if (quota.byte_limit != kNoQuotaLimit) quota_ids.insert(quota_id);
+      });
+  // By charged directory.
+  absl::btree_map<InodeId, bool> is_covered;
+  absl::erase_if(unlinked_ids, [&](InodeId unlinked_id) {
+    const InodeId charged_id = find_charged_directory(state, unlinked_id);
+    const auto inserted = is_covered.try_emplace(charged_id, false);
+    bool& result = inserted.first->second;
+    if (inserted.second) {
+      visit_quotas(state, charged_id, [&](InodeId quota_id, const auto&...) {
+        result |= quota_ids.contains(quota_id);
+      });
+    }
+    return !result;
+  });
+}
+
 void store_tightest_limits(const State& state, InodeId inode_id,
                            proto::Usage& usage) {
   std::optional<proto::QuotaLimit> bytes;

@@ -30,6 +30,9 @@ std::optional<uint64_t> find_remaining_bytes(const State& state,
 std::optional<uint64_t> find_remaining_bytes(
     const State& state, InodeId inode_id,
     const absl::btree_set<InodeId>& held_ids);
+// Keeps those of `unlinked_ids` that take room under a byte limit of the inode.
+void select_competing_files(const State& state, InodeId inode_id,
+                            absl::btree_set<InodeId>& unlinked_ids);
 
 // Adds the limits with the least room among those that cover the inode, or for
 // a directory its contents.

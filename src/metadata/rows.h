@@ -317,7 +317,7 @@ struct EventSummaryRow {
   uint64_t failed_read_event_count = 0;
   // The log index of the latest checkpoint that a backup has opened.
   uint64_t last_backup_index = 0;
-  // Its value when a backup was last recorded as complete.
+  // That of the latest one whose backup is recorded as complete.
   uint64_t completed_backup_index = 0;
 
   static constexpr auto get_fields() {

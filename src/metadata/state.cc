@@ -79,6 +79,11 @@ void index_row(const State& /*state*/, Indexes& indexes, SnapshotId snapshot_id,
   }
 }
 
+void index_row(const State& /*state*/, Indexes& indexes, const SavedKey& key,
+               const SliceRow& row) {
+  if (!is_absent(row)) indexes.saved_slice_starts.insert(make_slice_start(key));
+}
+
 void index_row(const State& state, Indexes& indexes,
                const SavedExtentOwner& owner, const EmptyRow& /*row*/) {
   const uint64_t address = owner.extent_address;

@@ -84,6 +84,8 @@ struct Indexes {
   absl::btree_set<SnapshotId> deleted_snapshot_ids;
   // The footprints of the extents that have saved slices and no live one.
   uint64_t snapshot_bytes = 0;
+  // The saved slices that are not absent.
+  absl::btree_set<SavedSliceStart> saved_slice_starts;
 
   // The entries of the trash by inode, by parent and expiry, and by expiry.
   absl::btree_set<std::pair<InodeId, TrashId>> trash_inodes;
@@ -171,6 +173,12 @@ struct State {
   Table<InodeId, uint64_t> trash_policies;
   Table<TrashId, TrashRow> trash_entries;
   Table<InodeId, RetainedRow> retained_inodes;
+  // Maps a file with an unfinished truncation to the inode in the trash that
+  // receives its slices. See truncation.h.
+  Table<InodeId, InodeId> truncation_copies;
+
+  // Serialized proto::DataLossRecord. See data_loss.h.
+  Table<InodeId, std::string> data_losses;
 
   Indexes indexes;
 
@@ -231,6 +239,9 @@ void for_each_table(StateType& state, Visitor visit) {
   visit(state.removed_luns);
   // Since version 9.
   visit(state.moved_files);
+  // Since version 10.
+  visit(state.data_losses);
+  visit(state.truncation_copies);
 }
 
 // Adds one row to the indexes. It reads only tables that precede the row's own
@@ -251,6 +262,8 @@ void index_row(const State& state, Indexes& indexes, const LockKey& key,
                const LockRow& lock);
 void index_row(const State& state, Indexes& indexes, SnapshotId snapshot_id,
                const DirectorySnapshotRow& snapshot);
+void index_row(const State& state, Indexes& indexes, const SavedKey& key,
+               const SliceRow& row);
 void index_row(const State& state, Indexes& indexes,
                const SavedExtentOwner& owner, const EmptyRow& row);
 void index_row(const State& state, Indexes& indexes, TrashId id,

@@ -112,7 +112,7 @@ Result<proto::MetadataResponse> dispatch_command(
       }
       break;
     case proto::Command::kRecordBackup:
-      apply_record_backup(context);
+      apply_record_backup(context, command.record_backup());
       break;
     case proto::Command::kRecordLeaseDurations:
       context.state.globals.membership_lease_ns =

@@ -4,6 +4,7 @@
 #include "metadata/file_flags.h"
 #include "metadata/inodes.h"
 #include "metadata/pending_holes.h"
+#include "metadata/trash/entries.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -17,10 +18,13 @@ bool erase_truncated_slices(Context& context, InodeId inode_id) {
   InodeRow& inode = editor.get_inode();
   const uint64_t start =
       find_erase_start(context.state, inode_id, inode.size, kMaxFileSize);
+  const std::optional<InodeId> copy_id =
+      keep_truncated_slices(context, inode_id, start);
   editor.erase_range(start, kMaxFileSize);
+  if (copy_id) retain_inode(context, *copy_id);
   const bool is_complete = start == inode.size;
-  // Splits the slice that spans the size.
-  if (!is_complete) editor.erase_range(inode.size, inode.size + 1);
+  // Splits the slice that spans the size, which is zero if there is a copy.
+  if (!is_complete && !copy_id) editor.erase_range(inode.size, inode.size + 1);
   set_file_flag(inode, FileFlag::kTruncatedSlices, !is_complete);
   return is_complete;
 }

@@ -60,6 +60,15 @@ void ReclaimTracker::record_closed(Generation generation, InodeId inode_id) {
   if (entry->second.inode_ids.empty()) holders_.erase(entry);
 }
 
+void ReclaimTracker::record_answer(Generation generation, uint64_t sequence) {
+  const auto entry = holders_.find(generation);
+  if (entry == holders_.end()) return;
+  Holder& holder = entry->second;
+  holder.answered_sequence = std::max(holder.answered_sequence, sequence);
+  if (sequence >= holder.check_sequence)
+    holder.confirmed_time = holder.check_time;
+}
+
 void ReclaimTracker::resume_member(Generation generation, TimePoint now) {
   const auto entry = holders_.find(generation);
   if (entry == holders_.end()) return;
@@ -70,6 +79,8 @@ void ReclaimTracker::resume_member(Generation generation, TimePoint now) {
     return true;
   });
   holder.recent_requests.clear();
+  holder.answered_sequence = holder.check_sequence = 0;
+  holder.check_time = holder.confirmed_time;
   if (holder.inode_ids.empty()) {
     holders_.erase(entry);
   } else {
@@ -138,6 +149,30 @@ std::optional<absl::btree_set<InodeId>> ReclaimTracker::list_held_inodes(
     }
   }
   return inode_ids;
+}
+
+bool ReclaimTracker::confirm_holders(
+    const absl::btree_set<InodeId>& inode_ids,
+    absl::FunctionRef<bool(Generation)> is_exempt, TimePoint time,
+    TimePoint now) {
+  const auto is_selected = [&](InodeId id) { return inode_ids.contains(id); };
+  bool is_confirmed = true;
+  for (auto& [generation, holder] : holders_) {
+    if (holder.confirmed_time >= time || is_exempt(generation) ||
+        std::ranges::none_of(holder.inode_ids, is_selected)) {
+      continue;
+    }
+    is_confirmed = false;
+    if (holder.answered_sequence < holder.check_sequence ||
+        !sessions_.has_active_session(generation)) {
+      continue;
+    }
+    repeat_requests(generation, holder, now);
+    holder.check_sequence =
+        sessions_.get_notices(generation).get_last_sequence();
+    holder.check_time = now;
+  }
+  return is_confirmed;
 }
 
 bool ReclaimTracker::is_waiting_for(Generation generation) const {
@@ -231,7 +266,7 @@ void ReclaimTracker::update_holder(Generation generation, Holder& holder,
   if (!sessions_.has_active_session(generation)) return;
   const NoticeQueue& notices = sessions_.get_notices(generation);
   for (Request& request : holder.recent_requests) {
-    if (request.notice_sequence <= notices.get_acknowledged_sequence()) {
+    if (request.notice_sequence <= holder.answered_sequence) {
       request.report_deadline =
           std::min(request.report_deadline, now + kReportTimeout);
     }

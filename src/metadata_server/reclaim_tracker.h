@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <map>
@@ -22,7 +23,7 @@ class ReclaimTracker {
   static constexpr Duration kGracePeriod = 100ms;
   // Covers a lookup that precedes a replacement and an open that follows it.
   static constexpr Duration kReplacedGracePeriod = 2s;
-  // A member that has acknowledged a request and reports nothing for this long
+  // A member that has answered a request and reports nothing for this long
   // has the inode open.
   static constexpr Duration kReportTimeout = 250ms;
   static constexpr Duration kRepeatInterval = 5s;
@@ -49,6 +50,8 @@ class ReclaimTracker {
   }
 
   void record_closed(Generation generation, InodeId inode_id);
+  // See Poll.answered_sequence.
+  void record_answer(Generation generation, uint64_t sequence);
   // Asks a member's new session about the inodes that it still has open.
   void resume_member(Generation generation, TimePoint now);
   void remove_member(Generation generation);
@@ -71,6 +74,12 @@ class ReclaimTracker {
   // for a close, or nothing if the members hold too many to list.
   std::optional<absl::btree_set<InodeId>> list_held_inodes(
       TimePoint time) const;
+  // A report of a close can be lost. Returns whether each member that holds one
+  // of `inode_ids` has answered a request from `time` or later, or `is_exempt`.
+  // Asks the others.
+  bool confirm_holders(const absl::btree_set<InodeId>& inode_ids,
+                       absl::FunctionRef<bool(Generation)> is_exempt,
+                       TimePoint time, TimePoint now);
   // Whether an inode waits for the member's report, or for its session.
   bool is_waiting_for(Generation generation) const;
 
@@ -92,7 +101,7 @@ class ReclaimTracker {
     uint64_t notice_sequence = 0;
     // The earliest among the request's inodes.
     TimePoint unlink_time;
-    // kReportTimeout after the acknowledgement.
+    // kReportTimeout after the answer.
     TimePoint report_deadline = kNoDeadline;
   };
 
@@ -105,6 +114,12 @@ class ReclaimTracker {
     TimePoint repeat_time;
     // The requests whose `report_deadline` has not passed.
     std::vector<Request> recent_requests;
+    uint64_t answered_sequence = 0;
+    // The latest request of confirm_holders(), and when the latest answered one
+    // was sent.
+    uint64_t check_sequence = 0;
+    TimePoint check_time = TimePoint::min();
+    TimePoint confirmed_time = TimePoint::min();
   };
 
   void start_grace_periods(TimePoint now);

@@ -167,12 +167,36 @@ TEST_F(ReclaimTrackerTest, InodeIsPendingUntilItIsKnownToBeOpen) {
   EXPECT_TRUE(tracker_.has_pending_inode(unlink_time));
   EXPECT_FALSE(tracker_.has_pending_inode(unlink_time - 1ms));
 
-  take_notices(kFirst);
+  const uint64_t sequence = take_notices(kFirst).at(0).sequence();
+  advance_clock(0s);
+  advance_clock(ReclaimTracker::kReportTimeout);
+  EXPECT_TRUE(tracker_.has_pending_inode(unlink_time));
+
+  tracker_.record_answer(kFirst, sequence);
   advance_clock(0s);
   advance_clock(ReclaimTracker::kReportTimeout);
   EXPECT_FALSE(tracker_.has_pending_inode(unlink_time));
   tracker_.record_closed(kFirst, kInode);
   EXPECT_TRUE(tracker_.has_pending_inode(unlink_time));
+}
+
+TEST_F(ReclaimTrackerTest, ConfirmationNeedsAnAnswerToALaterRequest) {
+  request_report_from_first();
+  tracker_.record_answer(kFirst, take_notices(kFirst).at(0).sequence());
+  advance_clock(1s);
+  const TimePoint time = scheduler_.get_time();
+  const auto confirm_holders = [&](InodeId inode_id, bool is_exempt = false) {
+    return tracker_.confirm_holders(
+        {inode_id}, [&](Generation) { return is_exempt; }, time, time);
+  };
+  EXPECT_TRUE(confirm_holders(InodeId{8}));
+  EXPECT_TRUE(confirm_holders(kInode, /*is_exempt=*/true));
+  EXPECT_FALSE(confirm_holders(kInode));
+  EXPECT_FALSE(confirm_holders(kInode));
+  const NoticeList notices = take_notices(kFirst);
+  ASSERT_EQ(notices.size(), 1);
+  tracker_.record_answer(kFirst, notices[0].sequence());
+  EXPECT_TRUE(confirm_holders(kInode));
 }
 
 TEST_F(ReclaimTrackerTest, RevealedInodesAreBoundedButOpenOnesAreExempt) {

@@ -88,6 +88,8 @@ void Member::handle_notice(const proto::Notice& notice) {
   for (const uint64_t inode_id : notice.report_when_closed().inode_ids()) {
     session_.report_closed(InodeId{inode_id});
   }
+  if (notice.has_report_when_closed())
+    session_.report_answered(notice.sequence());
 }
 
 }  // namespace arenafs::scrubber

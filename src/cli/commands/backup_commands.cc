@@ -164,7 +164,7 @@ Result<void> run_create(AdminClient& client, const BackupArguments& arguments) {
                    write_backup_file(client, path, arguments));
   print_report(describe_backup(path, created.header, created.file_size),
                arguments.is_json);
-  request.mutable_record_backup();
+  request.mutable_record_backup()->set_log_index(created.header.log_index());
   if (const auto recorded = client.call_leader(request); recorded.has_error()) {
     spdlog::warn(
         "the backup is complete, but the store has not recorded its time: {}",

@@ -37,6 +37,7 @@ void Session::reset() {
   cache_expiry_ = TimePoint::min();
   update_usability();
   closed_inode_ids_.clear();
+  answered_sequence_ = 0;
 }
 
 TimePoint Session::get_lease_expiry(const proto::Attributes& attributes) {
@@ -103,6 +104,11 @@ Task<Result<SharedQueryResult>> Session::fetch(Operation operation,
 void Session::report_closed(InodeId inode_id) {
   if (id_ == 0) return;
   closed_inode_ids_.push_back(to_integer(inode_id));
+  inode_closed_.notify_all();
+}
+
+void Session::report_answered(uint64_t sequence) {
+  answered_sequence_ = std::max(answered_sequence_, sequence);
   inode_closed_.notify_all();
 }
 
@@ -280,7 +286,8 @@ Task<void> Session::run() {
 // Only one is in flight, because each reply can repeat all open inodes.
 Task<void> Session::run_closed_reporter() {
   while (true) {
-    while (closed_inode_ids_.empty()) co_await inode_closed_.wait();
+    while (closed_inode_ids_.empty() && answered_sequence_ == 0)
+      co_await inode_closed_.wait();
     co_await send_poll();
   }
 }
@@ -315,6 +322,7 @@ Task<Result<void>> Session::poll(Operation operation) {
   // If the request is lost, the leader asks about these inodes again.
   poll.mutable_closed_inode_ids()->Add(closed_inode_ids_.begin(),
                                        closed_inode_ids_.end());
+  poll.set_answered_sequence(std::exchange(answered_sequence_, 0));
   closed_inode_ids_.clear();
 
   const Result<proto::MetadataResponse> response =

@@ -106,6 +106,8 @@ class Session : public Membership::Observer,
 
   // Answers a report_when_closed notice.
   void report_closed(InodeId inode_id);
+  // Follows those answers for the notice with `sequence`.
+  void report_answered(uint64_t sequence);
 
   void prepare_renewal(proto::Renew& request) override;
   void complete_renewal(const proto::Renew& request,
@@ -178,6 +180,8 @@ class Session : public Membership::Observer,
   bool is_active_ = false;
   bool prefetches_updates_ = true;
   std::vector<uint64_t> closed_inode_ids_;
+  // For the next poll.
+  uint64_t answered_sequence_ = 0;
   Condition session_started_{runtime_};
   Condition inode_closed_{runtime_};
 };

@@ -3,8 +3,27 @@
 #include <spdlog/spdlog.h>
 
 #include "base/counter.h"
+#include "protocol/file_ranges.h"
 
 namespace arenafs {
+namespace {
+
+// Adds the ranges of `report` to `queued`, unless they differ in another field.
+bool merge_reports(const proto::ReportDataLoss& report,
+                   proto::ReportDataLoss& queued) {
+  if (report.write_version() != queued.write_version() ||
+      report.is_writer_notified() != queued.is_writer_notified() ||
+      report.lease_epoch() != queued.lease_epoch() ||
+      report.lacked_space() != queued.lacked_space() ||
+      report.dropped_ranges_size() + queued.dropped_ranges_size() >
+          kMaxLostRangeCount) {
+    return false;
+  }
+  queued.mutable_dropped_ranges()->MergeFrom(report.dropped_ranges());
+  return true;
+}
+
+}  // namespace
 
 void FailureReporter::report_failure(InodeId inode_id, const Error& cause) {
   const bool is_refusal = cause.code == ErrorCode::kNoSpace ||
@@ -47,9 +66,9 @@ void FailureReporter::report_failed_read(InodeId inode_id, const Error& cause) {
 void FailureReporter::report_data_loss(const proto::ReportDataLoss& report) {
   const InodeId inode_id{report.inode_id()};
   std::deque<proto::Mutation>& queue = loss_reports_[inode_id];
-  // Each dropped page of a mapping repeats the report.
-  if (!queue.empty() && queue.back().report_data_loss().SerializeAsString() ==
-                            report.SerializeAsString()) {
+  // Each dropped page of a mapping has a report.
+  if (queue.size() > 1 &&
+      merge_reports(report, *queue.back().mutable_report_data_loss())) {
     return;
   }
   *queue.emplace_back().mutable_report_data_loss() = report;

@@ -81,6 +81,10 @@ struct FileWriter::Lease {
   uint64_t sent_position = 0;
   // The log position after the last write with `clear_privileges`.
   uint64_t unprivileged_end = 0;
+  // The same for the last writeback, and for the first append that no commit
+  // has covered. See Commit.has_append.
+  uint64_t writeback_end = 0;
+  std::optional<uint64_t> append_end;
   // That option of the last write, and when the release that it defers starts.
   bool has_next_part = false;
   TimePoint release_deadline = kNoDeadline;
@@ -290,7 +294,6 @@ Task<Result<proto::MutationResult>> FileWriter::run_exclusive_mutation(
           result.get_value().copied_length(), /*is_append=*/false);
     }
   }
-  if (lease_) context_.losses.record_commit(inode_id_, lease_->epoch);
   if (result.has_error(ErrorCode::kStaleWriteLease)) {
     fail(result.get_error());
   } else if (result.has_error()) {
@@ -363,10 +366,13 @@ void FileWriter::fail(const Error& error) {
   }
   if (lease_->operation.generation == context_.membership.get_generation()) {
     // The handle may never be closed, and a fence lists only leased files.
-    if (!lease_->log.empty())
+    // The report of a loss releases the lease, so that no write precedes it.
+    if (!lease_->log.empty()) {
       context_.failures.report_failure(inode_id_, error);
-    context_.metadata.spawn_mutation(
-        make_lease_release(inode_id_, lease_->epoch));
+    } else {
+      context_.metadata.spawn_mutation(
+          make_lease_release(inode_id_, lease_->epoch));
+    }
   }
   lease_->failure = error;
   // A write that waits for memory keeps the lease alive, so free its log now.
@@ -628,10 +634,15 @@ Task<Result<uint64_t>> FileWriter::append_to_log(Operation& operation,
   }
   // A writeback has whole pages, of which the program can have changed one
   // byte.
-  if (!options.prepare_data) {
-    context_.losses.record_write(
-        inode_id_, file_offset, data.size(),
-        !offset || (options.has_append_flag && file_offset == lease->size));
+  if (options.prepare_data) {
+    lease->writeback_end = lease->log.get_end();
+  } else {
+    const bool is_append =
+        !offset || (options.has_append_flag && file_offset == lease->size);
+    if (is_append && !lease->append_end)
+      lease->append_end = lease->log.get_end();
+    context_.losses.record_write(inode_id_, file_offset, data.size(),
+                                 is_append);
   }
   record_write(file_offset + data.size(), context_.runtime.get_wall_time_ns(),
                options.clear_privileges);
@@ -729,6 +740,9 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
       *commit.mutable_modification_time() =
           make_timestamp(lease->write_times.take_commit_time_ns(end));
       commit.set_clear_privileges(lease->must_clear_privileges());
+      commit.set_has_writeback(lease->log.get_start() < lease->writeback_end);
+      commit.set_has_append(lease->append_end && *lease->append_end <= end);
+      if (commit.has_append()) lease->append_end.reset();
     }
     proto::Mutation mutation;
     *mutation.mutable_commit() = std::move(commit);
@@ -764,7 +778,6 @@ Task<void> FileWriter::run_commits([[maybe_unused]] std::shared_ptr<void> owner,
     lease->progress_time = context_.runtime.get_time();
     lease->log.trim(end);
     lease->uploader.pop_extents(end);
-    context_.losses.record_commit(inode_id_, lease->epoch);
     release ? end_lease() : changed_->notify_all();
   }
   report_close_if_due();
@@ -786,6 +799,8 @@ Task<void> FileWriter::release_unknown_lease(
   // The reply that assigns `epoch` may still be on its way to the lock's
   // holder.
   while (is_locked_ && !lease_) co_await changed_->wait();
+  // Another member's write must not precede the report of a loss.
+  if (context_.failures.has_loss_reports(inode_id_)) co_return;
   if (!lease_ || lease_->epoch < epoch) {
     context_.metadata.spawn_mutation(make_lease_release(inode_id_, epoch));
   } else if (lease_->epoch == epoch) {

@@ -34,6 +34,19 @@ Task<Result<bool>> has_hole_in_ranges(ClientComponents& client,
   co_return false;
 }
 
+// Only the store knows which ranges other members have written.
+Task<Result<bool>> has_stored_loss(ClientComponents& client,
+                                   Operation operation, InodeId inode_id) {
+  co_await client.failures.wait_for_loss_reports(
+      inode_id, client.membership.get_wait_deadline(operation));
+  if (client.failures.has_loss_reports(inode_id)) co_return true;
+  proto::Query query = make_inode_query(inode_id);
+  query.mutable_get_inode()->set_with_data_loss(true);
+  CO_ASSIGN_OR_RETURN(const proto::QueryResult result,
+                      co_await client.metadata.run_query(operation, query));
+  co_return result.has_data_loss();
+}
+
 Task<Result<bool>> is_file_repaired(ClientComponents& client,
                                     Operation operation, InodeId inode_id) {
   CO_ASSIGN_OR_RETURN(
@@ -42,11 +55,14 @@ Task<Result<bool>> is_file_repaired(ClientComponents& client,
   const proto::Attributes& attributes = result->attributes();
   // After the query, because this member can have written during it.
   const std::optional<WriteLoss> loss = client.losses.find_loss(inode_id);
-  if (!loss || loss->missing_ranges->empty()) co_return true;
+  if (!loss) co_return true;
   if (!loss->is_written_again &&
       attributes.write_version() <= loss->write_version) {
-    co_return false;
+    co_return loss->missing_ranges->empty();
   }
+  CO_ASSIGN_OR_RETURN(const bool is_marked,
+                      co_await has_stored_loss(client, operation, inode_id));
+  if (is_marked) co_return false;
   // A writer that got the error decides what the file needs.
   if (loss->is_reported) co_return true;
   CO_ASSIGN_OR_RETURN(

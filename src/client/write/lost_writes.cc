@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "protocol/file_ranges.h"
 #include "protocol/limits.h"
 
 namespace arenafs {
 namespace {
 
-// At this count, a write inside a missing range leaves the range whole.
-constexpr size_t kMaxSplitRangeCount = 16384;
 constexpr uint64_t kRangeHeapSize = 32;
 
 proto::ReportDataLoss make_report(InodeId inode_id, const WriteLoss& loss) {
@@ -22,35 +21,39 @@ proto::ReportDataLoss make_report(InodeId inode_id, const WriteLoss& loss) {
   return report;
 }
 
-// Whether only a write to each missing range repairs the file.
-bool requires_rewrite(const WriteLoss& loss) {
-  return !loss.is_reported && !loss.is_written_again;
-}
-
 }  // namespace
 
 void LostWriteTable::record_loss(InodeId inode_id, WriteLoss loss) {
   COUNT_EVENT("client.writes_lost");
+  FileRangeList dropped_ranges = serialize_file_ranges(*loss.missing_ranges);
   if (const WriteLoss* earlier = losses_.find(inode_id)) {
-    if (requires_rewrite(*earlier) &&
+    // After another member's write, only the store knows what the earlier loss
+    // still lacks.
+    if (!earlier->is_reported && !earlier->is_written_again &&
         earlier->write_version >= loss.write_version) {
       for (const auto& [start, end] : loss.missing_ranges->get_ranges()) {
         earlier->missing_ranges->insert(start, end - start);
       }
       loss.missing_ranges = earlier->missing_ranges;
+    } else if (!earlier->is_reported) {
+      loss.is_written_again = true;
     }
     loss.first_offset = std::min(loss.first_offset, earlier->first_offset);
     loss.write_version = std::max(loss.write_version, earlier->write_version);
   }
   loss.loss_id = ++last_loss_id_;
   last_cause_ = loss.cause;
-  store_loss(inode_id, std::move(loss));
+  proto::ReportDataLoss report = make_report(inode_id, loss);
+  *report.mutable_dropped_ranges() = std::move(dropped_ranges);
+  failures_.report_data_loss(report);
+  insert_loss(inode_id, std::move(loss));
 }
 
 void LostWriteTable::mark_reported(InodeId inode_id) {
   std::optional<WriteLoss> loss = find_loss(inode_id);
   if (loss && !std::exchange(loss->is_reported, true)) {
-    store_loss(inode_id, std::move(*loss));
+    failures_.report_data_loss(make_report(inode_id, *loss));
+    insert_loss(inode_id, std::move(*loss));
   }
 }
 
@@ -68,7 +71,8 @@ void LostWriteTable::record_write(InodeId inode_id, uint64_t offset,
   std::optional<WriteLoss> loss = find_loss(inode_id);
   if (!loss) return;
   RangeSet& ranges = *loss->missing_ranges;
-  if (ranges.get_ranges().size() >= kMaxSplitRangeCount && offset > 0 &&
+  // At this count, a write inside a missing range leaves the range whole.
+  if (ranges.get_ranges().size() >= kMaxLostRangeCount && offset > 0 &&
       ranges.contains(offset - 1, length + 2)) {
     return;
   }
@@ -78,23 +82,10 @@ void LostWriteTable::record_write(InodeId inode_id, uint64_t offset,
   insert_loss(inode_id, std::move(*loss));
 }
 
-void LostWriteTable::record_commit(InodeId inode_id, LeaseEpoch epoch) {
-  const WriteLoss* loss = losses_.find(inode_id);
-  if (loss != nullptr && loss->write_version == to_integer(epoch) &&
-      requires_rewrite(*loss) && !loss->missing_ranges->empty()) {
-    failures_.report_data_loss(make_report(inode_id, *loss));
-  }
-}
-
 std::optional<WriteLoss> LostWriteTable::find_loss(InodeId inode_id) {
   const WriteLoss* loss = losses_.find(inode_id);
   if (loss == nullptr) return std::nullopt;
   return *loss;
-}
-
-void LostWriteTable::store_loss(InodeId inode_id, WriteLoss loss) {
-  failures_.report_data_loss(make_report(inode_id, loss));
-  insert_loss(inode_id, std::move(loss));
 }
 
 void LostWriteTable::insert_loss(InodeId inode_id, WriteLoss loss) {

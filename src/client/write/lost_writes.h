@@ -25,8 +25,8 @@ struct WriteLoss {
   // A call other than close(2), whose result is often discarded, has returned
   // `cause`.
   bool is_reported = false;
-  // The file has had an append, or a write of another member. Either can have
-  // replaced `missing_ranges`.
+  // The file has had an append, or a write of another member, so only the store
+  // knows what it lacks.
   bool is_written_again = false;
   // Of the write lease that ended with the loss, or zero.
   LeaseEpoch lease_epoch{};
@@ -56,9 +56,6 @@ class LostWriteTable {
   // This member has accepted a write. If it is dropped too, that is a new loss.
   void record_write(InodeId inode_id, uint64_t offset, uint64_t length,
                     bool is_append);
-  // Each commit clears the store's mark, so this call after one with the lease
-  // `epoch` restores that of an unreported loss that is still missing.
-  void record_commit(InodeId inode_id, LeaseEpoch epoch);
   void erase_loss(InodeId inode_id) { losses_.erase(inode_id); }
   // Sends no request, so the file may have been repaired.
   std::optional<WriteLoss> find_loss(InodeId inode_id);
@@ -66,7 +63,6 @@ class LostWriteTable {
  private:
   friend class ClientTransfer;
 
-  void store_loss(InodeId inode_id, WriteLoss loss);
   void insert_loss(InodeId inode_id, WriteLoss loss);
 
   FailureReporter& failures_;

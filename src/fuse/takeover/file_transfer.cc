@@ -84,7 +84,7 @@ void StateTransfer::load_handles(const FileState& state) {
 
 void StateTransfer::save_pages(FileState& state) const {
   const PageCache& pages = file_system_.pages;
-  for (const auto& [inode_id, is_revalidating] : pages.open_files_)
+  for (const auto& [inode_id, file] : pages.open_files_.get_files())
     state.add_open_regular_files(to_integer(inode_id));
   for (const auto& [inode_id, file] : pages.files_) {
     // has_pending_page_work() is false, so the omitted fields are idle.

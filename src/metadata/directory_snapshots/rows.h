@@ -133,6 +133,20 @@ struct SavedExtentOwner {
   }
 };
 
+// A SavedKey in another order. The slices of one file that carry one
+// `snapshot_id` do not overlap.
+struct SavedSliceStart {
+  InodeId inode_id{};
+  SnapshotId snapshot_id{};
+  uint64_t file_offset = 0;
+
+  auto operator<=>(const SavedSliceStart&) const = default;
+};
+
+inline SavedSliceStart make_slice_start(const SavedKey& key) {
+  return {key.inode_id, key.snapshot_id, key.position};
+}
+
 struct FormerRootKey {
   InodeId inode_id{};
   InodeId root_id{};

@@ -35,6 +35,7 @@ void insert_version(State& state, const SavedKey& key, const SliceRow& row) {
   state.saved_slices.put_row(key, row);
   state.snapshot_changes.put_row(make_change_key(ChangeKind::kSlice, key), {});
   if (is_absent(row)) return;
+  index_row(state, state.indexes, key, row);
   state.saved_extent_owners.put_row({row.extent_address, key}, {});
   ++state.extents.edit_row(row.extent_address).reference_count;
   state.directory_snapshots.edit_row(key.snapshot_id).replaced_bytes +=
@@ -208,6 +209,7 @@ void prune_slice(Context& context, const SavedKey& key,
       prune_positioned_row(state, state.saved_slices, key, heir_key);
   if (is_absent(row)) return;
   const uint64_t address = row.extent_address;
+  state.indexes.saved_slice_starts.erase(make_slice_start(key));
   state.saved_extent_owners.erase_row({address, key});
   state.directory_snapshots.edit_row(key.snapshot_id).replaced_bytes -=
       row.length;

@@ -11,7 +11,6 @@
 #include "metadata/inodes.h"
 #include "metadata/pending_holes.h"
 #include "protocol/directory_snapshot.h"
-#include "protocol/extent_format.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
@@ -164,23 +163,28 @@ ViewPage<EntryRow> SnapshotView::list_entries(InodeId inode_id,
                            make_key(inode_id, first_cookie), max_count);
 }
 
+// The slice is live, or carries this snapshot's id or a later one. Each of
+// those sets has no overlaps, so it has one candidate.
 uint64_t SnapshotView::find_slice_start(InodeId inode_id,
                                         uint64_t offset) const {
-  const uint64_t min_start = offset - std::min(offset, kMaxExtentDataLength);
-  for (uint64_t end = offset; end > min_start;) {
-    const auto live_rows =
-        state_->slices.get_range({inode_id, min_start}, {inode_id, end - 1});
-    const auto saved_rows = state_->saved_slices.get_range(
-        {snapshot_->root_id, inode_id, min_start},
-        {snapshot_->root_id, inode_id, end - 1, kMaxSnapshotId});
-    if (live_rows.empty() && saved_rows.empty()) break;
-    end = std::max(
-        live_rows.empty() ? 0 : std::prev(live_rows.end())->first.file_offset,
-        saved_rows.empty() ? 0 : std::prev(saved_rows.end())->first.position);
-    if (const SliceRow* row = find_visible_row(
-            state_->slices, state_->saved_slices, make_key(inode_id, end))) {
-      return end + row->length > offset ? end : offset;
-    }
+  const auto spans_offset = [&](uint64_t start) {
+    const SliceRow* row = find_visible_row(state_->slices, state_->saved_slices,
+                                           make_key(inode_id, start));
+    return row != nullptr && start + row->length > offset;
+  };
+  for (const FileSlice& slice :
+       metadata::list_slices(*state_, inode_id, offset, offset + 1, 1)) {
+    if (spans_offset(slice.file_offset)) return slice.file_offset;
+  }
+  const auto& starts = state_->indexes.saved_slice_starts;
+  for (auto first = starts.lower_bound({inode_id, id_});
+       first != starts.end() && first->inode_id == inode_id;
+       first = starts.upper_bound({inode_id, first->snapshot_id, kMaxUint64})) {
+    if (first->file_offset > offset) continue;
+    const uint64_t start =
+        std::prev(starts.upper_bound({inode_id, first->snapshot_id, offset}))
+            ->file_offset;
+    if (spans_offset(start)) return start;
   }
   return offset;
 }

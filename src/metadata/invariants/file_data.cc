@@ -2,6 +2,7 @@
 
 #include <iterator>
 
+#include "metadata/data_loss.h"
 #include "metadata/directory_snapshots/saved_rows.h"
 #include "metadata/extent_map.h"
 #include "metadata/invariants/invariants.h"
@@ -80,6 +81,12 @@ void check_file_data(TablePart part, const State& state,
     violations.expect_harmless(
         state.inodes.find_row(key.inode_id) != nullptr && key.file_offset < end,
         "pending hole of inode_id={} has no inode or is empty", key.inode_id);
+  }
+  for (const auto& [inode_id, record] : part.get_rows(state.data_losses)) {
+    violations.expect_true(
+        state.inodes.find_row(inode_id) != nullptr &&
+            is_valid_loss_record(record),
+        "data loss of inode_id={} has no inode or is malformed", inode_id);
   }
   for (const auto& [key, finding] : part.get_rows(state.findings)) {
     violations.expect_true(

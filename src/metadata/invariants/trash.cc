@@ -1,4 +1,5 @@
 #include "metadata/invariants/invariants.h"
+#include "metadata/truncation.h"
 
 namespace arenafs::metadata {
 
@@ -24,6 +25,13 @@ void check_trash(const State& state, Violations& violations) {
     violations.expect_harmless(inode_ids.contains(inode_id),
                                "retained inode_id={} has no trash entry",
                                inode_id);
+  }
+  for (const auto& [inode_id, copy_id] : state.truncation_copies.get_rows()) {
+    const InodeRow* inode = state.inodes.find_row(inode_id);
+    violations.expect_true(
+        inode != nullptr && has_truncated_slices(*inode),
+        "inode_id={} has a copy in the trash and no unfinished truncation",
+        inode_id);
   }
   for (const auto& [inode_id, seconds] : state.trash_policies.get_rows()) {
     violations.expect_harmless(state.directories.find_row(inode_id) != nullptr,

@@ -145,7 +145,7 @@ Result<void> change_file(Context& context, const InodeRow* inode,
     if (!precedes_time_update(context.state, inode_id, modification_time)) {
       row.modification_time = modification_time;
     }
-    record_write(context, inode_id, row);
+    record_commit(context, request, row);
     if (request.clear_privileges()) row.mode = clear_privilege_bits(row.mode);
     erase_file_capabilities(context.state, inode_id, row);
   }

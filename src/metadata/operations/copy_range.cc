@@ -146,7 +146,7 @@ Result<uint64_t> share_slices(Context& context, const proto::CopyRange& request,
                 std::max(target.size, target_offset + length));
   target.modification_time = context.time;
   target.change_time = context.time;
-  record_write(context, InodeId{request.target_id()}, target);
+  record_copy(context, request, length, target);
   if (request.clear_privileges()) {
     target.mode = clear_privilege_bits(target.mode);
   }

@@ -8,11 +8,17 @@
 #include "metadata/size_limit.h"
 #include "metadata/state_machine.h"
 #include "metadata/trash/entries.h"
+#include "metadata/truncation.h"
 #include "metadata/write_leases.h"
 #include "protocol/limits.h"
 
 namespace arenafs::metadata {
 namespace {
+
+// The trash's entry of an unfinished truncation needs the remaining slices.
+bool has_truncation_copy(const State& state, InodeId inode_id) {
+  return state.truncation_copies.find_row(inode_id) != nullptr;
+}
 
 // Returns the number of released rows.
 size_t release_inode_locks(Context& context, InodeId inode_id) {
@@ -30,6 +36,10 @@ size_t reclaim_inode(Context& context, InodeId inode_id,
                      size_t max_slice_count) {
   State& state = context.state;
   release_write_lease(context, inode_id);
+  if (has_truncation_copy(state, inode_id)) {
+    erase_truncated_slices(context, inode_id);
+    return kMaxErasedSliceCount;
+  }
   release_unlinked_file(state, inode_id);
   size_t row_count = 0;
   if (find_trash_entry(state, inode_id)) {
@@ -59,6 +69,7 @@ size_t erase_inode_rows(Context& context, InodeId inode_id,
   row_count += erase_extended_attributes(state, inode_id);
   state.symlink_targets.erase_row(inode_id);
   state.pending_holes.erase_range({inode_id, 0}, {inode_id, kMaxUint64});
+  state.data_losses.erase_row(inode_id);
   state.inodes.erase_row(inode_id);
   return row_count;
 }
@@ -75,7 +86,8 @@ Result<void> apply_reclaim(Context& context, const proto::Reclaim& request) {
     if (row_count >= kReclaimRowLimit) break;
     const InodeId inode_id{requested_id};
     if (!context.state.indexes.unlinked_inode_ids.contains(inode_id)) continue;
-    if (!find_trash_entry(context.state, inode_id)) {
+    if (!find_trash_entry(context.state, inode_id) ||
+        has_truncation_copy(context.state, inode_id)) {
       if (Result<void> check = check_erasure_copies(context, inode_id);
           check.has_error()) {
         result = std::move(check);

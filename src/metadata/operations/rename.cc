@@ -93,7 +93,18 @@ Result<void> transfer_charges(Context& context, const proto::Rename& request,
     displaced = plan_move(
         state, target, request.exchange() ? source.key.parent_id : InodeId{});
   }
-  const LinkChanges link_changes = plan_link_changes(state, {moved, displaced});
+  const bool is_bounded =
+      context.rules_version >= 7 &&
+      moved.totals.directory_count + displaced.totals.directory_count > 0;
+  RowBudget budget(is_bounded ? kMaxRenameRowCount : kMaxUint64);
+  const LinkChanges link_changes =
+      plan_link_changes(state, {moved, displaced}, budget);
+  if (budget.is_exhausted()) {
+    return make_error(ErrorCode::kCrossDevice,
+                      "moving the hard links below inode_id={} across a quota "
+                      "exceeds row_count={}: copy the directory",
+                      source.inode_id, kMaxRenameRowCount);
+  }
   // The charge of a replaced file can pass to its other link, as in a removal,
   // which no quota refuses. From rules_version 2 on, that takes no new room.
   const bool is_checked = context.rules_version >= 2 || request.exchange() ||

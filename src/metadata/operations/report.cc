@@ -1,8 +1,10 @@
+#include "metadata/data_loss.h"
 #include "metadata/events.h"
-#include "metadata/file_flags.h"
+#include "metadata/extent_map.h"
 #include "metadata/inodes.h"
 #include "metadata/operations/operations.h"
 #include "metadata/write_leases.h"
+#include "protocol/file_ranges.h"
 
 namespace arenafs::metadata {
 
@@ -23,23 +25,17 @@ MutationOutcome apply_report_data_loss(Context& context,
                                        const proto::ReportDataLoss& request) {
   const InodeId inode_id{request.inode_id()};
   RETURN_IF_ERROR(read_regular_file(context, inode_id));
+  if (request.dropped_ranges_size() > kMaxLostRangeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "range count={} exceeds {}",
+                      request.dropped_ranges_size(), kMaxLostRangeCount);
+  }
+  for (const proto::Range& range : request.dropped_ranges())
+    RETURN_IF_ERROR(check_file_range(range.address(), range.length()));
   if (!check_lease_held(context, inode_id, LeaseEpoch{request.lease_epoch()})
            .has_error()) {
     release_write_lease(context, inode_id);
   }
-  // No cached result or snapshot shows the flags. A report cannot be refused,
-  // so it must not save the inode beyond the state's size limit.
-  auto& inodes = context.state.inodes;
-  InodeRow& inode = context.rules_version >= 6
-                        ? inodes.edit_unobserved_row(inode_id)
-                        : inodes.edit_row(inode_id);
-  if (get_write_version(inode) > request.write_version())
-    return proto::MutationResult();
-  // A later notification must not restore a mark that a truncation has cleared.
-  if (!request.is_writer_notified())
-    set_file_flag(inode, FileFlag::kDataLoss, true);
-  set_file_flag(inode, FileFlag::kWriterNotified, request.is_writer_notified());
-  set_file_flag(inode, FileFlag::kLackedSpace, request.lacked_space());
+  record_data_loss(context, request);
   return proto::MutationResult();
 }
 

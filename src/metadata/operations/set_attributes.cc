@@ -105,7 +105,7 @@ MutationOutcome apply_set_attributes(Context& context,
   if (request.clear_set_group_id()) inode.mode &= ~S_ISGID;
   if (request.has_size()) {
     erase_file_capabilities(state, inode_id, inode);
-    record_write(context, inode_id, inode);
+    record_resize(context, inode_id, inode);
   }
   const std::pair old_owner(inode.uid, inode.gid);
   if (request.has_uid()) inode.uid = request.uid();

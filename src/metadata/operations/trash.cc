@@ -128,6 +128,12 @@ Result<InodeId> restore_entry(Context& context,
                       "the entry with id={} is no longer in the trash",
                       request.id());
   }
+  if (is_copy_incomplete(state, inode_id)) {
+    return make_error(ErrorCode::kBusy,
+                      "the truncation of the entry with id={} is unfinished: "
+                      "repeat the command",
+                      request.id());
+  }
   RETURN_IF_ERROR(check_snapshot_copies(context, [&](CopyEstimate& estimate) {
     estimate.add_entry(slot.key.parent_id, slot.name);
     estimate.add_inode(inode_id);

@@ -1,4 +1,5 @@
 #include "base/counter.h"
+#include "metadata/data_loss.h"
 #include "metadata/events.h"
 #include "metadata/inodes.h"
 #include "metadata/members.h"
@@ -57,6 +58,7 @@ void apply_revoke_write_lease(Context& context,
                         "write lease was revoked");
   }
   release_write_lease(context, inode_id);
+  track_later_writes(context, inode_id);
 }
 
 }  // namespace arenafs::metadata

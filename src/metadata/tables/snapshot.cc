@@ -13,13 +13,14 @@
 namespace arenafs::metadata {
 namespace {
 
-constexpr uint32_t kSnapshotVersion = 9;
+constexpr uint32_t kSnapshotVersion = 10;
 constexpr uint32_t kMinSnapshotVersion = 3;
 // Earlier versions have only these first tables of for_each_table().
 constexpr size_t kVersion4TableCount = 24;
 constexpr size_t kVersion6TableCount = 26;
 constexpr size_t kVersion7TableCount = 38;
 constexpr size_t kVersion8TableCount = 39;
+constexpr size_t kVersion9TableCount = 40;
 // A chunk ends with the row that reaches this size. The digest depends on it.
 constexpr size_t kChunkSize = 512 * kKiB;
 
@@ -189,6 +190,7 @@ SnapshotLoader::ChunkInstaller SnapshotLoader::decode_chunk(
   // The globals and the checksum follow the tables.
   const size_t current_table_count = progress.loaders.size() - 2;
   size_t stored_table_count = current_table_count;
+  if (parsed.version() < 10) stored_table_count = kVersion9TableCount;
   if (parsed.version() < 9) stored_table_count = kVersion8TableCount;
   if (parsed.version() < 8) stored_table_count = kVersion7TableCount;
   if (parsed.version() < 7) stored_table_count = kVersion6TableCount;

@@ -245,5 +245,39 @@ TEST_F(ShotSnapshotTest, ScheduleKeepsOnePerPeriodAndExpiresOnlyItsOwn) {
                                         "1m-19700101T000300Z"));
 }
 
+TEST_F(DirectorySnapshotTest, ExtentMapStartsWithTheSliceThatSpansItsOffset) {
+  constexpr uint64_t kFileSize = 200;
+  std::mt19937 random;
+  const uint64_t file_id = create_inode(kRoot, "file");
+  const auto list_first_slices = [&](uint64_t snapshot_id) {
+    std::vector<std::string> slices;
+    for (uint64_t offset = 0; offset < kFileSize; ++offset) {
+      const proto::ExtentMap map =
+          run_query(
+              "snapshot_id: $ get_inode {inode_id: $ extent_map_offset: $}",
+              snapshot_id, file_id, offset)
+              .result.get_value()
+              .extent_map();
+      slices.push_back(
+          map.slices().empty() ? "" : map.slices(0).SerializeAsString());
+    }
+    return slices;
+  };
+  std::map<uint64_t, std::vector<std::string>> expected_slices;
+  for (int step = 0; step < 40; ++step) {
+    for (int count = 0; count < 3; ++count)
+      write_file(file_id, random() % kFileSize, 1 + random() % 40);
+    for (const auto& [snapshot_id, slices] : expected_slices)
+      ASSERT_EQ(list_first_slices(snapshot_id), slices) << "step=" << step;
+    expected_slices[create_snapshot(kRoot, std::to_string(step))] =
+        list_first_slices(0);
+    if (expected_slices.size() < 5) continue;
+    const auto deleted = std::next(expected_slices.begin(), random() % 5);
+    delete_snapshot(deleted->first);
+    expected_slices.erase(deleted);
+    if (random() % 2 == 0) prune_snapshots();
+  }
+}
+
 }  // namespace
 }  // namespace arenafs::metadata

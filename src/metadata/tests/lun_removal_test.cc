@@ -135,6 +135,22 @@ TEST_F(LunRemovalTest, WithholdsMovedBlocksUntilTheirBackupsAreSuperseded) {
   EXPECT_EQ(get_withheld_bytes(), 0);
 }
 
+TEST_F(LunRemovalTest, BackupThatEndsDuringALaterOneKeepsItsMovedBlocks) {
+  write_file(create_inode(1, "file"), 0, kLength);
+  run_command("open_checkpoint {is_backup: true}");
+  const uint64_t first_index = get_index();
+  ASSERT_EQ(run_step("DRAIN"), kSuccess);
+  ASSERT_EQ(apply_mutation(make_move(acquire_grant().arena_address())),
+            kSuccess);
+  ASSERT_EQ(run_step("CANCEL"), kSuccess);
+  run_command("open_checkpoint {is_backup: true}");
+  const uint64_t second_index = get_index();
+  run_command("record_backup {log_index: $}", first_index);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), kArenaSize);
+  run_command("record_backup {log_index: $}", second_index);
+  EXPECT_EQ(machine.get_status().usage().withheld_bytes(), 0);
+}
+
 TEST_F(LunRemovalTest, ConfirmsFenceThatOnlyTheRemovedLunDelayed) {
   ASSERT_EQ(run_step("DRAIN"), kSuccess);
   ASSERT_EQ(fence_member(first_member), kSuccess);

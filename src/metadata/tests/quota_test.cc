@@ -33,6 +33,29 @@ class QuotaTest : public StateTest {
   uint64_t next_address = acquire_grant().arena_address();
 };
 
+TEST_F(QuotaTest, RenameOverTheRowBudgetIsRefusedWithoutAChange) {
+  constexpr int kQuotaCount = 100;
+  uint64_t innermost_id = other;
+  for (int count = 0; count < kQuotaCount; ++count) {
+    innermost_id = create_directory(innermost_id, "nested");
+    ASSERT_EQ(set_quota(innermost_id, "byte_limit: 1"), kSuccess);
+  }
+  for (uint64_t index = 0; index < kMaxRenameRowCount / kQuotaCount / 4;
+       ++index) {
+    const std::string name = std::to_string(index);
+    ASSERT_EQ(link_inode(create_inode(shot, name), shot, name + ".link"),
+              kSuccess);
+  }
+  EXPECT_EQ(rename_entry(show, "shot", innermost_id, "shot"),
+            ErrorCode::kCrossDevice);
+  EXPECT_THAT(effects.changed_keys, IsEmpty());
+  const uint64_t outermost_id = look_up_name(other, "nested");
+  EXPECT_EQ(rename_entry(show, "shot", outermost_id, "shot"), kSuccess);
+  rules_version = 6;
+  EXPECT_EQ(rename_entry(outermost_id, "shot", show, "shot"), kSuccess);
+  EXPECT_EQ(rename_entry(show, "shot", innermost_id, "shot"), kSuccess);
+}
+
 TEST_F(QuotaTest, CommitIsAcceptedAndReportsTheTightestLimit) {
   ASSERT_EQ(set_quota(show, "byte_limit: 1000"), kSuccess);
   ASSERT_EQ(set_quota(shot, "byte_limit: 900"), kSuccess);

@@ -1,5 +1,6 @@
 #include "metadata/truncation.h"
 
+#include "metadata/extent_map.h"
 #include "metadata/tests/fixture.h"
 #include "protocol/limits.h"
 
@@ -239,6 +240,75 @@ TEST_F(TruncationTest, OldLogLowersTheSizeInSteps) {
   EXPECT_TRUE(first.is_partial());
   EXPECT_GT(first.attributes().size(), kFileSize / 2);
   EXPECT_EQ(first.lease_epoch(), 0);
+}
+
+class TrashedTruncationTest : public TruncationTest {
+ public:
+  TrashedTruncationTest() {
+    run_command("trash {set_policy {directory_id: 1 keep_seconds: 1000}}");
+  }
+
+  // As a string of each slice's offset, length and address.
+  std::string describe_slices(uint64_t inode_id) {
+    std::string text;
+    for (const FileSlice& slice : list_visible_slices(
+             get_state(), InodeId{inode_id}, 0, kMaxFileSize, SIZE_MAX)) {
+      text += fmt::format("{} {} {},", slice.file_offset, slice.row.length,
+                          slice.row.extent_address);
+    }
+    return text;
+  }
+  ErrorCode restore_first_entry() {
+    const auto& [id, row] = *get_state().trash_entries.get_rows().begin();
+    return run_command(
+        "trash {restore {id: $ inode_id: $ parent_id: 1 name: 'restored'}}",
+        to_integer(id), row.inode_id);
+  }
+  void expect_restored_slices(const std::string& expected) {
+    ASSERT_EQ(restore_first_entry(), kSuccess);
+    const uint64_t restored_id = look_up_name(kRoot, "restored");
+    EXPECT_EQ(get_attributes(restored_id).size(), kFileSize);
+    EXPECT_TRUE(describe_slices(restored_id) == expected);
+  }
+};
+
+TEST_F(TrashedTruncationTest, EachStepMovesItsSlicesToTheTrash) {
+  const std::string expected = describe_slices(file.inode_id);
+  ASSERT_TRUE(resize(0).is_partial());
+  ASSERT_EQ(get_state().trash_entries.get_rows().size(), 1);
+  EXPECT_EQ(restore_first_entry(), ErrorCode::kBusy);
+  SnapshotReader reader(machine);
+  machine = load_chunks(read_chunks(reader)).get_value();
+  while (resize(0).is_partial()) continue;
+  EXPECT_GE(get_state().indexes.trash_bytes, kSliceCount);
+  expect_restored_slices(expected);
+}
+
+TEST_F(TrashedTruncationTest, ReclaimFinishesTheEntry) {
+  const std::string expected = describe_slices(file.inode_id);
+  ASSERT_TRUE(resize(0).is_partial());
+  ASSERT_EQ(remove_name(kRoot, "f"), kSuccess);
+  while (machine.is_unlinked(InodeId{file.inode_id}))
+    ASSERT_EQ(reclaim_inode(file.inode_id), kSuccess);
+  expect_restored_slices(expected);
+}
+
+TEST_F(TrashedTruncationTest, PendingHoleGivesOneEntry) {
+  start_hole();
+  const std::string expected = describe_slices(file.inode_id);
+  while (resize(0).is_partial()) continue;
+  ASSERT_EQ(get_state().trash_entries.get_rows().size(), 1);
+  expect_restored_slices(expected);
+}
+
+TEST_F(TrashedTruncationTest, PurgeBetweenTheStepsFreesEverything) {
+  ASSERT_TRUE(resize(0).is_partial());
+  const uint64_t id = get_index();
+  while (!get_state().trash_entries.get_rows().empty()) {
+    ASSERT_EQ(run_command("trash {purge {ids: $}}", id), kSuccess);
+    resize(0);
+  }
+  EXPECT_EQ(get_state().globals.used_bytes, 0);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "metadata/extent_map.h"
 #include "metadata/file_flags.h"
 #include "metadata/inodes.h"
+#include "metadata/pending_holes.h"
 #include "metadata/trash/removals.h"
 #include "protocol/extent_format.h"
 #include "protocol/file_mode.h"
@@ -117,15 +118,26 @@ std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
   InodeRow original = state.inodes.get_row(inode_id);
   const std::optional<EntryKey> first_link = find_first_link(state, inode_id);
   if (original.size == 0 || !first_link) return std::nullopt;
+  if (context.rules_version >= 7) {
+    state.truncation_copies.erase_row(inode_id);
+    // The size changes only in the command that finishes the hole.
+    const std::optional<PendingHole> hole = find_pending_hole(state, inode_id);
+    if (hole && find_erase_start(state, inode_id, hole->start, hole->end) !=
+                    hole->start) {
+      return std::nullopt;
+    }
+  }
   const auto [link, keep_seconds] =
       context.rules_version >= 6 && original.link_count > 1
           ? find_longest_kept_link(state, inode_id)
           : KeptLink{*first_link,
                      find_keep_seconds(state, first_link->parent_id)};
   if (keep_seconds == 0) return std::nullopt;
-  const std::vector<FileSlice> slices = list_visible_slices(
+  std::vector<FileSlice> slices = list_visible_slices(
       state, inode_id, 0, original.size, kMaxTrashSliceCount + 1);
-  if (slices.size() > kMaxTrashSliceCount) return std::nullopt;
+  const bool is_stepwise = slices.size() > kMaxTrashSliceCount;
+  if (is_stepwise && context.rules_version < 7) return std::nullopt;
+  if (is_stepwise) slices.clear();
 
   original.link_count = 0;
   original.mapped_bytes = 0;
@@ -139,6 +151,7 @@ std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
     editor.get_inode().access_time = original.access_time;
     editor.get_inode().modification_time = original.modification_time;
   }
+  if (is_stepwise) state.truncation_copies.put_row(inode_id, copy_id);
   copy_extended_attributes(state, inode_id, copy_id);
   insert_trash_entry(
       context,
@@ -149,6 +162,32 @@ std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
        .uid = uid,
        .cause = proto::TrashEntry::TRUNCATED});
   return copy_id;
+}
+
+std::optional<InodeId> keep_truncated_slices(Context& context, InodeId inode_id,
+                                             uint64_t start) {
+  State& state = context.state;
+  const InodeId* row = state.truncation_copies.find_row(inode_id);
+  if (row == nullptr) return std::nullopt;
+  const InodeId copy_id = *row;
+  const std::optional<TrashId> id = find_trash_entry(state, copy_id);
+  const bool is_kept = id && !state.trash_entries.get_row(*id).is_purging &&
+                       state.inodes.get_row(inode_id).size == 0;
+  if (!is_kept || start == 0) state.truncation_copies.erase_row(inode_id);
+  if (!is_kept) return std::nullopt;
+  FileEditor editor(context, copy_id);
+  // Slices above that size remain from an earlier truncation.
+  for (const FileSlice& slice : list_slices(
+           state, inode_id, start, editor.get_inode().size, kMaxUint64)) {
+    editor.insert_slice(slice);
+  }
+  return copy_id;
+}
+
+bool is_copy_incomplete(const State& state, InodeId copy_id) {
+  const auto& rows = state.truncation_copies.get_rows();
+  return std::any_of(rows.begin(), rows.end(),
+                     [&](const auto& row) { return row.second == copy_id; });
 }
 
 std::optional<TrashId> find_trash_entry(const State& state, InodeId inode_id,
@@ -201,6 +240,8 @@ void erase_trash_entry(State& state, TrashId id) {
 
 size_t retain_inode(Context& context, InodeId inode_id) {
   State& state = context.state;
+  if (state.retained_inodes.find_row(inode_id) != nullptr)
+    release_retained_inode(state, inode_id);
   edit_inode(context, inode_id).is_reclaiming = true;
   const std::vector<FileSlice> slices =
       list_slices(state, inode_id, 0, kMaxFileSize, kMaxTrashSliceCount);

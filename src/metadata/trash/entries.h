@@ -25,6 +25,14 @@ void record_deletion(Context& context, const EntrySlot& slot,
 std::optional<InodeId> record_truncation(Context& context, InodeId inode_id,
                                          uint32_t uid);
 
+// For a file with many slices, that inode starts empty, and each step of the
+// truncation calls this before it erases those from `start` on. Returns the
+// inode as record_truncation() does.
+std::optional<InodeId> keep_truncated_slices(Context& context, InodeId inode_id,
+                                             uint64_t start);
+// Whether steps remain for such an inode.
+bool is_copy_incomplete(const State& state, InodeId copy_id);
+
 // Returns the first entry of the inode, or the one after `after_id`.
 std::optional<TrashId> find_trash_entry(const State& state, InodeId inode_id,
                                         TrashId after_id = {});
@@ -36,8 +44,8 @@ std::optional<uint64_t> find_child_expiry(const State& state,
 std::string find_trash_path(const State& state, TrashId id);
 void erase_trash_entry(State& state, TrashId id);
 
-// Adds an inode without links to `State::retained_inodes`. Returns the number
-// of examined rows.
+// Adds an inode without links to `State::retained_inodes`, or updates its row.
+// Returns the number of examined rows.
 size_t retain_inode(Context& context, InodeId inode_id);
 void release_retained_inode(State& state, InodeId inode_id);
 

@@ -29,7 +29,15 @@ void describe_quota_reclaim(LeaderTerm& term, const proto::Query& request,
   }
   const auto state = term.state.get_state();
   const InodeId inode_id{request.usage_inode_id()};
-  const auto held_ids = term.reclaim.list_held_inodes(now - wait);
+  auto held_ids = term.reclaim.list_held_inodes(now - wait);
+  if (held_ids) {
+    metadata::select_competing_files(*state, inode_id, *held_ids);
+    const auto is_expired = [&](Generation generation) {
+      return term.fences.is_expired(generation, now);
+    };
+    usage.set_is_reclaim_pending(
+        !term.reclaim.confirm_holders(*held_ids, is_expired, now - wait, now));
+  }
   const std::optional<uint64_t> remaining_bytes =
       held_ids ? metadata::find_remaining_bytes(*state, inode_id, *held_ids)
                : metadata::find_remaining_bytes(*state, inode_id,

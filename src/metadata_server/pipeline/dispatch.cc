@@ -129,7 +129,7 @@ Task<Response> serve_administrator(LeaderTerm& term, const Principal& principal,
     case Request::kListEvents:
       return serve_list_events(term, request.list_events());
     case Request::kRecordBackup:
-      return serve_record_backup(term);
+      return serve_record_backup(term, request.record_backup());
     case Request::kInspect:
       return serve_inspect(term, request.inspect());
     case Request::kScrub:

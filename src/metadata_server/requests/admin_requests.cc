@@ -41,9 +41,10 @@ Task<Response> serve_list_events(LeaderTerm& term,
   co_return response;
 }
 
-Task<Response> serve_record_backup(LeaderTerm& term) {
+Task<Response> serve_record_backup(LeaderTerm& term,
+                                   const proto::RecordBackup& request) {
   proto::Command command;
-  command.mutable_record_backup();
+  *command.mutable_record_backup() = request;
   CO_ASSIGN_OR_RETURN(
       AppliedCommand applied,
       co_await term.proposer.execute_command(std::move(command)));

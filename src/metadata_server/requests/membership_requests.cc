@@ -186,8 +186,9 @@ Task<Response> serve_poll(LeaderTerm& term, const proto::Poll& request) {
   for (const uint64_t inode_id : request.closed_inode_ids()) {
     term.reclaim.record_closed(generation, InodeId{inode_id});
   }
+  term.reclaim.record_answer(generation, request.answered_sequence());
   // The member's next report waits for this reply.
-  if (request.closed_inode_ids().empty() &&
+  if (request.closed_inode_ids().empty() && request.answered_sequence() == 0 &&
       term.sessions.get_notices(generation).is_empty()) {
     co_await term.sessions.wait_for_notice(
         generation, term.runtime.get_time() + kMaxServerWait);

@@ -79,7 +79,8 @@ Task<Response> serve_fence_member(LeaderTerm& term,
                                   const proto::FenceMember& request);
 Task<Response> serve_list_events(LeaderTerm& term,
                                  const proto::ListEvents& request);
-Task<Response> serve_record_backup(LeaderTerm& term);
+Task<Response> serve_record_backup(LeaderTerm& term,
+                                   const proto::RecordBackup& request);
 
 // Monitoring: monitoring_requests.cc.
 

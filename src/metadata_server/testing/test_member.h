@@ -71,6 +71,10 @@ class TestMember : public TestCaller {
     poll.set_generation(generation);
     poll.set_session_id(session_id);
     poll.set_acknowledged_sequence(acknowledged_sequence_);
+    if (std::exchange(answered_sequence_, acknowledged_sequence_) !=
+        acknowledged_sequence_) {
+      poll.set_answered_sequence(answered_sequence_);
+    }
     poll.set_has_unlisted_creates(has_unlisted_creates);
     poll.mutable_closed_inode_ids()->Add(closed_inode_ids.begin(),
                                          closed_inode_ids.end());
@@ -148,6 +152,7 @@ class TestMember : public TestCaller {
   }
 
   uint64_t acknowledged_sequence_ = 0;
+  uint64_t answered_sequence_ = 0;
 };
 
 }  // namespace arenafs::metadata_server

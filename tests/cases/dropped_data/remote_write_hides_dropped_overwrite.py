@@ -7,7 +7,6 @@ range makes fsync succeed, if the dropped range is no hole (P1, DD3).
 from case_setup import run_and_exit
 from scenarios.later_writes import check_later_writes
 
-OPEN_BUG = "N375"
 SCENARIOS = {
     "old_bytes": (0, 1, 0, [(1, 1)], False),
     "header": (2, 1, 0, [(0, 1)], False),

@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_calls import try_call
 from case_setup import assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N190"
 DIRECTORY_COUNT = 32
 FILE_COUNT = 600
 QUOTA_COUNT = 100
