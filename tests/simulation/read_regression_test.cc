@@ -270,12 +270,14 @@ TEST_P(ReadRegressionTest, NetworkCorruptionIsNotReportedAsDamage) {
   }
   const uint64_t repeated_count = get_counter("client.read_repeated");
   const uint64_t damage_count = get_counter("client.damage_found");
-  network_.get_options().bit_flip_probability = 0.15;
   for (int index = 0; index < kFileCount; ++index) {
+    // After a lapse of the lease, every read would fail without a request.
+    ASSERT_TRUE(cluster_.wait_until_clients_live(30s));
+    network_.get_options().bit_flip_probability = 0.15;
     EXPECT_FALSE(scenario_.read(other_, fmt::to_string(index))
                      .has_error(ErrorCode::kChecksumMismatch));
+    network_.get_options().bit_flip_probability = 0;
   }
-  network_.get_options().bit_flip_probability = 0;
   EXPECT_GT(get_counter("client.read_repeated"), repeated_count);
   EXPECT_EQ(get_counter("client.damage_found"), damage_count);
 }
