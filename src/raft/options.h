@@ -32,6 +32,8 @@ struct Timing {
   // An entry that a majority holds waits this long for the other voters before
   // the leader raises the watermark for it.
   Duration last_voter_timeout = 2ms;
+  // From this round trip on, a heartbeat round costs more than a disk read.
+  Duration long_round_trip = 1ms;
   // A disk or a commit that makes no progress for this long is stalled.
   Duration stall_timeout = 1s;
 };

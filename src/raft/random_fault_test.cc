@@ -50,6 +50,7 @@ ReplicaOptions draw_options(Random random) {
   options.max_backlog_size = random.get_bool() ? 8 * kKiB : kMiB;
   // Safety against a minority's loss must not depend on the refresh.
   if (random.get_bool()) options.timing.watermark_interval = 1h;
+  if (random.get_bool()) options.timing.long_round_trip = 0s;
   return options;
 }
 
@@ -427,6 +428,7 @@ TEST(RandomFaultTest, KeepsEveryAcknowledgedCommandAndRecovers) {
                            "raft.log_gap_found",
                            "raft.log_truncated",
                            "raft.log_write_retried",
+                           "raft.raise_confirmed_by_reload",
                            "raft.snapshot_write_failed",
                            "raft.snapshot_corruption_found",
                            "raft.snapshot_installed",

@@ -375,6 +375,16 @@ uint64_t Replica::get_applied_index() const {
   return core ? core->get_applied_index() : 0;
 }
 
+uint64_t Replica::get_last_index() const {
+  return implementation_->context.core->get_state().log.get_last().index;
+}
+
+bool Replica::has_long_round_trip() const {
+  return is_leader() && implementation_->context.core->get_leadership()
+                            ->get_followers()
+                            .has_long_round_trip();
+}
+
 Result<void> Replica::transfer_leadership(const std::string& target_name) {
   if (!is_leader()) return implementation_->applier.make_not_leader_error();
   const std::optional<size_t> target_index =
@@ -431,7 +441,7 @@ Task<Result<void>> Replica::change_configuration(Configuration successor) {
   const auto probed = std::make_shared<const Configuration>(successor);
   const WatermarkResponse probe =
       co_await implementation_->watermark_store.call_witnesses(
-          probed, claim,
+          probed, claim, /*must_reload=*/false,
           context.runtime.get_time() + context.options.timing.stall_timeout);
   if (!is_leader()) co_return implementation_->applier.make_not_leader_error();
   const std::optional<Watermark>& stored =

@@ -111,6 +111,11 @@ class Replica {
   // The bytes of the entries that are not yet both applied and durable here.
   uint64_t get_backlog_size() const;
   uint64_t get_applied_index() const;
+  // Requires a successful start().
+  uint64_t get_last_index() const;
+  // Whether this replica leads, and the network delays a majority's answer by
+  // Timing::long_round_trip.
+  bool has_long_round_trip() const;
 
   // Starts to hand the leadership to `target_name`, or to the most complete
   // follower if it is empty, and gives up after one election timeout. Errors

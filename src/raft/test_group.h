@@ -31,6 +31,7 @@ class TestWatermarkStore final : public WatermarkStore {
 
   Task<WatermarkResponse> call_witnesses(ConfigurationPointer configuration,
                                          std::optional<Watermark> raised_value,
+                                         bool must_reload,
                                          TimePoint deadline) override {
     const bool is_raise = raised_value.has_value();
     const bool is_available = is_raise ? array_.can_raise : array_.can_read;
@@ -67,6 +68,12 @@ class TestWatermarkStore final : public WatermarkStore {
     // The margin covers the drift of the caller's clock.
     const TimePoint reply_time = runtime_.get_time() + latency * 11 / 10;
     co_await runtime_.sleep_until(std::min(reply_time, deadline));
+    if (must_reload) {
+      for (const WitnessAnswer& answer : answers) {
+        response.highest_value = merge_watermarks(
+            response.highest_value, array_.watermarks[answer.witness.uuid]);
+      }
+    }
     co_return reply_time <= deadline ? response : WatermarkResponse();
   }
 

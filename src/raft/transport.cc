@@ -166,7 +166,8 @@ Task<void> Transport::run_watermark_request(WatermarkRequest request) {
   const TimePoint deadline =
       context_.runtime.get_time() + context_.options.timing.stall_timeout;
   const WatermarkResponse response = co_await watermark_store_.call_witnesses(
-      request.configuration, request.raised_value, deadline);
+      request.configuration, request.raised_value, request.must_reload,
+      deadline);
   if (!response.quorum_value) COUNT_EVENT("raft.watermark_unavailable");
   context_.update_core().complete_watermark_request(request, response);
 }

@@ -29,7 +29,9 @@ mtype:Defence = {
   WITNESS_ROUND,
   FLAG_CHECK,
   FLAG_BEFORE_COMMIT,
-  JOINT_RAISE
+  JOINT_RAISE,
+  CLAIM_RELOAD,
+  RAISE_RELOAD
 };
 #define is_removed(defence) (REMOVED_DEFENCE == defence)
 
@@ -125,9 +127,16 @@ inline check_leader_completeness() {
 
 #define is_read_valid(set) \
   (!uses_witnesses(set) || watermark_claimed_term[set] < term && \
-   (is_removed(WATERMARK_CHECK) || watermark_position[set] <= logs[self]) && \
+   is_position_reached(set) && \
    (is_removed(FLAG_CHECK) || !watermark_flag[set] || trusted_voters != 0 || \
     voters == ALL_REPLICAS))
+
+/* A reload is atomic with its write here. A later one could only refuse more. */
+#define is_position_reached(set) \
+  (!uses_witnesses(set) || is_removed(WATERMARK_CHECK) || \
+   watermark_position[set] <= logs[self])
+#define has_no_later_claim(set) \
+  (!has_bit(raised_sets, set) || watermark_claimed_term[set] <= term)
 
 inline claim_term(set) {
   if
@@ -198,7 +207,10 @@ end_vote:
   atomic {
     trusted_voters = 0;
     if
-    :: !is_removed(TERM_CLAIM) -> claim_term(0); claim_term(1)
+    :: !is_removed(TERM_CLAIM) -> claim_term(0); claim_term(1);
+end_reload:
+       !used_watermark || is_removed(CLAIM_RELOAD) ||
+       is_position_reached(0) && is_position_reached(1)
     :: is_removed(TERM_CLAIM) || can_omit_watermark(voters)
     fi
   }
@@ -271,7 +283,14 @@ end_lead:
        is_majority(holders) && !is_raised ->
        is_raised = true;
        raise_position(0);
-       raise_position(1)
+       raise_position(1);
+       /* Outside a transition, a reload without a later claim replaces the round. */
+       if
+       :: (!has_change || is_settled) &&
+          (is_removed(RAISE_RELOAD) || has_no_later_claim(0) && has_no_later_claim(1)) ->
+          witnesses = ALL_REPLICAS
+       :: else
+       fi
      }
   /* The raise of the settled entry, which can land at any later time. */
   :: atomic {

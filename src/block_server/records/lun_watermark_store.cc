@@ -117,9 +117,19 @@ Task<Result<proto::WitnessState>> LunWatermarkStore::raise_witness(
   const proto::EpochLease& lease = raised.claimed_term < stored.claimed_term
                                        ? area.get_epoch_lease()
                                        : request.epoch_lease();
-  co_await area.raise_watermark(merge_watermarks(stored, raised), lease,
-                                runtime_.get_time() + kMaxRaiseWait);
-  co_return describe_witness(lun_id);
+  const Watermark merged = merge_watermarks(stored, raised);
+  const TimePoint deadline = runtime_.get_time() + kMaxRaiseWait;
+  if (!request.must_reload()) {
+    co_await area.raise_watermark(merged, lease, deadline);
+    co_return describe_witness(lun_id);
+  }
+  const bool is_claim = raised.position == raft::LogPosition();
+  CO_ASSIGN_OR_RETURN(
+      const Watermark durable,
+      co_await area.raise_and_reload(merged, lease, is_claim, deadline));
+  proto::WitnessState state = describe_witness(lun_id);
+  *state.mutable_durable_watermark() = raft::encode_watermark(durable);
+  co_return state;
 }
 
 Task<Result<proto::WitnessState>> LunWatermarkStore::read_witness(

@@ -28,6 +28,7 @@ namespace arenafs::block {
 inline constexpr uint64_t kLabelOffset = 0;
 inline constexpr std::array<uint64_t, 2> kLabelOffsets = {kLabelOffset, kMiB};
 inline constexpr uint64_t kOwnerOffset = 192 * kKiB;
+inline constexpr uint64_t kClaimMarkerOffset = 224 * kKiB;
 inline constexpr uint64_t kWitnessAreaOffset = 256 * kKiB;
 inline constexpr uint64_t kWitnessAreaSize = 256 * kKiB;
 inline constexpr uint64_t kRetiredNamesSize = 512 * kKiB;

@@ -157,10 +157,35 @@ Task<Result<void>> WitnessArea::write_copy() {
   co_return {};
 }
 
+Task<Result<void>> WitnessArea::write_marker() {
+  proto::ClaimMarker marker;
+  marker.set_nonce(runtime_.get_random() | 1);
+  CO_RETURN_IF_ERROR(co_await file_.write_record(kClaimMarkerOffset, marker));
+  marked_term_ = written_.claimed_term;
+  co_return {};
+}
+
+// The marker spares each raise the read of all slots.
+Task<Result<void>> WitnessArea::reload_after_claim() {
+  proto::ClaimMarker marker;
+  const Result<void> result =
+      co_await file_.read_record(kClaimMarkerOffset, marker);
+  const bool is_valid =
+      !result.has_error() || result.has_error(ErrorCode::kNotFound);
+  if (is_valid && marker.nonce() == reloaded_nonce_) co_return {};
+  COUNT_EVENT("block.witness_slots_reloaded");
+  CO_RETURN_IF_ERROR(co_await read_records());
+  if (is_valid) reloaded_nonce_ = marker.nonce();
+  co_return {};
+}
+
 Task<void> WitnessArea::run_writer() {
-  while (written_ != received_) {
+  while (written_ != received_ || marked_term_ < unmarked_term_) {
     stall_time_ = runtime_.get_time() + kMaxServerWait;
-    const Result<void> result = co_await write_copy();
+    const bool needs_marker = marked_term_ < unmarked_term_ &&
+                              unmarked_term_ <= written_.claimed_term;
+    Task<Result<void>> write = needs_marker ? write_marker() : write_copy();
+    const Result<void> result = co_await write;
     stall_time_ = kNoDeadline;
     const bool had_error = std::exchange(has_write_error_, result.has_error());
     write_completed_.notify_all();
@@ -184,6 +209,26 @@ Task<void> WitnessArea::raise_watermark(raft::Watermark watermark,
          runtime_.get_time() < deadline) {
     co_await write_completed_.wait(deadline);
   }
+}
+
+Task<Result<raft::Watermark>> WitnessArea::raise_and_reload(
+    raft::Watermark watermark, proto::EpochLease lease, bool is_claim,
+    TimePoint deadline) {
+  if (is_claim)
+    unmarked_term_ = std::max(unmarked_term_, watermark.claimed_term);
+  co_await raise_watermark(watermark, std::move(lease), deadline);
+  while (is_claim && marked_term_ < watermark.claimed_term &&
+         !has_write_error_ && runtime_.get_time() < deadline) {
+    co_await write_completed_.wait(deadline);
+  }
+  raft::Watermark durable = written_;
+  if (is_claim) {
+    durable.claimed_term = marked_term_;
+    CO_RETURN_IF_ERROR(co_await read_records());
+  } else {
+    CO_RETURN_IF_ERROR(co_await reload_after_claim());
+  }
+  co_return durable;
 }
 
 }  // namespace arenafs::block

@@ -30,6 +30,13 @@ class WitnessArea {
   // highest claimed term is kept.
   Task<void> raise_watermark(raft::Watermark watermark, proto::EpochLease lease,
                              TimePoint deadline);
+  // The same, followed by a read. Returns the part that was durable before that
+  // read. Of a claim, which has no position, and a raise through any other
+  // server, at least one leaves the other's result in get_watermark().
+  Task<Result<raft::Watermark>> raise_and_reload(raft::Watermark watermark,
+                                                 proto::EpochLease lease,
+                                                 bool is_claim,
+                                                 TimePoint deadline);
 
   uint64_t get_storage_id() const { return storage_id_; }
   // Includes what has only been read or received, and may not be durable.
@@ -50,6 +57,8 @@ class WitnessArea {
   Task<Result<void>> acquire_slot();
   Task<Result<bool>> try_acquire_empty_slot(size_t slot_index);
   Task<Result<void>> write_copy();
+  Task<Result<void>> write_marker();
+  Task<Result<void>> reload_after_claim();
   Task<void> run_writer();
 
   Runtime& runtime_;
@@ -60,6 +69,11 @@ class WitnessArea {
   raft::Watermark received_;
   raft::Watermark written_;
   proto::EpochLease lease_;
+  // The claimed terms after whose write the ClaimMarker must change, and has.
+  uint64_t unmarked_term_ = 0;
+  uint64_t marked_term_ = 0;
+  // That of the ClaimMarker before a read of all slots.
+  std::optional<uint64_t> reloaded_nonce_;
   size_t slot_index_ = 0;
   uint64_t sequence_ = 0;
   // After this time without a write, another server can have reused the slot.

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/counter.h"
 #include "block_server/records/witness_calls.h"
 
 namespace arenafs::block {
@@ -56,6 +57,64 @@ TEST(WitnessAreaTest, ConcurrentServersNeverShareASlot) {
     cluster.simulation.advance_clock(1s);
     EXPECT_EQ(list_writer_ids(cluster).size(), kWriterCount);
   }
+}
+
+TEST(WitnessAreaTest, ClaimOrConcurrentRaiseFindsTheOther) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.run_format(0), Succeeds());
+  Simulation& simulation = cluster.simulation;
+  Writer leader(cluster, "leader");
+  Writer candidate(cluster, "candidate");
+  std::set<std::pair<bool, bool>> outcomes;
+  for (uint64_t term = 1; term < 300; ++term) {
+    const auto start_call = [&](bool is_claim) {
+      Writer& writer = is_claim ? candidate : leader;
+      const raft::Watermark value = is_claim
+                                        ? raft::Watermark{term + 1}
+                                        : raft::Watermark{term, {term, term}};
+      return simulation.start_task(
+          writer.process,
+          writer.area.raise_and_reload(value, {}, is_claim, kNoDeadline));
+    };
+    const bool is_claim_first = simulation.get_random().get_bool();
+    const auto first = start_call(is_claim_first);
+    simulation.advance_clock(simulation.get_random().get_between(0s, 2ms));
+    const auto second = start_call(!is_claim_first);
+    ASSERT_TRUE(simulation.wait_until(
+        [&] { return first->has_value() && second->has_value(); }, 1s));
+    outcomes.emplace(leader.area.get_watermark().claimed_term > term,
+                     candidate.area.get_watermark().position.index == term);
+  }
+  EXPECT_THAT(outcomes, testing::ElementsAre(std::pair(false, true),
+                                             std::pair(true, false),
+                                             std::pair(true, true)));
+}
+
+TEST(WitnessAreaTest, RaiseReadsAllSlotsOnlyAfterAChangedOrDamagedMarker) {
+  TestCluster cluster;
+  ASSERT_THAT(cluster.run_format(0), Succeeds());
+  Writer writer(cluster, "writer");
+  uint64_t index = 0;
+  const auto count_reloads = [&] {
+    const uint64_t old_count = get_counter("block.witness_slots_reloaded");
+    for (int count = 0; count < 3; ++count) {
+      cluster.simulation
+          .run_task(writer.process,
+                    writer.area.raise_and_reload(
+                        {1, {1, ++index}}, {}, /*is_claim=*/false, kNoDeadline))
+          .get_value();
+    }
+    return get_counter("block.witness_slots_reloaded") - old_count;
+  };
+  EXPECT_EQ(count_reloads(), 1);
+  cluster.simulation
+      .run_task(writer.process, writer.area.raise_and_reload(
+                                    {2}, {}, /*is_claim=*/true, kNoDeadline))
+      .get_value();
+  EXPECT_EQ(count_reloads(), 1);
+  cluster.simulation.get_disk("block").find_file("/luns/0")->flip_bit(
+      kClaimMarkerOffset + kBlockSize / 2);
+  EXPECT_EQ(count_reloads(), 3);
 }
 
 TEST(WitnessAreaTest, LateWriteAndSlotReuseDoNotLowerTheWatermark) {

@@ -136,20 +136,29 @@ ArrayWatermarkStore::list_servers() {
   return servers;
 }
 
-// Returns all of `servers` unless one is known to have a working path.
+// Unless a server is known to have a working path, returns all of `servers`
+// that may have one.
 std::vector<ArrayWatermarkStore::BlockServer*>
 ArrayWatermarkStore::choose_paths(
     const raft::WitnessId& witness,
     const std::vector<BlockServer*>& servers) const {
+  const TimePoint min_listing_time = runtime_.get_time() - kMaxListingAge;
   std::vector<BlockServer*> paths;
   for (BlockServer* server : servers) {
     if (paths.size() < kRaisePathCount &&
-        server->writable_luns.contains(witness) &&
-        server->listing_time + kMaxListingAge > runtime_.get_time()) {
+        server->listing_time > min_listing_time &&
+        server->writable_luns.contains(witness)) {
       paths.push_back(server);
     }
   }
-  return paths.empty() ? servers : paths;
+  if (!paths.empty()) return paths;
+  for (BlockServer* server : servers) {
+    if (server->listing_time <= min_listing_time ||
+        server->listed_uuids.contains(witness.uuid)) {
+      paths.push_back(server);
+    }
+  }
+  return paths;
 }
 
 proto::BlockRequest ArrayWatermarkStore::make_request(
@@ -172,7 +181,8 @@ proto::BlockRequest ArrayWatermarkStore::make_request(
 
 Task<raft::WatermarkResponse> ArrayWatermarkStore::call_witnesses(
     raft::ConfigurationPointer configuration,
-    std::optional<raft::Watermark> raised_value, TimePoint deadline) {
+    std::optional<raft::Watermark> raised_value, bool must_reload,
+    TimePoint deadline) {
   const std::vector<BlockServer*> servers = list_servers();
   const std::set<raft::WitnessId> witnesses =
       list_all_witnesses(*configuration);
@@ -191,6 +201,7 @@ Task<raft::WatermarkResponse> ArrayWatermarkStore::call_witnesses(
   for (const raft::WitnessId& witness : witnesses) {
     if (raised_value) {
       request.mutable_raise_witness()->set_uuid(witness.uuid);
+      request.mutable_raise_witness()->set_must_reload(must_reload);
     } else {
       request.set_read_witness_uuid(witness.uuid);
     }
@@ -268,7 +279,9 @@ Task<void> ArrayWatermarkStore::raise_progress(BlockServer& server,
   if (response.has_error()) co_return;
   server.listing_time = runtime_.get_time();
   server.writable_luns.clear();
+  server.listed_uuids.clear();
   for (const proto::WitnessState& state : response.get_value().witnesses()) {
+    server.listed_uuids.insert(state.uuid());
     // A server that now has a copy is no longer a path to the original.
     for (auto& [id, other] : listed_luns_) {
       if (id.uuid == state.uuid() && id != get_witness_id(state))

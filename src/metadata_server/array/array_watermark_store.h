@@ -36,7 +36,8 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
 
   Task<raft::WatermarkResponse> call_witnesses(
       raft::ConfigurationPointer configuration,
-      std::optional<raft::Watermark> raised_value, TimePoint deadline) override;
+      std::optional<raft::Watermark> raised_value, bool must_reload,
+      TimePoint deadline) override;
 
   // Also calls `server_name` through the replica at `relay_address`, for as
   // long as that one relays its requests.
@@ -77,6 +78,8 @@ class ArrayWatermarkStore final : public raft::WatermarkStore {
     size_t pending_call_count = 0;
     // From its last listing. Cleared when a call fails.
     std::set<raft::WitnessId> writable_luns;
+    // Of every LUN in that listing.
+    std::set<uint64_t> listed_uuids;
     TimePoint listing_time = TimePoint::min();
   };
   struct Relay {

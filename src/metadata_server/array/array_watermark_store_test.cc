@@ -30,6 +30,7 @@ class ArrayWatermarkStoreTest : public testing::Test {
       std::optional<raft::Watermark> value) {
     return simulation_
         .run_task(process_, store_->call_witnesses(configuration_, value,
+                                                   /*must_reload=*/false,
                                                    process_.get_time() + 1s))
         .quorum_value;
   }

@@ -82,6 +82,7 @@ class BenchmarkNode final : public Application, public WatermarkStore {
   // Only the first election of a new group reads the watermark.
   Task<WatermarkResponse> call_witnesses(ConfigurationPointer /*configuration*/,
                                          std::optional<Watermark> raised_value,
+                                         bool /*must_reload*/,
                                          TimePoint deadline) override {
     const wire::Position request;
     const auto reply = co_await watermark_channel_.call<wire::Position>(

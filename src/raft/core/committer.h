@@ -14,7 +14,9 @@ namespace arenafs::raft {
 // 1. A majority holds it, so that some log can always reach the watermark.
 // 2. The watermark has durably reached it.
 // 3. A majority of its holders has answered a round that began after step 2,
-//    so any election without them reads the watermark after step 2.
+//    so any election without them reads the watermark after step 2. Or the
+//    witnesses have reloaded after step 2 and found no later claim, so any
+//    such election finds the entry when it reloads after its claim.
 //
 // If can_omit_raise(), it is also committed once every voter holds it. The
 // watermark then follows in the background, and tells candidates that it may
@@ -36,6 +38,7 @@ class Committer {
  private:
   struct DurableRaise {
     uint64_t index = 0;
+    // Zero after a reload.
     uint64_t round = 0;
     // See WatermarkResponse::fallback_value.
     bool needs_every_voter = false;
@@ -45,7 +48,9 @@ class Committer {
   void commit_through(uint64_t index);
   void commit_raised_entries();
   void commit_unanimous_entries();
-  TimePoint schedule_raise(uint64_t majority_index);
+  void update_last_voter_wait();
+  TimePoint schedule_raise(uint64_t majority_index) const;
+  bool should_reload() const;
   void request_raise();
   void record_durable_raise(const WatermarkRequest& request,
                             const std::optional<Watermark>& value,
@@ -58,11 +63,20 @@ class Committer {
   std::deque<DurableRaise> durable_raises_;
   // The last index that a quorum of the witnesses holds.
   uint64_t raised_index_;
-  // An entry that a majority holds, and the end of its wait for the others.
+  // An entry that only a majority holds, or zero, and the end of its wait for
+  // the others.
   uint64_t awaited_index_ = 0;
   TimePoint last_voter_deadline_{};
-  // The start of the raise in flight.
-  std::optional<TimePoint> raise_start_time_;
+  // Whether they were too late for the previous such entry.
+  bool was_last_voter_late_ = false;
+  // The raises in flight, and the highest index that one of them can store.
+  size_t raise_count_ = 0;
+  uint64_t requested_index_ = 0;
+  // The earliest start of a raise that overlaps the last one.
+  TimePoint overlap_time_{};
+  Duration raise_duration_{};
+  // Until then, step 3 is a round, because a raise with a reload has failed.
+  TimePoint reload_retry_time_{};
   TimePoint successful_raise_time_{};
   // The earliest, the latest and the scheduled start of the next raise.
   TimePoint retry_time_{};

@@ -37,6 +37,9 @@ struct WatermarkRequest {
   uint64_t activity_id = 0;
   // Empty for a read.
   std::optional<Watermark> raised_value;
+  // See WatermarkStore::call_witnesses().
+  bool must_reload = false;
+  TimePoint start_time{};
 };
 
 struct Outbox {
@@ -89,9 +92,11 @@ struct CoreState {
     update_membership();
   }
 
-  void add_watermark_request(std::optional<Watermark> raised_value) {
-    outbox.watermark_requests.push_back(
-        {configurations.get_latest(), activity_id, raised_value});
+  void add_watermark_request(std::optional<Watermark> raised_value,
+                             bool must_reload) {
+    outbox.watermark_requests.push_back({configurations.get_latest(),
+                                         activity_id, raised_value, must_reload,
+                                         now});
   }
 
   // Returns the request, which is valid until the next call.

@@ -49,7 +49,8 @@ class CoreTest : public testing::Test {
   }
   void start_member(size_t index) {
     members_[index].core =
-        std::make_unique<Core>(CoreOptions{.name = make_member(index).name,
+        std::make_unique<Core>(CoreOptions{.timing = timing_,
+                                           .name = make_member(index).name,
                                            .members = listed_members_,
                                            .witnesses = founding_witnesses_,
                                            .incarnation = ++incarnation_},
@@ -135,6 +136,8 @@ class CoreTest : public testing::Test {
   std::deque<Member> members_;
   // The configuration file of the members that start.
   std::vector<GroupMember> listed_members_;
+  Timing timing_;
+  TimePoint now_{};
   Watermark watermark_;
   bool is_array_available_ = true;
   bool is_array_slow_ = false;
@@ -210,7 +213,6 @@ class CoreTest : public testing::Test {
     sender.core->handle_response(request, &response);
   }
 
-  TimePoint now_{};
   uint64_t incarnation_ = 0;
 };
 
@@ -477,6 +479,91 @@ TEST_F(CoreTest, LateRaiseDoesNotCommitForDeposedLeader) {
   EXPECT_LT(get_commit_index(0), index);
 }
 
+TEST_F(CoreTest, ReloadReplacesTheRoundWithAnOddNumberOfWitnesses) {
+  timing_.long_round_trip = 0s;
+  for (const uint64_t witness_count : {1, 2, 3}) {
+    members_.clear();
+    watermark_ = {};
+    filter_ = nullptr;
+    founding_witnesses_.resize(witness_count, {.uuid = witness_count});
+    create_led_group(3);
+    clear_lag_flag();
+    filter_ = [](size_t, const PeerRequest& request) {
+      return request.member_index == 1 && request.message.has_append();
+    };
+    const uint64_t index = propose_command(0);
+    EXPECT_EQ(get_commit_index(0) == index, witness_count != 2);
+  }
+}
+
+TEST_F(CoreTest, LateRaiseThatReloadsFindsTheClaim) {
+  timing_.long_round_trip = 0s;
+  create_led_group(3);
+  clear_lag_flag();
+  const StoredState old_disk = members_[1].disk;
+  members_[2].is_connected = false;
+  members_[0].holds_watermark_requests = true;
+  const uint64_t index = propose_command(0);
+  ASSERT_TRUE(members_[0].held_requests.at(0).must_reload);
+
+  members_[0].is_connected = false;
+  members_[2].is_connected = true;
+  roll_back_member(1, old_disk);
+  start_member(2);
+  advance_time(200ms);
+  ASSERT_TRUE(find_connected_leader());
+  release_watermark_requests(members_[0]);
+  run_until_idle();
+  EXPECT_LT(get_commit_index(0), index);
+}
+
+TEST_F(CoreTest, ClaimAfterAReadReloadsAndFindsTheRaise) {
+  create_led_group(3);
+  clear_lag_flag();
+  const StoredState old_disk = members_[1].disk;
+  members_[2].is_connected = false;
+  members_[0].holds_watermark_requests = true;
+  propose_command(0);
+
+  members_[0].is_connected = false;
+  members_[2].is_connected = true;
+  roll_back_member(1, old_disk);
+  start_member(2);
+  filter_ = [](size_t sender_index, const PeerRequest&) {
+    return sender_index == 1;
+  };
+  Member& candidate = members_[1];
+  candidate.holds_watermark_requests = true;
+  while (candidate.held_requests.empty()) advance_time(1ms);
+  release_watermark_requests(candidate);
+  candidate.holds_watermark_requests = true;
+  run_until_idle();
+  ASSERT_TRUE(candidate.held_requests.at(0).raised_value);
+  EXPECT_TRUE(candidate.held_requests.at(0).must_reload);
+
+  release_watermark_requests(members_[0]);
+  release_watermark_requests(candidate);
+  advance_time(200ms);
+  EXPECT_FALSE(find_connected_leader());
+}
+
+TEST_F(CoreTest, RaisesOverlapUpToALimit) {
+  create_led_group(3);
+  members_[2].is_disk_stalled = true;
+  members_[0].holds_watermark_requests = true;
+  uint64_t index = 0;
+  for (int count = 0; count < 30; ++count) {
+    index = propose_command(0);
+    advance_time(1ms);
+  }
+  std::vector<WatermarkRequest>& requests = members_[0].held_requests;
+  EXPECT_EQ(requests.size(), 8);
+  std::ranges::reverse(requests);
+  release_watermark_requests(members_[0]);
+  run_until_idle();
+  EXPECT_EQ(get_commit_index(0), index);
+}
+
 TEST_F(CoreTest, ForgottenVoteDoesNotElectLeaderInLowerTerm) {
   create_led_group(3);
   clear_lag_flag();
@@ -733,6 +820,29 @@ TEST_F(CoreTest, AppendsInFlightAreBounded) {
         });
   }
   EXPECT_EQ(request_count, 4);
+}
+
+TEST_F(CoreTest, PacedAppendsAreBoundedInNumberAndSize) {
+  for (const auto& [command_size, expected_count] :
+       {std::pair<size_t, size_t>(1, 64), {kMiB / 2, 6}}) {
+    members_.clear();
+    watermark_ = {};
+    create_led_group(3);
+    Core& leader = *members_[0].core;
+    size_t request_count = 0;
+    for (int count = 0; count < 100; ++count) {
+      leader.set_time(now_ += 1ms);
+      leader.get_leadership()
+          ->append_command(std::string(command_size, 'x'))
+          .get_value();
+      leader.advance_state();
+      request_count += std::ranges::count_if(
+          leader.take_outbox().peer_requests, [](const PeerRequest& request) {
+            return request.message.has_append() && request.member_index == 1;
+          });
+    }
+    EXPECT_EQ(request_count, expected_count);
+  }
 }
 
 }  // namespace

@@ -203,7 +203,9 @@ void Election::request_watermark(std::optional<Watermark> raised_value) {
   TimePoint& request_time = raised_value ? claim_time_ : read_time_;
   if (state_.now < request_time) return;
   request_time = kNoDeadline;
-  state_.add_watermark_request(raised_value);
+  // A raise that missed the read can commit unless it finds the claim.
+  state_.add_watermark_request(
+      raised_value, /*must_reload=*/raised_value && is_read_sufficient_);
 }
 
 void Election::complete_watermark_request(const WatermarkRequest& request,

@@ -6,8 +6,19 @@
 namespace arenafs::raft {
 namespace {
 
-// The appends in flight to one follower.
-constexpr uint64_t kMaxAppendCount = 4;
+// The appends in flight to one follower. A burst of proposals uses the first
+// few at once, so paced ones carry the rest of a long round trip's entries.
+constexpr uint64_t kMaxUnpacedAppendCount = 4;
+constexpr uint64_t kMaxAppendCount = 64;
+constexpr Duration kPacedAppendInterval = 1ms;
+// No paced append follows this many unacknowledged bytes.
+constexpr uint64_t kMaxPacedSize = 3 * kMiB;
+
+// Falls at once and rises slowly, so that a busy follower does not seem
+// distant.
+Duration update_round_trip(Duration estimate, Duration sample) {
+  return std::min(sample, estimate + estimate / 4 + 20us);
+}
 
 }  // namespace
 
@@ -57,6 +68,14 @@ uint64_t Followers::request_round() {
   return round_ + 1;
 }
 
+bool Followers::has_long_round_trip() const {
+  const auto is_near = [this](const Progress& progress) {
+    return progress.is_reachable &&
+           progress.round_trip < state_.timing.long_round_trip;
+  };
+  return !get_quorum_value(state_.get_majority(), is_near);
+}
+
 void Followers::request_campaign(size_t member_index) {
   peers_[member_index].must_campaign = true;
   request_round();
@@ -96,6 +115,7 @@ void Followers::send_requests() {
   // A follower that truncates its log for this leader must leave a durable log
   // somewhere that is more complete, or none might reach the watermark.
   const bool can_append = state_.log.get_durable_index() >= first_index_;
+  paced_append_time_ = kNoDeadline;
   for (size_t index = 0; index < peers_.size(); ++index) {
     if (index == state_.self_index || !peers_[index].added_version) continue;
     send_heartbeat(index);
@@ -123,6 +143,17 @@ void Followers::send_heartbeat(size_t member_index) {
   }
 }
 
+bool Followers::admit_paced_append(const Peer& peer) {
+  if (state_.log.get_size_after(peer.progress.match_index) >=
+      state_.log.get_size_after(peer.sent_index) + kMaxPacedSize) {
+    return false;
+  }
+  const TimePoint send_time = peer.append_time + kPacedAppendInterval;
+  if (state_.now >= send_time) return true;
+  paced_append_time_ = std::min(paced_append_time_, send_time);
+  return false;
+}
+
 bool Followers::send_append(size_t member_index) {
   Peer& peer = peers_[member_index];
   const Log& log = state_.log;
@@ -134,7 +165,10 @@ bool Followers::send_append(size_t member_index) {
       state_.now < peer.retry_time) {
     return false;
   }
+  if (peer.append_count >= kMaxUnpacedAppendCount && !admit_paced_append(peer))
+    return false;
   ++peer.append_count;
+  peer.append_time = state_.now;
   PeerRequest& request = state_.add_request(member_index, peer.append_epoch);
   if (is_compacted) {
     request.message.mutable_snapshot();
@@ -159,8 +193,10 @@ void Followers::handle_response(const PeerRequest& request,
     peer.is_heartbeat_in_flight = false;
     peer.progress.is_reachable = response != nullptr;
     if (response != nullptr) {
-      process_metrics.mutation_stages.heartbeat.record_duration(
-          state_.now - peer.heartbeat_send_time);
+      const Duration round_trip = state_.now - peer.heartbeat_send_time;
+      process_metrics.mutation_stages.heartbeat.record_duration(round_trip);
+      peer.progress.round_trip =
+          update_round_trip(peer.progress.round_trip, round_trip);
       peer.progress.answered_round = request.sequence;
       peer.progress.contact_time = state_.now;
       peer.progress.is_disk_stalled = response->is_disk_stalled();

@@ -28,6 +28,8 @@ class Followers {
     uint64_t answered_round = 0;
     // Only heartbeats count, since reads and commits wait for their rounds.
     TimePoint contact_time{};
+    // Of a heartbeat that waits for nothing but the network.
+    Duration round_trip{};
     bool is_reachable = true;
     bool is_disk_stalled = false;
     bool is_apply_lagging = false;
@@ -66,13 +68,17 @@ class Followers {
   // Returns a round that begins after this call.
   uint64_t request_round();
   uint64_t get_confirmed_round() const { return confirmed_round_; }
+  // Whether the network alone makes a round take Timing::long_round_trip.
+  bool has_long_round_trip() const;
   // The next heartbeat to the member tells it to campaign.
   void request_campaign(size_t member_index);
 
   // Updates the leader's own progress, the confirmed round and the admissions.
   void update_progress();
   void send_requests();
-  TimePoint get_next_deadline() const { return heartbeat_time_; }
+  TimePoint get_next_deadline() const {
+    return std::min(heartbeat_time_, paced_append_time_);
+  }
   // `response` is null after a failure.
   void handle_response(const PeerRequest& request,
                        const wire::Response* response);
@@ -92,6 +98,7 @@ class Followers {
     // While probing, appends have no entries and wait for each other.
     bool is_probing = true;
     uint64_t append_count = 0;
+    TimePoint append_time{};
     // Changes when the appends in flight become obsolete.
     uint64_t append_epoch = 0;
     TimePoint retry_time{};
@@ -102,6 +109,8 @@ class Followers {
   void restart_probing(Peer& peer, uint64_t sent_index);
   void handle_append_response(Peer& peer, const wire::Response* response);
   void send_heartbeat(size_t member_index);
+  // Otherwise schedules it, unless it must wait for a response.
+  bool admit_paced_append(const Peer& peer);
   bool send_append(size_t member_index);
 
   CoreState& state_;
@@ -111,6 +120,7 @@ class Followers {
   bool is_round_requested_ = false;
   uint64_t confirmed_round_ = 0;
   TimePoint heartbeat_time_{};
+  TimePoint paced_append_time_ = kNoDeadline;
   // The last round that the timer began. Unreachable members get only these.
   uint64_t timed_round_ = 0;
 };
