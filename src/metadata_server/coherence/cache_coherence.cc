@@ -85,10 +85,27 @@ BarrierPointer CacheCoherence::send_inode_change(
   return notices;
 }
 
-void CacheCoherence::recall_early(std::span<const CacheKey> keys) {
+void CacheCoherence::recall_early(std::span<const CacheKey> keys,
+                                  uint64_t log_index) {
   // One at a time, so that a wrong guess delays no reader of another key.
   for (const CacheKey& key : keys) {
-    if (sessions_.has_key_holder(key)) apply_changes({&key, 1}, {});
+    const KeyDigest digest(key);
+    if (!sessions_.has_key_holder(digest)) continue;
+    {
+      const std::scoped_lock lock(mutex_);
+      changing_keys_.insert(digest);
+    }
+    early_recalls_.emplace_back(log_index, digest);
+    apply_changes({&key, 1}, {});
+  }
+}
+
+void CacheCoherence::end_early_recalls(uint64_t applied_index) {
+  while (!early_recalls_.empty() &&
+         early_recalls_.front().first <= applied_index) {
+    const std::scoped_lock lock(mutex_);
+    changing_keys_.erase(early_recalls_.front().second);
+    early_recalls_.pop_front();
   }
 }
 
@@ -109,7 +126,12 @@ bool CacheCoherence::has_barrier(std::span<const KeyDigest> read_keys) const {
 }
 
 bool CacheCoherence::lease_key(Generation generation, const KeyDigest& key) {
-  return !is_hot(key) && sessions_.lease_key(generation, key);
+  return is_leasable(key) && sessions_.lease_key(generation, key);
+}
+
+bool CacheCoherence::is_leasable(const KeyDigest& key) const {
+  const std::shared_lock lock(mutex_);
+  return !changing_keys_.contains(key) && !is_hot_locked(key);
 }
 
 void CacheCoherence::expire_leases() {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <shared_mutex>
 #include <span>
 
@@ -38,8 +39,10 @@ class CacheCoherence {
                                    Generation author, BarrierPointer barrier,
                                    std::span<const metadata::CacheKey> keys);
   // Recalls keys that a command is expected to change. That command inherits
-  // the wait.
-  void recall_early(std::span<const metadata::CacheKey> keys);
+  // the wait. No member leases them again until end_early_recalls(log_index).
+  void recall_early(std::span<const metadata::CacheKey> keys,
+                    uint64_t log_index);
+  void end_early_recalls(uint64_t applied_index);
   // Returns the barrier of a reply that depends on `read_keys`.
   BarrierPointer get_barrier(std::span<const metadata::CacheKey> read_keys);
   // Returns whether get_barrier() would return a barrier.
@@ -47,8 +50,7 @@ class CacheCoherence {
   // Returns whether `key` changes too often to be leased.
   bool is_hot(const KeyDigest& key) const {
     const std::shared_lock lock(mutex_);
-    return hot_keys_.has_key(key) &&
-           hot_keys_.is_hot(key, scheduler_.get_time());
+    return is_hot_locked(key);
   }
   // Returns whether the member may cache `key`.
   bool lease_key(Generation generation, const KeyDigest& key);
@@ -61,6 +63,12 @@ class CacheCoherence {
  private:
   using BarrierList = absl::InlinedVector<BarrierPointer, 4>;
 
+  // Requires `mutex_`.
+  bool is_hot_locked(const KeyDigest& key) const {
+    return hot_keys_.has_key(key) &&
+           hot_keys_.is_hot(key, scheduler_.get_time());
+  }
+  bool is_leasable(const KeyDigest& key) const;
   void collect_barriers(std::span<const KeyDigest> keys,
                         BarrierList& barriers) const;
   BarrierPointer combine_barriers(const BarrierList& barriers);
@@ -72,10 +80,13 @@ class CacheCoherence {
 
   Scheduler& scheduler_;
   SessionTable& sessions_;
-  // Other threads read `hot_keys_` and the barriers under it.
+  // Other threads read `hot_keys_`, `changing_keys_` and the barriers under it.
   mutable std::shared_mutex mutex_;
   HotKeyDetector hot_keys_;
   absl::flat_hash_map<KeyDigest, BarrierPointer> key_barriers_;
+  // The keys of early recalls, and the same with their ascending log indexes.
+  absl::flat_hash_set<KeyDigest> changing_keys_;
+  std::deque<std::pair<uint64_t, KeyDigest>> early_recalls_;
   absl::flat_hash_set<Generation> unsynchronized_members_;
   TimePoint inherited_lease_expiry_;
   // Null once it is settled.

@@ -51,6 +51,17 @@ TEST_F(CacheCoherenceTest, BarrierWaitsForEveryHolderAndOnlyOnChangedKeys) {
   EXPECT_TRUE(is_key_settled(kInodeKey));
 }
 
+TEST_F(CacheCoherenceTest, EarlyRecallPreventsLeasesUntilItsCommandIsApplied) {
+  ASSERT_TRUE(coherence_.lease_key(kFirst, kInodeKey));
+  coherence_.recall_early(Keys{kInodeKey, kOtherKey}, /*log_index=*/7);
+  EXPECT_EQ(take_notices(kFirst).size(), 1);
+  coherence_.end_early_recalls(6);
+  EXPECT_FALSE(coherence_.lease_key(kFirst, kInodeKey));
+  EXPECT_TRUE(coherence_.lease_key(kFirst, kOtherKey));
+  coherence_.end_early_recalls(7);
+  EXPECT_TRUE(coherence_.lease_key(kFirst, kInodeKey));
+}
+
 TEST_F(CacheCoherenceTest, WildcardKeyWaitsForEveryRecall) {
   ASSERT_TRUE(coherence_.lease_key(kFirst, kInodeKey));
   change_keys({kInodeKey});

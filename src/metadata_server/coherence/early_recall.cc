@@ -5,9 +5,10 @@
 namespace arenafs::metadata_server {
 namespace {
 
-// Behind a longer queue, a recall is a small part of the latency, and the keys
-// are more often leased again before the mutation is applied.
+// Behind a longer queue, a recall is a small part of the latency.
 constexpr size_t kMaxPendingProposalCount = 64;
+// A long round trip holds this many proposals without any queue.
+constexpr size_t kMaxDistantProposalCount = 4096;
 // A proposal passes the Raft core, a peer request and a frame writer.
 constexpr int kAppendTaskCount = 3;
 
@@ -67,17 +68,22 @@ metadata::CacheKeyList predict_changed_keys(const LeaderTerm& term,
 
 // The log write takes longer than a recall, so it starts first.
 Task<void> recall_after_appends(std::shared_ptr<LeaderTerm> term,
-                                std::vector<metadata::CacheKey> keys) {
+                                std::vector<metadata::CacheKey> keys,
+                                uint64_t log_index) {
   for (int count = 0; count < kAppendTaskCount; ++count) {
     co_await term->runtime.yield();
   }
-  if (term->is_active()) term->coherence.recall_early(keys);
+  if (term->is_active() && term->state.get_applied_index() < log_index)
+    term->coherence.recall_early(keys, log_index);
 }
 
 }  // namespace
 
 bool has_short_proposal_queue(const LeaderTerm& term) {
-  return term.proposer.get_pending_count() < kMaxPendingProposalCount;
+  const uint64_t count = term.proposer.get_pending_count();
+  return count < kMaxPendingProposalCount ||
+         (count < kMaxDistantProposalCount &&
+          term.replica.has_long_round_trip());
 }
 
 std::vector<metadata::CacheKey> predict_recalls(
@@ -94,8 +100,9 @@ std::vector<metadata::CacheKey> predict_recalls(
 void send_early_recalls(LeaderTerm& term,
                         std::vector<metadata::CacheKey> keys) {
   if (keys.empty()) return;
-  term.runtime.spawn(
-      recall_after_appends(term.shared_from_this(), std::move(keys)));
+  const uint64_t log_index = term.replica.get_last_index() + 1;
+  term.runtime.spawn(recall_after_appends(term.shared_from_this(),
+                                          std::move(keys), log_index));
 }
 
 }  // namespace arenafs::metadata_server

@@ -13,6 +13,7 @@ bool has_short_proposal_queue(const LeaderTerm& term);
 // Returns no keys unless one has a holder. A reader may call it.
 std::vector<metadata::CacheKey> predict_recalls(
     const LeaderTerm& term, const proto::Mutation& mutation);
+// Call it just before the mutation is proposed.
 void send_early_recalls(LeaderTerm& term, std::vector<metadata::CacheKey> keys);
 
 }  // namespace arenafs::metadata_server

@@ -46,13 +46,19 @@ TEST_F(FileRequestTest, RecallIsSentBeforeTheCommitAndRepeatedAtTheApply) {
   simulation_.advance_clock(100ms);
   EXPECT_EQ(second_.notices.size(), 1U);
   const proto::QueryResult result = look_up_name(second_, "a");
-  EXPECT_TRUE(result.is_entry_leased() && !result.has_attributes());
+  EXPECT_FALSE(result.is_entry_leased() || result.has_attributes());
+  // The directory had no holder at the proposal.
+  EXPECT_TRUE(run_query(second_, "get_inode <inode_id: 1>")
+                  .get_value()
+                  .query_result()
+                  .is_inode_leased());
 
   for (const MetadataServerConfig& server : config_.metadata_servers) {
     simulation_.get_disk(server.name).resume();
   }
   EXPECT_FALSE(wait_for_response(creation).has_error());
   EXPECT_EQ(second_.notices.size(), 2U);
+  EXPECT_TRUE(look_up_name(second_, "a").is_entry_leased());
 }
 
 TEST_F(FileRequestTest, TimedOutLeaseRequestDoesNotOvertakeTheQueue) {
