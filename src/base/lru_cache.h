@@ -21,6 +21,9 @@ class LruCache {
     return &position->second->value;
   }
 
+  // Does not count as a use.
+  bool contains(const Key& key) const { return index_.contains(key); }
+
   // `heap_size` is the memory that `key` and `value` own.
   void insert(const Key& key, Value value, uint64_t heap_size) {
     erase(key);

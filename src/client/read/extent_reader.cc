@@ -2,15 +2,10 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "base/counter.h"
 
 namespace arenafs {
 namespace {
-
-constexpr uint64_t kMinCachedChunkSize = 256 * kKiB;
-// Fetching a chunk costs about as much as this many short reads.
-constexpr uint32_t kShortReadsPerChunkFetch = 5;
 
 // Returns the part of `data`, which starts at `data_offset`, in [start, end).
 Buffer clip(const Buffer& data, uint64_t data_offset, uint64_t start,
@@ -20,142 +15,126 @@ Buffer clip(const Buffer& data, uint64_t data_offset, uint64_t start,
   return data.get_slice(start - data_offset, end - start);
 }
 
+uint64_t get_block_end(const proto::Extent& extent, uint64_t end) {
+  return std::min<uint64_t>(round_up(end, kChecksumBlockSize),
+                            extent.data_length());
+}
+
 }  // namespace
+
+void ExtentReader::set_cache_capacity(uint64_t capacity) {
+  fetcher_.set_table_capacity(capacity / 16);
+  blocks_.set_capacity(capacity - capacity / 16);
+  chunks_.set_borrowed_size(blocks_.get_free_size());
+}
 
 Task<Result<BufferList>> ExtentReader::read(Operation operation,
                                             proto::Extent extent,
                                             uint64_t offset, uint64_t length,
                                             CachePolicy policy) {
-  const bool should_cache = policy == CachePolicy::kBlocks;
-  const ExtentKey key(extent.nonce(), extent.root_checksum());
   const uint64_t end = offset + length;
-  const uint64_t chunk_start = round_down(offset, ChunkCache::kChunkSize);
-  const uint64_t chunk_end = std::min<uint64_t>(
-      chunk_start + ChunkCache::kChunkSize, extent.data_length());
-  const ChunkCache::Key chunk_key(key, chunk_start);
   BufferList buffers;
-  if (const Buffer* chunk =
-          end <= chunk_end ? chunks_.find_chunk(chunk_key) : nullptr) {
-    COUNT_EVENT("client.chunk_cache_hit");
-    buffers.push_back(clip(*chunk, chunk_start, offset, end));
-    co_return std::move(buffers);
-  }
+  const std::optional<uint64_t> start =
+      append_cached_prefix(extent, offset, end, buffers);
+  if (!start) co_return std::move(buffers);
 
-  uint64_t start = round_down(offset, kChecksumBlockSize);
-  for (; start < end; start += kChecksumBlockSize) {
-    const Buffer* block = blocks_.find({key, start});
-    if (block == nullptr) break;
-    buffers.push_back(clip(*block, start, offset, end));
-  }
-  if (start >= end) {
-    COUNT_EVENT("client.data_cache_hit");
-    co_return std::move(buffers);
-  }
-
-  const uint64_t block_end = std::min<uint64_t>(
-      round_up(end, kChecksumBlockSize), extent.data_length());
-  if (policy != CachePolicy::kNone &&
-      should_keep_chunk(chunk_key, chunk_end, start, block_end, should_cache)) {
+  const uint64_t block_end = get_block_end(extent, end);
+  const uint64_t chunk_start = round_down(offset, ChunkCache::kChunkSize);
+  const uint64_t chunk_size = ChunkCache::get_chunk_size(extent, chunk_start);
+  if (policy != CachePolicy::kNone && end <= chunk_start + chunk_size &&
+      2 * (block_end - *start) > chunk_size &&
+      chunks_.record_miss({get_extent_key(extent), chunk_start},
+                          /*min_read_count=*/2)) {
     const Result<Buffer> chunk =
-        co_await fetch_blocks(operation, extent, chunk_start, chunk_end);
+        co_await load_chunk(operation, extent, chunk_start);
+    // A failure can be outside the requested range.
     if (!chunk.has_error()) {
-      chunks_.insert_chunk(chunk_key, chunk.get_value());
       buffers.assign(1, clip(chunk.get_value(), chunk_start, offset, end));
       co_return std::move(buffers);
     }
-    // The failure can be outside the requested range.
-    chunks_.reset_read_count(chunk_key);
   }
-  CO_ASSIGN_OR_RETURN(
-      const Buffer data,
-      co_await fetch_blocks(operation, extent, start, block_end));
-  buffers.push_back(clip(data, start, offset, end));
-  for (uint64_t position = start; should_cache && position < block_end;
-       position += kChecksumBlockSize) {
-    Buffer block = clip(data, start, position, position + kChecksumBlockSize);
-    // A slice would keep the other blocks in memory after their eviction.
-    if (block.size() != data.size())
-      block = Buffer::copy_from(block.get_span());
-    const uint64_t heap_size = block.size() + kBlockSize;
-    blocks_.insert({key, position}, std::move(block), heap_size);
-  }
+  Task<Result<Buffer>> fetch =
+      policy == CachePolicy::kBlocks
+          ? load_blocks(operation, extent, *start, block_end)
+          : fetcher_.fetch_blocks(operation, extent, *start, block_end);
+  CO_ASSIGN_OR_RETURN(const Buffer data, co_await fetch);
+  buffers.push_back(clip(data, *start, offset, end));
   co_return std::move(buffers);
 }
 
-bool ExtentReader::should_keep_chunk(const ChunkCache::Key& key,
-                                     uint64_t chunk_end, uint64_t start,
-                                     uint64_t end, bool is_random) {
-  const uint64_t chunk_start = key.second;
-  if (end > chunk_end || chunk_end - chunk_start < kMinCachedChunkSize)
-    return false;
-  if (start == chunk_start && end == chunk_end)
-    return chunks_.record_miss(key, /*min_read_count=*/2);
-  return is_random && chunks_.record_miss(key, kShortReadsPerChunkFetch);
+std::optional<BufferList> ExtentReader::find_cached_range(
+    const proto::Extent& extent, uint64_t offset, uint64_t length) {
+  BufferList buffers;
+  if (append_cached_prefix(extent, offset, offset + length, buffers))
+    return std::nullopt;
+  return buffers;
 }
 
-Task<Result<Buffer>> ExtentReader::fetch_blocks(Operation operation,
-                                                const proto::Extent& extent,
-                                                uint64_t start, uint64_t end) {
-  Result<Buffer> data = co_await request_blocks(operation, extent, start, end,
-                                                /*bypasses_cache=*/false);
-  if (!data.has_error(ErrorCode::kChecksumMismatch)) co_return std::move(data);
-  data = co_await request_blocks(operation, extent, start, end,
-                                 /*bypasses_cache=*/true);
-  // The caller counts the repetitions after a failure.
-  if (!data.has_error()) COUNT_EVENT("client.read_repeated");
+bool ExtentReader::is_pending(const proto::Extent& extent, uint64_t offset,
+                              uint64_t length) const {
+  return fetcher_.is_pending(extent, round_down(offset, kChecksumBlockSize),
+                             get_block_end(extent, offset + length));
+}
+
+Task<Result<Buffer>> ExtentReader::load_chunk(Operation operation,
+                                              const proto::Extent& extent,
+                                              uint64_t chunk_start) {
+  const ChunkCache::Key key(get_extent_key(extent), chunk_start);
+  const uint64_t end =
+      chunk_start + ChunkCache::get_chunk_size(extent, chunk_start);
+  Result<Buffer> chunk =
+      co_await fetcher_.fetch_blocks(operation, extent, chunk_start, end);
+  if (chunk.has_error()) {
+    chunks_.reset_read_count(key);
+    co_return std::move(chunk);
+  }
+  for (uint64_t start = chunk_start; start < end; start += kChecksumBlockSize)
+    blocks_.erase({key.first, start});
+  chunks_.set_borrowed_size(blocks_.get_free_size());
+  chunks_.insert_chunk(key, chunk.get_value());
+  co_return std::move(chunk);
+}
+
+Task<Result<Buffer>> ExtentReader::load_blocks(Operation operation,
+                                               const proto::Extent& extent,
+                                               uint64_t start, uint64_t end) {
+  CO_ASSIGN_OR_RETURN(Buffer data, co_await fetcher_.fetch_blocks(
+                                       operation, extent, start, end));
+  for (uint64_t position = start; position < end;
+       position += kChecksumBlockSize) {
+    if (has_block(extent, position)) continue;
+    Buffer block = clip(data, start, position, position + kChecksumBlockSize);
+    // A slice would keep the other blocks in memory after their eviction.
+    if (block.get_storage_size() > block.size() + 2 * kBlockSize)
+      block = Buffer::copy_from(block.get_span());
+    const uint64_t heap_size = block.size() + kBlockSize;
+    blocks_.insert({get_extent_key(extent), position}, std::move(block),
+                   heap_size);
+  }
+  chunks_.set_borrowed_size(blocks_.get_free_size());
   co_return std::move(data);
 }
 
-Task<Result<Buffer>> ExtentReader::request_blocks(Operation operation,
-                                                  const proto::Extent& extent,
-                                                  uint64_t start, uint64_t end,
-                                                  bool bypasses_cache) {
-  COUNT_EVENT("client.array_read");
-  const ExtentKey key(extent.nonce(), extent.root_checksum());
-  const auto* cached_table = tables_.find(key);
-  std::shared_ptr<const ExtentTable> table =
-      cached_table == nullptr ? nullptr : *cached_table;
-
-  proto::ReadBlocks request;
-  request.set_bypasses_cache(bypasses_cache);
-  proto::Range& data_range = *request.add_ranges();
-  data_range.set_address(extent.address() + start);
-  data_range.set_length(round_up(end, kBlockSize) - start);
-  const proto::Range table_range = get_table_range(extent);
-  if (!table && end == extent.data_length()) {
-    data_range.set_length(get_footprint(end) - start);
-  } else if (!table) {
-    *request.add_ranges() = table_range;
+std::optional<uint64_t> ExtentReader::append_cached_prefix(
+    const proto::Extent& extent, uint64_t offset, uint64_t end,
+    BufferList& buffers) {
+  const ExtentKey key = get_extent_key(extent);
+  const uint64_t chunk_start = round_down(offset, ChunkCache::kChunkSize);
+  if (const Buffer* chunk = end <= chunk_start + ChunkCache::kChunkSize
+                                ? chunks_.find_chunk({key, chunk_start})
+                                : nullptr) {
+    COUNT_EVENT("client.chunk_cache_hit");
+    buffers.push_back(clip(*chunk, chunk_start, offset, end));
+    return std::nullopt;
   }
-  CO_ASSIGN_OR_RETURN(
-      const Buffer contents,
-      co_await array_.read_blocks(operation, std::move(request)));
-  if (!table) {
-    CO_ASSIGN_OR_RETURN(
-        ExtentTable parsed,
-        parse_checksum_table(extent,
-                             contents.get_span().last(table_range.length())));
-    table = std::make_shared<ExtentTable>(std::move(parsed));
-    tables_.insert(key, table, 64 + get_table_size(extent.data_length()));
+  for (uint64_t start = round_down(offset, kChecksumBlockSize); start < end;
+       start += kChecksumBlockSize) {
+    const Buffer* block = blocks_.find({key, start});
+    if (block == nullptr) return start;
+    buffers.push_back(clip(*block, start, offset, end));
   }
-
-  Buffer data = contents.get_slice(0, end - start);
-  ChecksumTable checksums;
-  const auto compute_checksums = [&] {
-    checksums =
-        compute_table_entries(table->format, extent.nonce(), data.get_span());
-  };
-  co_await runtime_.run_unlocked(data.size(), compute_checksums);
-  const auto expected =
-      std::span(table->checksums).subspan(start / kChecksumBlockSize);
-  if (!std::equal(checksums.begin(), checksums.end(), expected.begin())) {
-    co_return make_error(ErrorCode::kChecksumMismatch,
-                         "checksum mismatch in bytes [{}, {}) of the extent at "
-                         "address={:#x}: actual={:#x}",
-                         start, end, extent.address(),
-                         compute_checksum(data.get_span()));
-  }
-  co_return std::move(data);
+  COUNT_EVENT("client.data_cache_hit");
+  return std::nullopt;
 }
 
 }  // namespace arenafs

@@ -1,34 +1,31 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 
 #include "base/lru_cache.h"
-#include "client/array/array_client.h"
+#include "client/read/block_fetcher.h"
 #include "client/read/chunk_cache.h"
-#include "protocol/extent_format.h"
 
 namespace arenafs {
 
 // What a read adds to the caches.
 enum class CachePolicy : uint8_t {
   kNone,
-  // Whole chunks that are read often.
+  // The chunk that it reads most of, if that is read often.
   kChunks,
   // Also the blocks that it reads.
   kBlocks,
 };
 
-// Reads extents and verifies every byte against their root checksums (I7).
-// Extents are immutable, so its caches need no invalidation.
+// Reads verified data of extents through the caches. Extents are immutable, so
+// those need no invalidation.
 class ExtentReader {
  public:
-  ExtentReader(Runtime& runtime, ArrayClient& array, ChunkCache& chunks)
-      : runtime_(runtime), array_(array), chunks_(chunks) {}
+  ExtentReader(Runtime& runtime, Membership& membership, ArrayClient& array,
+               ChunkCache& chunks)
+      : fetcher_(runtime, membership, array), chunks_(chunks) {}
 
-  void set_cache_capacity(uint64_t capacity) {
-    tables_.set_capacity(capacity / 16);
-    blocks_.set_capacity(capacity - capacity / 16);
-  }
+  void set_cache_capacity(uint64_t capacity);
 
   // Returns [offset, offset + length) of the extent's data.
   // kChecksumMismatch means that the extent is damaged, or that it has been
@@ -36,29 +33,38 @@ class ExtentReader {
   Task<Result<BufferList>> read(Operation operation, proto::Extent extent,
                                 uint64_t offset, uint64_t length,
                                 CachePolicy policy);
+  // The same if the caches hold the whole range.
+  std::optional<BufferList> find_cached_range(const proto::Extent& extent,
+                                              uint64_t offset, uint64_t length);
+  // Whether read() would share a request in progress.
+  bool is_pending(const proto::Extent& extent, uint64_t offset,
+                  uint64_t length) const;
+
+  // Fetches and caches the chunk at `chunk_start`.
+  Task<Result<Buffer>> load_chunk(Operation operation,
+                                  const proto::Extent& extent,
+                                  uint64_t chunk_start);
+  // Fetches and caches the blocks in [start, end).
+  Task<Result<Buffer>> load_blocks(Operation operation,
+                                   const proto::Extent& extent, uint64_t start,
+                                   uint64_t end);
+  bool has_block(const proto::Extent& extent, uint64_t start) const {
+    return blocks_.contains({get_extent_key(extent), start});
+  }
+
+  const LatencyEstimator& get_estimator() const {
+    return fetcher_.get_estimator();
+  }
 
  private:
-  // (nonce, root checksum).
-  using ExtentKey = std::pair<uint64_t, uint64_t>;
+  // Appends the cached start of [offset, end) to `buffers`. Returns the start
+  // of the first missing block, or nothing if there is none.
+  std::optional<uint64_t> append_cached_prefix(const proto::Extent& extent,
+                                               uint64_t offset, uint64_t end,
+                                               BufferList& buffers);
 
-  // Counts a read of [start, end) of a chunk, which no cache holds. Returns
-  // whether to fetch and keep the whole chunk.
-  bool should_keep_chunk(const ChunkCache::Key& key, uint64_t chunk_end,
-                         uint64_t start, uint64_t end, bool is_random);
-  // Returns the verified data in [start, end), which are block boundaries or
-  // the end of the data.
-  Task<Result<Buffer>> fetch_blocks(Operation operation,
-                                    const proto::Extent& extent, uint64_t start,
-                                    uint64_t end);
-  Task<Result<Buffer>> request_blocks(Operation operation,
-                                      const proto::Extent& extent,
-                                      uint64_t start, uint64_t end,
-                                      bool bypasses_cache);
-
-  Runtime& runtime_;
-  ArrayClient& array_;
+  BlockFetcher fetcher_;
   ChunkCache& chunks_;
-  LruCache<ExtentKey, std::shared_ptr<const ExtentTable>> tables_{0};
   // By extent and offset.
   LruCache<std::pair<ExtentKey, uint64_t>, Buffer> blocks_{0};
 };

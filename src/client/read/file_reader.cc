@@ -64,7 +64,7 @@ Task<Result<BufferList>> FileReader::read(
     const uint64_t end =
         std::min({requested_end, size, mapping->extent_map().end_offset()});
     CO_ASSIGN_OR_RETURN(const auto failed_piece,
-                        co_await read_pieces(operation, *mapping, offset, end,
+                        co_await read_pieces(operation, mapping, offset, end,
                                              buffers, is_interrupted));
     if (!failed_piece) {
       if (end == size) break;
@@ -157,11 +157,13 @@ Task<Result<SharedQueryResult>> FileReader::get_mapping(Operation operation,
 }
 
 Task<Result<std::shared_ptr<ReadWindow::Piece>>> FileReader::read_pieces(
-    Operation operation, const proto::QueryResult& mapping, uint64_t start,
+    Operation operation, const SharedQueryResult& mapping, uint64_t start,
     uint64_t end, BufferList& buffers,
     const std::function<bool()>& is_interrupted) {
-  const ReadWindow::PieceList pieces = window_.start_read(
-      operation, mapping.attributes(), mapping.extent_map(), start, end);
+  const ReadWindow::PieceList pieces =
+      window_.start_read(operation, mapping, start, end);
+  // A read from the caches does not wait, but obtaining `mapping` can have.
+  CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));
   for (const auto& piece : pieces) {
     while (!piece->result.has_value()) {
       CO_RETURN_IF_ERROR(context_.membership.check_operation(operation));

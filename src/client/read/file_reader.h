@@ -21,6 +21,7 @@ struct ReaderContext {
   ReadaheadBudget& readahead_budget;
   // The last page of the extent map that each reader has fetched by offset.
   LruCache<const FileReader*, SharedQueryResult> map_pages;
+  Prefetcher prefetcher;
 };
 
 // Reads the committed contents of a file for one handle.
@@ -29,7 +30,8 @@ class FileReader {
   FileReader(ReaderContext& context, InodeId inode_id)
       : context_(context),
         inode_id_(inode_id),
-        window_(context.runtime, context.extents, context.readahead_budget) {}
+        window_(context.runtime, context.extents, context.prefetcher,
+                context.readahead_budget) {}
   FileReader(const FileReader&) = delete;
   ~FileReader() { context_.map_pages.erase(this); }
 
@@ -58,7 +60,7 @@ class FileReader {
                                               bool bypass_cache);
   // Appends [start, end) to `buffers`, or returns the piece that failed.
   Task<Result<std::shared_ptr<ReadWindow::Piece>>> read_pieces(
-      Operation operation, const proto::QueryResult& mapping, uint64_t start,
+      Operation operation, const SharedQueryResult& mapping, uint64_t start,
       uint64_t end, BufferList& buffers,
       const std::function<bool()>& is_interrupted);
   void report_damage(const proto::Slice& slice, const Error& error);

@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "client/array/transfer_window.h"
-#include "client/read/extent_reader.h"
+#include "client/read/prefetcher.h"
+#include "client/read/slices.h"
+#include "client/session/metadata_cache.h"
 #include "client/write/memory_budget.h"
 
 namespace arenafs {
@@ -28,7 +30,13 @@ struct ReadaheadBudget {
     memory.set_limit(memory_limit);
   }
 
+  // Adds `amount` to `credit`, within its bounds.
+  void add_credit(int64_t amount);
+
   uint64_t limit;
+  // A quarter of the readahead bytes that were read, less those that were
+  // discarded. Readahead starts deep only while it is positive.
+  int64_t credit = 32 * kMiB;
   MemoryBudget memory;
   // Counts every fetch, but delays only readahead.
   TransferWindow transfers;
@@ -52,21 +60,26 @@ class ReadWindow {
     std::optional<Result<BufferList>> result;
     Condition completed;
     MemoryBudget::Charge charge;
+    // It was requested from the array as readahead, and no read has used it.
+    bool is_speculative = false;
   };
   using PieceList = std::vector<std::shared_ptr<Piece>>;
 
-  ReadWindow(Runtime& runtime, ExtentReader& reader, ReadaheadBudget& budget)
-      : runtime_(runtime), reader_(reader), budget_(budget) {}
+  ReadWindow(Runtime& runtime, ExtentReader& reader, Prefetcher& prefetcher,
+             ReadaheadBudget& budget)
+      : runtime_(runtime),
+        reader_(reader),
+        prefetcher_(prefetcher),
+        budget_(budget) {}
   ReadWindow(const ReadWindow&) = delete;
   ReadWindow& operator=(const ReadWindow&) = delete;
   ~ReadWindow() { clear(); }
 
   // Returns pieces that cover [start, end), in progress or complete. The range
-  // must lie within the file's size and within `map`. If access is sequential,
-  // also fetches later parts of `map`.
-  PieceList start_read(Operation operation, const proto::Attributes& attributes,
-                       const proto::ExtentMap& map, uint64_t start,
-                       uint64_t end);
+  // must lie within the size and the extent map of `file`. If access is
+  // sequential, also fetches later parts of that map.
+  PieceList start_read(Operation operation, const SharedQueryResult& file,
+                       uint64_t start, uint64_t end);
 
   // The caller of later reads of whole blocks keeps their data itself.
   void set_external_cache() { has_external_cache_ = true; }
@@ -75,20 +88,34 @@ class ReadWindow {
   void clear();
 
  private:
-  // Returns the length that this window may fetch ahead. If the budget is
-  // short, first discards the pieces of idle windows.
-  uint64_t claim_readahead_share();
+  // What the pieces of one read have in common.
+  struct Access {
+    Operation operation;
+    CachePolicy policy;
+    // Set for a short random read, whose misses the prefetcher counts.
+    SharedQueryResult file;
+  };
+
+  // Returns how far beyond the current read to fetch a file of `file_size`.
+  uint64_t choose_readahead(uint64_t file_size, uint64_t read_size);
+  // Returns the length that this window may fetch ahead, at most `max_length`.
+  // If the budget is short, first discards the pieces of idle windows.
+  uint64_t claim_readahead_share(uint64_t max_length);
+  // Returns the pieces of [start, end), and removes those that end within it.
+  PieceList take_pieces(uint64_t start, uint64_t end);
+  void discard_pieces();
   // Makes `budget_.holders` reflect `pieces_`.
   void update_holders();
-  void add_piece(Operation operation, const proto::Slice& slice,
-                 CachePolicy policy);
-  static Task<void> fetch(ExtentReader& reader, Operation operation,
-                          std::shared_ptr<Piece> piece, CachePolicy policy,
+  Piece& add_piece(const Access& access, const proto::Slice& slice);
+  // It can outlive the window.
+  static Task<void> fetch(ExtentReader& reader, Prefetcher& prefetcher,
+                          Access access, std::shared_ptr<Piece> piece,
                           TransferWindow& transfers,
                           TransferWindow::Position transfer);
 
   Runtime& runtime_;
   ExtentReader& reader_;
+  Prefetcher& prefetcher_;
   ReadaheadBudget& budget_;
   std::optional<std::list<ReadWindow*>::iterator> holder_position_;
   TimePoint last_read_time_;
@@ -102,12 +129,5 @@ class ReadWindow {
   uint64_t next_offset_ = 0;
   uint64_t sequential_length_ = 0;
 };
-
-// Returns the first slice of `map` that ends after `offset`, or null.
-const proto::Slice* find_slice(const proto::ExtentMap& map, uint64_t offset);
-
-inline uint64_t get_file_end(const proto::Slice& slice) {
-  return slice.file_offset() + slice.length();
-}
 
 }  // namespace arenafs

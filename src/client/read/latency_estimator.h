@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace arenafs {
+
+// Estimates the latency and the rate of a mount's reads from the array, over
+// all servers. Medians keep one slow server from changing either.
+class LatencyEstimator {
+ public:
+  // Requests below this size do not queue behind the others.
+  static constexpr uint64_t kBulkSize = 256 * kKiB;
+
+  struct Request {
+    uint64_t size;
+    // The bytes of bulk requests in flight at its start, its own included.
+    uint64_t backlog_size;
+    TimePoint start_time;
+  };
+
+  Request start_request(uint64_t size, TimePoint now);
+  void end_request(const Request& request, bool has_succeeded, TimePoint now);
+
+  // Whether readers wait for round trips, rather than for the CPU.
+  bool is_latency_high() const;
+  // Returns the bytes that take as long to transfer as a short read takes. Zero
+  // means that no speculation pays: latency is low, or is that of a queue.
+  uint64_t get_miss_cost() const;
+  // Returns the bytes per second of bulk requests.
+  double get_rate() const;
+
+ private:
+  void record_latency(double seconds);
+
+  uint64_t backlog_size_ = 0;
+  // Each is zero before its first sample.
+  double latency_seconds_ = 0;
+  // The recent minimum.
+  double base_latency_seconds_ = 0;
+  double rate_ = 0;
+};
+
+}  // namespace arenafs
