@@ -1,6 +1,7 @@
 #include "client/array/path_selector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 #include "base/counter.h"
@@ -20,8 +21,25 @@ constexpr Duration kIdleLatency = 100ms;
 constexpr int kRaceIntervalRatio = 20;
 constexpr Duration kMinRaceInterval = 500ms;
 constexpr Duration kMaxRaceInterval = 60s;
+// A standby's reads involve the leader, and bypass the page cache.
+constexpr Duration kStandbyDelay = 50ms;
+constexpr int kStandbyFactor = 2;
+constexpr Duration kLatencyHalfLife = 2s;
+constexpr Duration kLatencyLifetime = 10s;
 
 }  // namespace
+
+Duration PathSelector::Server::estimate_cost(bool is_owner,
+                                             TimePoint now) const {
+  // Only a race tries an unknown standby.
+  if (now >= reply_time + kLatencyLifetime)
+    return is_owner ? Duration() : Duration::max();
+  if (!is_owner) return kStandbyDelay + kStandbyFactor * latency;
+  // The decay makes reads return to an owner that they have left.
+  const double age =
+      std::chrono::duration<double>(now - reply_time) / kLatencyHalfLife;
+  return std::chrono::duration_cast<Duration>(latency * std::exp2(-age));
+}
 
 struct PathSelector::Read {
   explicit Read(Scheduler& scheduler) : changed(scheduler) {}
@@ -77,9 +95,10 @@ std::optional<proto::LunPath> PathSelector::select_path(const proto::Lun& lun,
                                                         const Read& read) {
   const TimePoint now = scheduler_.get_time();
   const auto compute_rank = [&](const proto::LunPath& path) {
+    const Server& server = servers_[path.server_name()];
     return std::pair(
-        std::max(now, servers_[path.server_name()].avoidance_expiry),
-        path.server_name() != read.owner_name);
+        std::max(now, server.avoidance_expiry),
+        server.estimate_cost(path.server_name() == read.owner_name, now));
   };
   const proto::LunPath* best = nullptr;
   for (const proto::LunPath& path : lun.paths()) {
@@ -133,16 +152,22 @@ Task<void> PathSelector::run_race(std::shared_ptr<Read> read,
 
 Task<void> PathSelector::run_attempt(std::shared_ptr<Read> read,
                                      proto::LunPath path) {
+  const TimePoint start_time = scheduler_.get_time();
   Response response = co_await read->send(path);
   const std::string& name = path.server_name();
   read->pending_names.erase(name);
   const TimePoint now = scheduler_.get_time();
   const bool is_unreachable =
       response.has_error() && is_transport_error(response.get_error());
+  Server& server = servers_[name];
   if (is_unreachable) {
-    servers_[name].avoidance_expiry = now + kAvoidancePeriod;
+    server.avoidance_expiry = now + kAvoidancePeriod;
   } else {
-    servers_[name].reply_time = now;
+    const Duration latency = now - start_time;
+    server.latency = now < server.reply_time + kLatencyLifetime
+                         ? (server.latency + latency) / 2
+                         : latency;
+    server.reply_time = now;
   }
   if (read->response) co_return;
   read->changed.notify_all();

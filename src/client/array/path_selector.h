@@ -20,16 +20,19 @@ class PathSelector {
   PathSelector(Scheduler& scheduler, std::function<void()> reload_routes)
       : scheduler_(scheduler), reload_routes_(std::move(reload_routes)) {}
 
-  // Starts with the owner of `lun`, unless it has recently lost to another
-  // path. Adds the next path after a failure, or after 150 ms if that cannot
-  // multiply an overload. Returns the first success, or the owner's error.
-  // It also uses the paths that `lun` gains meanwhile. Tasks of `send` can
-  // outlive the call.
+  // Starts with the owner of `lun`, unless it is busy or has recently lost to
+  // another path. Adds the next path after a failure, or after 150 ms if that
+  // cannot multiply an overload. Returns the first success, or the owner's
+  // error. It also uses the paths that `lun` gains meanwhile. Tasks of `send`
+  // can outlive the call.
   Task<Response> send_read(const proto::Lun& lun, Sender send);
 
  private:
   struct Read;
   struct Server {
+    // Returns the cost of a read, in which a busy owner and a standby compare.
+    Duration estimate_cost(bool is_owner, TimePoint now) const;
+
     // Until when its paths are tried last.
     TimePoint avoidance_expiry = TimePoint::min();
     // Until when all of its old reads also go through the next path.
@@ -37,6 +40,8 @@ class PathSelector {
     // When one of its old reads may next race with another path.
     TimePoint next_race_time = TimePoint::min();
     TimePoint reply_time = TimePoint::min();
+    // The moving average at `reply_time`.
+    Duration latency{};
   };
 
   // Returns the best path of `lun` that `read` has not tried.
