@@ -82,12 +82,12 @@ groups:
           runbook: docs/runbook.md#a-dead-block-server
 
       - alert: ArenafsBlockServerSlow
-        expr: max by (volume, name) (arenafs_block_lun_avoiding_mounts) > 0
+        expr: max by (volume, name) (arenafs_block_lun_avoiding_mounts) > 0 or max by (volume, name) (arenafs_block_lun_has_slow_storage) > 0
         for: 2m
         labels:
           severity: warning
         annotations:
-          summary: '{{ $value }} mounts avoid the slow block server {{ $labels.name }} of {{ $labels.volume }}.'
+          summary: Writes avoid the slow block server {{ $labels.name }} of {{ $labels.volume }}.
           runbook: docs/runbook.md#a-slow-or-saturated-block-server
 
       - alert: ArenafsBlockServerSaturated

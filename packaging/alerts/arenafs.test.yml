@@ -116,6 +116,16 @@ tests:
         expr: *firing
         exp_samples: [{labels: '{alertname="ArenafsBackupOverdue"}', value: 1}]
 
+  - name: a server that has lost its LUN is slow without a mount that avoids it
+    interval: 1m
+    input_series:
+      - {series: 'arenafs_block_lun_avoiding_mounts{volume="v", name="a", lun="0"}', values: 0x10}
+      - {series: 'arenafs_block_lun_has_slow_storage{volume="v", name="a", lun="0"}', values: 1x10}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="ArenafsBlockServerSlow"}', value: 1}]
+
   - name: a lasting load fires, and a burst does not
     interval: 1m
     input_series:

@@ -43,7 +43,7 @@ Json describe_replica(const MetadataServerConfig& server,
 std::string get_load_name(const proto::BlockServerStatus& status) {
   bool is_saturated = false;
   for (const auto& lun : status.lun_healths()) {
-    if (lun.avoiding_mount_count() > 0) return "slow";
+    if (lun.avoiding_mount_count() > 0 || lun.has_slow_storage()) return "slow";
     is_saturated |= lun.is_saturated();
   }
   return is_saturated ? "saturated" : "normal";

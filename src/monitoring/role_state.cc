@@ -178,6 +178,12 @@ RoleState describe_role(const BlockServer& server) {
         "Mounts that write elsewhere because the LUN is slow.",
         lun.avoiding_mount_count(), {{"lun", std::to_string(lun.lun_id())}});
   }
+  for (const auto& lun : status.lun_healths()) {
+    state.metrics.add_gauge(
+        "arenafs_block_lun_has_slow_storage",
+        "1 if the server has lost the LUN because its storage is slow.",
+        lun.has_slow_storage(), {{"lun", std::to_string(lun.lun_id())}});
+  }
   state.metrics.add_counter(
       "arenafs_block_rejected_writes_total",
       "Writes refused because of a fence or a revoked grant.",

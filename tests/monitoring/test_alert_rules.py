@@ -119,8 +119,7 @@ def test_each_fault_activates_its_alert(start_cluster):
 
 
 def test_slow_disk_activates_the_load_alerts(start_cluster):
-    """With a standby, the LUNs would leave the slow server instead (N374)."""
-    cluster = start_cluster(mounts=1, size="2G", paths=1)
+    cluster = start_cluster(mounts=1, size="2G")
     cluster.enable_disk_limits()
     with Prometheus(cluster).expect_alerts(*LOAD_ALERTS):
         cluster.limit_disk("block-0", MIB // 2)

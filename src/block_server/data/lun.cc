@@ -102,6 +102,7 @@ proto::BlockServerStatus::LunHealth Lun::describe_health() const {
   health.set_lun_id(to_integer(config_.id));
   health.set_problem(get_health_error());
   health.set_is_saturated(saturation_.is_saturated());
+  health.set_has_slow_storage(follower_.has_slow_storage());
   health.set_avoiding_mount_count(
       std::max(saturation_.count_avoiding_mounts(),
                context_.link.count_avoiding_mounts()));

@@ -58,6 +58,7 @@ proto::WatchPaths::Path StoreFollower::describe_path_health() const {
   proto::WatchPaths::Path health;
   health.set_is_usable(!is_refused_ && !path_->is_registration_lost() &&
                        find_storage_problem().empty());
+  health.set_has_slow_storage(has_slow_storage());
   health.set_storage_idle_ms(static_cast<uint32_t>(
       std::min<int64_t>(disk_.get_probe_idle_duration() / 1ms, UINT32_MAX)));
   return health;
@@ -68,6 +69,7 @@ void StoreFollower::spawn_tasks() {
     paths_->add_path(LunId{reserved_area_.get_label().lun_id()}, *path_,
                      [this] { return describe_path_health(); });
     runtime_.spawn(run_sync_recovery());
+    runtime_.spawn(storage_monitor_.run_checks());
   }
   runtime_.spawn(run_watcher());
   runtime_.spawn(run_confirmer());

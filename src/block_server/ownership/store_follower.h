@@ -2,6 +2,7 @@
 
 #include "block_server/data/admission_table.h"
 #include "block_server/data/disk.h"
+#include "block_server/data/slow_storage_monitor.h"
 #include "block_server/ownership/copy_verifier.h"
 #include "block_server/ownership/path_follower.h"
 #include "block_server/records/reserved_area.h"
@@ -34,6 +35,7 @@ class StoreFollower {
   Task<Result<void>> check_same_store(TimePoint deadline);
   // Requires that the reserved area and the disk are open.
   void spawn_tasks();
+  bool has_slow_storage() const { return storage_monitor_.is_slow(); }
 
   // The LUN is open from the first complete state under an incarnation until
   // that incarnation is superseded or its store epoch ends, whether or not the
@@ -112,6 +114,8 @@ class StoreFollower {
   const BlockServerConfig& server_;
   ReservedArea& reserved_area_;
   Disk& disk_;
+  SlowStorageMonitor storage_monitor_{runtime_, disk_,
+                                      [this] { return is_open(); }};
   CopyVerifier copy_verifier_;
   // The last result of File::find_space_shortage().
   std::optional<uint64_t> host_available_bytes_;

@@ -30,6 +30,7 @@ void MoveController::record_heartbeat(const proto::Lun& lun,
   const Duration idle_duration = 1ms * path.storage_idle_ms();
   const bool can_own = path.is_usable() && idle_duration < kMoveTimeout / 2;
   times.idle_duration = idle_duration;
+  times.has_slow_storage = path.has_slow_storage();
   times.peak_idle_duration = std::clamp<Duration>(
       times.peak_idle_duration - (now - times.heartbeat_time) / kPeakDecayRatio,
       std::min(idle_duration, kMaxPeakIdleDuration), kMaxPeakIdleDuration);
@@ -162,8 +163,8 @@ const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
   };
   const auto compute_rank = [&](const proto::LunPath& path) {
     return std::tuple(reachability_.is_unreachable(path.server_name(), now),
-                      is_slow(path), !path.is_preferred(),
-                      lun_counts[path.server_name()]);
+                      get_times(lun, path).has_slow_storage, is_slow(path),
+                      !path.is_preferred(), lun_counts[path.server_name()]);
   };
   const proto::LunPath* best = nullptr;
   for (const proto::LunPath& path : lun.paths()) {
@@ -172,9 +173,12 @@ const proto::LunPath* MoveController::select_new_owner(const proto::Lun& lun,
       best = &path;
   }
   if (best == nullptr || has_owner_failed(lun, *owner, *best, now)) return best;
-  // A server that some mounts do not reach replaces only a failed one.
-  if (reachability_.is_unreachable(best->server_name(), now)) best = nullptr;
-  if (best == nullptr || is_slow(*owner)) return best;
+  // Such a server replaces only a failed one.
+  if (reachability_.is_unreachable(best->server_name(), now) ||
+      get_times(lun, *best).has_slow_storage) {
+    return nullptr;
+  }
+  if (is_slow(*owner)) return best;
   const bool is_failback_due =
       best->is_preferred() && !is_failback_delayed(best->server_name(), now) &&
       get_times(lun, *best).unreachable_time + failback_delay_ <= now &&

@@ -91,6 +91,7 @@ class MoveController {
     // The last `storage_idle_ms`, and a decaying maximum of the recent ones.
     Duration idle_duration{};
     Duration peak_idle_duration{};
+    bool has_slow_storage = false;
   };
   using LunCounts = std::map<std::string, int>;
 

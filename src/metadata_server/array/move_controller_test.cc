@@ -43,6 +43,7 @@ class MoveControllerTest : public testing::Test {
           heartbeat.set_lun_id(lun.lun_id());
           heartbeat.set_identity(path.identity());
           heartbeat.set_is_usable(path.server_name() != unusable_name_);
+          heartbeat.set_has_slow_storage(path.server_name() == slow_name_);
           controller_.record_heartbeat(lun, path.server_name(), heartbeat,
                                        now_);
         }
@@ -67,6 +68,7 @@ class MoveControllerTest : public testing::Test {
   MoveController controller_{health_, kFailbackDelay, now_};
   std::vector<proto::Lun> luns_;
   std::string unusable_name_;
+  std::string slow_name_;
 };
 
 TEST_F(MoveControllerTest, LunsOfAnUnresponsiveOwnerAreSpreadAfterTheTimeout) {
@@ -87,6 +89,21 @@ TEST_F(MoveControllerTest, LunLeavesAndAvoidsAPathWithoutStorage) {
   unusable_name_ = "a";
   advance_time(3s, {"a", "b"});
   EXPECT_EQ(plan_owners(), "b");
+}
+
+TEST_F(MoveControllerTest, StandbyWithSlowStorageReplacesOnlyAFailedOwner) {
+  add_lun({"a", "b"});
+  luns_[0].set_server_name("b");
+  slow_name_ = "a";
+  advance_time(2 * kFailbackDelay, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "");
+  advance_time(3s, {"a"});
+  EXPECT_EQ(plan_owners(), "a");
+  advance_time(1s, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "");
+  slow_name_ = "";
+  advance_time(1s, {"a", "b"});
+  EXPECT_EQ(plan_owners(), "a");
 }
 
 TEST_F(MoveControllerTest, NothingMovesWhileMostOwnersAreUnresponsive) {

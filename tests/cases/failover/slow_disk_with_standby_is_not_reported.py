@@ -8,8 +8,6 @@ import time
 
 from case_setup import IS_CONTROL, MIB, assert_correct, run_and_exit, start_cluster
 
-OPEN_BUG = "N374"
-
 
 def run_case():
     with start_cluster(mounts=1, size="2G", paths=1 if IS_CONTROL else 2) as cluster:
