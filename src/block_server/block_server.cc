@@ -298,10 +298,9 @@ class BlockServer::Implementation {
     const uint64_t write_size = payload.size();
     BlockReply reply;
     if (request.has_write()) {
-      CO_ASSIGN_OR_RETURN(const uint64_t incarnation,
+      CO_ASSIGN_OR_RETURN(reply.message,
                           co_await write_blocks(principal.name, request.write(),
                                                 std::move(payload)));
-      reply.message.set_incarnation(incarnation);
     } else if (request.has_read() && !request.read().ranges().empty()) {
       CO_ASSIGN_OR_RETURN(
           Lun* const lun,
@@ -372,12 +371,12 @@ class BlockServer::Implementation {
                       name_, lun_id);
   }
 
-  Task<Result<uint64_t>> write_blocks(std::string_view member_name,
-                                      const proto::WriteBlocks& request,
-                                      Buffer data) {
+  Task<Result<proto::BlockResponse>> write_blocks(
+      std::string_view member_name, const proto::WriteBlocks& request,
+      Buffer data) {
     CO_ASSIGN_OR_RETURN(Lun* const lun,
                         find_lun(get_lun_id(request.address())));
-    Result<uint64_t> result =
+    Result<proto::BlockResponse> result =
         co_await lun->write_blocks(member_name, request, std::move(data));
     if (result.has_error(ErrorCode::kFenced) ||
         result.has_error(ErrorCode::kStaleGrant)) {
@@ -463,7 +462,8 @@ class BlockServer::Implementation {
   const std::string name_;
   const Credentials credentials_;
   LeaderChannel leader_;
-  block::LinkMeter link_{runtime_};
+  block::LinkMeter link_{runtime_,
+                         [this] { return server_.get_delivered_size(); }};
   block::PathFollower paths_{runtime_, leader_, link_};
   Condition watermark_written_;
   block::CallTracker disk_calls_;

@@ -189,12 +189,7 @@ class Channel::Implementation {
                                   "deadline passed before the call to {}",
                                   address_));
     }
-    std::shared_ptr<CallerConnection> connection = connection_.lock();
-    if (!connection || connection->is_closed()) {
-      connection = std::make_shared<CallerConnection>(runtime_, address_);
-      connection_ = connection;
-      runtime_.spawn(CallerConnection::run_reader(connection, credentials_));
-    }
+    std::shared_ptr<CallerConnection> connection = connect();
     const FrameHeader header{.service_id = to_integer(service_id),
                              .request_id = ++last_request_id_};
     const bool has_payload = !payload.empty();
@@ -203,6 +198,16 @@ class Channel::Implementation {
     frame.payload_mode = payload_mode;
     return CallerConnection::call(std::move(connection), std::move(frame),
                                   has_payload, deadline, std::move(extension));
+  }
+
+  std::shared_ptr<CallerConnection> connect() {
+    std::shared_ptr<CallerConnection> connection = connection_.lock();
+    if (!connection || connection->is_closed()) {
+      connection = std::make_shared<CallerConnection>(runtime_, address_);
+      connection_ = connection;
+      runtime_.spawn(CallerConnection::run_reader(connection, credentials_));
+    }
+    return connection;
   }
 
   TimePoint get_receive_time() const {
@@ -234,6 +239,8 @@ Channel::~Channel() = default;
 TimePoint Channel::get_receive_time() const {
   return implementation_->get_receive_time();
 }
+
+void Channel::connect() { implementation_->connect(); }
 
 void Channel::disconnect() { implementation_->disconnect(); }
 

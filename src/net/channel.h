@@ -45,6 +45,8 @@ class Channel {
     co_return std::move(reply);
   }
 
+  // Starts to open the connection, so that a later call need not wait for it.
+  void connect();
   // Returns when the open connection last received bytes.
   TimePoint get_receive_time() const;
   // Fails every call in progress at once. The next call reconnects.

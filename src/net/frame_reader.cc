@@ -50,8 +50,9 @@ Task<Result<Buffer>> FrameReader::receive_bulk_payload(size_t payload_size) {
   const Buffer storage = Buffer::allocate(payload_size + kBlockSize);
   MutableByteSpan unfilled = take_buffered_bytes(storage.get_span());
   while (unfilled.size() > kBlockSize) {
-    CO_ASSIGN_OR_RETURN(const size_t size,
-                        co_await stream_.read_some(unfilled));
+    CO_ASSIGN_OR_RETURN(
+        const size_t size,
+        co_await stream_.read_bulk(unfilled, unfilled.size() - kBlockSize));
     received_byte_count_ += size;
     receive_time_ = scheduler_.get_time();
     unfilled = unfilled.subspan(size);

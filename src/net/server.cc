@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <deque>
+#include <list>
 
 #include "base/counter.h"
 #include "base/identifiers.h"
@@ -108,6 +109,15 @@ class Server::Implementation {
 
   void limit_request_bytes(uint64_t size) { budget_.limit = size; }
 
+  uint64_t get_delivered_size() const {
+    uint64_t size = closed_delivered_size_;
+    for (const auto& connection : connections_) {
+      if (const auto open = connection.lock())
+        size += open->stream->get_delivered_size();
+    }
+    return size;
+  }
+
   Result<void> listen(const std::string& address) {
     ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
                      runtime_.get_network().listen(address));
@@ -141,7 +151,10 @@ class Server::Implementation {
       result = move_to_group(*connection);
     } else if (!result.has_error()) {
       runtime_.spawn(write_replies(connection));
+      const auto position = connections_.insert(connections_.end(), connection);
       result = co_await receive_requests(connection);
+      closed_delivered_size_ += connection->stream->get_delivered_size();
+      connections_.erase(position);
     }
     if (result.has_error()) report_error(result.get_error());
     connection->close();
@@ -241,6 +254,9 @@ class Server::Implementation {
   const std::string volume_id_;
   ServiceMap services_;
   RequestBudget budget_{runtime_};
+  // Authenticated, and in no group.
+  std::list<std::weak_ptr<AcceptedConnection>> connections_;
+  uint64_t closed_delivered_size_ = 0;
   std::optional<Role> grouped_role_;
   std::deque<ConnectionGroup> groups_;
   uint64_t grouped_connection_count_ = 0;
@@ -263,6 +279,10 @@ Result<void> Server::listen(const std::string& address) {
 
 void Server::limit_request_bytes(uint64_t size) {
   implementation_->limit_request_bytes(size);
+}
+
+uint64_t Server::get_delivered_size() const {
+  return implementation_->get_delivered_size();
 }
 
 void Server::group_connections(Role role) {

@@ -46,6 +46,9 @@ class Server {
   // While the running requests of all connections exceed `size` bytes, those
   // that have sent a payload are not read. Excludes grouped connections.
   void limit_request_bytes(uint64_t size);
+  // Returns the bytes that have reached the callers outside of groups. It takes
+  // time for each connection.
+  uint64_t get_delivered_size() const;
 
   // Serves `address` until the process stops.
   Result<void> listen(const std::string& address);

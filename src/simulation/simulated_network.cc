@@ -56,6 +56,8 @@ struct SimulatedNetwork::Socket {
   std::deque<Buffer> received;
   // The bytes in `in_flight` and `received`.
   uint64_t buffered_size = 0;
+  // The bytes of this socket that have reached the peer.
+  uint64_t delivered_size = 0;
   bool is_closed = false;
   bool has_sent_close = false;
   bool has_peer_closed = false;
@@ -129,6 +131,8 @@ class SimulatedNetwork::SocketStream final : public Stream {
     }
     co_return Result<void>();
   }
+
+  uint64_t get_delivered_size() override { return socket_->delivered_size; }
 
   void close() override {
     if (!socket_->is_closed) network_.close_socket(socket_);
@@ -339,6 +343,8 @@ void SimulatedNetwork::deliver_segments(const SocketPointer& receiver) {
       receiver->has_peer_closed = true;
       receiver->wake_writer();
     } else {
+      if (const SocketPointer sender = receiver->peer.lock())
+        sender->delivered_size += data.size();
       receiver->received.push_back(std::move(data));
     }
     receiver->wake_reader();

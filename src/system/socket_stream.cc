@@ -1,8 +1,10 @@
 #include "system/socket_stream.h"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <climits>
@@ -15,6 +17,10 @@ namespace {
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 10;
 constexpr int kKeepaliveProbeCount = 3;
+// Fewer bytes arrive in one or two bursts of packets anyway.
+constexpr size_t kMinLowWatermark = 64 * kKiB;
+// The timeouts of calls depend on seeing the progress of a slow link.
+constexpr Duration kLowWatermarkTimeout = 50ms;
 
 std::vector<iovec> make_vectors(const BufferList& buffers) {
   std::vector<iovec> vectors;
@@ -49,9 +55,20 @@ class SocketStream final : public Stream {
   }
 
   Task<Result<size_t>> read_some(MutableByteSpan destination) override {
+    return read_bulk(destination, /*expected_size=*/1);
+  }
+
+  Task<Result<size_t>> read_bulk(MutableByteSpan destination,
+                                 size_t expected_size) override {
     Readiness& input = socket_->input;
     if (input.is_ready && loop_.should_yield()) {
       co_await loop_.get_scheduler().yield();
+    }
+    if (!input.is_ready && expected_size >= kMinLowWatermark) {
+      set_low_watermark(static_cast<int>(expected_size));
+      co_await input.changed.wait(loop_.get_scheduler().get_time() +
+                                  kLowWatermarkTimeout);
+      input.is_ready = true;
     }
     const auto call = [&] {
       return recv(socket_->descriptor.get(), destination.data(),
@@ -59,6 +76,7 @@ class SocketStream final : public Stream {
     };
     while (!failure_) {
       if (!input.is_ready) {
+        set_low_watermark(1);
         co_await input.changed.wait();
         continue;
       }
@@ -122,6 +140,18 @@ class SocketStream final : public Stream {
     co_return {};
   }
 
+  uint64_t get_delivered_size() override {
+    int queued_size = 0;
+    if (delivered_size_ < sent_size_ &&
+        ioctl(socket_->descriptor.get(), SIOCOUTQ, &queued_size) == 0) {
+      // The queue includes the bytes of a call that has not returned yet.
+      delivered_size_ =
+          std::max(delivered_size_,
+                   sent_size_ - std::min<uint64_t>(sent_size_, queued_size));
+    }
+    return delivered_size_;
+  }
+
   void close() override { fail("the stream is closed"); }
 
   const Descriptor& get_descriptor() const { return socket_->descriptor; }
@@ -158,6 +188,7 @@ class SocketStream final : public Stream {
       const int64_t size = co_await loop_.submit_call(duration, system_call);
       if (size >= 0) {
         output.is_ready = true;
+        sent_size_ += size;
         co_return static_cast<uint64_t>(size);
       }
       if (size != -EAGAIN) fail(describe_errno(-size));
@@ -176,6 +207,12 @@ class SocketStream final : public Stream {
     setsockopt(socket_->descriptor.get(), level, name, &value, sizeof(value));
   }
 
+  // The socket reports input only once it holds `size` bytes, or is full.
+  void set_low_watermark(int size) {
+    if (std::exchange(low_watermark_, size) != size)
+      set_option(SOL_SOCKET, SO_RCVLOWAT, size);
+  }
+
   // The descriptor stays open, because another thread may be in a call on it.
   void fail(std::string reason) {
     if (failure_) return;
@@ -188,6 +225,9 @@ class SocketStream final : public Stream {
   const std::unique_ptr<WatchedDescriptor> socket_;
   EventLoop& loop_;
   PipePool& pipes_;
+  int low_watermark_ = 1;
+  uint64_t sent_size_ = 0;
+  uint64_t delivered_size_ = 0;
   std::optional<Error> failure_;
 };
 

@@ -87,6 +87,8 @@ class Disk {
   // if another caller's sync is still running at `deadline`. After one failed
   // sync, every write and flush fails.
   Task<Result<void>> flush(TimePoint deadline);
+  // A flush() covers the writes that this count includes at its start.
+  uint64_t get_completed_write_count() const { return completed_write_count_; }
   // As flush(), but also succeeds for writes that a failed sync has lost, once
   // a later one shows that none of them is left to reach the medium.
   Task<Result<void>> settle_writes(TimePoint deadline);

@@ -10,9 +10,10 @@ namespace {
 constexpr double kCurrentSeconds = 0.25;
 constexpr double kSustainedSeconds = 2;
 constexpr double kPeakSeconds = 60;
-// Replies are counted when they are queued, so a healthy link that delays a
-// request has had a burst at its full rate shortly before.
+// A healthy link that delays a request has had a burst at its full rate shortly
+// before.
 constexpr Duration kBurstInterval = 200ms;
+constexpr Duration kUpdateInterval = 50ms;
 constexpr Duration kDelayLifetime = 600ms;
 constexpr Duration kActivityLifetime = 1s;
 // A delay at this fraction of the peak rate shows a saturated link. Its queue
@@ -25,16 +26,8 @@ constexpr Duration kMinDelaySpan = 100ms;
 
 }  // namespace
 
-void LinkMeter::record_transfer(Direction direction, uint64_t size) {
-  apply_decay();
-  Rates& rates = rates_[static_cast<size_t>(direction)];
-  rates.current += static_cast<double>(size) / kCurrentSeconds;
-  rates.sustained += static_cast<double>(size) / kSustainedSeconds;
-  peak_rate_ = std::max(peak_rate_, rates.sustained);
-  burst_rates_.back() = std::max(burst_rates_.back(), rates.current);
-}
-
 void LinkMeter::record_request(std::string_view member_name) {
+  update_rates();
   auto entry = request_times_.find(member_name);
   if (entry == request_times_.end()) {
     // Also bounds the map of a server that sends no heartbeats.
@@ -52,7 +45,7 @@ uint32_t LinkMeter::count_active_mounts() {
 }
 
 void LinkMeter::record_delay(std::string_view member_name) {
-  apply_decay();
+  update_rates();
   const TimePoint now = scheduler_.get_time();
   delay_times_[std::string(member_name)] = now;
   if (std::max(rates_[0].current, rates_[1].current) >
@@ -64,7 +57,7 @@ void LinkMeter::record_delay(std::string_view member_name) {
 }
 
 proto::LinkLoad LinkMeter::describe_load() {
-  apply_decay();
+  update_rates();
   proto::LinkLoad load;
   const bool is_draining = scheduler_.get_time() < saturation_expiry_;
   load.set_current_rate(static_cast<uint64_t>(
@@ -76,23 +69,34 @@ proto::LinkLoad LinkMeter::describe_load() {
   return load;
 }
 
-void LinkMeter::apply_decay() {
+void LinkMeter::update_rates() {
   const TimePoint now = scheduler_.get_time();
   // Bounds the cost per request.
-  if (now - update_time_ < 1ms) return;
+  if (now - update_time_ < kUpdateInterval) return;
   const double seconds =
       std::chrono::duration<double>(now - std::exchange(update_time_, now))
           .count();
-  for (Rates& rates : rates_) {
-    rates.current *= std::exp(-seconds / kCurrentSeconds);
-    rates.sustained *= std::exp(-seconds / kSustainedSeconds);
-  }
-  peak_rate_ *= std::exp(-seconds / kPeakSeconds);
+  const auto update = [seconds](Rates& rates, uint64_t total_size) {
+    const double rate =
+        static_cast<double>(total_size -
+                            std::exchange(rates.total_size, total_size)) /
+        seconds;
+    rates.current =
+        std::lerp(rate, rates.current, std::exp(-seconds / kCurrentSeconds));
+    rates.sustained = std::lerp(rate, rates.sustained,
+                                std::exp(-seconds / kSustainedSeconds));
+  };
+  update(rates_[0], received_size_);
+  update(rates_[1], get_delivered_size_());
+  peak_rate_ = std::max({peak_rate_ * std::exp(-seconds / kPeakSeconds),
+                         rates_[0].sustained, rates_[1].sustained});
   const auto count = (now - interval_start_time_) / kBurstInterval;
   interval_start_time_ += count * kBurstInterval;
   const auto end =
       std::shift_left(burst_rates_.begin(), burst_rates_.end(), count);
   std::fill(end, burst_rates_.end(), 0);
+  burst_rates_.back() =
+      std::max({burst_rates_.back(), rates_[0].current, rates_[1].current});
 }
 
 uint32_t LinkMeter::count_delayed_mounts() {

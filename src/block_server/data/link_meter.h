@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <string>
 
@@ -13,14 +14,15 @@ namespace arenafs::block {
 // leader tells a slow link from a busy one. See journal/slow-server-moves.md.
 class LinkMeter {
  public:
-  enum class Direction { kReceived, kSent };
-
-  explicit LinkMeter(Scheduler& scheduler)
+  // `get_delivered_size` returns the total of the bytes that have reached the
+  // mounts. Replies that wait for the link must not count.
+  LinkMeter(Scheduler& scheduler, std::function<uint64_t()> get_delivered_size)
       : scheduler_(scheduler),
+        get_delivered_size_(std::move(get_delivered_size)),
         update_time_(scheduler.get_time()),
         interval_start_time_(update_time_) {}
 
-  void record_transfer(Direction direction, uint64_t size);
+  void record_received_bytes(uint64_t size) { received_size_ += size; }
   void record_request(std::string_view member_name);
   // Records that a request of the member is overdue, although no disk is.
   void record_delay(std::string_view member_name);
@@ -39,16 +41,20 @@ class LinkMeter {
   struct Rates {
     double current = 0;
     double sustained = 0;
+    // Of the direction, at the last update.
+    uint64_t total_size = 0;
   };
 
-  void apply_decay();
+  void update_rates();
   // Both also erase the expired entries.
   uint32_t count_active_mounts();
   uint32_t count_delayed_mounts();
 
   Scheduler& scheduler_;
+  const std::function<uint64_t()> get_delivered_size_;
+  uint64_t received_size_ = 0;
   TimePoint update_time_;
-  // By Direction.
+  // Received, and sent.
   std::array<Rates, 2> rates_;
   double peak_rate_ = 0;
   // The highest `current` rate of each recent interval, the latest last.

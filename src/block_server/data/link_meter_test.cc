@@ -9,11 +9,13 @@ namespace {
 
 class LinkMeterTest : public testing::Test {
  protected:
-  // Every 10 ms, sends `size` bytes and delays one of `delayed_count` mounts.
+  // Every 10 ms, delivers `size` bytes and delays one of `delayed_count`
+  // mounts.
   proto::LinkLoad run_load(Duration duration, uint64_t size,
                            int delayed_count) {
     for (int index = 0; index < duration / 10ms; ++index) {
-      meter_.record_transfer(LinkMeter::Direction::kSent, size);
+      delivered_size_ += size;
+      meter_.record_request("mount");
       if (delayed_count > 0)
         meter_.record_delay(std::to_string(index % delayed_count));
       simulation_.advance_clock(10ms);
@@ -22,7 +24,9 @@ class LinkMeterTest : public testing::Test {
   }
 
   Simulation simulation_;
-  LinkMeter meter_{simulation_.start_process("server")};
+  uint64_t delivered_size_ = 0;
+  LinkMeter meter_{simulation_.start_process("server"),
+                   [this] { return delivered_size_; }};
 };
 
 TEST_F(LinkMeterTest, SlowdownShowsWithinOneAndAHalfSeconds) {

@@ -168,20 +168,26 @@ Task<Result<void>> Lun::verify_checksums(const proto::WriteBlocks& request,
       request.address(), data.size());
 }
 
-Task<Result<uint64_t>> Lun::write_blocks(std::string_view member_name,
-                                         const proto::WriteBlocks& request,
-                                         Buffer data) {
+Task<Result<proto::BlockResponse>> Lun::write_blocks(
+    std::string_view member_name, const proto::WriteBlocks& request,
+    Buffer data) {
   const Claim claim{member_name, Generation{request.generation()},
                     WriteTarget{GrantEpoch{request.grant_epoch()},
                                 request.address(), data.size()}};
-  context_.link.record_transfer(LinkMeter::Direction::kReceived, data.size());
+  context_.link.record_received_bytes(data.size());
   CO_RETURN_IF_ERROR(check_range(request.address(), data.size()));
   CO_RETURN_IF_ERROR(co_await follower_.check_claim(claim));
   CO_RETURN_IF_ERROR(co_await verify_checksums(request, data.get_span()));
   CO_ASSIGN_OR_RETURN(const uint64_t incarnation,
                       co_await admit_and_write(claim, std::move(data)));
-  if (request.should_flush()) CO_RETURN_IF_ERROR(co_await flush_disk());
-  co_return incarnation;
+  proto::BlockResponse response;
+  response.set_incarnation(incarnation);
+  response.set_write_index(disk_.get_completed_write_count());
+  if (request.should_flush()) {
+    CO_RETURN_IF_ERROR(co_await flush_disk());
+    response.set_durable_write_index(response.write_index());
+  }
+  co_return std::move(response);
 }
 
 Task<Result<uint64_t>> Lun::admit_and_write(const Claim& claim, Buffer data) {
@@ -227,7 +233,6 @@ Task<Result<Reply<proto::BlockResponse>>> Lun::read_blocks(
                                     total_length, member_name));
   CO_ASSIGN_OR_RETURN(const auto admission, follower_.admit_request(claim));
   const auto load = load_meter_.track_request();
-  context_.link.record_transfer(LinkMeter::Direction::kSent, total_length);
   // A mount reads data and its checksum table.
   if (request.ranges_size() == 2 && disk_.is_device_backlogged()) {
     co_return co_await read_concurrently(context_.runtime, disk_, request,

@@ -46,10 +46,9 @@ class Lun {
   StoreFollower& get_follower() { return follower_; }
   const StoreFollower& get_follower() const { return follower_; }
 
-  // Returns the incarnation under which the write was admitted.
-  Task<Result<uint64_t>> write_blocks(std::string_view member_name,
-                                      const proto::WriteBlocks& request,
-                                      Buffer data);
+  Task<Result<proto::BlockResponse>> write_blocks(
+      std::string_view member_name, const proto::WriteBlocks& request,
+      Buffer data);
   Task<Result<Reply<proto::BlockResponse>>> read_blocks(
       std::string_view member_name, const proto::ReadBlocks& request);
   Task<Result<void>> flush_writes(std::string_view member_name,
