@@ -11,7 +11,9 @@
 namespace arenafs {
 namespace {
 
-constexpr uint64_t kBulkTransferSize = 256 * kKiB;
+constexpr uint64_t kBulkTransferSize = ServerConnections::kBulkTransferSize;
+// Bounds the descriptors that no request has needed yet.
+constexpr size_t kMaxPreconnectedServerCount = 256;
 constexpr Duration kProbeInterval = 100ms;
 // A probe only reads, so it cannot tell when a failing disk takes writes again.
 constexpr Duration kDiskErrorDelay = 5s;
@@ -21,8 +23,6 @@ constexpr Duration kBacklogTimeout = 3s;
 // answers on another one.
 constexpr Duration kConnectionTimeout = 15s;
 constexpr Duration kSlowServerPeriod = 300s;
-constexpr Duration kCongestedLatency = 1s;
-constexpr Duration kCongestionPeriod = 3s;
 constexpr Duration kReloadInterval = 250ms;
 constexpr Duration kStallSuspicion = 750ms;
 
@@ -111,10 +111,9 @@ Task<Result<WriteScheduler::Slot>> ArrayClient::acquire_write_slot(
   co_return std::move(slot);
 }
 
-Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
-                                                 proto::WriteBlocks request,
-                                                 BufferList payload,
-                                                 WriteAttempt attempt) {
+Task<Result<proto::BlockResponse>> ArrayClient::write_blocks(
+    Operation operation, proto::WriteBlocks request, BufferList payload,
+    WriteAttempt attempt) {
   CO_RETURN_IF_ERROR(co_await membership_.wait_for_lease(operation));
   const LunId lun_id = get_lun_id(request.address());
   request.set_generation(to_integer(operation.generation));
@@ -123,7 +122,7 @@ Task<Result<uint64_t>> ArrayClient::write_blocks(Operation operation,
   const Result<Reply<proto::BlockResponse>> reply = co_await call(
       operation, lun_id, envelope, runtime_.get_time() + attempt.timeout,
       std::move(payload), attempt);
-  if (!reply.has_error()) co_return reply.get_value().message.incarnation();
+  if (!reply.has_error()) co_return reply.get_value().message;
   suspend_lun(lun_id, reply.get_error());
   co_return reply.get_error();
 }
@@ -170,10 +169,12 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
                                                   path->server_address())
                      : addresses_.resolve_address(lun->server_name(),
                                                   lun->server_address());
-  Connections& connections =
-      (request.has_write() ? write_connections_ : connections_)[address];
-  Connection& connection =
-      select_connection(connections, address, transfer_size);
+  ConnectionPool& pool =
+      request.has_write() ? write_connections_ : connections_;
+  ServerConnections::Transfer transfer(get_connections(pool, address),
+                                       transfer_size);
+  const Connection& connection = transfer.get_connection();
+  if (transfer_size > 0) connect_owners(pool, transfer_size);
   std::optional<decltype(monitor.track_request())> tracking;
   DeadlineExtension extension;
   if (request.has_read() || request.has_write() || request.has_flush()) {
@@ -206,17 +207,10 @@ Task<Result<Reply<proto::BlockResponse>>> ArrayClient::call(
       start_lun_reload();
     }
   } else {
-    connection.last_reply_time = runtime_.get_time();
+    transfer.record_reply();
     if (reply.get_value().message.is_standby() && !is_for_standby &&
         !lun->paths().empty()) {
       start_lun_reload();
-    }
-    if (transfer_size >= kBulkTransferSize) {
-      const TimePoint now = connection.last_reply_time;
-      connections.congestion_expiry =
-          now - start_time > kCongestedLatency
-              ? now + kCongestionPeriod
-              : connections.congestion_expiry.value_or(now);
     }
     if (request.has_write()) {
       last_write_time_ = connection.last_reply_time;
@@ -310,29 +304,38 @@ Task<void> ArrayClient::report_slow_lun(LunId lun_id, Duration period) {
 void ArrayClient::leave_slow_server(const std::string& server_name,
                                     Duration period) {
   COUNT_EVENT("client.slow_server_left");
-  const proto::Lun* slow_lun = nullptr;
-  bool has_fast_lun = false;
   for (const auto& [lun_id, lun] : luns_) {
-    if (lun.server_name() != server_name) continue;
-    if (writes_.is_lun_fast(server_name, lun_id)) {
-      has_fast_lun = true;
+    if (lun.server_name() != server_name ||
+        writes_.is_lun_fast(server_name, lun_id)) {
       continue;
     }
     spdlog::warn("lun_id={} on {} is slow, so writes go to other LUNs", lun_id,
                  server_name);
-    slow_lun = &lun;
     avoidance_expiries_[lun_id] = runtime_.get_time() + period;
     runtime_.spawn(report_slow_lun(lun_id, period));
   }
-  if (slow_lun != nullptr && !has_fast_lun)
-    disconnect_owner(*slow_lun, write_connections_);
+}
+
+void ArrayClient::abandon_writes(const std::string& server_name) {
+  const proto::Lun* slow_lun = nullptr;
+  for (const auto& [lun_id, lun] : luns_) {
+    if (lun.server_name() != server_name) continue;
+    if (!is_slow(lun_id)) return;
+    slow_lun = &lun;
+  }
+  if (slow_lun == nullptr) return;
+  COUNT_EVENT("client.stuck_writes_abandoned");
+  get_owner_connections(write_connections_, *slow_lun).disconnect();
+}
+
+bool ArrayClient::is_slow(LunId lun_id) const {
+  const auto expiry = avoidance_expiries_.find(lun_id);
+  return expiry != avoidance_expiries_.end() &&
+         runtime_.get_time() < expiry->second;
 }
 
 bool ArrayClient::is_avoided(LunId lun_id) const {
-  const auto expiry = avoidance_expiries_.find(lun_id);
-  return suspended_luns_.contains(lun_id) ||
-         (expiry != avoidance_expiries_.end() &&
-          runtime_.get_time() < expiry->second);
+  return suspended_luns_.contains(lun_id) || is_slow(lun_id);
 }
 
 void ArrayClient::accept_slow_luns() {
@@ -366,19 +369,41 @@ Task<Result<void>> ArrayClient::load_luns(Operation operation) {
         previous.server_name() != lun.server_name()) {
       COUNT_EVENT("client.lun_moved");
       avoidance_expiries_.erase(LunId{lun.lun_id()});
-      disconnect_owner(previous, connections_);
-      disconnect_owner(previous, write_connections_);
+      get_owner_connections(connections_, previous).disconnect();
+      get_owner_connections(write_connections_, previous).disconnect();
     }
   }
   co_return {};
 }
 
-void ArrayClient::disconnect_owner(
-    const proto::Lun& lun, std::map<std::string, Connections>& connections) {
-  const std::string& address =
-      addresses_.resolve_address(lun.server_name(), lun.server_address());
-  for (Connection& connection : connections[address].channels) {
-    if (connection.channel) connection.channel->disconnect();
+const std::shared_ptr<ServerConnections>& ArrayClient::get_connections(
+    ConnectionPool& pool, const std::string& address) {
+  std::shared_ptr<ServerConnections>& connections = pool.servers[address];
+  if (!connections) {
+    connections =
+        std::make_shared<ServerConnections>(runtime_, credentials_, address);
+  }
+  return connections;
+}
+
+ServerConnections& ArrayClient::get_owner_connections(ConnectionPool& pool,
+                                                      const proto::Lun& lun) {
+  return *get_connections(pool, addresses_.resolve_address(
+                                    lun.server_name(), lun.server_address()));
+}
+
+void ArrayClient::connect_owners(ConnectionPool& pool, uint64_t transfer_size) {
+  if (std::exchange(transfer_size < kBulkTransferSize
+                        ? pool.has_small_connections
+                        : pool.has_bulk_connections,
+                    true)) {
+    return;
+  }
+  std::set<std::string_view> server_names;
+  for (const auto& [lun_id, lun] : luns_) {
+    if (server_names.size() == kMaxPreconnectedServerCount) break;
+    if (!is_removed(lun_id) && server_names.insert(lun.server_name()).second)
+      get_owner_connections(pool, lun).connect(transfer_size);
   }
 }
 
@@ -423,14 +448,10 @@ std::optional<ReachabilityMonitor::Target> ArrayClient::find_probe_target(
            : target.other_addresses.emplace_back()) =
           addresses_.resolve_address(path.server_name(), path.server_address());
     }
-    for (auto* connections : {&connections_, &write_connections_}) {
-      for (const Connection& connection :
-           (*connections)[target.address].channels) {
-        if (!connection.channel) continue;
-        target.receive_time = std::max(target.receive_time,
-                                       connection.channel->get_receive_time());
-      }
-    }
+    target.receive_time = std::max(
+        get_connections(connections_, target.address)->get_receive_time(),
+        get_connections(write_connections_, target.address)
+            ->get_receive_time());
     return target;
   }
   return std::nullopt;
@@ -441,24 +462,6 @@ Task<void> ArrayClient::reload_luns() {
   std::ignore = co_await load_luns(membership_.begin_background_operation());
   co_await runtime_.sleep_for(kReloadInterval);
   is_reloading_luns_ = false;
-}
-
-ArrayClient::Connection& ArrayClient::select_connection(
-    Connections& connections, const std::string& address,
-    uint64_t transfer_size) {
-  const size_t bulk_channel_count =
-      runtime_.get_time() < connections.congestion_expiry.value_or(kNoDeadline)
-          ? 1
-          : connections.channels.size() - 1;
-  const size_t index = transfer_size < kBulkTransferSize
-                           ? 0
-                           : 1 + connections.bulk_count++ % bulk_channel_count;
-  Connection& connection = connections.channels[index];
-  if (!connection.channel) {
-    connection.channel =
-        std::make_unique<Channel>(runtime_, credentials_, address);
-  }
-  return connection;
 }
 
 ProgressMonitor& ArrayClient::get_monitor(LunId lun_id) {

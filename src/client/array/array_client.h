@@ -1,12 +1,12 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <set>
 
 #include "client/array/path_selector.h"
 #include "client/array/progress_monitor.h"
 #include "client/array/reachability_monitor.h"
+#include "client/array/server_connections.h"
 #include "client/array/write_scheduler.h"
 #include "client/session/metadata_client.h"
 #include "config/address_overrides.h"
@@ -47,10 +47,11 @@ class ArrayClient {
   }
 
   // One attempt each. A failure of the LUN or of its server suspends the LUN.
-  // write_blocks() returns the incarnation that flush_lun() must name.
-  Task<Result<uint64_t>> write_blocks(Operation operation,
-                                      proto::WriteBlocks request,
-                                      BufferList payload, WriteAttempt attempt);
+  // The reply to write_blocks() has the incarnation that flush_lun() must name.
+  Task<Result<proto::BlockResponse>> write_blocks(Operation operation,
+                                                  proto::WriteBlocks request,
+                                                  BufferList payload,
+                                                  WriteAttempt attempt);
   Task<Result<void>> flush_lun(Operation operation, LunId lun_id,
                                uint64_t incarnation, WriteAttempt attempt);
 
@@ -96,19 +97,13 @@ class ArrayClient {
   Error explain_write_error(Error error) const;
 
  private:
-  struct Connection {
-    std::unique_ptr<Channel> channel;
-    TimePoint last_reply_time = TimePoint::min();
-  };
-
-  // The first connection carries small requests, so that they never queue
-  // behind bulk data. The others take bulk transfers in turn. In a congestion,
-  // more than one of them would only lengthen a link's queue.
-  struct Connections {
-    std::array<Connection, 5> channels;
-    size_t bulk_count = 0;
-    // Unset until the first bulk reply.
-    std::optional<TimePoint> congestion_expiry;
+  using Connection = ServerConnections::Connection;
+  // The connections for either writes or other requests.
+  struct ConnectionPool {
+    // By address.
+    std::map<std::string, std::shared_ptr<ServerConnections>> servers;
+    bool has_small_connections = false;
+    bool has_bulk_connections = false;
   };
 
   // Returns until when a write or a flush that has passed its deadline may
@@ -117,9 +112,11 @@ class ArrayClient {
                          TimePoint start_time, WriteAttempt attempt);
   // Whether any server is reachable, and has not been slow recently.
   bool has_fast_server() const;
-  // Avoids the LUNs of that server that are not known to be fast. If that is
-  // all of them, also fails the writes in progress.
+  // Avoids the LUNs of that server that are not known to be fast.
   void leave_slow_server(const std::string& server_name, Duration period);
+  // Fails the writes in progress, if all LUNs of that server are avoided.
+  void abandon_writes(const std::string& server_name);
+  bool is_slow(LunId lun_id) const;
   // Lets the server show it in `status`.
   Task<void> report_slow_lun(LunId lun_id, Duration period);
   // Loads the routes if the LUN is unknown.
@@ -135,14 +132,15 @@ class ArrayClient {
   Task<void> wait_for_new_route(LunId lun_id, Duration duration);
   std::optional<ReachabilityMonitor::Target> find_probe_target(
       const std::string& server_name);
-  // Fails the calls in progress on `connections` to the owner of `lun`.
-  void disconnect_owner(const proto::Lun& lun,
-                        std::map<std::string, Connections>& connections);
+  const std::shared_ptr<ServerConnections>& get_connections(
+      ConnectionPool& pool, const std::string& address);
+  ServerConnections& get_owner_connections(ConnectionPool& pool,
+                                           const proto::Lun& lun);
+  // At the first transfer of its kind, starts to connect to every owner. Data
+  // is spread over all of them, and a connection takes two round trips.
+  void connect_owners(ConnectionPool& pool, uint64_t transfer_size);
   Task<PathSelector::Response> send_read(Operation operation, LunId lun_id,
                                          const proto::BlockRequest& request);
-  Connection& select_connection(Connections& connections,
-                                const std::string& address,
-                                uint64_t transfer_size);
   ProgressMonitor& get_monitor(LunId lun_id);
   // A delay at a standby says nothing about the owner.
   ProgressMonitor& get_standby_monitor(LunId lun_id,
@@ -172,13 +170,14 @@ class ArrayClient {
   ReachabilityMonitor reachability_{
       runtime_, credentials_, membership_, metadata_,
       std::bind_front(&ArrayClient::find_probe_target, this)};
-  WriteScheduler writes_{
-      runtime_, std::bind_front(&ArrayClient::leave_slow_server, this)};
+  WriteScheduler writes_{runtime_,
+                         std::bind_front(&ArrayClient::leave_slow_server, this),
+                         std::bind_front(&ArrayClient::abandon_writes, this)};
   bool is_reloading_luns_ = false;
-  // By address. Writes have their own, so that no other request queues behind
-  // their payloads.
-  std::map<std::string, Connections> connections_;
-  std::map<std::string, Connections> write_connections_;
+  // Writes have their own, so that no other request queues behind their
+  // payloads.
+  ConnectionPool connections_;
+  ConnectionPool write_connections_;
   TimePoint last_write_time_ = TimePoint::min();
   TimePoint upload_progress_time_ = TimePoint::min();
   // By name: until when a server counts as slow.

@@ -30,6 +30,7 @@ class TransferWindow {
 
   bool has_room() const { return used_size_ < limit_; }
   uint64_t get_limit() const { return limit_; }
+  uint64_t get_used_size() const { return used_size_; }
   TimePoint get_sample_time() const { return sample_time_; }
   bool is_idle() const { return transfers_.empty(); }
   // Returns the time since the last transfer ended, or zero during one.
@@ -43,7 +44,8 @@ class TransferWindow {
   Position start_transfer(uint64_t size);
   enum class Outcome {
     kFailed,
-    // The latency includes a flush, so it does not show the path's queue.
+    // The latency includes the flush of earlier transfers, so it does not show
+    // the path's queue.
     kFlushed,
     kTransferred,
   };

@@ -19,6 +19,9 @@ constexpr Duration kMinSlowLatency = 100ms;
 // Doubles each time that the server is found to be still slow.
 constexpr Duration kMinAvoidancePeriod = 15s;
 constexpr Duration kMaxAvoidancePeriod = 120s;
+constexpr size_t kComparedServerCount = 7;
+// The pending writes of a slow server are repeated only if they need longer.
+constexpr std::chrono::duration<double> kStuckDuration = 1500ms;
 // Before the first check, in bytes per second.
 constexpr double kDefaultRate = 256 * kMiB;
 // The time constant with which an idle server's estimate loses its weight.
@@ -44,13 +47,13 @@ Task<WriteScheduler::Slot> WriteScheduler::acquire_slot(std::string server_name,
                                                         LunId lun_id,
                                                         uint64_t size) {
   ServerQueue& queue = get_queue(server_name);
-  const bool must_wait = queue.waiter_count > 0 || !queue.window.has_room();
+  const bool must_wait = queue.waiting_size > 0 || !queue.window.has_room();
   if (must_wait) {
-    ++queue.waiter_count;
+    queue.waiting_size += size;
     do {
       co_await queue.has_room.wait();
     } while (!queue.window.has_room());
-    --queue.waiter_count;
+    queue.waiting_size -= size;
   }
   Slot slot(queue, lun_id, size);
   slot.has_waited_ = must_wait;
@@ -78,7 +81,7 @@ uint64_t WriteScheduler::get_window_size(const std::string& server_name) const {
 Duration WriteScheduler::estimate_duration(std::string_view server_name,
                                            uint64_t unwritten_size) const {
   double seconds_per_byte =
-      1 / (highest_rate_ > 0 ? highest_rate_ : kDefaultRate);
+      1 / (typical_rate_ > 0 ? typical_rate_ : kDefaultRate);
   if (const auto queue = queues_.find(server_name); queue != queues_.end()) {
     TransferWindow& window = queue->second->window;
     if (const auto rate = window.estimate_rate(/*is_optimistic=*/true)) {
@@ -120,38 +123,66 @@ WriteScheduler::ServerQueue& WriteScheduler::get_queue(
   return *queue;
 }
 
-double WriteScheduler::find_highest_rate() const {
-  double rate = 0;
+WriteScheduler::RateList WriteScheduler::list_recent_rates() const {
+  RateList rates;
   for (const auto& [server_name, queue] : queues_) {
     if (scheduler_.get_time() < queue->avoidance_expiry) continue;
-    rate = std::max(
-        rate, queue->window.estimate_rate(/*is_optimistic=*/false).value_or(0));
+    const double rate =
+        queue->window.estimate_rate(/*is_optimistic=*/false).value_or(0);
+    if (rate > 0) rates.emplace_back(queue.get(), rate);
   }
-  return rate;
+  std::ranges::stable_sort(rates, std::greater(), [](const auto& entry) {
+    return entry.first->window.get_sample_time();
+  });
+  return rates;
+}
+
+double WriteScheduler::find_typical_rate(const RateList& rates,
+                                         const ServerQueue* excluded) {
+  std::vector<double> values;
+  for (const auto& [queue, rate] : rates) {
+    if (queue != excluded) values.push_back(rate);
+    if (values.size() == kComparedServerCount) break;
+  }
+  std::ranges::sort(values);
+  return values.empty() ? 0 : values[values.size() / 2];
 }
 
 Task<void> WriteScheduler::run_checks() {
   while (is_checking_) {
     co_await scheduler_.sleep_for(kCheckInterval);
     is_checking_ = false;
-    highest_rate_ = find_highest_rate();
+    const RateList rates = list_recent_rates();
+    typical_rate_ = find_typical_rate(rates, /*excluded=*/nullptr);
     for (const auto& [server_name, queue] : queues_) {
       if (queue->window.is_idle()) continue;
       is_checking_ = true;
-      check_queue(server_name, *queue);
+      check_queue(server_name, *queue, find_typical_rate(rates, queue.get()));
+      if (scheduler_.get_time() < queue->avoidance_expiry &&
+          has_stuck_writes(*queue)) {
+        on_stuck_(server_name);
+      }
     }
   }
 }
 
+bool WriteScheduler::has_stuck_writes(ServerQueue& queue) {
+  const std::optional<double> rate =
+      queue.window.estimate_rate(/*is_optimistic=*/true);
+  const auto size =
+      static_cast<double>(queue.window.get_used_size() + queue.waiting_size);
+  return rate && size > *rate * kStuckDuration.count();
+}
+
 void WriteScheduler::check_queue(const std::string& server_name,
-                                 ServerQueue& queue) {
+                                 ServerQueue& queue, double typical_rate) {
   const TimePoint now = scheduler_.get_time();
   const std::optional<double> rate =
       queue.window.estimate_rate(/*is_optimistic=*/true);
   if (!rate || now < queue.avoidance_expiry) return;
   const bool is_still_slow = now < queue.avoidance_expiry + kMinAvoidancePeriod;
   if ((is_still_slow ? kRetryRateRatio : kSlowRateRatio) * *rate >=
-          highest_rate_ ||
+          typical_rate ||
       queue.window.estimate_latency() < kMinSlowLatency ||
       now < acceptance_expiry_) {
     queue.slow_check_count = 0;

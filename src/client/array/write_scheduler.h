@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "client/array/transfer_window.h"
@@ -28,9 +29,9 @@ class WriteScheduler {
     ~Slot();
 
     bool has_waited() const { return has_waited_; }
-    void record_success(bool has_flushed) {
-      outcome_ = has_flushed ? TransferWindow::Outcome::kFlushed
-                             : TransferWindow::Outcome::kTransferred;
+    void record_success(bool has_flushed_others) {
+      outcome_ = has_flushed_others ? TransferWindow::Outcome::kFlushed
+                                    : TransferWindow::Outcome::kTransferred;
     }
 
    private:
@@ -49,8 +50,15 @@ class WriteScheduler {
   // which to avoid its slow LUNs.
   using SlowServerHandler = std::function<void(const std::string&, Duration)>;
 
-  WriteScheduler(Scheduler& scheduler, SlowServerHandler on_slow)
-      : scheduler_(scheduler), on_slow_(std::move(on_slow)) {}
+  // Receives the name of such a server if its pending writes would take much
+  // longer than sending them elsewhere.
+  using StuckWriteHandler = std::function<void(const std::string&)>;
+
+  WriteScheduler(Scheduler& scheduler, SlowServerHandler on_slow,
+                 StuckWriteHandler on_stuck)
+      : scheduler_(scheduler),
+        on_slow_(std::move(on_slow)),
+        on_stuck_(std::move(on_stuck)) {}
 
   // Waits in order of arrival.
   Task<Slot> acquire_slot(std::string server_name, LunId lun_id, uint64_t size);
@@ -60,8 +68,8 @@ class WriteScheduler {
   // Returns the bytes that may be in flight to the server.
   uint64_t get_window_size(const std::string& server_name) const;
   // Returns the time until the server has acknowledged `unwritten_size` bytes,
-  // which must include those in flight. An unknown server counts as the
-  // fastest, and the estimate of an idle one converges to that.
+  // which must include those in flight. An unknown server counts as a
+  // typical one, and the estimate of an idle one converges to that.
   Duration estimate_duration(std::string_view server_name,
                              uint64_t unwritten_size) const;
   // Whether the LUN is known to answer much sooner than another of its server.
@@ -79,7 +87,8 @@ class WriteScheduler {
     // Only their estimates are used.
     std::map<LunId, TransferWindow> lun_meters;
     Condition has_room;
-    uint64_t waiter_count = 0;
+    // Of the writes that wait for room.
+    uint64_t waiting_size = 0;
     // The consecutive checks that found it both in use and slow.
     int slow_check_count = 0;
     Duration avoidance_period{};
@@ -87,16 +96,25 @@ class WriteScheduler {
   };
 
   ServerQueue& get_queue(const std::string& server_name);
-  double find_highest_rate() const;
+  // The servers that are not avoided, the most recently answering first.
+  using RateList = std::vector<std::pair<const ServerQueue*, double>>;
+  RateList list_recent_rates() const;
+  // Returns the median of the first `rates` other than that of `excluded`, or
+  // zero. Older rates lack the present queue on the mount's own link.
+  static double find_typical_rate(const RateList& rates,
+                                  const ServerQueue* excluded);
   void start_checks();
   Task<void> run_checks();
-  void check_queue(const std::string& server_name, ServerQueue& queue);
+  void check_queue(const std::string& server_name, ServerQueue& queue,
+                   double typical_rate);
+  static bool has_stuck_writes(ServerQueue& queue);
 
   Scheduler& scheduler_;
   SlowServerHandler on_slow_;
+  StuckWriteHandler on_stuck_;
   std::map<std::string, std::shared_ptr<ServerQueue>, std::less<>> queues_;
-  // Of any server at the last check, in bytes per second. Zero if unknown.
-  double highest_rate_ = 0;
+  // Of a server at the last check, in bytes per second. Zero if unknown.
+  double typical_rate_ = 0;
   bool is_checking_ = false;
   TimePoint acceptance_expiry_ = TimePoint::min();
 };

@@ -15,7 +15,7 @@ class WriteSchedulerTest : public testing::Test {
       WriteScheduler::Slot slot =
           co_await writes_.acquire_slot(server_name, lun_id, kMiB);
       co_await scheduler_.sleep_for(latency);
-      slot.record_success(/*has_flushed=*/false);
+      slot.record_success(/*has_flushed_others=*/false);
     }
   }
   void start_writer(const std::string& server_name, uint32_t lun_id,
@@ -34,7 +34,9 @@ class WriteSchedulerTest : public testing::Test {
                          [this](const std::string& name, Duration period) {
                            EXPECT_EQ(name, "slow");
                            periods_.push_back(period);
-                         }};
+                         },
+                         [this](const std::string&) { ++stuck_count_; }};
+  int stuck_count_ = 0;
   bool is_stopping_ = false;
 };
 
@@ -43,6 +45,39 @@ TEST_F(WriteSchedulerTest, AvoidancePeriodDoubles) {
   start_writer("slow", 1, 1s);
   simulation_.advance_clock(60s);
   EXPECT_THAT(periods_, testing::ElementsAre(15s, 30s, 60s));
+}
+
+TEST_F(WriteSchedulerTest, WritesThatEndSoonAreNotRepeated) {
+  start_writer("fast", 0, 20ms);
+  start_writer("slow", 1, 700ms);
+  simulation_.advance_clock(10s);
+  EXPECT_THAT(periods_, testing::ElementsAre(15s));
+  EXPECT_EQ(stuck_count_, 0);
+}
+
+TEST_F(WriteSchedulerTest, StuckWriteIsReportedAfterTwoSeconds) {
+  start_writer("fast", 0, 20ms);
+  start_writer("slow", 1, 9s);
+  simulation_.advance_clock(2100ms);
+  EXPECT_EQ(stuck_count_, 1);
+}
+
+TEST_F(WriteSchedulerTest, QueueOnOwnLinkMakesNoServerSlow) {
+  // Each of these has one early sample, from before the queue.
+  const auto write_once = [](WriteScheduler& writes, Scheduler& scheduler,
+                             uint32_t index) -> Task<void> {
+    WriteScheduler::Slot slot = co_await writes.acquire_slot(
+        "idle" + std::to_string(index), LunId{index}, kMiB);
+    co_await scheduler.sleep_for(10ms);
+    slot.record_success(/*has_flushed_others=*/false);
+  };
+  for (uint32_t index = 0; index < 40; ++index)
+    scheduler_.spawn(write_once(writes_, scheduler_, index));
+  simulation_.advance_clock(100ms);
+  for (uint32_t index = 40; index < 48; ++index)
+    start_writer("busy" + std::to_string(index), index, 400ms);
+  simulation_.advance_clock(10s);
+  EXPECT_THAT(periods_, testing::IsEmpty());
 }
 
 TEST_F(WriteSchedulerTest, ServerAtHalfTheRateIsNotSlow) {

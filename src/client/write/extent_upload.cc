@@ -95,32 +95,43 @@ Task<void> ExtentUpload::send(std::shared_ptr<ExtentUpload> upload,
 Task<Result<void>> ExtentUpload::write_and_flush(proto::WriteBlocks request,
                                                  BufferList payload) {
   const uint64_t size = get_total_size(payload);
-  bool should_flush = false;
-  uint64_t incarnation = 0;
+  const bool is_first = request.address() == extent_.address();
+  const bool is_last = request.address() + size ==
+                           extent_.address() + reservation_.get_length() &&
+                       is_sealed_;
+  proto::BlockResponse response;
   {
     CO_ASSIGN_OR_RETURN(WriteScheduler::Slot slot,
                         co_await array_.acquire_write_slot(
                             operation_, get_lun_id(extent_.address()), size));
     if (outcome_.has_value()) co_return {};
-    // If every other write is acknowledged, the last one also flushes, unless
-    // that would keep a slot for which other writes wait.
-    should_flush =
-        is_sealed_ && pending_write_count_ == 1 && !slot.has_waited();
+    // The last write also flushes, which usually covers the earlier ones,
+    // because they precede it on one connection. A small one overtakes them. In
+    // a long extent it must not keep a slot for which other writes wait.
+    const bool should_flush =
+        is_last &&
+        (is_first || ((pending_write_count_ == 1 ||
+                       size >= ServerConnections::kBulkTransferSize)));
     request.set_should_flush(should_flush);
     sent_size_ += size;
-    CO_ASSIGN_OR_RETURN(incarnation, co_await array_.write_blocks(
-                                         operation_, std::move(request),
-                                         std::move(payload), attempt_));
-    slot.record_success(should_flush);
+    CO_ASSIGN_OR_RETURN(
+        response, co_await array_.write_blocks(operation_, std::move(request),
+                                               std::move(payload), attempt_));
+    slot.record_success(/*has_flushed_others=*/should_flush && !is_first);
   }
   if (outcome_.has_value()) co_return {};
   pending_size_ -= size;
   reservation_.set_unwritten_size(pending_size_);
   if (!is_sealed_ && pending_size_ == 0) reservation_.set_queued_size(0);
-  incarnation_ = std::min(incarnation_, incarnation);
+  incarnation_ = std::min(incarnation_, response.incarnation());
+  highest_write_ = std::max(highest_write_,
+                            {response.incarnation(), response.write_index()});
+  if (response.durable_write_index() > 0)
+    durable_write_ = {response.incarnation(), response.durable_write_index()};
   // A failed write never decrements the count, so no flush follows it.
   if (--pending_write_count_ > 0 || !is_sealed_) co_return {};
-  if (!should_flush || incarnation != incarnation_) {
+  if (durable_write_.first != incarnation_ || durable_write_ < highest_write_) {
+    COUNT_EVENT("client.separate_flush");
     // The flush of a small extent says nothing about the LUN's rate.
     const WriteScheduler::Slot slot =
         extent_.data_length() >= kMiB

@@ -58,6 +58,10 @@ class ExtentUpload : public std::enable_shared_from_this<ExtentUpload> {
   uint64_t sent_size_ = 0;
   // The oldest incarnation that acknowledged a write.
   uint64_t incarnation_ = UINT64_MAX;
+  // As (incarnation, write_index): the latest acknowledged write, and the one
+  // up to which the last write has flushed.
+  std::pair<uint64_t, uint64_t> highest_write_;
+  std::pair<uint64_t, uint64_t> durable_write_;
   std::optional<Result<void>> outcome_;
 };
 
