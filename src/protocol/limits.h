@@ -35,6 +35,8 @@ inline constexpr Duration kMaxServerWait = 2s;
 
 // The keys that one request may prefetch or drop.
 inline constexpr int kMaxPrefetchedKeyCount = 128;
+// The leader lowers a higher Query.prefetch_budget to this.
+inline constexpr int kMaxPrefetchBudget = 256;
 
 // Of one block server, as the store remembers them.
 inline constexpr int kMaxFormerAddressCount = 8;
